@@ -1,0 +1,1 @@
+//! Identifiers, signatures, canonical encodings and wire messages.
