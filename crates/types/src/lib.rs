@@ -1,1 +1,62 @@
 //! Identifiers, signatures, canonical encodings and wire messages.
+//!
+//! Everything that is hashed or signed is encoded with Borsh. `docs/wire-format.md` has the layouts.
+
+mod administration;
+mod batch;
+mod block;
+mod client_message;
+mod committee;
+mod control;
+mod cut;
+mod encoding;
+mod epoch;
+mod genesis;
+mod hash;
+mod measurement;
+mod merkle;
+mod outcome;
+mod query;
+mod request;
+mod signature;
+mod snapshot;
+mod store;
+pub mod testing;
+
+pub use administration::*;
+pub use batch::*;
+pub use block::*;
+pub use client_message::*;
+pub use committee::*;
+pub use control::*;
+pub use cut::*;
+pub use encoding::*;
+pub use epoch::*;
+pub use genesis::*;
+pub use hash::*;
+pub use measurement::*;
+pub use merkle::*;
+pub use outcome::*;
+pub use query::*;
+pub use request::*;
+pub use signature::*;
+pub use snapshot::*;
+pub use store::*;
+
+/// Index of a member in the genesis. It also names the member's bank and lane.
+pub type ReplicaId = u16;
+/// A duration or a point in time, in microseconds.
+pub type Micros = u64;
+/// Position of a block in the ledger. The first block has height 1.
+pub type Height = u64;
+/// Epoch number. The first epoch is 0.
+pub type Epoch = u64;
+/// Position of a block in its epoch. The first slot is 1.
+pub type Slot = u64;
+/// View number in one epoch. The first view is 0.
+pub type View = u64;
+
+/// One millisecond.
+pub const MILLISECOND: Micros = 1_000;
+/// One second.
+pub const SECOND: Micros = 1_000_000;

@@ -1,0 +1,143 @@
+//! Executed blocks, their certificates, and receipts.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BatchId, Committee, Cut, DecisionRecord, Digest, Entry, Epoch, Height, MerkleTree, Micros,
+    ProtocolKind, Signable, SignatureSet, Slot, compute_merkle_root, hash_value,
+};
+
+/// What every replica signs after it has executed and synced a block. It holds nothing that may
+/// differ between correct replicas.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct BlockHeader {
+    pub height: Height,
+    pub epoch: Epoch,
+    pub slot: Slot,
+    pub protocol: ProtocolKind,
+    /// The digest of the previous header, or the cluster id at height 1.
+    pub parent: Digest,
+    pub cut_digest: Digest,
+    pub ledger_time: Micros,
+    pub entry_count: u32,
+    pub entries_root: Digest,
+    /// Covers the executed batches and the net positions.
+    pub summary_digest: Digest,
+    pub decision_digest: Option<Digest>,
+    pub ends_epoch: bool,
+}
+
+impl Signable for BlockHeader {
+    const DOMAIN: &'static str = "header";
+}
+
+/// A header with f + 1 signatures: proof that a correct replica has executed and synced the block.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct BlockCertificate {
+    pub header: BlockHeader,
+    pub signatures: SignatureSet,
+}
+
+impl BlockCertificate {
+    /// Verifies that f + 1 distinct members signed the header.
+    pub fn verify_signatures(&self, committee: &Committee) -> bool {
+        committee.verify_set(
+            self.header.compute_digest(&committee.cluster_id),
+            &self.signatures,
+            committee.get_weak_quorum(),
+        )
+    }
+}
+
+/// An executed block. Payloads stay in its batches.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Block {
+    pub header: BlockHeader,
+    pub cut: Cut,
+    /// In execution order.
+    pub batches: Vec<BatchId>,
+    pub entries: Vec<Entry>,
+    /// Each bank's credits minus debits against other banks, after this block.
+    pub net_positions: Vec<i128>,
+    pub decision: Option<DecisionRecord>,
+}
+
+/// Returns the value of [`BlockHeader::summary_digest`].
+pub fn compute_summary_digest(batches: &[BatchId], net_positions: &[i128]) -> Digest {
+    hash_value("summary", &(batches, net_positions))
+}
+
+impl Block {
+    /// Returns whether every field matches the header.
+    pub fn verify_contents(&self) -> bool {
+        let header = &self.header;
+        header.cut_digest == self.cut.compute_digest()
+            && header.summary_digest == compute_summary_digest(&self.batches, &self.net_positions)
+            && header.decision_digest == self.decision.as_ref().map(DecisionRecord::compute_digest)
+            && header.entry_count as usize == self.entries.len()
+            && header.entries_root == MerkleTree::new(&self.entries).get_root()
+    }
+}
+
+/// A block with all that its receipts need.
+#[derive(Debug, Clone)]
+pub struct CertifiedBlock {
+    pub block: Arc<Block>,
+    pub tree: MerkleTree,
+    pub certificate: BlockCertificate,
+}
+
+impl CertifiedBlock {
+    /// Rebuilds the Merkle tree of a stored block.
+    pub fn new(block: Arc<Block>, certificate: BlockCertificate) -> Self {
+        Self { tree: MerkleTree::new(&block.entries), block, certificate }
+    }
+
+    /// Returns the proof for entry `index`, if it exists.
+    pub fn create_proof(&self, index: u32) -> Option<EntryProof> {
+        Some(EntryProof {
+            entry: self.block.entries.get(index as usize)?.clone(),
+            index,
+            path: self.tree.create_path(index),
+        })
+    }
+
+    /// Returns the receipt for entry `index`, if it exists.
+    pub fn create_receipt(&self, index: u32) -> Option<Receipt> {
+        Some(Receipt { proof: self.create_proof(index)?, certificate: self.certificate.clone() })
+    }
+}
+
+/// An entry with its Merkle path.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct EntryProof {
+    pub entry: Entry,
+    pub index: u32,
+    pub path: Vec<Digest>,
+}
+
+impl EntryProof {
+    /// Returns whether the block of `header` holds the entry at this index.
+    pub fn verify_inclusion(&self, header: &BlockHeader) -> bool {
+        compute_merkle_root(&self.entry, self.index, header.entry_count, &self.path)
+            == Some(header.entries_root)
+    }
+}
+
+/// Proof of a request's outcome and position, checkable with the genesis alone.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Receipt {
+    pub proof: EntryProof,
+    pub certificate: BlockCertificate,
+}
+
+impl Receipt {
+    /// Verifies the Merkle path and f + 1 signatures. The caller compares the entry with its request.
+    pub fn verify_proof(&self, committee: &Committee) -> bool {
+        self.proof.verify_inclusion(&self.certificate.header)
+            && self.certificate.verify_signatures(committee)
+    }
+}

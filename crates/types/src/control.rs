@@ -1,0 +1,76 @@
+//! Records that replicas order through their lanes, beside client requests.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchHeader, Committee, Digest, Epoch, ReplicaId, Report, Signable, Signed, Vote};
+
+/// A record for the replicated state machine. Execution ignores an invalid one.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Control {
+    /// Counts only in its signer's lane.
+    Report(Signed<Report>),
+    /// The lane's owner finds `leader` too slow in `epoch`.
+    Complaint {
+        epoch: Epoch,
+        leader: ReplicaId,
+    },
+    Evidence(Box<Evidence>),
+    Rejoin(Signed<Rejoin>),
+}
+
+/// Restarts the signer's lane after it has lost its disk.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Rejoin {
+    /// The incarnation that ends. This stops a replay of the record.
+    pub incarnation: u64,
+    pub nonce: Digest,
+}
+
+impl Signable for Rejoin {
+    const DOMAIN: &'static str = "rejoin";
+}
+
+/// Two conflicting statements by one member.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Evidence {
+    Batches(Signed<BatchHeader>, Signed<BatchHeader>),
+    Votes(Signed<Vote>, Signed<Vote>),
+}
+
+impl Evidence {
+    /// Returns the accused member.
+    pub fn get_offender(&self) -> ReplicaId {
+        match self {
+            Self::Batches(first, _) => first.signer,
+            Self::Votes(first, _) => first.signer,
+        }
+    }
+
+    /// Returns whether the statements conflict and the accused member signed both.
+    pub fn verify_conflict(&self, committee: &Committee) -> bool {
+        match self {
+            Self::Batches(first, second) => {
+                first.value.position == second.value.position
+                    && verify_pair(committee, first, second)
+            }
+            Self::Votes(first, second) => {
+                Vote { digest: second.value.digest, ..first.value } == second.value
+                    && verify_pair(committee, first, second)
+            }
+        }
+    }
+}
+
+fn verify_pair<T: Signable + PartialEq>(
+    committee: &Committee,
+    first: &Signed<T>,
+    second: &Signed<T>,
+) -> bool {
+    first.signer == second.signer
+        && first.value != second.value
+        && committee.verify_signed(first)
+        && committee.verify_signed(second)
+}

@@ -1,0 +1,96 @@
+//! Cuts, which the protocols order, and the votes on them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Epoch, ReplicaId, Signable, Slot, View, hash_value};
+
+/// The end of a lane's chain. The default value is the empty lane.
+#[derive(
+    Default,
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Tip {
+    pub position: u64,
+    pub digest: Digest,
+}
+
+/// One tip for each lane. The default value, without tips, fills a slot that a view change emptied.
+#[derive(
+    Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Cut {
+    /// The leader that first proposed this cut. Meaningless without tips.
+    pub proposer: ReplicaId,
+    pub tips: Vec<Tip>,
+    /// Ends the epoch if it is ordered after the decision block.
+    pub closes_epoch: bool,
+}
+
+impl Cut {
+    /// Returns the digest that votes name. It does not depend on the view.
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("cut", self)
+    }
+}
+
+/// The step of a protocol that a vote belongs to.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum VoteKind {
+    Proposal,
+    Prepare,
+    Commit,
+}
+
+/// A statement of which a correct replica signs one for each epoch, kind, view and slot.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Vote {
+    pub epoch: Epoch,
+    pub configuration_digest: Digest,
+    pub kind: VoteKind,
+    pub view: View,
+    pub slot: Slot,
+    pub digest: Digest,
+}
+
+impl Signable for Vote {
+    const DOMAIN: &'static str = "vote";
+}

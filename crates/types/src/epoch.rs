@@ -1,0 +1,190 @@
+//! Epoch configurations and the decisions that choose them.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DecodeError, Digest, Epoch, Micros, ProtocolRules, ReplicaId, Report, Signed, hash_value,
+};
+
+/// A protocol of the portfolio.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum ProtocolKind {
+    Pbft,
+    Zyzzyva,
+    Sbft,
+    CheapBft,
+    Prime,
+    HotStuff2,
+}
+
+impl ProtocolKind {
+    pub const ALL: [Self; 6] =
+        [Self::Pbft, Self::Zyzzyva, Self::Sbft, Self::CheapBft, Self::Prime, Self::HotStuff2];
+}
+
+impl fmt::Display for ProtocolKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl FromStr for ProtocolKind {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        Self::ALL
+            .into_iter()
+            .find(|protocol| protocol.to_string().eq_ignore_ascii_case(text))
+            .ok_or_else(|| {
+                let names = Self::ALL.map(|protocol| protocol.to_string()).join(", ");
+                DecodeError(format!("unknown protocol {text:?}, expected one of {names}"))
+            })
+    }
+}
+
+/// Which tips a correct leader proposes.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum TipMode {
+    /// Tips that a quorum has acked.
+    Certified,
+    /// Tips that the leader has acked. This saves one delay, but voters may wait for data.
+    Optimistic,
+}
+
+/// Everything that replicas must agree on to run one epoch.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct EpochConfiguration {
+    pub epoch: Epoch,
+    pub protocol: ProtocolKind,
+    /// A permutation of all members. View v is led by entry v mod n. Collectors and active
+    /// voters are taken from the front, and suspected members are at the back.
+    pub leader_order: Vec<ReplicaId>,
+    /// How many members at the front of `leader_order` are in good standing: at least a quorum.
+    pub trusted_count: u16,
+    /// The most blocks in the epoch.
+    pub block_count: u64,
+    /// The most blocks after the decision block.
+    pub overlap: u64,
+    /// The ledger time after which the next block is the decision block.
+    pub max_duration_us: Micros,
+    pub block_interval_us: Micros,
+    pub batch_interval_us: Micros,
+    pub tip_mode: TipMode,
+    /// How long the two-round path waits for the fast path. Zero races them.
+    pub fast_path_wait_us: Micros,
+    /// The agreed lower bound on the progress timeout.
+    pub view_timeout_us: Micros,
+    /// Lanes that made voters fetch. Their tips wait one more fetch time.
+    pub delayed_lanes: Vec<ReplicaId>,
+}
+
+impl EpochConfiguration {
+    /// Returns the digest that every vote of the epoch covers.
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("configuration", self)
+    }
+}
+
+/// Why an epoch ended early.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Alarm {
+    /// A majority of members complained about this leader.
+    SlowLeader(ReplicaId),
+    /// This leader signed conflicting proposals.
+    Equivocation(ReplicaId),
+}
+
+/// The input of one learning step. It is a function of the committed log.
+#[derive(
+    Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct DecisionInput {
+    /// The epoch that is ending.
+    pub epoch: Epoch,
+    pub ledger_time: Micros,
+    /// The verified reports ordered since the previous decision: each signer's newest, by signer.
+    pub reports: Vec<Signed<Report>>,
+    /// Ledger time since the previous decision. The three counts below cover the same interval.
+    pub duration_us: Micros,
+    pub request_count: u64,
+    pub request_bytes: u64,
+    /// Executed batches of each lane. Zero means that the member was silent or censored.
+    pub lane_batch_counts: Vec<u32>,
+    /// Blocks of this epoch that each member proposed.
+    pub proposal_counts: Vec<u32>,
+    /// The proposer of this epoch's newest cut with tips.
+    pub last_proposer: Option<ReplicaId>,
+    pub alarms: Vec<Alarm>,
+    /// Members that must not lead: proven liars, and members that may not vote yet.
+    pub barred_leaders: Vec<ReplicaId>,
+    pub protocol_rules: ProtocolRules,
+}
+
+/// The learner's estimate for one configuration.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct CandidateScore {
+    pub protocol: ProtocolKind,
+    pub tip_mode: TipMode,
+    pub leader: ReplicaId,
+    /// What the latency model predicts, or zero if the policy has none.
+    pub predicted_us: Micros,
+    /// The estimate that ranked the candidate. Lower is better.
+    pub score_us: Micros,
+}
+
+/// The output of one learning step.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Decision {
+    pub configuration: EpochConfiguration,
+    pub reason: String,
+    pub scores: Vec<CandidateScore>,
+}
+
+/// A learning step as the decision block records it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct DecisionRecord {
+    pub input: DecisionInput,
+    pub decision: Decision,
+}
+
+impl DecisionRecord {
+    /// Returns the digest that the block header carries.
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("decision", self)
+    }
+}

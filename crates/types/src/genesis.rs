@@ -1,0 +1,264 @@
+//! The genesis: everything that affects agreement. Its digest is the cluster id.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Committee, DecodeError, Digest, Micros, ProtocolKind, PublicKey, SECOND, SignatureScheme,
+    hash_value,
+};
+
+/// The fewest members that tolerate a fault.
+pub const MIN_REPLICAS: usize = 4;
+/// The most members.
+pub const MAX_REPLICAS: usize = 128;
+
+/// How the next epoch's configuration is chosen.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(try_from = "String", into = "String")]
+pub enum Policy {
+    Learned,
+    Forest,
+    Rotate,
+    Fixed(ProtocolKind),
+    /// `zyzzyva` whose two-round path waits for the fast path, as published. `Fixed` races them.
+    WaitingZyzzyva,
+}
+
+const NAMED_POLICIES: [(&str, Policy); 4] = [
+    ("learned", Policy::Learned),
+    ("forest", Policy::Forest),
+    ("rotate", Policy::Rotate),
+    ("fixed:zyzzyva-wait", Policy::WaitingZyzzyva),
+];
+
+impl Policy {
+    /// The policy of a cluster whose genesis was created without naming one.
+    pub const DEFAULT: Self = Self::Forest;
+}
+
+impl fmt::Display for Policy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Self::Fixed(protocol) = self {
+            return formatter.pad(&format!("fixed:{protocol}"));
+        }
+        formatter.pad(
+            NAMED_POLICIES.iter().find(|(_, policy)| policy == self).map_or("", |(name, _)| name),
+        )
+    }
+}
+
+impl FromStr for Policy {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        if let Some((_, policy)) =
+            NAMED_POLICIES.iter().find(|(name, _)| name.eq_ignore_ascii_case(text))
+        {
+            return Ok(*policy);
+        }
+        match text.strip_prefix("fixed:") {
+            Some(protocol) => protocol.parse().map(Self::Fixed),
+            None => Err(DecodeError(format!(
+                "unknown policy {text:?}, expected learned, forest, rotate or fixed:<protocol>"
+            ))),
+        }
+    }
+}
+
+impl TryFrom<String> for Policy {
+    type Error = DecodeError;
+
+    fn try_from(text: String) -> Result<Self, DecodeError> {
+        text.parse()
+    }
+}
+
+impl From<Policy> for String {
+    fn from(policy: Policy) -> Self {
+        policy.to_string()
+    }
+}
+
+/// Accounts `first_number..first_number + count` of a bank, each funded with `balance`.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct AccountRange {
+    pub first_number: u32,
+    pub count: u32,
+    pub balance: u64,
+}
+
+/// One bank and its replica.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub name: String,
+    /// Signs batches, votes, reports and headers.
+    pub signing_key: PublicKey,
+    /// Authenticates the replica in TLS, to peers and to terminals.
+    pub transport_key: PublicKey,
+    pub admin_key: PublicKey,
+    /// `HOST:PORT` for other replicas.
+    pub peer_address: String,
+    /// `HOST:PORT` for terminals.
+    pub client_address: String,
+    #[serde(default)]
+    pub accounts: Vec<AccountRange>,
+    #[serde(default)]
+    pub terminals: Vec<PublicKey>,
+}
+
+/// Agreed constants.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Parameters {
+    pub policy: Policy,
+    /// How long before its creation time a request may execute.
+    pub validity_before_us: Micros,
+    /// How long after its creation time a request may execute.
+    pub validity_after_us: Micros,
+    /// How long after its expiry the duplicate table keeps an id.
+    pub duplicate_grace_us: Micros,
+    /// The shortest planned epoch. Long round trips stretch it up to four times.
+    pub epoch_duration_us: Micros,
+    /// The least ledger time between snapshots.
+    pub snapshot_interval_us: Micros,
+    /// The ledger time for which an equivocating member's lane stays closed.
+    pub lane_closure_us: Micros,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            policy: Policy::DEFAULT,
+            validity_before_us: 10 * SECOND,
+            validity_after_us: 30 * SECOND,
+            duplicate_grace_us: 5 * SECOND,
+            epoch_duration_us: SECOND / 2,
+            snapshot_interval_us: 15 * SECOND,
+            lane_closure_us: 30 * SECOND,
+        }
+    }
+}
+
+impl Parameters {
+    /// Returns the ledger times at which a request created at `created_at` may execute.
+    pub fn get_validity_window(&self, created_at: Micros) -> std::ops::RangeInclusive<Micros> {
+        created_at.saturating_sub(self.validity_before_us)
+            ..=created_at.saturating_add(self.validity_after_us)
+    }
+}
+
+/// The public definition of a cluster.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    pub name: String,
+    #[serde(default)]
+    pub parameters: Parameters,
+    pub members: Vec<Member>,
+}
+
+/// A genesis that no cluster can run.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("invalid genesis: {0}")]
+pub struct GenesisError(pub String);
+
+impl Genesis {
+    /// Parses and validates the JSON of a genesis file.
+    pub fn parse_json(text: &str) -> Result<Self, GenesisError> {
+        let genesis: Self = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+            .map_err(|error| GenesisError(error.to_string()))?;
+        genesis.validate_contents()?;
+        Ok(genesis)
+    }
+
+    /// Returns the digest that every signature in the cluster covers.
+    pub fn compute_cluster_id(&self) -> Digest {
+        hash_value("genesis", self)
+    }
+
+    /// Returns the verifier for the members' signatures.
+    pub fn create_committee(&self, scheme: Arc<dyn SignatureScheme>) -> Committee {
+        Committee {
+            cluster_id: self.compute_cluster_id(),
+            keys: self.members.iter().map(|member| member.signing_key).collect(),
+            scheme,
+        }
+    }
+
+    /// Checks the member count, the parameters, that keys and accounts are unique, and that the supply fits.
+    pub fn validate_contents(&self) -> Result<(), GenesisError> {
+        let member_count = self.members.len();
+        if !(MIN_REPLICAS..=MAX_REPLICAS).contains(&member_count) {
+            return Err(GenesisError(format!(
+                "{member_count} members, expected {MIN_REPLICAS} to {MAX_REPLICAS}"
+            )));
+        }
+        let parameters = &self.parameters;
+        for (name, value) in [
+            ("validity_before_us", parameters.validity_before_us),
+            ("validity_after_us", parameters.validity_after_us),
+            ("duplicate_grace_us", parameters.duplicate_grace_us),
+            ("epoch_duration_us", parameters.epoch_duration_us),
+            ("snapshot_interval_us", parameters.snapshot_interval_us),
+            ("lane_closure_us", parameters.lane_closure_us),
+        ] {
+            if !(1_000..=86_400 * SECOND).contains(&value) {
+                return Err(GenesisError(format!(
+                    "{name} is {value}, expected one millisecond to one day"
+                )));
+            }
+        }
+        let mut keys = BTreeSet::new();
+        let mut supply = 0u128;
+        for member in &self.members {
+            let own_keys = [member.signing_key, member.transport_key, member.admin_key];
+            if let Some(key) =
+                own_keys.iter().chain(&member.terminals).find(|key| !keys.insert(**key))
+            {
+                return Err(GenesisError(format!(
+                    "key {key} of member {:?} appears twice",
+                    member.name
+                )));
+            }
+            supply += member.compute_supply()?;
+        }
+        if supply > u128::from(u64::MAX) {
+            return Err(GenesisError(format!(
+                "the balances total {supply}, the limit is {}",
+                u64::MAX
+            )));
+        }
+        Ok(())
+    }
+}
+
+impl Member {
+    fn compute_supply(&self) -> Result<u128, GenesisError> {
+        let mut ranges = self.accounts.clone();
+        ranges.sort_by_key(|range| range.first_number);
+        let mut next_number = 0;
+        for range in &ranges {
+            let first_number = u64::from(range.first_number);
+            if first_number < next_number || first_number + u64::from(range.count) > 1 << 32 {
+                return Err(GenesisError(format!(
+                    "the account range at first_number {first_number} of member {:?} overlaps another or ends past 2^32",
+                    self.name
+                )));
+            }
+            next_number = first_number + u64::from(range.count);
+        }
+        Ok(ranges.iter().map(|range| u128::from(range.count) * u128::from(range.balance)).sum())
+    }
+}

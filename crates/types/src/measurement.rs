@@ -1,0 +1,125 @@
+//! Local measurements, and the reports that replicas sign.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Micros, ReplicaId, Signable, Slot};
+
+/// One replica's measurements of one epoch. Each vector has one element for each member.
+#[derive(
+    Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Report {
+    pub epoch: Epoch,
+    /// `u32::MAX` stands for an unreachable peer.
+    pub round_trip_us: Vec<u32>,
+    pub loss_ppm: Vec<u32>,
+    /// How long after the quorum each member's vote arrived.
+    pub vote_lag_us: Vec<u32>,
+    /// Each lane's delay from certification to proposal.
+    pub lane_delay_us: Vec<u32>,
+    pub lane_fetch_counts: Vec<u16>,
+    pub offered_per_s: u32,
+    pub cpu_permille: u16,
+    pub sync_us: u32,
+    /// From sealing an own batch to the certificate of its block.
+    pub median_latency_us: u32,
+    pub tail_latency_us: u32,
+    pub latency_sample_count: u32,
+    pub backlog_request_count: u32,
+}
+
+impl Signable for Report {
+    const DOMAIN: &'static str = "report";
+}
+
+/// The state of the link to one peer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkMeasurement {
+    pub is_connected: bool,
+    pub round_trip_us: Micros,
+    pub loss_ppm: u32,
+}
+
+/// What the driver measures for the cores, about every 50 ms.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Environment {
+    /// One element for each member. The replica's own is connected, with a round trip of zero.
+    pub links: Vec<LinkMeasurement>,
+    /// Utilisation of the machine's cores.
+    pub cpu_permille: u16,
+    /// Recent duration of a log sync.
+    pub sync_us: Micros,
+    /// Unix time minus the driver's monotonic time.
+    pub clock_offset_us: i64,
+    pub is_disk_full: bool,
+}
+
+impl Environment {
+    /// Converts the driver's monotonic time to Unix time.
+    pub fn get_unix_time(&self, now: Micros) -> Micros {
+        now.saturating_add_signed(self.clock_offset_us)
+    }
+
+    /// Returns the round trip to `peer`, or zero before its first measurement.
+    pub fn get_round_trip(&self, peer: ReplicaId) -> Micros {
+        self.links.get(usize::from(peer)).map_or(0, |link| link.round_trip_us)
+    }
+
+    /// Returns the round trip within which a quorum answers. Faulty peers cannot raise it above
+    /// that of the farthest correct one while all correct peers are connected.
+    pub fn get_quorum_round_trip(&self) -> Micros {
+        let mut round_trips: Vec<_> = self
+            .links
+            .iter()
+            .filter(|link| link.is_connected)
+            .map(|link| link.round_trip_us)
+            .collect();
+        round_trips.sort_unstable();
+        let quorum = crate::get_quorum(self.links.len());
+        round_trips.get(quorum - 1).or(round_trips.last()).copied().unwrap_or(0)
+    }
+}
+
+/// An event that a core reports to the monitor.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Observation {
+    /// A terminal submitted a new request here.
+    Offered,
+    /// The block that holds an own batch was certified `latency_us` after the batch was sealed.
+    BatchLatency {
+        epoch: Epoch,
+        latency_us: Micros,
+        request_count: u32,
+    },
+    /// A proposal first covered a tip `delay_us` after a quorum had acked it here; zero if before.
+    LaneDelay {
+        lane: ReplicaId,
+        delay_us: Micros,
+    },
+    /// A batch of this lane had to be fetched.
+    LaneFetch {
+        lane: ReplicaId,
+    },
+    /// A proposal arrived, or was made here.
+    Proposal {
+        epoch: Epoch,
+        slot: Slot,
+        leader: ReplicaId,
+    },
+    /// A first-round vote arrived `lag_us` after the quorum was complete; zero if before.
+    VoteLag {
+        voter: ReplicaId,
+        lag_us: Micros,
+    },
+    Commit {
+        epoch: Epoch,
+        slot: Slot,
+        is_fast: bool,
+    },
+    /// This replica entered a view because `replaced_leader` failed.
+    ViewChange {
+        epoch: Epoch,
+        replaced_leader: ReplicaId,
+    },
+}

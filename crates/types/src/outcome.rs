@@ -1,0 +1,115 @@
+//! Final outcomes, and refusals, which are not final.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Operation, RequestId};
+
+/// The final result of a request. No later execution contradicts it.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The transfer moved its amount.
+    Settled,
+    Balance(u64),
+    /// The administrative action took effect.
+    Applied,
+    Rejected(Rejection),
+}
+
+/// Why a request had no effect, and never will.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Rejection {
+    #[error("the balance is less than the amount")]
+    InsufficientFunds,
+    #[error("the account does not exist")]
+    UnknownAccount,
+    #[error("the key may not act on this account or terminal")]
+    NotAuthorized,
+    #[error("the account is frozen")]
+    AccountFrozen,
+    #[error("the amount is zero, or the result exceeds the ledger's range")]
+    InvalidAmount,
+    #[error("the debited and the credited account are the same")]
+    SameAccount,
+    #[error("the bank's net position would exceed its debit cap")]
+    DebitCapExceeded,
+    #[error("another request already executed under this id")]
+    Conflict,
+    #[error("the request expired before it executed")]
+    Expired,
+    #[error("the account, terminal or proposal is already recorded")]
+    AlreadyExists,
+    #[error("fewer than a quorum of banks approved the proposal")]
+    InsufficientApprovals,
+    #[error("the action names an unknown bank or terminal, or leaves no protocol to run")]
+    InvalidArgument,
+    #[error("the proposal's approvals have expired")]
+    ProposalExpired,
+}
+
+/// One replica's reason for not answering. The same bytes may still execute until they expire.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[error("the replica is overloaded, or a rate limit is reached")]
+    Busy,
+    #[error("the replica is starting or catching up")]
+    NotReady,
+    #[error("the creation time is too far ahead of ledger time")]
+    TooEarly,
+    #[error("the key is not enrolled")]
+    UnknownTerminal,
+    #[error("the replica's history does not cover the request")]
+    TooOld,
+    #[error("the signature or the cluster id is invalid")]
+    InvalidSignature,
+    #[error("the message is malformed or too large")]
+    Malformed,
+    #[error("the key may not read this data")]
+    NotAuthorized,
+    #[error("the request has not executed and has not expired")]
+    Undecided,
+}
+
+/// An executed request: a leaf of its block's Merkle tree.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Entry {
+    pub id: RequestId,
+    pub request_digest: Digest,
+    pub operation: Operation,
+    pub outcome: Outcome,
+}
+
+impl Entry {
+    /// Returns whether this is the one execution of its id. Conflicts and expired requests
+    /// consume no id, so they may appear again, with the same outcome.
+    pub fn is_execution(&self) -> bool {
+        !matches!(self.outcome, Outcome::Rejected(Rejection::Conflict | Rejection::Expired))
+    }
+}

@@ -1,0 +1,130 @@
+//! Reads of history. One replica answers them, without ordering.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Digest, Entry, Height, Micros, PublicKey, Receipt, ReplicaId, RequestId, Signable,
+    Signature, SignatureCheck, Signed, Signer,
+};
+
+/// The most rows in one page.
+pub const MAX_PAGE_ROWS: u32 = 1_000;
+
+/// The position of an entry in the ledger.
+#[derive(
+    Default,
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct EntryPosition {
+    pub height: Height,
+    pub index: u32,
+}
+
+/// What a terminal asks about its own bank.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QueryKind {
+    /// The receipt of a request, or a signed statement that it never executed.
+    Lookup { id: RequestId },
+    /// The debits and credits of an account, from `start` on.
+    Statement { account: AccountId, start: EntryPosition, row_limit: u32 },
+    /// The debits and credits of all accounts of a bank, from `start` on.
+    Feed { bank: ReplicaId, start: EntryPosition, row_limit: u32 },
+    /// Every bank's net position after block `height`, or after the newest block.
+    NetPositions { height: Option<Height> },
+}
+
+/// The signed part of a query.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Query {
+    pub terminal: PublicKey,
+    /// Bounds the time in which a captured query can be replayed.
+    pub created_at: Micros,
+    pub kind: QueryKind,
+}
+
+impl Signable for Query {
+    const DOMAIN: &'static str = "query";
+}
+
+/// A query with its terminal's signature, not necessarily verified.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SignedQuery {
+    pub query: Query,
+    pub signature: Signature,
+}
+
+impl SignedQuery {
+    /// Creates and signs a query.
+    pub fn sign(
+        signer: &dyn Signer,
+        cluster_id: &Digest,
+        created_at: Micros,
+        kind: QueryKind,
+    ) -> Self {
+        let query = Query { terminal: signer.get_public_key(), created_at, kind };
+        Self { signature: signer.sign_digest(&query.compute_digest(cluster_id)), query }
+    }
+
+    /// Returns the check of the signature. Its digest identifies the query in the answer.
+    pub fn create_check(&self, cluster_id: &Digest) -> SignatureCheck {
+        SignatureCheck {
+            key: self.query.terminal,
+            digest: self.query.compute_digest(cluster_id),
+            signature: self.signature,
+        }
+    }
+}
+
+/// A replica's statement that a request has expired and that its history, which covers the whole
+/// validity window, holds no execution of it. f + 1 of these are proof.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Absence {
+    pub id: RequestId,
+}
+
+impl Signable for Absence {
+    const DOMAIN: &'static str = "absence";
+}
+
+/// An entry that moved money.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct StatementRow {
+    pub position: EntryPosition,
+    pub ledger_time: Micros,
+    pub entry: Entry,
+}
+
+/// Consecutive rows of a statement or feed.
+#[derive(
+    Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Page {
+    pub rows: Vec<StatementRow>,
+    /// The `start` of the query that continues after this page.
+    pub next: EntryPosition,
+    /// Whether the page reaches the newest indexed block.
+    pub is_complete: bool,
+}
+
+/// The answer to a query. Only `Receipt` and `Absence` can be verified.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QueryAnswer {
+    Receipt(Box<Receipt>),
+    Absence(Signed<Absence>),
+    Page(Page),
+    NetPositions { height: Height, positions: Vec<i128> },
+}

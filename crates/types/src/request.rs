@@ -1,0 +1,252 @@
+//! Signed client requests.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::implement_borsh_as_bytes;
+use crate::{
+    BankAction, ConsortiumRequest, DecodeError, Digest, Micros, PublicKey, ReplicaId, Signable,
+    Signature, SignatureCheck, Signer, encode_into, hash_bytes,
+};
+
+/// The largest encoded request.
+pub const MAX_REQUEST_BYTES: usize = 128 * 1024;
+/// The encoded size of a transfer without remittance bytes.
+pub const TRANSFER_OVERHEAD_BYTES: usize = 162;
+
+const REQUEST_VERSION: u8 = 1;
+const SIGNATURE_BYTES: usize = 64;
+const CLUSTER_ID_RANGE: std::ops::Range<usize> = 1..33;
+
+/// An account. Its text form is `BANK-NUMBER`, such as `7-1042`.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(try_from = "String", into = "String")]
+pub struct AccountId {
+    pub bank: ReplicaId,
+    pub number: u32,
+}
+
+impl fmt::Display for AccountId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.bank, self.number)
+    }
+}
+
+impl FromStr for AccountId {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        text.split_once('-')
+            .and_then(|(bank, number)| {
+                Some(Self { bank: bank.parse().ok()?, number: number.parse().ok()? })
+            })
+            .ok_or_else(|| {
+                DecodeError(format!(
+                    "account {text:?} is not of the form BANK-NUMBER, such as 7-1042"
+                ))
+            })
+    }
+}
+
+impl TryFrom<String> for AccountId {
+    type Error = DecodeError;
+
+    fn try_from(text: String) -> Result<Self, DecodeError> {
+        text.parse()
+    }
+}
+
+impl From<AccountId> for String {
+    fn from(account: AccountId) -> Self {
+        account.to_string()
+    }
+}
+
+/// Identifies a request for duplicate detection. Its text form is `KEY:CREATED_AT`.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct RequestId {
+    pub terminal: PublicKey,
+    /// Microseconds since the Unix epoch.
+    pub created_at: Micros,
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.terminal, self.created_at)
+    }
+}
+
+impl FromStr for RequestId {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        text.split_once(':')
+            .and_then(|(key, time)| {
+                Some(Self { terminal: key.parse().ok()?, created_at: time.parse().ok()? })
+            })
+            .ok_or_else(|| {
+                DecodeError(format!("request id {text:?} is not of the form KEY:CREATED_AT"))
+            })
+    }
+}
+
+/// What a request asks the ledger to do. Amounts are in minor units.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    Transfer {
+        from: AccountId,
+        to: AccountId,
+        amount: u64,
+    },
+    Balance {
+        account: AccountId,
+    },
+    /// Signed with a bank's admin key.
+    Bank(Box<BankAction>),
+    /// Signed with any bank's admin key, and approved by a quorum of banks.
+    Consortium(Box<ConsortiumRequest>),
+}
+
+/// A parsed request that shares its encoding. Its signature is not necessarily verified.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Request {
+    pub id: RequestId,
+    /// Covers every byte but the signature.
+    pub digest: Digest,
+    pub operation: Operation,
+    bytes: Bytes,
+    remittance_offset: u32,
+}
+
+implement_borsh_as_bytes!(Request);
+
+impl fmt::Debug for Request {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Request({:?}, {:?})", self.id, self.operation)
+    }
+}
+
+impl Request {
+    /// Creates and signs a request.
+    pub fn sign(
+        signer: &dyn Signer,
+        cluster_id: &Digest,
+        created_at: Micros,
+        operation: Operation,
+        remittance: &[u8],
+    ) -> Result<Self, DecodeError> {
+        let id = RequestId { terminal: signer.get_public_key(), created_at };
+        let mut bytes = Vec::with_capacity(TRANSFER_OVERHEAD_BYTES + remittance.len());
+        encode_into(&mut bytes, &(REQUEST_VERSION, cluster_id, id, &operation, remittance));
+        check_size(bytes.len() + SIGNATURE_BYTES)?;
+        let remittance_offset = (bytes.len() - remittance.len()) as u32;
+        let digest = hash_bytes("request", &bytes);
+        bytes.extend_from_slice(&signer.sign_digest(&digest).0);
+        Ok(Self { id, digest, operation, bytes: bytes.into(), remittance_offset })
+    }
+
+    /// Parses and hashes a request without copying it.
+    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+        check_size(bytes.len())?;
+        let body = &bytes[..bytes.len().saturating_sub(SIGNATURE_BYTES)];
+        let mut rest = body;
+        let (version, _, id, operation, remittance_length): (
+            u8,
+            Digest,
+            RequestId,
+            Operation,
+            u32,
+        ) = BorshDeserialize::deserialize(&mut rest)?;
+        if version != REQUEST_VERSION {
+            return Err(DecodeError(format!(
+                "request version is {version}, expected {REQUEST_VERSION}"
+            )));
+        }
+        if rest.len() != remittance_length as usize {
+            return Err(DecodeError(format!(
+                "remittance has {} bytes, expected {remittance_length}",
+                rest.len()
+            )));
+        }
+        let remittance_offset = (body.len() - rest.len()) as u32;
+        Ok(Self { id, digest: hash_bytes("request", body), operation, bytes, remittance_offset })
+    }
+
+    /// Returns the encoding.
+    pub fn get_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Returns the opaque remittance information.
+    pub fn get_remittance(&self) -> &[u8] {
+        &self.bytes[self.remittance_offset as usize..self.bytes.len() - SIGNATURE_BYTES]
+    }
+
+    /// Returns the terminal's signature.
+    pub fn get_signature(&self) -> Signature {
+        Signature(*self.bytes.last_chunk().expect("a decoded request ends with a signature"))
+    }
+
+    /// Appends every signature that makes this request valid, approvals included, so that
+    /// execution verifies none. Returns false if the request names another cluster.
+    #[must_use]
+    pub fn add_checks(&self, cluster_id: &Digest, checks: &mut Vec<SignatureCheck>) -> bool {
+        if self.bytes[CLUSTER_ID_RANGE] != cluster_id.0 {
+            return false;
+        }
+        checks.push(SignatureCheck {
+            key: self.id.terminal,
+            digest: self.digest,
+            signature: self.get_signature(),
+        });
+        if let Operation::Consortium(request) = &self.operation {
+            let digest = request.proposal.compute_digest(cluster_id);
+            checks.extend(request.approvals.iter().map(|approval| SignatureCheck {
+                key: approval.key,
+                digest,
+                signature: approval.signature,
+            }));
+        }
+        true
+    }
+}
+
+fn check_size(byte_count: usize) -> Result<(), DecodeError> {
+    if byte_count > MAX_REQUEST_BYTES {
+        return Err(DecodeError(format!(
+            "request has {byte_count} bytes, the limit is {MAX_REQUEST_BYTES}"
+        )));
+    }
+    Ok(())
+}

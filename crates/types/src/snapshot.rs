@@ -1,0 +1,50 @@
+//! Certified snapshots of the replicated state.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlockCertificate, Committee, Digest, Epoch, Height, Signable, SignatureSet, hash_bytes,
+};
+
+/// The largest snapshot chunk.
+pub const MAX_CHUNK_BYTES: usize = 4 * 1024 * 1024;
+
+/// Describes the state after the last block of an epoch.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SnapshotManifest {
+    pub height: Height,
+    pub header_digest: Digest,
+    /// The first epoch that the snapshot does not cover.
+    pub next_epoch: Epoch,
+    /// Each lane's newest executed position.
+    pub lane_positions: Vec<u64>,
+    pub chunk_digests: Vec<Digest>,
+}
+
+impl Signable for SnapshotManifest {
+    const DOMAIN: &'static str = "snapshot";
+}
+
+/// Returns the digest that a manifest lists for `chunk`.
+pub fn hash_chunk(chunk: &[u8]) -> Digest {
+    hash_bytes("chunk", chunk)
+}
+
+/// A manifest with f + 1 signatures, and the certificate of its last block.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SnapshotCertificate {
+    pub manifest: SnapshotManifest,
+    pub signatures: SignatureSet,
+    pub block: BlockCertificate,
+}
+
+impl SnapshotCertificate {
+    /// Verifies both certificates, and that they name the same block.
+    pub fn verify_signatures(&self, committee: &Committee) -> bool {
+        let digest = self.manifest.compute_digest(&committee.cluster_id);
+        self.block.header.compute_digest(&committee.cluster_id) == self.manifest.header_digest
+            && committee.verify_set(digest, &self.signatures, committee.get_weak_quorum())
+            && self.block.verify_signatures(committee)
+    }
+}

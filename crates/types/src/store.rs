@@ -1,0 +1,106 @@
+//! What a replica needs from its disk: an ordered log, and a store for everything else.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    AccountId, Batch, Block, BlockCertificate, EntryPosition, Epoch, Height, Micros, Page,
+    ReplicaId, RequestId, SnapshotCertificate, SnapshotManifest,
+};
+
+/// An entry of the write-ahead log. Records become durable in order, and may repeat.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    Batch(Arc<Batch>),
+    /// Follows the records of its batches.
+    Block(Arc<Block>),
+    /// Follows the record of its block. Certificates are written in order of height.
+    Certificate(BlockCertificate),
+    /// Durable state of one epoch's protocol instance.
+    Consensus {
+        epoch: Epoch,
+        payload: Vec<u8>,
+    },
+    /// Whether this disk is known to lack statements that the replica has signed.
+    Standing {
+        is_rejoining: bool,
+    },
+}
+
+impl Record {
+    /// Returns whether recovery from `snapshot` needs this record. Of the `Standing` records it
+    /// needs only the newest.
+    pub fn is_needed_after(&self, snapshot: &SnapshotManifest) -> bool {
+        match self {
+            Self::Batch(batch) => snapshot
+                .lane_positions
+                .get(usize::from(batch.id.lane))
+                .is_some_and(|&executed| batch.id.position > executed),
+            Self::Block(block) => block.header.height > snapshot.height,
+            Self::Certificate(certificate) => certificate.header.height > snapshot.height,
+            Self::Consensus { epoch, .. } => *epoch >= snapshot.next_epoch,
+            Self::Standing { .. } => true,
+        }
+    }
+}
+
+/// Whose debits and credits a page lists.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PageScope {
+    Account(AccountId),
+    Bank(ReplicaId),
+}
+
+/// What the index knows of a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RequestSearch {
+    Executed(EntryPosition),
+    /// The indexed history covers the whole interval and holds no execution.
+    Absent,
+    /// Part of the interval is pruned, missing or not indexed yet.
+    NotCovered,
+}
+
+/// Certified history and snapshots. Calls may block, so only jobs make them.
+///
+/// A read returns `None` for data that is pruned, missing or damaged. A failed write stops the replica.
+pub trait Store: Send + Sync {
+    /// Reads a block whose certificate has been appended to the log.
+    fn read_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)>;
+
+    /// Reads all batches of a stored block, in execution order.
+    fn read_batches(&self, block: &Block) -> Option<Vec<Arc<Batch>>>;
+
+    /// Finds the execution of `id`, which can only lie in `window` of ledger time.
+    fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch;
+
+    /// Reads the entries that moved money in `scope`, from `start` on. A start at height 0 means
+    /// the oldest retained block. A page never skips a gap in the history.
+    fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page>;
+
+    /// Returns the newest run of heights that should be stored but are missing or damaged.
+    fn find_missing_heights(&self) -> Option<RangeInclusive<Height>>;
+
+    /// Stores a verified block of a missing height.
+    fn fill_history(
+        &self,
+        block: Arc<Block>,
+        certificate: BlockCertificate,
+        batches: Vec<Arc<Batch>>,
+    ) -> io::Result<()>;
+
+    /// Stores one chunk of the snapshot at `height`.
+    fn write_chunk(&self, height: Height, index: u32, chunk: &[u8]) -> io::Result<()>;
+
+    /// Reads one chunk of the snapshot at `height`.
+    fn read_chunk(&self, height: Height, index: u32) -> Option<Bytes>;
+
+    /// Durably makes the snapshot, whose chunks are all written, the starting point of recovery.
+    /// The previous snapshot stays readable; older ones are deleted. An older snapshot than the
+    /// current one is ignored.
+    fn commit_snapshot(&self, certificate: &SnapshotCertificate) -> io::Result<()>;
+}

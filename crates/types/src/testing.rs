@@ -1,0 +1,120 @@
+//! Reproducible clusters for tests and the lab. Their keys are public, so they protect nothing.
+
+use std::sync::Arc;
+
+use crate::{
+    AccountRange, Committee, Digest, Genesis, Hasher, Keyring, Member, Parameters, PublicKey,
+    ReplicaId, Signature, SignatureCheck, SignatureScheme, Signer, hash_bytes, hash_value,
+};
+
+/// A forgeable scheme that costs one hash. It still rejects a signature on another digest or by another key.
+#[derive(Debug, Clone, Copy)]
+pub struct HashScheme;
+
+struct HashSigner(PublicKey);
+
+impl Signer for HashSigner {
+    fn get_public_key(&self) -> PublicKey {
+        self.0
+    }
+
+    fn sign_digest(&self, digest: &Digest) -> Signature {
+        let tag = Hasher::new("").add_bytes(&self.0.0[..16]).add_bytes(&digest.0).finish();
+        let mut signature = [0; 64];
+        signature[..32].copy_from_slice(&tag.0);
+        Signature(signature)
+    }
+}
+
+impl SignatureScheme for HashScheme {
+    fn create_signer(&self, seed: &[u8; 32]) -> Arc<dyn Signer> {
+        Arc::new(HashSigner(PublicKey(hash_bytes("test-key", seed).0)))
+    }
+
+    fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
+        checks
+            .iter()
+            .all(|check| HashSigner(check.key).sign_digest(&check.digest) == check.signature)
+    }
+}
+
+/// Derives the seed of key `index` of `bank`. `role` is `signing`, `transport`, `admin` or `terminal`.
+pub fn derive_seed(role: &str, bank: ReplicaId, index: u32) -> [u8; 32] {
+    hash_value("test-seed", &(role, bank, index)).0
+}
+
+/// A cluster whose keys come from [`derive_seed`].
+#[derive(Clone)]
+pub struct TestCluster {
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+}
+
+impl TestCluster {
+    /// The terminals of each bank in [`Self::new`].
+    pub const TERMINAL_COUNT: u32 = 4;
+    /// The accounts of each bank in [`Self::new`], numbered from 0.
+    pub const ACCOUNT_COUNT: u32 = 8;
+    /// The balance of each account in [`Self::new`].
+    pub const BALANCE: u64 = 1_000_000;
+
+    /// Creates a small cluster with [`HashScheme`] and default parameters.
+    pub fn new(replica_count: usize) -> Self {
+        let members = (0..replica_count as ReplicaId).map(|bank| {
+            create_member(
+                &HashScheme,
+                bank,
+                Self::TERMINAL_COUNT,
+                Self::ACCOUNT_COUNT,
+                Self::BALANCE,
+            )
+        });
+        let genesis = Genesis {
+            name: "test".into(),
+            parameters: Parameters::default(),
+            members: members.collect(),
+        };
+        Self::from_genesis(genesis, Arc::new(HashScheme))
+    }
+
+    /// Wraps a genesis whose members come from [`create_member`].
+    pub fn from_genesis(genesis: Genesis, scheme: Arc<dyn SignatureScheme>) -> Self {
+        Self { committee: Arc::new(genesis.create_committee(scheme)), genesis: Arc::new(genesis) }
+    }
+
+    /// Returns the keyring of replica `own_id`.
+    pub fn create_keyring(&self, own_id: ReplicaId) -> Keyring {
+        Keyring {
+            committee: self.committee.clone(),
+            own_id,
+            signer: self.create_signer("signing", own_id, 0),
+        }
+    }
+
+    /// Returns the signer for the arguments of [`derive_seed`].
+    pub fn create_signer(&self, role: &str, bank: ReplicaId, index: u32) -> Arc<dyn Signer> {
+        self.committee.scheme.create_signer(&derive_seed(role, bank, index))
+    }
+}
+
+/// Creates a member without addresses, with accounts numbered from 0.
+pub fn create_member(
+    scheme: &dyn SignatureScheme,
+    bank: ReplicaId,
+    terminal_count: u32,
+    account_count: u32,
+    balance: u64,
+) -> Member {
+    let derive_key =
+        |role, index| scheme.create_signer(&derive_seed(role, bank, index)).get_public_key();
+    Member {
+        name: format!("bank-{bank}"),
+        signing_key: derive_key("signing", 0),
+        transport_key: derive_key("transport", 0),
+        admin_key: derive_key("admin", 0),
+        peer_address: String::new(),
+        client_address: String::new(),
+        accounts: vec![AccountRange { first_number: 0, count: account_count, balance }],
+        terminals: (0..terminal_count).map(|index| derive_key("terminal", index)).collect(),
+    }
+}
