@@ -60,6 +60,8 @@ pub enum Rejection {
     InvalidArgument,
     #[error("the proposal's approvals have expired")]
     ProposalExpired,
+    #[error("the bank has reached its limit of accounts or keys")]
+    LimitReached,
 }
 
 /// One replica's reason for not answering. The same bytes may still execute until they expire.

@@ -1,0 +1,85 @@
+//! Balances in one dense array, whatever the account numbers are.
+
+use wulan_types::{AccountId, AccountRange, Genesis};
+
+use crate::paged_array::PagedArray;
+use crate::registry::Registry;
+
+/// An [`AccountId`] as one word.
+pub(crate) type AccountKey = u64;
+
+pub(crate) fn pack_account(account: AccountId) -> AccountKey {
+    u64::from(account.bank) << 32 | u64::from(account.number)
+}
+
+/// An existing account, as it was when it was looked up.
+#[derive(Clone, Copy)]
+pub(crate) struct Account {
+    pub index: usize,
+    pub balance: u64,
+    pub genesis_balance: u64,
+}
+
+/// Genesis accounts take the first indexes, and opened accounts follow.
+pub(crate) struct Accounts {
+    /// Each bank's ranges in order of number, with the index of each one's first account.
+    genesis_ranges: Vec<Vec<(AccountRange, usize)>>,
+    genesis_count: usize,
+    /// Each balance minus its genesis balance, wrapping. An untouched account takes no memory.
+    pub balance_offsets: PagedArray<u64>,
+    pub opened: Registry<AccountKey, ()>,
+    pub frozen: Registry<AccountKey, bool>,
+}
+
+impl Accounts {
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        let mut genesis_count = 0;
+        let mut genesis_ranges = Vec::new();
+        for member in &genesis.members {
+            let mut ranges = Vec::new();
+            for range in member.accounts.iter().filter(|range| range.count > 0) {
+                ranges.push((*range, genesis_count));
+                genesis_count += range.count as usize;
+            }
+            ranges.sort_by_key(|(range, _)| range.first_number);
+            genesis_ranges.push(ranges);
+        }
+        Self {
+            genesis_ranges,
+            genesis_count,
+            balance_offsets: PagedArray::default(),
+            opened: Registry::default(),
+            frozen: Registry::default(),
+        }
+    }
+
+    pub fn find_account(&self, account: AccountId) -> Option<Account> {
+        let (index, genesis_balance) = self.find_genesis_account(account).or_else(|| {
+            let (row, ()) = self.opened.find_row(&pack_account(account))?;
+            Some((self.genesis_count + row as usize, 0))
+        })?;
+        let balance = genesis_balance.wrapping_add(self.balance_offsets.get_element(index));
+        Some(Account { index, balance, genesis_balance })
+    }
+
+    fn find_genesis_account(&self, account: AccountId) -> Option<(usize, u64)> {
+        let ranges = self.genesis_ranges.get(usize::from(account.bank))?;
+        let end = ranges.partition_point(|(range, _)| range.first_number <= account.number);
+        let (range, first_index) = ranges.get(end.checked_sub(1)?)?;
+        let offset = account.number - range.first_number;
+        (offset < range.count).then_some((first_index + offset as usize, range.balance))
+    }
+
+    pub fn set_balance(&mut self, account: Account, balance: u64) {
+        self.balance_offsets
+            .set_element(account.index, balance.wrapping_sub(account.genesis_balance));
+    }
+
+    pub fn is_frozen(&self, account: AccountId) -> bool {
+        self.frozen.find_row(&pack_account(account)).is_some_and(|(_, is_frozen)| is_frozen)
+    }
+
+    pub fn count_accounts(&self) -> usize {
+        self.genesis_count + self.opened.get_row_count() as usize
+    }
+}

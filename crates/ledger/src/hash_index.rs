@@ -1,0 +1,56 @@
+//! A hash index that grows in small steps.
+
+use hashbrown::HashTable;
+
+/// A shard grows by itself, so one insertion rehashes at most this fraction of the index.
+const SHARD_COUNT: usize = 64;
+
+/// Maps keyed hashes to row numbers. The caller holds the rows and compares the keys.
+pub(crate) struct HashIndex {
+    /// Pairs of hash bits and row number. With the bits, growth does not read the rows.
+    shards: Box<[HashTable<(u32, u32)>; SHARD_COUNT]>,
+}
+
+impl Default for HashIndex {
+    fn default() -> Self {
+        Self { shards: Box::new([const { HashTable::new() }; SHARD_COUNT]) }
+    }
+}
+
+fn split_hash(hash: u64) -> (usize, u32) {
+    ((hash >> 32) as usize % SHARD_COUNT, hash as u32)
+}
+
+/// `HashTable` uses both the highest and the lowest bits.
+fn widen_hash(bits: u32) -> u64 {
+    u64::from(bits) << 32 | u64::from(bits)
+}
+
+impl HashIndex {
+    /// Returns the first result of `match_row` for a row with this hash.
+    pub fn find_row<T>(&self, hash: u64, match_row: impl Fn(u32) -> Option<T>) -> Option<T> {
+        let (shard, bits) = split_hash(hash);
+        self.shards[shard]
+            .iter_hash(widen_hash(bits))
+            .filter(|entry| entry.0 == bits)
+            .find_map(|entry| match_row(entry.1))
+    }
+
+    pub fn insert_row(&mut self, hash: u64, row: u32) {
+        let (shard, bits) = split_hash(hash);
+        self.shards[shard]
+            .insert_unique(widen_hash(bits), (bits, row), |entry| widen_hash(entry.0));
+    }
+
+    pub fn remove_row(&mut self, hash: u64, row: u32) {
+        let (shard, bits) = split_hash(hash);
+        let entry = self.shards[shard].find_entry(widen_hash(bits), |entry| *entry == (bits, row));
+        if let Ok(entry) = entry {
+            entry.remove();
+        }
+    }
+
+    pub fn count_rows(&self) -> usize {
+        self.shards.iter().map(HashTable::len).sum()
+    }
+}

@@ -1,0 +1,208 @@
+//! Block execution, commit and rollback.
+
+use std::collections::VecDeque;
+
+use wulan_types::{
+    Digest, Entry, Genesis, Height, Micros, Outcome, Parameters, ProtocolRules, PublicKey, Refusal,
+    Rejection, ReplicaId, Request, RequestId,
+};
+
+use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
+use crate::state::{Authority, Role, State, Totals, Undo};
+
+/// The result of one block.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BlockExecution {
+    pub entries: Vec<Entry>,
+    /// Ordered requests that yield no entry and consume no id, by request digest.
+    pub refusals: Vec<(Digest, Refusal)>,
+    pub net_positions: Vec<i128>,
+    /// The rules after this block.
+    pub protocol_rules: ProtocolRules,
+}
+
+/// What an entry replica does with a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Admission {
+    /// Ordering the request yields its receipt. Conflicts and expired requests are new.
+    New,
+    /// This id has executed with this body. The block may be uncommitted.
+    Executed {
+        height: Height,
+    },
+    Refused(Refusal),
+}
+
+/// How a request relates to the key registry and the duplicate table.
+enum IdStatus {
+    Unused { key_row: u32, authority: Authority },
+    Conflict,
+    Executed { height: Height },
+}
+
+struct UncommittedBlock {
+    height: Height,
+    ledger_time: Micros,
+    entry_count: usize,
+    previous_totals: Totals,
+    undo_log: Vec<Undo>,
+}
+
+/// The replicated ledger, with a stack of uncommitted blocks. Reads see those blocks.
+pub struct Ledger {
+    parameters: Parameters,
+    pub(crate) state: State,
+    pub(crate) duplicates: DuplicateTable,
+    uncommitted_blocks: VecDeque<UncommittedBlock>,
+}
+
+impl Ledger {
+    /// Creates the ledger before block 1 of a validated genesis.
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        Self {
+            parameters: genesis.parameters.clone(),
+            state: State::from_genesis(genesis),
+            duplicates: DuplicateTable::default(),
+            uncommitted_blocks: VecDeque::new(),
+        }
+    }
+
+    /// Executes verified requests as an uncommitted block, above all earlier heights.
+    pub fn execute_block<'a>(
+        &mut self,
+        height: Height,
+        ledger_time: Micros,
+        requests: impl Iterator<Item = &'a Request>,
+    ) -> BlockExecution {
+        let previous_totals = self.state.totals.clone();
+        let ledger_time = ledger_time.max(previous_totals.ledger_time);
+        self.state.totals.ledger_time = ledger_time;
+        let requests: Vec<_> = requests.collect();
+        self.state.undo_log.reserve(2 * requests.len());
+        let mut entries = Vec::with_capacity(requests.len());
+        let mut refusals = Vec::new();
+        for request in requests {
+            match self.execute_request(height, request) {
+                Ok(Some(outcome)) => entries.push(Entry {
+                    id: request.id,
+                    request_digest: request.digest,
+                    operation: request.operation.clone(),
+                    outcome,
+                }),
+                Ok(None) => {}
+                Err(refusal) => refusals.push((request.digest, refusal)),
+            }
+        }
+        self.uncommitted_blocks.push_back(UncommittedBlock {
+            height,
+            ledger_time,
+            entry_count: entries.len(),
+            previous_totals,
+            undo_log: std::mem::take(&mut self.state.undo_log),
+        });
+        let totals = &self.state.totals;
+        BlockExecution {
+            entries,
+            refusals,
+            net_positions: totals.banks.iter().map(|bank| bank.net_position).collect(),
+            protocol_rules: totals.protocol_rules.clone(),
+        }
+    }
+
+    /// Returns no outcome for a repeat of an executed request.
+    fn execute_request(
+        &mut self,
+        height: Height,
+        request: &Request,
+    ) -> Result<Option<Outcome>, Refusal> {
+        let (key_row, authority) = match self.classify_request(request)? {
+            IdStatus::Unused { key_row, authority } => (key_row, authority),
+            IdStatus::Conflict => return Ok(Some(Outcome::Rejected(Rejection::Conflict))),
+            IdStatus::Executed { .. } => return Ok(None),
+        };
+        let created_at = request.id.created_at;
+        let window = self.parameters.get_validity_window(created_at);
+        if self.state.totals.ledger_time < *window.start() {
+            return Err(Refusal::TooEarly);
+        }
+        if self.state.totals.ledger_time > *window.end() {
+            return Ok(Some(Outcome::Rejected(Rejection::Expired)));
+        }
+        let fingerprint = get_fingerprint(&request.digest);
+        self.duplicates.insert_execution(Execution { key_row, created_at, height, fingerprint });
+        let result = self.state.apply_operation(authority, &request.operation);
+        Ok(Some(result.unwrap_or_else(Outcome::Rejected)))
+    }
+
+    fn classify_request(&self, request: &Request) -> Result<IdStatus, Refusal> {
+        let (key_row, authority) =
+            self.state.keys.find_row(&request.id.terminal).ok_or(Refusal::UnknownTerminal)?;
+        if request.id.created_at < self.get_horizon() {
+            return Err(Refusal::TooOld);
+        }
+        match self.duplicates.find_execution(key_row, request.id.created_at) {
+            // A revoked terminal still gets the receipt of what it paid before.
+            Some(execution) if execution.fingerprint == get_fingerprint(&request.digest) => {
+                Ok(IdStatus::Executed { height: execution.height })
+            }
+            _ if authority.role == Role::Revoked => Err(Refusal::UnknownTerminal),
+            Some(_) => Ok(IdStatus::Conflict),
+            None => Ok(IdStatus::Unused { key_row, authority }),
+        }
+    }
+
+    /// Commits the oldest uncommitted block.
+    pub fn commit_block(&mut self) {
+        if let Some(block) = self.uncommitted_blocks.pop_front() {
+            let horizon = self.compute_horizon(block.ledger_time);
+            self.duplicates.prune_executions(horizon, block.entry_count);
+        }
+    }
+
+    /// Undoes all uncommitted blocks.
+    pub fn roll_back(&mut self) {
+        while let Some(block) = self.uncommitted_blocks.pop_back() {
+            self.duplicates.remove_executions_from(block.height);
+            self.state.revert_changes(block.undo_log);
+            self.state.totals = block.previous_totals;
+        }
+    }
+
+    /// Classifies a request before it is ordered. The caller checks `TooEarly` by its own clock.
+    pub fn check_admission(&self, request: &Request) -> Admission {
+        match self.classify_request(request) {
+            Ok(IdStatus::Unused { .. } | IdStatus::Conflict) => Admission::New,
+            Ok(IdStatus::Executed { height }) => Admission::Executed { height },
+            Err(refusal) => Admission::Refused(refusal),
+        }
+    }
+
+    /// Returns the height at which `id` executed, if it was created at [`Self::get_horizon`] or later.
+    pub fn find_execution(&self, id: &RequestId) -> Option<Height> {
+        let (key_row, _) = self.state.keys.find_row(&id.terminal)?;
+        let execution = self.duplicates.find_execution(key_row, id.created_at)?;
+        (id.created_at >= self.get_horizon()).then_some(execution.height)
+    }
+
+    /// Returns the oldest creation time that the duplicate table covers.
+    pub fn get_horizon(&self) -> Micros {
+        self.compute_horizon(self.state.totals.ledger_time)
+    }
+
+    fn compute_horizon(&self, ledger_time: Micros) -> Micros {
+        ledger_time
+            .saturating_sub(self.parameters.validity_after_us)
+            .saturating_sub(self.parameters.duplicate_grace_us)
+    }
+
+    /// Returns the bank of an enrolled terminal or an admin key.
+    pub fn get_bank(&self, key: &PublicKey) -> Option<ReplicaId> {
+        let authority = self.state.find_authority(key)?;
+        (authority.role != Role::Revoked).then_some(authority.bank)
+    }
+
+    /// Returns the bank of a key, also after its revocation.
+    pub fn get_owner(&self, key: &PublicKey) -> Option<ReplicaId> {
+        self.state.find_authority(key).map(|authority| authority.bank)
+    }
+}

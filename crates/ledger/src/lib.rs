@@ -1,0 +1,19 @@
+//! The replicated ledger: accounts, keys, administration and the duplicate table.
+//!
+//! Execution is a function of the ordered requests and the ledger time. Every table is a
+//! copy-on-write array in insertion order, which snapshots share, and a local hash index, which
+//! they omit. So the random hash keys never reach an output.
+
+mod accounts;
+mod duplicates;
+mod hash_index;
+mod ledger;
+mod operations;
+mod paged_array;
+mod registry;
+mod snapshot;
+mod state;
+
+pub use ledger::{Admission, BlockExecution, Ledger};
+pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
+pub use snapshot::LedgerSnapshot;

@@ -1,0 +1,186 @@
+//! The rules of each operation. A rejected operation changes nothing.
+
+use std::collections::BTreeSet;
+
+use wulan_types::{
+    AccountId, BankAction, ConsortiumAction, ConsortiumRequest, Operation, Outcome, ProtocolKind,
+    ProtocolRules, PublicKey, Rejection, ReplicaId, Signable, get_quorum,
+};
+
+use crate::accounts::{Account, pack_account};
+use crate::state::{Authority, BankTotals, Role, State, Undo};
+
+/// The most accounts that one bank opens after the genesis. It bounds every member's memory.
+pub const MAX_OPENED_ACCOUNTS: u32 = 20_000_000;
+/// The most keys that one bank enrols after the genesis, revoked ones included.
+pub const MAX_ENROLLED_KEYS: u32 = 1_000_000;
+
+fn require_condition(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
+    if condition { Ok(()) } else { Err(rejection) }
+}
+
+fn increment_count(count: &mut u32, limit: u32) -> Result<(), Rejection> {
+    require_condition(*count < limit, Rejection::LimitReached)?;
+    *count += 1;
+    Ok(())
+}
+
+impl State {
+    pub fn apply_operation(
+        &mut self,
+        authority: Authority,
+        operation: &Operation,
+    ) -> Result<Outcome, Rejection> {
+        match operation {
+            &Operation::Transfer { from, to, amount } => {
+                require_condition(from.bank == authority.bank, Rejection::NotAuthorized)?;
+                self.apply_transfer(from, to, amount).map(|()| Outcome::Settled)
+            }
+            &Operation::Balance { account } => {
+                require_condition(account.bank == authority.bank, Rejection::NotAuthorized)?;
+                Ok(Outcome::Balance(self.get_account(account)?.balance))
+            }
+            _ if authority.role != Role::Admin => Err(Rejection::NotAuthorized),
+            Operation::Bank(action) => {
+                self.apply_bank_action(authority.bank, action).map(|()| Outcome::Applied)
+            }
+            Operation::Consortium(request) => {
+                self.apply_consortium_request(request).map(|()| Outcome::Applied)
+            }
+        }
+    }
+
+    fn get_account(&self, account: AccountId) -> Result<Account, Rejection> {
+        self.accounts.find_account(account).ok_or(Rejection::UnknownAccount)
+    }
+
+    fn get_bank_totals(&mut self, bank: ReplicaId) -> Result<&mut BankTotals, Rejection> {
+        self.totals.banks.get_mut(usize::from(bank)).ok_or(Rejection::InvalidArgument)
+    }
+
+    fn apply_transfer(
+        &mut self,
+        from: AccountId,
+        to: AccountId,
+        amount: u64,
+    ) -> Result<(), Rejection> {
+        require_condition(amount > 0, Rejection::InvalidAmount)?;
+        require_condition(from != to, Rejection::SameAccount)?;
+        let (debited, credited) = (self.get_account(from)?, self.get_account(to)?);
+        let is_frozen = self.accounts.is_frozen(from) || self.accounts.is_frozen(to);
+        require_condition(!is_frozen, Rejection::AccountFrozen)?;
+        let debited_balance =
+            debited.balance.checked_sub(amount).ok_or(Rejection::InsufficientFunds)?;
+        let credited_balance =
+            credited.balance.checked_add(amount).ok_or(Rejection::InvalidAmount)?;
+        if from.bank != to.bank {
+            // An i128 holds the sum of 2^63 maximal transfers.
+            let payer = self.get_bank_totals(from.bank)?;
+            let net_position = payer.net_position - i128::from(amount);
+            let is_within_cap = payer.debit_cap.is_none_or(|cap| net_position >= -i128::from(cap));
+            require_condition(is_within_cap, Rejection::DebitCapExceeded)?;
+            payer.net_position = net_position;
+            self.get_bank_totals(to.bank)?.net_position += i128::from(amount);
+        }
+        self.set_balance(debited, debited_balance);
+        self.set_balance(credited, credited_balance);
+        Ok(())
+    }
+
+    fn apply_bank_action(&mut self, bank: ReplicaId, action: &BankAction) -> Result<(), Rejection> {
+        let undo = match *action {
+            BankAction::OpenAccount { account } => {
+                require_condition(account.bank == bank, Rejection::NotAuthorized)?;
+                require_condition(self.get_account(account).is_err(), Rejection::AlreadyExists)?;
+                let totals = self.get_bank_totals(bank)?;
+                increment_count(&mut totals.opened_account_count, MAX_OPENED_ACCOUNTS)?;
+                Undo::Opened(self.accounts.opened.set_value(pack_account(account), ()))
+            }
+            BankAction::SetFrozen { account, is_frozen } => {
+                require_condition(account.bank == bank, Rejection::NotAuthorized)?;
+                self.get_account(account)?;
+                Undo::Frozen(self.accounts.frozen.set_value(pack_account(account), is_frozen))
+            }
+            BankAction::EnrolTerminal { terminal } => {
+                match self.find_authority(&terminal) {
+                    Some(authority) => require_condition(
+                        authority.bank == bank && authority.role == Role::Revoked,
+                        Rejection::AlreadyExists,
+                    )?,
+                    None => {
+                        let totals = self.get_bank_totals(bank)?;
+                        increment_count(&mut totals.enrolled_key_count, MAX_ENROLLED_KEYS)?;
+                    }
+                }
+                Undo::Key(self.keys.set_value(terminal, Authority { bank, role: Role::Terminal }))
+            }
+            BankAction::RevokeTerminal { terminal } => {
+                let authority = self.find_authority(&terminal).ok_or(Rejection::InvalidArgument)?;
+                let is_own_terminal = authority.bank == bank && authority.role != Role::Admin;
+                require_condition(is_own_terminal, Rejection::NotAuthorized)?;
+                Undo::Key(self.keys.set_value(terminal, Authority { bank, role: Role::Revoked }))
+            }
+        };
+        self.undo_log.push(undo);
+        Ok(())
+    }
+
+    pub fn find_authority(&self, key: &PublicKey) -> Option<Authority> {
+        self.keys.find_row(key).map(|(_, authority)| authority)
+    }
+
+    /// The approvals' signatures were verified with the request's.
+    fn apply_consortium_request(&mut self, request: &ConsortiumRequest) -> Result<(), Rejection> {
+        let approving_banks: BTreeSet<_> = (request.approvals.iter())
+            .filter_map(|approval| self.find_authority(&approval.key))
+            .filter(|authority| authority.role == Role::Admin)
+            .map(|authority| authority.bank)
+            .collect();
+        let has_quorum = approving_banks.len() >= get_quorum(self.totals.banks.len());
+        require_condition(has_quorum, Rejection::InsufficientApprovals)?;
+        let digest = request.proposal.compute_digest(&self.cluster_id);
+        let is_new = self.applied_proposals.find_row(&digest).is_none();
+        require_condition(is_new, Rejection::AlreadyExists)?;
+        let is_current = self.totals.ledger_time <= request.proposal.expires_at;
+        require_condition(is_current, Rejection::ProposalExpired)?;
+        self.apply_consortium_action(&request.proposal.action)?;
+        self.undo_log.push(Undo::Proposal(self.applied_proposals.set_value(digest, ())));
+        Ok(())
+    }
+
+    /// A freeze does not apply here, so that one bank cannot veto the consortium.
+    fn apply_consortium_action(&mut self, action: &ConsortiumAction) -> Result<(), Rejection> {
+        match *action {
+            ConsortiumAction::Issue { account, amount } => {
+                require_condition(amount > 0, Rejection::InvalidAmount)?;
+                let account = self.get_account(account)?;
+                self.totals.supply =
+                    self.totals.supply.checked_add(amount).ok_or(Rejection::InvalidAmount)?;
+                self.set_balance(account, account.balance + amount);
+            }
+            ConsortiumAction::Withdraw { account, amount } => {
+                require_condition(amount > 0, Rejection::InvalidAmount)?;
+                let account = self.get_account(account)?;
+                require_condition(account.balance >= amount, Rejection::InsufficientFunds)?;
+                self.totals.supply -= amount;
+                self.set_balance(account, account.balance - amount);
+            }
+            ConsortiumAction::SetDebitCap { bank, cap } => {
+                self.get_bank_totals(bank)?.debit_cap = cap;
+            }
+            ConsortiumAction::SetProtocolRules(ref rules) => {
+                self.totals.protocol_rules = normalize_rules(rules)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn normalize_rules(rules: &ProtocolRules) -> Result<ProtocolRules, Rejection> {
+    let barred: Vec<_> =
+        ProtocolKind::ALL.into_iter().filter(|protocol| rules.barred.contains(protocol)).collect();
+    let has_protocol = barred.len() < ProtocolKind::ALL.len()
+        && rules.pinned.is_none_or(|protocol| !barred.contains(&protocol));
+    require_condition(has_protocol, Rejection::InvalidArgument)?;
+    Ok(ProtocolRules { pinned: rules.pinned, barred })
+}

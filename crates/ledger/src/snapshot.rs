@@ -1,0 +1,148 @@
+//! Snapshots. A chunk is a sequence of whole [`Item`]s, and the last item is `End`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use wulan_types::{DecodeError, Digest, Genesis, MAX_CHUNK_BYTES, Micros, PublicKey, encode_into};
+
+use crate::Ledger;
+use crate::accounts::AccountKey;
+use crate::duplicates::{Execution, ExecutionLog};
+use crate::paged_array::PagedArray;
+use crate::registry::Rows;
+use crate::state::{Authority, Totals};
+
+/// Exceeds the largest item, which is the totals of 128 banks.
+const MAX_ITEM_BYTES: usize = 8 * 1024;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Item {
+    Key(PublicKey, Authority),
+    OpenedAccount(AccountKey),
+    Frozen(AccountKey, bool),
+    AppliedProposal(Digest),
+    /// The balance offsets of one page that are not zero, by index in the page.
+    Balances {
+        first_index: u64,
+        offsets: Vec<(u8, u64)>,
+    },
+    Execution(Execution),
+    End(Totals),
+}
+
+/// The ledger at one height. It shares unchanged pages with the live ledger.
+pub struct LedgerSnapshot {
+    totals: Totals,
+    horizon: Micros,
+    keys: Rows<PublicKey, Authority>,
+    opened: Rows<AccountKey, ()>,
+    frozen: Rows<AccountKey, bool>,
+    applied_proposals: Rows<Digest, ()>,
+    balance_offsets: PagedArray<u64>,
+    executions: ExecutionLog,
+}
+
+impl LedgerSnapshot {
+    /// Encodes lazily. The bytes depend only on the committed blocks.
+    pub fn encode_chunks(&self) -> impl Iterator<Item = Vec<u8>> {
+        let mut items = self.iterate_items();
+        std::iter::from_fn(move || {
+            let mut chunk = Vec::new();
+            while chunk.len() + MAX_ITEM_BYTES <= MAX_CHUNK_BYTES
+                && let Some(item) = items.next()
+            {
+                encode_into(&mut chunk, &item);
+            }
+            (!chunk.is_empty()).then_some(chunk)
+        })
+    }
+
+    /// Omits zero offsets and expired ids, whose presence in memory depends on local history.
+    fn iterate_items(&self) -> impl Iterator<Item = Item> {
+        let balances = self.balance_offsets.iterate_pages().filter_map(|(first_index, page)| {
+            let offsets: Vec<_> =
+                (0..).zip(*page).filter(|&(_, offset): &(u8, u64)| offset != 0).collect();
+            (!offsets.is_empty())
+                .then_some(Item::Balances { first_index: first_index as u64, offsets })
+        });
+        let executions = (self.executions.iterate_executions())
+            .filter(|execution| execution.created_at >= self.horizon)
+            .map(|execution| Item::Execution(*execution));
+        (self.keys.iterate_rows().map(|(key, authority)| Item::Key(key, authority)))
+            .chain(self.opened.iterate_rows().map(|(key, ())| Item::OpenedAccount(key)))
+            .chain(self.frozen.iterate_rows().map(|(key, is_frozen)| Item::Frozen(key, is_frozen)))
+            .chain(self.applied_proposals.iterate_rows().map(|row| Item::AppliedProposal(row.0)))
+            .chain(balances)
+            .chain(executions)
+            .chain([Item::End(self.totals.clone())])
+    }
+}
+
+impl Ledger {
+    /// Captures the state. The caller has committed or rolled back every block.
+    pub fn create_snapshot(&self) -> LedgerSnapshot {
+        let state = &self.state;
+        LedgerSnapshot {
+            totals: state.totals.clone(),
+            horizon: self.get_horizon(),
+            keys: state.keys.share_rows(),
+            opened: state.accounts.opened.share_rows(),
+            frozen: state.accounts.frozen.share_rows(),
+            applied_proposals: state.applied_proposals.share_rows(),
+            balance_offsets: state.accounts.balance_offsets.clone(),
+            executions: self.duplicates.share_log(),
+        }
+    }
+
+    /// Rebuilds a ledger from the chunks of a certified snapshot. It reads no chunk after the last.
+    pub fn restore(
+        genesis: &Genesis,
+        chunks: impl Iterator<Item = Bytes>,
+    ) -> Result<Self, DecodeError> {
+        let mut ledger = Self::from_genesis(genesis);
+        for chunk in chunks {
+            let mut rest = &chunk[..];
+            while !rest.is_empty() {
+                let item = Item::deserialize(&mut rest)?;
+                let is_last = matches!(item, Item::End(_));
+                ledger.restore_item(item)?;
+                if is_last {
+                    return Ok(ledger);
+                }
+            }
+        }
+        Err(DecodeError("the ledger snapshot lacks its last chunk".into()))
+    }
+
+    fn restore_item(&mut self, item: Item) -> Result<(), DecodeError> {
+        let state = &mut self.state;
+        match item {
+            Item::Key(key, authority) => _ = state.keys.set_value(key, authority),
+            Item::OpenedAccount(key) => _ = state.accounts.opened.set_value(key, ()),
+            Item::Frozen(key, is_frozen) => _ = state.accounts.frozen.set_value(key, is_frozen),
+            Item::AppliedProposal(digest) => _ = state.applied_proposals.set_value(digest, ()),
+            Item::Balances { first_index, offsets } => {
+                for (index_in_page, offset) in offsets {
+                    let index = (first_index as usize).saturating_add(index_in_page.into());
+                    let account_count = state.accounts.count_accounts();
+                    if index >= account_count {
+                        return Err(DecodeError(format!(
+                            "account index is {index}, expected less than {account_count}"
+                        )));
+                    }
+                    state.accounts.balance_offsets.set_element(index, offset);
+                }
+            }
+            Item::Execution(execution) => self.duplicates.insert_execution(execution),
+            Item::End(totals) => {
+                let (bank_count, expected_count) = (totals.banks.len(), state.totals.banks.len());
+                if bank_count != expected_count {
+                    return Err(DecodeError(format!(
+                        "the ledger snapshot has {bank_count} banks, expected {expected_count}"
+                    )));
+                }
+                state.totals = totals;
+            }
+        }
+        Ok(())
+    }
+}
