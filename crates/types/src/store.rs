@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    AccountId, Batch, Block, BlockCertificate, EntryPosition, Epoch, Height, Micros, Page,
+    AccountId, Batch, BatchId, Block, BlockCertificate, EntryPosition, Epoch, Height, Micros, Page,
     ReplicaId, RequestId, SnapshotCertificate, SnapshotManifest,
 };
 
@@ -72,8 +72,8 @@ pub trait Store: Send + Sync {
     /// Reads a block whose certificate has been appended to the log.
     fn read_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)>;
 
-    /// Reads all batches of a stored block, in execution order.
-    fn read_batches(&self, block: &Block) -> Option<Vec<Arc<Batch>>>;
+    /// Reads one batch that the stored block at `height` executed.
+    fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>>;
 
     /// Finds the execution of `id`, which can only lie in `window` of ledger time.
     fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch;
