@@ -1,0 +1,260 @@
+//! Runs the traffic of a cluster over real links, and prints delays and CPU cost.
+//!
+//! Every replica broadcasts batches and small votes on an open-loop schedule. The delay of a
+//! message counts from when it was due. `docs/links.md` shows the commands.
+
+use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use clap::Parser;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use wulan_network::{
+    LinkConditions, Network, NetworkConfig, NetworkOptions, Outgoing, Peer, PeerConditions,
+    Priority, Receiver, tls,
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const VOTE_BYTES: usize = 200;
+const CONNECT_US: u64 = 1_000_000;
+const DRAIN_US: u64 = 1_500_000;
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 31)]
+    replicas: u16,
+    /// Batch bytes that each replica sends to all peers together, in MB/s.
+    #[arg(long, default_value_t = 60.0)]
+    rate: f64,
+    #[arg(long, default_value_t = 10_000)]
+    batch_interval_us: u64,
+    #[arg(long, default_value_t = 2_500)]
+    vote_interval_us: u64,
+    #[arg(long, default_value_t = 2)]
+    warm_up_seconds: u64,
+    #[arg(long, default_value_t = 5)]
+    seconds: u64,
+    /// Emulated round trip. Jitter is 5% of it.
+    #[arg(long, default_value_t = 0)]
+    round_trip_ms: u64,
+    /// Another emulated round trip for the warm-up, to measure a jump.
+    #[arg(long)]
+    warm_up_round_trip_ms: Option<u64>,
+    #[arg(long, default_value_t = 0.0)]
+    loss_percent: f64,
+    #[arg(long)]
+    bandwidth_mbit: Option<u32>,
+    /// A line of the `[network]` table, such as `packet_bytes=9000`. Repeatable.
+    #[arg(long = "option")]
+    options: Vec<String>,
+    /// Runs replica i on host i modulo their number. Without it, all run here on loopback.
+    #[arg(long, value_delimiter = ',', requires = "start_time")]
+    hosts: Vec<String>,
+    #[arg(long, default_value_t = 0)]
+    host_index: usize,
+    #[arg(long, default_value_t = 7_000)]
+    first_port: u16,
+    /// Common start in Unix seconds.
+    #[arg(long)]
+    start_time: Option<u64>,
+}
+
+impl Arguments {
+    fn get_batch_bytes(&self) -> usize {
+        (self.rate * self.batch_interval_us as f64 / f64::from(self.replicas - 1)) as usize
+    }
+
+    fn get_address(&self, index: u16) -> Result<SocketAddr> {
+        if self.hosts.is_empty() {
+            return Ok(UdpSocket::bind("127.0.0.1:0")?.local_addr()?);
+        }
+        let host = self.hosts[usize::from(index) % self.hosts.len()].as_str();
+        (host, self.first_port + index).to_socket_addrs()?.next().context("host has no address")
+    }
+
+    fn create_conditions(&self, round_trip_ms: u64) -> LinkConditions {
+        let peer = PeerConditions {
+            delay_us: round_trip_ms * 500,
+            jitter_us: round_trip_ms * 25,
+            loss_ppm: (self.loss_percent * 10_000.0) as u32,
+        };
+        let peers = vec![peer; self.replicas.into()];
+        LinkConditions { peers, bandwidth_mbit: self.bandwidth_mbit, isolated: false }
+    }
+}
+
+fn get_unix_time_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
+
+fn sleep_until(time_us: u64) {
+    thread::sleep(Duration::from_micros(time_us.saturating_sub(get_unix_time_us())));
+}
+
+fn get_cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+/// Records the delay of each message that was due in `window`, by sender: votes, then batches.
+struct Recorder {
+    window: std::ops::Range<u64>,
+    delays: Vec<Mutex<[Vec<i64>; 2]>>,
+    connection_count: AtomicU64,
+}
+
+impl Receiver for Recorder {
+    fn handle_message(&self, from: u16, message: Bytes) {
+        let due_at = message.first_chunk().copied().map_or(0, u64::from_le_bytes);
+        if self.window.contains(&due_at) {
+            let delay = get_unix_time_us() as i64 - due_at as i64;
+            let kind = usize::from(message.len() > VOTE_BYTES);
+            self.delays[usize::from(from)].lock()[kind].push(delay);
+        }
+    }
+
+    fn handle_connected(&self, _peer: u16) {
+        self.connection_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+fn send_traffic(arguments: &Arguments, network: &Network, start: u64, end: u64) {
+    let mut filler = vec![0; arguments.get_batch_bytes()];
+    rand::fill(&mut filler[..]);
+    let mut streams = [
+        (Priority::Control, arguments.vote_interval_us, VOTE_BYTES),
+        (Priority::Batch, arguments.batch_interval_us, filler.len()),
+    ]
+    .map(|stream| (start + rand::random_range(0..stream.1), stream));
+    while let Some(now) = streams.iter().map(|stream| stream.0).min().filter(|due| *due < end) {
+        sleep_until(now);
+        let mut messages = Vec::new();
+        for (due_at, (priority, interval, length)) in &mut streams {
+            while *due_at <= get_unix_time_us().min(end) {
+                let message = [&due_at.to_le_bytes(), &filler[8..*length]].concat().into();
+                let recipients = (0..arguments.replicas).collect();
+                messages.push(Outgoing { recipients, priority: *priority, message });
+                *due_at += *interval;
+            }
+        }
+        network.send(messages);
+    }
+}
+
+/// Formats the delays above each link's base. On one machine the base is the emulated delay.
+/// Between machines, whose clocks differ, it is the link's fastest vote.
+fn format_delays(arguments: &Arguments, recorders: &[Arc<Recorder>], kind: usize) -> String {
+    let mut delays = Vec::new();
+    for link in recorders.iter().flat_map(|recorder| &recorder.delays) {
+        let link = link.lock();
+        let base = match link[0].iter().min() {
+            Some(minimum) if !arguments.hosts.is_empty() => *minimum,
+            _ => arguments.round_trip_ms as i64 * 500,
+        };
+        delays.extend(link[kind].iter().map(|delay| delay - base));
+    }
+    delays.sort_unstable();
+    let interval = [arguments.vote_interval_us, arguments.batch_interval_us][kind];
+    let link_count = recorders.len() as f64 * f64::from(arguments.replicas - 1);
+    let expected_count = link_count * (arguments.seconds * 1_000_000) as f64 / interval as f64;
+    // A message that never arrived is infinitely late.
+    let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|quantile| {
+        delays.get((expected_count * quantile) as usize).map_or(f64::INFINITY, |d| *d as f64 / 1e3)
+    });
+    format!("{p50:.1}/{p99:.1}/{p999:.1} ms ({:.1}%)", 100.0 * delays.len() as f64 / expected_count)
+}
+
+fn start_replicas(
+    arguments: &Arguments,
+    window: std::ops::Range<u64>,
+) -> Result<(Vec<Network>, Vec<Arc<Recorder>>)> {
+    let options: NetworkOptions = toml::from_str(&arguments.options.join("\n"))?;
+    let create_secret = |index: u16| std::array::from_fn(|i| index.to_le_bytes()[i % 2]);
+    let mut peers: Vec<Peer> = Vec::new();
+    while let index = peers.len() as u16
+        && index < arguments.replicas
+    {
+        let address = arguments.get_address(index)?;
+        if peers.iter().all(|peer| peer.address != address) {
+            let transport_key = tls::derive_transport_key(&create_secret(index))?;
+            peers.push(Peer { address, transport_key });
+        }
+    }
+    let (mut networks, mut recorders) = (Vec::new(), Vec::new());
+    let indexes = (0..arguments.replicas).skip(arguments.host_index);
+    for own_index in indexes.step_by(arguments.hosts.len().max(1)) {
+        let config = NetworkConfig {
+            own_index,
+            cluster_id: [0; 32],
+            transport_secret: create_secret(own_index),
+            listen_address: peers[usize::from(own_index)].address,
+            peers: peers.clone(),
+            options: options.clone(),
+        };
+        let delays = peers.iter().map(|_| Mutex::default()).collect();
+        let recorder = Recorder { window: window.clone(), delays, connection_count: 0.into() };
+        let recorder = Arc::new(recorder);
+        networks.push(Network::start(config, recorder.clone())?);
+        recorders.push(recorder);
+    }
+    Ok((networks, recorders))
+}
+
+/// Returns the process's CPU seconds, and the bytes and retransmissions of all links.
+fn read_counters(networks: &[Network]) -> [f64; 3] {
+    let links: Vec<_> = networks.iter().flat_map(Network::get_link_statistics).collect();
+    let sent_bytes: u64 = links.iter().map(|link| link.sent_bytes).sum();
+    let retransmission_count: u64 = links.iter().map(|link| link.retransmission_count).sum();
+    [get_cpu_seconds(), sent_bytes as f64, retransmission_count as f64]
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    anyhow::ensure!(
+        arguments.replicas > 1 && arguments.get_batch_bytes() > VOTE_BYTES,
+        "expected 2 or more replicas and batches of more than {VOTE_BYTES} bytes"
+    );
+    let start = arguments.start_time.map_or_else(get_unix_time_us, |s| s * 1_000_000) + CONNECT_US;
+    let window_start = start + arguments.warm_up_seconds * 1_000_000;
+    let end = window_start + arguments.seconds * 1_000_000;
+    let (networks, recorders) = start_replicas(&arguments, window_start..end)?;
+    let set_round_trip = |round_trip_ms| {
+        let conditions = arguments.create_conditions(round_trip_ms);
+        networks.iter().for_each(|network| network.set_link_conditions(conditions.clone()));
+    };
+    set_round_trip(arguments.warm_up_round_trip_ms.unwrap_or(arguments.round_trip_ms));
+    let (before, after) = thread::scope(|scope| {
+        for network in &networks {
+            scope.spawn(|| send_traffic(&arguments, network, start, end));
+        }
+        sleep_until(window_start);
+        set_round_trip(arguments.round_trip_ms);
+        let before = read_counters(&networks);
+        sleep_until(end);
+        (before, read_counters(&networks))
+    });
+    sleep_until(end + DRAIN_US);
+
+    let replica_seconds = (networks.len() as u64 * arguments.seconds) as f64;
+    let [cores, sent_rate, retransmission_rate] =
+        std::array::from_fn(|index| (after[index] - before[index]) / replica_seconds);
+    let connection_count: u64 =
+        recorders.iter().map(|recorder| recorder.connection_count.load(Ordering::Relaxed)).sum();
+    println!(
+        "votes {} batches {} | {cores:.2} cores {:.2} us/KB | sent {:.0} MB/s, \
+         {retransmission_rate:.0} retransmissions/s, {} reconnections",
+        format_delays(&arguments, &recorders, 0),
+        format_delays(&arguments, &recorders, 1),
+        cores * 1e3 / arguments.rate,
+        sent_rate / 1e6,
+        connection_count.saturating_sub(networks.len() as u64 * u64::from(arguments.replicas - 1)),
+    );
+    Ok(())
+}

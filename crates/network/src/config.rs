@@ -1,0 +1,153 @@
+//! Configuration and start-up errors.
+
+use std::collections::HashSet;
+use std::fmt::Display;
+use std::io;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+/// The smallest UDP payload that QUIC allows.
+const MIN_PACKET_BYTES: u16 = 1_200;
+/// quinn encodes the length of a handshake packet in 14 bits.
+const MAX_QUIC_PACKET_BYTES: u16 = 16_383;
+pub(crate) const MAX_PACKET_BYTES: u16 = 65_000;
+
+/// A member of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub address: SocketAddr,
+    /// The pinned Ed25519 public key.
+    pub transport_key: [u8; 32],
+}
+
+/// Everything that [`Network::start`](crate::Network::start) needs.
+#[derive(Clone)]
+pub struct NetworkConfig {
+    pub own_index: u16,
+    pub cluster_id: [u8; 32],
+    /// The Ed25519 seed of `peers[own_index].transport_key`.
+    pub transport_secret: [u8; 32],
+    pub listen_address: SocketAddr,
+    /// All replicas by index, including this one.
+    pub peers: Vec<Peer>,
+    pub options: NetworkOptions,
+}
+
+/// How messages travel. `journal/transport.md` compares the choices.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Transport {
+    /// A QUIC handshake, then UDP packets encrypted with keys exported from its TLS session.
+    #[default]
+    Udp,
+    /// The same link protocol inside QUIC datagrams, so that every packet is standard QUIC.
+    /// It is off because it costs more CPU. Use it behind a firewall that passes only QUIC.
+    Quic,
+}
+
+/// The `[network]` table of `config.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkOptions {
+    /// Largest UDP payload. Every path must carry it without fragmentation.
+    pub packet_bytes: u16,
+    /// Number of threads that share the peers.
+    pub thread_count: usize,
+    pub transport: Transport,
+    /// Whether lossy links add parity shards and repeat small messages.
+    pub redundancy: bool,
+    /// A busy thread polls its socket at this interval instead of waking for every packet.
+    pub poll_interval_us: u64,
+    /// Limit on the unsent bytes of each peer and priority.
+    pub queue_bytes: usize,
+    /// Limit on the rate of each link, enforced by both ends.
+    pub max_link_mbit: u32,
+    /// Requested size of each kernel socket buffer.
+    pub socket_buffer_bytes: usize,
+}
+
+impl Default for NetworkOptions {
+    fn default() -> Self {
+        Self {
+            packet_bytes: 1_450,
+            thread_count: 1,
+            transport: Transport::default(),
+            redundancy: true,
+            poll_interval_us: 250,
+            queue_bytes: 32 << 20,
+            max_link_mbit: 1_000,
+            socket_buffer_bytes: 32 << 20,
+        }
+    }
+}
+
+impl NetworkOptions {
+    /// Checks that every option is within its range.
+    pub fn validate(&self) -> Result<(), NetworkError> {
+        let max_packet_bytes = match self.transport {
+            Transport::Quic => MAX_QUIC_PACKET_BYTES,
+            _ => MAX_PACKET_BYTES,
+        };
+        let max_thread_count = if cfg!(target_os = "linux") { 64 } else { 1 };
+        check_range("packet_bytes", self.packet_bytes, MIN_PACKET_BYTES..=max_packet_bytes)?;
+        check_range("thread_count", self.thread_count, 1..=max_thread_count)?;
+        check_range("poll_interval_us", self.poll_interval_us, 0..=10_000)?;
+        check_range("queue_bytes", self.queue_bytes, 1 << 16..=1 << 30)?;
+        check_range("max_link_mbit", self.max_link_mbit, 10..=100_000)?;
+        check_range("socket_buffer_bytes", self.socket_buffer_bytes, 1 << 16..=1 << 29)
+    }
+
+    /// Returns `max_link_mbit` in bytes per second.
+    pub(crate) fn get_max_link_rate(&self) -> f64 {
+        f64::from(self.max_link_mbit) * 125_000.0
+    }
+}
+
+impl NetworkConfig {
+    pub(crate) fn validate(&self) -> Result<(), NetworkError> {
+        self.options.validate()?;
+        check_range("the number of peers", self.peers.len(), 1..=usize::from(u16::MAX))?;
+        check_range("own_index", usize::from(self.own_index), 0..=self.peers.len() - 1)?;
+        let mut keys = HashSet::new();
+        match self.peers.iter().position(|peer| !keys.insert(peer.transport_key)) {
+            Some(index) => Err(NetworkError::InvalidConfig(format!(
+                "the transport_key of peer {index} is also the key of another peer"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the other replicas with their indexes.
+    pub(crate) fn list_remote_peers(&self) -> impl Iterator<Item = (u16, &Peer)> {
+        (0..=u16::MAX).zip(&self.peers).filter(|(index, _)| *index != self.own_index)
+    }
+}
+
+fn check_range<T: PartialOrd + Display>(
+    name: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), NetworkError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    let (start, end) = range.into_inner();
+    Err(NetworkError::InvalidConfig(format!("{name} is {value}, expected {start} to {end}")))
+}
+
+/// Why the network or a TLS configuration could not be created.
+#[derive(Debug, thiserror::Error)]
+pub enum NetworkError {
+    #[error("invalid network configuration: {0}")]
+    InvalidConfig(String),
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("cannot start a network thread: {0}")]
+    Thread(io::Error),
+    #[error("cannot configure TLS: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("cannot create the TLS certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+}

@@ -1,0 +1,108 @@
+//! The link emulator: delays, drops and rate-limits the packets that this replica sends.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+use crate::Micros;
+
+/// The emulated bottleneck drops packets that would queue for longer than this.
+const BOTTLENECK_QUEUE_NS: u64 = 50_000_000;
+
+/// Conditions of the packets that this replica sends to one peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PeerConditions {
+    /// One-way delay.
+    pub delay_us: u64,
+    /// A uniformly random extra delay of up to this much. Packets keep their order.
+    pub jitter_us: u64,
+    /// Independent loss of each packet, in parts per million.
+    pub loss_ppm: u32,
+}
+
+/// Emulated conditions of all links of one replica. The default changes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinkConditions {
+    /// By replica index. A missing entry means no delay and no loss.
+    pub peers: Vec<PeerConditions>,
+    /// Limit on what this replica sends to all peers together.
+    pub bandwidth_mbit: Option<u32>,
+    /// Drops everything that this replica sends or receives.
+    pub isolated: bool,
+}
+
+/// The drop-tail queue that all links of a replica share under `bandwidth_mbit`.
+#[derive(Default)]
+pub(crate) struct Bottleneck {
+    idle_at_ns: AtomicU64,
+}
+
+impl Bottleneck {
+    /// Returns when the packet leaves the queue, or `None` if the queue is full.
+    fn enqueue_packet(&self, now: Micros, bytes: usize, bandwidth_mbit: u32) -> Option<Micros> {
+        let now_ns = now * 1_000;
+        let duration_ns = (bytes as u64 * 8_000).checked_div(u64::from(bandwidth_mbit))?;
+        let get_end = |idle_at_ns: u64| idle_at_ns.max(now_ns) + duration_ns;
+        let idle_at_ns = self.idle_at_ns.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |at| {
+            (at <= now_ns + BOTTLENECK_QUEUE_NS).then(|| get_end(at))
+        });
+        idle_at_ns.ok().map(|at| get_end(at) / 1_000)
+    }
+}
+
+/// The emulated path to one peer.
+pub(crate) struct EmulatedPath {
+    peer_index: u16,
+    conditions: PeerConditions,
+    bandwidth_mbit: Option<u32>,
+    isolated: bool,
+    random: SmallRng,
+}
+
+impl EmulatedPath {
+    pub fn new(peer_index: u16, seed: u64) -> Self {
+        Self {
+            peer_index,
+            conditions: PeerConditions::default(),
+            bandwidth_mbit: None,
+            isolated: false,
+            random: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn set_conditions(&mut self, conditions: &LinkConditions) {
+        let peer_conditions = conditions.peers.get(usize::from(self.peer_index));
+        self.conditions = peer_conditions.copied().unwrap_or_default();
+        self.bandwidth_mbit = conditions.bandwidth_mbit;
+        self.isolated = conditions.isolated;
+    }
+
+    /// Returns when a packet of `bytes` leaves the bottleneck, or `None` if it is lost.
+    pub fn admit_packet(
+        &mut self,
+        now: Micros,
+        bytes: usize,
+        bottleneck: &Bottleneck,
+    ) -> Option<Micros> {
+        if self.isolated {
+            return None;
+        }
+        let departure = match self.bandwidth_mbit {
+            Some(bandwidth_mbit) => bottleneck.enqueue_packet(now, bytes, bandwidth_mbit)?,
+            None => now,
+        };
+        let loss_ppm = self.conditions.loss_ppm;
+        let is_lost = loss_ppm > 0 && self.random.random_range(0..1_000_000) < loss_ppm;
+        (!is_lost).then_some(departure)
+    }
+
+    /// Draws the delay, including jitter, of packets that are sent together.
+    pub fn draw_delay(&mut self) -> Micros {
+        let jitter = self.random.random_range(0..=self.conditions.jitter_us);
+        self.conditions.delay_us.saturating_add(jitter)
+    }
+}

@@ -1,0 +1,27 @@
+//! Authenticated links between replicas, and the link emulator.
+//!
+//! Messages are reliable while a link is connected, unordered, and delivered at most once.
+//! `docs/links.md` describes the protocol and its options.
+
+mod config;
+mod emulator;
+mod erasure;
+mod link;
+mod message;
+mod network;
+mod quic;
+mod statistics;
+pub mod tls;
+mod token_bucket;
+
+pub use config::{NetworkConfig, NetworkError, NetworkOptions, Peer, Transport};
+pub use emulator::{LinkConditions, PeerConditions};
+pub use message::{MAX_MESSAGE_BYTES, Outgoing, Priority, Receiver};
+pub use network::Network;
+pub use statistics::LinkStatistics;
+
+/// A duration, or the time since the network started, in microseconds.
+type Micros = u64;
+
+const MILLISECOND: Micros = 1_000;
+const SECOND: Micros = 1_000_000;

@@ -1,0 +1,230 @@
+//! The link protocol of one connection, without I/O: reliable, unordered messages over lossy,
+//! already authenticated packets.
+
+mod congestion;
+mod payload;
+mod reassembly;
+mod received_packets;
+mod redundancy;
+mod send_queue;
+mod sent_packets;
+mod transmit;
+mod wire;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use self::congestion::RateController;
+pub use self::payload::Payload;
+use self::reassembly::Reassembler;
+use self::received_packets::ReceivedPackets;
+use self::redundancy::LossEstimator;
+use self::send_queue::SendQueue;
+use self::sent_packets::{PacketOutcome, SentPackets};
+use self::wire::{Ack, Frame};
+use crate::token_bucket::TokenBucket;
+use crate::{LinkStatistics, MAX_MESSAGE_BYTES, MILLISECOND, Micros, Priority, SECOND};
+
+/// Limit on the undelivered bytes of each priority that a sender may have begun to send.
+const WINDOW_BYTES: usize = MAX_MESSAGE_BYTES + (4 << 20);
+/// Limit on the span of the ids of those messages.
+const WINDOW_MESSAGES: usize = 1 << 14;
+const MIN_ACK_DELAY: Micros = 4 * MILLISECOND;
+const MAX_ACK_DELAY: Micros = 20 * MILLISECOND;
+/// A longer gap between acks is an outage or a new route, and not evidence of congestion.
+const OUTAGE_GAP: Micros = 150 * MILLISECOND;
+/// The link has failed when a packet is neither acknowledged nor overtaken for this long.
+const FAILURE_TIMEOUT: Micros = 3 * SECOND;
+/// Charged to the receive rate limit for each delivery, to bound the rate of tiny messages.
+const DELIVERY_COST_BYTES: usize = 1_024;
+
+/// Why a link must be closed.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LinkError {
+    #[error("a frame is truncated")]
+    TruncatedFrame,
+    #[error("frame type {0} is unknown")]
+    UnknownFrameType(u8),
+    #[error("an ack covers packets that were not sent")]
+    InvalidAck,
+    #[error("a shard of message {id} has an invalid length or index")]
+    InvalidShard { id: u32 },
+    #[error("message {id} exceeds the receive window")]
+    WindowExceeded { id: u32 },
+    #[error("no packet was acknowledged for {FAILURE_TIMEOUT} microseconds")]
+    Timeout,
+}
+
+#[derive(Clone, Copy)]
+pub struct LinkConfig {
+    /// Bytes of frames that fit in one packet.
+    pub packet_capacity: usize,
+    pub queue_bytes: usize,
+    /// Bytes per second.
+    pub max_rate: f64,
+    pub redundancy: bool,
+}
+
+pub struct Link {
+    config: LinkConfig,
+    /// Both arrays are indexed by priority.
+    queues: [SendQueue; 3],
+    reassemblers: [Reassembler; 3],
+    sent: SentPackets,
+    received: ReceivedPackets,
+    outcomes: Vec<PacketOutcome>,
+    loss: LossEstimator,
+    controller: RateController,
+    pacer: TokenBucket,
+    receive_limiter: TokenBucket,
+    acknowledged_at: Micros,
+    ping_deadline: Micros,
+    /// Priorities that dropped a message and have not drained since.
+    has_overflowed: [bool; 3],
+    sent_bytes: u64,
+    retransmission_count: u64,
+}
+
+impl Link {
+    /// Creates a link. `round_trip` is the handshake's measurement.
+    pub fn new(now: Micros, config: LinkConfig, round_trip: Micros) -> Self {
+        Self {
+            config,
+            queues: Default::default(),
+            reassemblers: Default::default(),
+            sent: SentPackets::new(round_trip.max(1)),
+            received: ReceivedPackets::default(),
+            outcomes: Vec::new(),
+            loss: LossEstimator::default(),
+            controller: RateController::new(now, config.max_rate),
+            pacer: TokenBucket::new(),
+            receive_limiter: TokenBucket::new(),
+            acknowledged_at: now,
+            ping_deadline: now,
+            has_overflowed: [false; 3],
+            sent_bytes: 0,
+            retransmission_count: 0,
+        }
+    }
+
+    /// Queues a message, or drops it if the queue of `priority` is full.
+    pub fn push_message(&mut self, priority: Priority, payload: &Arc<Payload>) {
+        let queue = &mut self.queues[priority as usize];
+        if queue.get_waiting_bytes() < self.config.queue_bytes {
+            queue.push_message(Arc::clone(payload));
+        } else {
+            self.record_overflow(priority);
+        }
+    }
+
+    /// Records that a message of `priority` was dropped.
+    pub fn record_overflow(&mut self, priority: Priority) {
+        self.has_overflowed[priority as usize] = true;
+    }
+
+    /// Returns true once after a queue that overflowed has drained to half its limit.
+    pub fn take_overflow_recovery(&mut self) -> bool {
+        let mut has_recovered = false;
+        for (queue, has_overflowed) in self.queues.iter().zip(&mut self.has_overflowed) {
+            if queue.get_waiting_bytes() <= self.config.queue_bytes / 2 {
+                has_recovered |= std::mem::take(has_overflowed);
+            }
+        }
+        has_recovered
+    }
+
+    /// Processes the frames of packet `number`, and passes completed messages to `deliver`.
+    pub fn handle_packet(
+        &mut self,
+        now: Micros,
+        number: u64,
+        mut frames: &[u8],
+        mut deliver: impl FnMut(Bytes),
+    ) -> Result<(), LinkError> {
+        // The margin keeps a correct sender at `max_rate` clear of the limit.
+        self.receive_limiter.refill(now, 1.25 * self.config.max_rate, self.config.max_rate);
+        if self.receive_limiter.get_tokens() < 0.0 || !self.received.insert_packet(now, number) {
+            return Ok(());
+        }
+        self.receive_limiter.spend(frames.len());
+        let mut needs_ack = false;
+        while !frames.is_empty() {
+            let frame = Frame::decode(&mut frames)?;
+            needs_ack |= !matches!(frame, Frame::Ack(_));
+            if let Some(message) = self.handle_frame(now, frame)? {
+                self.receive_limiter.spend(DELIVERY_COST_BYTES);
+                deliver(message);
+            }
+        }
+        if needs_ack {
+            let max_delay = (self.sent.get_round_trip() / 4).clamp(MIN_ACK_DELAY, MAX_ACK_DELAY);
+            self.received.schedule_ack(now, max_delay);
+        }
+        Ok(())
+    }
+
+    /// Returns the time since the peer last acknowledged a new packet.
+    pub fn get_silence_duration(&self, now: Micros) -> Micros {
+        now - self.acknowledged_at
+    }
+
+    /// Fails if the peer has stopped acknowledging, which also bounds the tracked packets.
+    pub fn check_timeout(&self, now: Micros) -> Result<(), LinkError> {
+        match self.sent.get_oldest_send_time() {
+            Some(sent_at) if now - sent_at > FAILURE_TIMEOUT => Err(LinkError::Timeout),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn get_statistics(&self) -> LinkStatistics {
+        LinkStatistics {
+            connected: true,
+            round_trip_us: self.sent.get_round_trip(),
+            loss_ppm: (self.loss.get_loss() * 1e6) as u32,
+            queued_bytes: self.queues.iter().map(|queue| queue.get_waiting_bytes() as u64).sum(),
+            sent_bytes: self.sent_bytes,
+            retransmission_count: self.retransmission_count,
+            rate_limit: self.controller.get_rate() as u64,
+        }
+    }
+
+    fn handle_frame(&mut self, now: Micros, frame: Frame<'_>) -> Result<Option<Bytes>, LinkError> {
+        match frame {
+            Frame::Ping => Ok(None),
+            Frame::Ack(ack) => self.handle_ack(now, &ack).map(|()| None),
+            Frame::Message { priority, id, bytes } => {
+                self.reassemblers[priority as usize].insert_message(id, bytes)
+            }
+            Frame::Shard { priority, id, shard } => {
+                self.reassemblers[priority as usize].insert_shard(id, shard)
+            }
+        }
+    }
+
+    fn handle_ack(&mut self, now: Micros, ack: &Ack) -> Result<(), LinkError> {
+        let sample = self.sent.handle_ack(now, ack, &mut self.outcomes)?;
+        if sample.is_some() {
+            if self.get_silence_duration(now) > OUTAGE_GAP {
+                self.controller.discard_signals(now);
+            }
+            self.acknowledged_at = now;
+        }
+        for PacketOutcome { packet, is_lost } in self.outcomes.drain(..) {
+            self.loss.record_packet(now, is_lost);
+            self.controller.record_packet(packet.sent_at, packet.bytes, is_lost);
+            for (priority, shard) in packet.contents {
+                let queue = &mut self.queues[priority as usize];
+                if is_lost {
+                    self.retransmission_count += queue.handle_lost(shard) as u64;
+                } else {
+                    queue.handle_acknowledged(shard);
+                }
+            }
+        }
+        if let Some(sample) = sample {
+            self.controller.record_round_trip(now, sample);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,42 @@
+//! What the network's user sends and receives.
+
+use bytes::Bytes;
+
+/// Size of the largest message.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+
+/// Traffic class. Each class has its own queue and limits on every link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Priority {
+    /// Votes and acks: small, latency critical, sent first.
+    Control,
+    /// Batches: larger, latency critical.
+    Batch,
+    /// Catch-up: uses the remaining bandwidth.
+    Bulk,
+}
+
+impl Priority {
+    /// Every class, most urgent first.
+    pub const ALL: [Priority; 3] = [Priority::Control, Priority::Batch, Priority::Bulk];
+}
+
+/// One message for any number of peers.
+#[derive(Clone, Debug)]
+pub struct Outgoing {
+    /// Replica indexes. The sender's own index and unknown indexes are ignored.
+    pub recipients: Vec<u16>,
+    pub priority: Priority,
+    /// At most [`MAX_MESSAGE_BYTES`].
+    pub message: Bytes,
+}
+
+/// Callbacks that run on the network's threads. While one runs, that thread's links wait.
+pub trait Receiver: Send + Sync + 'static {
+    /// Handles a message from the authenticated replica `from`.
+    fn handle_message(&self, from: u16, message: Bytes);
+
+    /// Reports that the link to `peer` accepts messages, and that earlier ones may have been
+    /// dropped. Called after each connection, and after a queue that overflowed has drained.
+    fn handle_connected(&self, peer: u16);
+}

@@ -1,0 +1,136 @@
+//! Configures quinn for handshakes and datagrams only.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{
+    AckFrequencyConfig, ClientConfig, ConnectionId, ConnectionIdGenerator, Endpoint,
+    EndpointConfig, ServerConfig, TransportConfig, VarInt,
+};
+
+use crate::config::MAX_PACKET_BYTES;
+use crate::{NetworkConfig, NetworkError, NetworkOptions, Transport, tls};
+
+const CONNECTION_ID_BYTES: usize = 8;
+
+/// Creates the endpoint of thread `thread_index`.
+pub fn create_endpoint(
+    config: &NetworkConfig,
+    thread_index: usize,
+) -> Result<Endpoint, NetworkError> {
+    let crypto = QuicServerConfig::try_from(tls::create_link_server_config(config)?);
+    let mut server = ServerConfig::with_crypto(Arc::new(crypto.map_err(convert_error)?));
+    server.transport_config(create_transport_config(&config.options)).migration(false);
+    let mut endpoint = EndpointConfig::default();
+    endpoint
+        .cid_generator(move || Box::new(SteeredIdGenerator { thread_index: thread_index as u8 }))
+        .grease_quic_bit(false)
+        .max_udp_payload_size(MAX_PACKET_BYTES)
+        .map_err(convert_error)?;
+    Ok(Endpoint::new(Arc::new(endpoint), Some(Arc::new(server)), false, None))
+}
+
+/// Creates the configuration that dials the holder of `server_key`. The first connection id
+/// begins with the dialer's index, which selects the peer's thread and emulated path.
+pub fn create_client_config(
+    config: &NetworkConfig,
+    server_key: &[u8; 32],
+) -> Result<ClientConfig, NetworkError> {
+    let crypto = QuicClientConfig::try_from(tls::create_link_client_config(config, server_key)?);
+    let mut client = ClientConfig::new(Arc::new(crypto.map_err(convert_error)?));
+    let prefix = config.own_index.to_le_bytes();
+    client
+        .transport_config(create_transport_config(&config.options))
+        .initial_dst_cid_provider(Arc::new(move || create_connection_id::<16>(&prefix)));
+    Ok(client)
+}
+
+/// Returns the index that a dialer claims in its first connection id.
+pub fn parse_claimed_index(connection_id: &ConnectionId) -> Option<u16> {
+    connection_id.first_chunk().copied().map(u16::from_le_bytes)
+}
+
+fn create_transport_config(options: &NetworkOptions) -> Arc<TransportConfig> {
+    // The link has its own acks, liveness and congestion control, so QUIC's are minimal.
+    let mut ack_frequency = AckFrequencyConfig::default();
+    ack_frequency
+        .ack_eliciting_threshold(VarInt::from_u32(256))
+        .reordering_threshold(VarInt::from_u32(0));
+    let mut transport = TransportConfig::default();
+    transport
+        .max_concurrent_bidi_streams(VarInt::from_u32(0))
+        .max_concurrent_uni_streams(VarInt::from_u32(0))
+        .max_idle_timeout(None)
+        .initial_rtt(Duration::from_millis(100))
+        .mtu_discovery_config(None)
+        .ack_frequency_config(Some(ack_frequency))
+        .congestion_controller_factory(Arc::new(UnlimitedWindow));
+    if options.transport == Transport::Quic {
+        transport.initial_mtu(options.packet_bytes).min_mtu(options.packet_bytes);
+    }
+    Arc::new(transport)
+}
+
+fn convert_error(error: impl std::error::Error) -> NetworkError {
+    NetworkError::InvalidConfig(error.to_string())
+}
+
+fn create_connection_id<const LENGTH: usize>(prefix: &[u8]) -> ConnectionId {
+    let mut bytes: [u8; LENGTH] = rand::random();
+    bytes[..prefix.len()].copy_from_slice(prefix);
+    ConnectionId::new(&bytes)
+}
+
+/// Generates connection ids that the kernel steers to one thread.
+struct SteeredIdGenerator {
+    thread_index: u8,
+}
+
+impl ConnectionIdGenerator for SteeredIdGenerator {
+    fn generate_cid(&mut self) -> ConnectionId {
+        create_connection_id::<CONNECTION_ID_BYTES>(&[self.thread_index])
+    }
+
+    fn cid_len(&self) -> usize {
+        CONNECTION_ID_BYTES
+    }
+
+    fn cid_lifetime(&self) -> Option<Duration> {
+        None
+    }
+}
+
+/// Leaves congestion control to the link. A window above `u32::MAX` also disables quinn's pacer.
+#[derive(Clone, Copy)]
+struct UnlimitedWindow;
+
+impl Controller for UnlimitedWindow {
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn window(&self) -> u64 {
+        1 << 33
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(*self)
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for UnlimitedWindow {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        Box::new(*self)
+    }
+}

@@ -1,0 +1,129 @@
+//! Communication between the network's handle and one worker thread.
+
+use std::io;
+use std::os::unix::net::UnixDatagram;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::link::Payload;
+use crate::{LinkConditions, LinkStatistics, Priority};
+
+/// Limit on what waits for a worker that is held up in a callback.
+const MAX_INBOX_BYTES: usize = 256 << 20;
+const ENVELOPE_OVERHEAD_BYTES: usize = 256;
+/// Bounds the wait for a worker whose callback is blocked, or is the caller.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Envelope {
+    pub recipients: Vec<u16>,
+    pub priority: Priority,
+    pub payload: Arc<Payload>,
+}
+
+/// Everything that was posted since the worker last looked.
+#[derive(Default)]
+pub struct Inbox {
+    pub envelopes: Vec<Arc<[Envelope]>>,
+    pub conditions: Option<LinkConditions>,
+    pub has_overflowed: bool,
+    pub is_shutdown_requested: bool,
+    bytes: usize,
+    is_signalled: bool,
+}
+
+pub struct Mailbox {
+    inbox: Mutex<Inbox>,
+    signal_writer: UnixDatagram,
+    signal_reader: UnixDatagram,
+    statistics: Mutex<Vec<(u16, LinkStatistics)>>,
+    is_stopped: Mutex<bool>,
+    stopped: Condvar,
+}
+
+impl Mailbox {
+    pub fn new() -> io::Result<Self> {
+        let (signal_writer, signal_reader) = UnixDatagram::pair()?;
+        signal_writer.set_nonblocking(true)?;
+        signal_reader.set_nonblocking(true)?;
+        Ok(Self {
+            inbox: Mutex::default(),
+            signal_writer,
+            signal_reader,
+            statistics: Mutex::default(),
+            is_stopped: Mutex::new(false),
+            stopped: Condvar::new(),
+        })
+    }
+
+    pub fn push_envelopes(&self, envelopes: &Arc<[Envelope]>) {
+        let lengths = envelopes.iter().map(|envelope| envelope.payload.get_padded_length());
+        let bytes: usize = lengths.map(|length| length + ENVELOPE_OVERHEAD_BYTES).sum();
+        self.update_inbox(|inbox| {
+            if inbox.bytes < MAX_INBOX_BYTES {
+                inbox.bytes += bytes;
+                inbox.envelopes.push(Arc::clone(envelopes));
+            } else {
+                inbox.has_overflowed = true;
+            }
+        });
+    }
+
+    pub fn set_conditions(&self, conditions: LinkConditions) {
+        self.update_inbox(|inbox| inbox.conditions = Some(conditions));
+    }
+
+    pub fn request_shutdown(&self) {
+        self.update_inbox(|inbox| inbox.is_shutdown_requested = true);
+    }
+
+    pub fn wait_until_stopped(&self) {
+        let mut is_stopped = self.is_stopped.lock();
+        self.stopped.wait_while_for(&mut is_stopped, |is_stopped| !*is_stopped, SHUTDOWN_TIMEOUT);
+    }
+
+    /// Writes the statistics of this worker's peers into `statistics`, by replica index.
+    pub fn copy_statistics(&self, statistics: &mut [LinkStatistics]) {
+        for (peer_index, link) in self.statistics.lock().iter() {
+            statistics[usize::from(*peer_index)] = *link;
+        }
+    }
+
+    pub fn take_inbox(&self) -> Inbox {
+        std::mem::take(&mut self.inbox.lock())
+    }
+
+    /// Returns a socket that is readable after the inbox has changed.
+    pub fn get_signal(&self) -> &UnixDatagram {
+        &self.signal_reader
+    }
+
+    pub fn clear_signal(&self) {
+        // An error means that there was no signal.
+        let _ = self.signal_reader.recv(&mut [0]);
+    }
+
+    pub fn publish_statistics(&self, links: impl Iterator<Item = (u16, LinkStatistics)>) {
+        let mut statistics = self.statistics.lock();
+        statistics.clear();
+        statistics.extend(links);
+    }
+
+    pub fn mark_stopped(&self) {
+        self.statistics.lock().clear();
+        *self.is_stopped.lock() = true;
+        self.stopped.notify_all();
+    }
+
+    fn update_inbox(&self, update: impl FnOnce(&mut Inbox)) {
+        let mut inbox = self.inbox.lock();
+        update(&mut inbox);
+        let was_signalled = std::mem::replace(&mut inbox.is_signalled, true);
+        drop(inbox);
+        if !was_signalled {
+            // An error means that the socket already holds signals.
+            let _ = self.signal_writer.send(&[0]);
+        }
+    }
+}

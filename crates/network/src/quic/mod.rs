@@ -1,0 +1,93 @@
+//! Links over UDP, set up by QUIC handshakes. Each thread owns a socket and a share of the peers.
+
+mod endpoint;
+mod mailbox;
+mod output;
+mod packet_protection;
+mod peer;
+mod session;
+mod socket;
+mod worker;
+
+use std::sync::Arc;
+use std::thread;
+
+use self::mailbox::{Envelope, Mailbox};
+use self::worker::Worker;
+use crate::link::Payload;
+use crate::network::Context;
+use crate::{LinkConditions, LinkStatistics, NetworkError, Outgoing};
+
+/// Returns the thread that serves `peer_index`. The kernel's steering program does the same.
+fn get_thread_index(peer_index: u16, thread_count: usize) -> usize {
+    usize::from(peer_index.to_le_bytes()[0]) % thread_count
+}
+
+pub struct QuicTransport {
+    mailboxes: Vec<Arc<Mailbox>>,
+    peer_count: usize,
+    packet_capacity: usize,
+}
+
+impl QuicTransport {
+    pub fn start(context: &Arc<Context>) -> Result<Self, NetworkError> {
+        let config = &context.config;
+        let address = config.listen_address;
+        let sockets = socket::bind_sockets(address, &config.options)
+            .map_err(|source| NetworkError::Listen { address, source })?;
+        crate::erasure::initialize_tables();
+        let mut transport = Self {
+            mailboxes: Vec::new(),
+            peer_count: config.peers.len(),
+            packet_capacity: packet_protection::get_packet_capacity(&config.options),
+        };
+        for (thread_index, socket) in sockets.into_iter().enumerate() {
+            let mailbox = Arc::new(Mailbox::new().map_err(NetworkError::Thread)?);
+            let worker = Worker::new(context.clone(), thread_index, socket, mailbox.clone())?;
+            thread::Builder::new()
+                .name(format!("network-{thread_index}"))
+                .spawn(move || worker.run())
+                .map_err(NetworkError::Thread)?;
+            transport.mailboxes.push(mailbox);
+        }
+        Ok(transport)
+    }
+
+    pub fn send(&self, messages: Vec<Outgoing>) {
+        let create_envelope = |Outgoing { recipients, priority, message }| {
+            let payload = Arc::new(Payload::new(message, self.packet_capacity));
+            Envelope { recipients, priority, payload }
+        };
+        let envelopes: Arc<[Envelope]> = messages.into_iter().map(create_envelope).collect();
+        for (thread_index, mailbox) in self.mailboxes.iter().enumerate() {
+            let mut recipients = envelopes.iter().flat_map(|envelope| &envelope.recipients);
+            if recipients.any(|peer| get_thread_index(*peer, self.mailboxes.len()) == thread_index)
+            {
+                mailbox.push_envelopes(&envelopes);
+            }
+        }
+    }
+
+    pub fn get_link_statistics(&self) -> Vec<LinkStatistics> {
+        let mut statistics = vec![LinkStatistics::default(); self.peer_count];
+        for mailbox in &self.mailboxes {
+            mailbox.copy_statistics(&mut statistics);
+        }
+        statistics
+    }
+
+    pub fn set_link_conditions(&self, conditions: &LinkConditions) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.set_conditions(conditions.clone()));
+    }
+
+    pub fn shut_down(&self) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.request_shutdown());
+        self.mailboxes.iter().for_each(|mailbox| mailbox.wait_until_stopped());
+    }
+}
+
+impl Drop for QuicTransport {
+    fn drop(&mut self) {
+        self.shut_down();
+    }
+}

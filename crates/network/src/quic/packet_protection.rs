@@ -1,0 +1,111 @@
+//! Encrypts link packets with keys exported from the connection's TLS session (RFC 8446, 7.5).
+//!
+//! A packet is a zero byte, the sender's index (u16), the packet number (u64), then the frames
+//! under AES-128-GCM and the tag. The header is the associated data and the number is the nonce.
+//! QUIC packets never begin with a zero byte, so both share a socket.
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use bytes::{Buf, BufMut};
+use quinn_proto::crypto::Session;
+
+use crate::{NetworkOptions, Transport};
+
+const MARKER: u8 = 0;
+const HEADER_BYTES: usize = 11;
+const TAG_BYTES: usize = 16;
+pub const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
+/// quinn's worst case for a packet with one datagram frame, and the link's packet number.
+const QUIC_OVERHEAD_BYTES: usize = 38 + size_of::<u64>();
+/// Each key protects 2^20 packets, which is within RFC 9001's limit for packets of any size.
+const KEY_GENERATION_SHIFT: u32 = 20;
+const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL wulan link packet key";
+
+/// Returns how many bytes of frames fit in one packet.
+pub fn get_packet_capacity(options: &NetworkOptions) -> usize {
+    let is_quic = options.transport == Transport::Quic;
+    usize::from(options.packet_bytes) - if is_quic { QUIC_OVERHEAD_BYTES } else { OVERHEAD_BYTES }
+}
+
+/// Returns the unauthenticated sender of a link packet, or `None` for any other packet.
+pub fn parse_sender(packet: &[u8]) -> Option<u16> {
+    packet.strip_prefix(&[MARKER])?.try_get_u16_le().ok()
+}
+
+/// The keys of one direction of one connection.
+pub struct PacketKeys {
+    sender: u16,
+    /// The newest even and odd generation, so that both sides of a key change are at hand.
+    keys: [Option<(u64, LessSafeKey)>; 2],
+}
+
+impl PacketKeys {
+    pub fn new(sender: u16) -> Self {
+        Self { sender, keys: [None, None] }
+    }
+
+    /// Appends the protected packet to `output`, or nothing if `session` exports no key.
+    pub fn seal_packet(
+        &mut self,
+        session: &dyn Session,
+        number: u64,
+        frames: &[u8],
+        output: &mut Vec<u8>,
+    ) {
+        let start = output.len();
+        output.put_u8(MARKER);
+        output.put_u16_le(self.sender);
+        output.put_u64_le(number);
+        output.extend_from_slice(frames);
+        let (header, body) = output[start..].split_at_mut(HEADER_BYTES);
+        let tag = self.apply_key(session, number, |key, nonce| {
+            key.seal_in_place_separate_tag(nonce, Aad::from(header), body).ok()
+        });
+        match tag {
+            Some(tag) => output.extend_from_slice(tag.as_ref()),
+            None => output.truncate(start),
+        }
+    }
+
+    /// Decrypts `packet` in place, and returns its number and frames if it is authentic.
+    pub fn open_packet<'a>(
+        &mut self,
+        session: &dyn Session,
+        packet: &'a mut [u8],
+    ) -> Option<(u64, &'a [u8])> {
+        let (header, body) = packet.split_at_mut_checked(HEADER_BYTES)?;
+        let number = u64::from_le_bytes(*header.last_chunk()?);
+        let frames = self.apply_key(session, number, |key, nonce| {
+            key.open_in_place(nonce, Aad::from(header), body).ok()
+        })?;
+        Some((number, frames))
+    }
+
+    /// Runs `operation` with the key and nonce of packet `number`. A newly derived key is kept
+    /// only on success, so a forged packet cannot evict a key in use.
+    fn apply_key<T>(
+        &mut self,
+        session: &dyn Session,
+        number: u64,
+        operation: impl FnOnce(&LessSafeKey, Nonce) -> Option<T>,
+    ) -> Option<T> {
+        let mut nonce = [0; NONCE_LEN];
+        nonce[..size_of::<u64>()].copy_from_slice(&number.to_le_bytes());
+        let nonce = Nonce::assume_unique_for_key(nonce);
+        let generation = number >> KEY_GENERATION_SHIFT;
+        let slot = &mut self.keys[(generation % 2) as usize];
+        if let Some((_, key)) = slot.as_ref().filter(|(cached, _)| *cached == generation) {
+            return operation(key, nonce);
+        }
+        let key = derive_key(session, self.sender, generation)?;
+        let result = operation(&key, nonce)?;
+        *slot = Some((generation, key));
+        Some(result)
+    }
+}
+
+fn derive_key(session: &dyn Session, sender: u16, generation: u64) -> Option<LessSafeKey> {
+    let context = [sender.to_le_bytes().as_slice(), &generation.to_le_bytes()].concat();
+    let mut key = [0; 16];
+    session.export_keying_material(&mut key, EXPORTER_LABEL, &context).ok()?;
+    UnboundKey::new(&AES_128_GCM, &key).ok().map(LessSafeKey::new)
+}

@@ -1,0 +1,21 @@
+//! Measurements of one link.
+
+use serde::{Deserialize, Serialize};
+
+/// The state of the link to one peer. Counters start at zero when the network starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkStatistics {
+    pub connected: bool,
+    /// Median of the last five round-trip samples, or 0 before the first connection.
+    pub round_trip_us: u64,
+    /// Recent loss of the packets that this replica sends, in parts per million.
+    pub loss_ppm: u32,
+    /// Message bytes that wait for their first transmission.
+    pub queued_bytes: u64,
+    /// Bytes sent, including parity, copies, retransmissions and acknowledgements.
+    pub sent_bytes: u64,
+    /// Shards and small messages that were sent again because too many packets were lost.
+    pub retransmission_count: u64,
+    /// The congestion controller's current limit, in bytes per second.
+    pub rate_limit: u64,
+}

@@ -1,0 +1,37 @@
+//! A token bucket that may go into debt, so that a cost need not be known in advance.
+
+use crate::{Micros, SECOND};
+
+pub struct TokenBucket {
+    tokens: f64,
+    updated_at: Micros,
+}
+
+impl TokenBucket {
+    /// Creates a bucket that the first [`Self::refill`] fills to its capacity.
+    pub fn new() -> Self {
+        Self { tokens: f64::INFINITY, updated_at: 0 }
+    }
+
+    /// Adds `rate` tokens for each second since the last call, up to `capacity`.
+    pub fn refill(&mut self, now: Micros, rate: f64, capacity: f64) {
+        let elapsed_seconds = now.saturating_sub(self.updated_at) as f64 / SECOND as f64;
+        self.tokens = (self.tokens + rate * elapsed_seconds).min(capacity);
+        self.updated_at = now;
+    }
+
+    pub fn spend(&mut self, cost: usize) {
+        self.tokens -= cost as f64;
+    }
+
+    /// Returns the balance, which is negative during debt.
+    pub fn get_tokens(&self) -> f64 {
+        self.tokens
+    }
+
+    /// Returns the time at which the balance reaches `tokens` when refilled at `rate`.
+    pub fn get_refill_time(&self, tokens: f64, rate: f64) -> Micros {
+        let wait = (tokens - self.tokens).max(0.0) / rate * SECOND as f64;
+        self.updated_at + wait.ceil() as Micros
+    }
+}

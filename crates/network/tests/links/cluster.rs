@@ -1,0 +1,148 @@
+//! Runs several networks on loopback and records what each receives.
+
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use wulan_network::{
+    LinkConditions, LinkStatistics, Network, NetworkConfig, NetworkOptions, Outgoing, Peer,
+    PeerConditions, Priority, Receiver, tls,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Recorder {
+    pub messages: Mutex<Vec<(u16, Bytes)>>,
+    pub connections: Mutex<Vec<u16>>,
+}
+
+impl Receiver for Recorder {
+    fn handle_message(&self, from: u16, message: Bytes) {
+        self.messages.lock().push((from, message));
+    }
+
+    fn handle_connected(&self, peer: u16) {
+        self.connections.lock().push(peer);
+    }
+}
+
+pub struct Replica {
+    pub network: Network,
+    pub recorder: Arc<Recorder>,
+}
+
+impl Replica {
+    pub fn start(config: &NetworkConfig) -> Self {
+        let recorder = Arc::new(Recorder::default());
+        Self { network: Network::start(config.clone(), recorder.clone()).unwrap(), recorder }
+    }
+
+    pub fn send(&self, recipients: &[u16], priority: Priority, messages: &[Bytes]) {
+        let create_outgoing = |message: &Bytes| Outgoing {
+            recipients: recipients.to_vec(),
+            priority,
+            message: message.clone(),
+        };
+        self.network.send(messages.iter().map(create_outgoing).collect());
+    }
+
+    pub fn get_link(&self, peer: u16) -> LinkStatistics {
+        self.network.get_link_statistics()[usize::from(peer)]
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.recorder.connections.lock().len()
+    }
+
+    pub fn set_conditions(&self, delay_us: u64, loss_ppm: u32) {
+        let peers = vec![PeerConditions { delay_us, jitter_us: delay_us / 20, loss_ppm }; 8];
+        self.network.set_link_conditions(LinkConditions { peers, ..Default::default() });
+    }
+
+    pub fn set_isolated(&self, isolated: bool) {
+        self.network.set_link_conditions(LinkConditions { isolated, ..Default::default() });
+    }
+
+    /// Waits for `expected` in any order, checks that nothing else arrived, and clears the record.
+    #[track_caller]
+    pub fn expect_messages(&self, expected: impl IntoIterator<Item = (u16, Bytes)>) {
+        let mut expected: Vec<_> = expected.into_iter().collect();
+        wait_until(|| self.recorder.messages.lock().len() >= expected.len());
+        let mut received = std::mem::take(&mut *self.recorder.messages.lock());
+        received.sort();
+        expected.sort();
+        assert!(received == expected, "received other messages than the {}", expected.len());
+    }
+}
+
+#[track_caller]
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition is still false after {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+/// Creates one message of random bytes for each of `lengths`.
+pub fn create_messages(lengths: impl IntoIterator<Item = usize>) -> Vec<Bytes> {
+    let mut random = SmallRng::seed_from_u64(1);
+    let create_message = |length| {
+        let mut bytes = vec![0; length];
+        random.fill_bytes(&mut bytes);
+        Bytes::from(bytes)
+    };
+    lengths.into_iter().map(create_message).collect()
+}
+
+pub fn label_messages(from: u16, messages: &[Bytes]) -> Vec<(u16, Bytes)> {
+    messages.iter().map(|message| (from, message.clone())).collect()
+}
+
+/// Returns a loopback address that is free for UDP and TCP, and that no other test was given.
+fn allocate_address() -> SocketAddr {
+    static ALLOCATED: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
+    let mut allocated = ALLOCATED.lock();
+    loop {
+        let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        if !allocated.contains(&address) && TcpListener::bind(address).is_ok() {
+            allocated.push(address);
+            return address;
+        }
+    }
+}
+
+pub fn create_configs(replica_count: u16, options: &NetworkOptions) -> Vec<NetworkConfig> {
+    let secrets: Vec<[u8; 32]> = (0..replica_count).map(|_| rand::random()).collect();
+    let create_peer = |secret| Peer {
+        address: allocate_address(),
+        transport_key: tls::derive_transport_key(secret).unwrap(),
+    };
+    let peers: Vec<_> = secrets.iter().map(create_peer).collect();
+    let create_config = |own_index| NetworkConfig {
+        own_index,
+        cluster_id: [7; 32],
+        transport_secret: secrets[usize::from(own_index)],
+        listen_address: peers[usize::from(own_index)].address,
+        peers: peers.clone(),
+        options: options.clone(),
+    };
+    (0..replica_count).map(create_config).collect()
+}
+
+/// Starts all replicas and waits until every link is connected.
+pub fn start_cluster(configs: &[NetworkConfig]) -> Vec<Replica> {
+    let replicas: Vec<_> = configs.iter().map(Replica::start).collect();
+    wait_until(|| {
+        replicas.iter().all(|replica| {
+            let links = replica.network.get_link_statistics();
+            links.iter().filter(|link| link.connected).count() == configs.len() - 1
+        })
+    });
+    replicas
+}
