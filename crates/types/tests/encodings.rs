@@ -1,0 +1,153 @@
+//! Requests, batches, Merkle proofs and the genesis.
+
+use bytes::Bytes;
+use wulan_types::testing::TestCluster;
+use wulan_types::*;
+
+fn sign_transfer(
+    cluster: &TestCluster,
+    created_at: Micros,
+    remittance: &[u8],
+) -> Result<Request, DecodeError> {
+    let (from, to) = (AccountId { bank: 0, number: 1 }, AccountId { bank: 1, number: 2 });
+    let signer = cluster.create_signer("terminal", 0, 0);
+    Request::sign(
+        &*signer,
+        &cluster.committee.cluster_id,
+        created_at,
+        Operation::Transfer { from, to, amount: 5 },
+        remittance,
+    )
+}
+
+#[test]
+fn request_keeps_its_fields_and_its_size_limit() {
+    let cluster = TestCluster::new(4);
+    let request = sign_transfer(&cluster, 7, b"invoice").unwrap();
+    assert_eq!(request.get_bytes().len(), TRANSFER_OVERHEAD_BYTES + 7);
+    assert_eq!(request.get_remittance(), b"invoice");
+    let message = ClientMessage::Request(request.clone());
+    assert_eq!(ClientMessage::decode(encode(&message).into()), Ok(message));
+    assert_eq!(request.id.to_string().parse(), Ok(request.id));
+    assert!(!request.add_checks(&Digest([1; 32]), &mut Vec::new()));
+
+    let largest = vec![0; MAX_REQUEST_BYTES - TRANSFER_OVERHEAD_BYTES];
+    assert!(sign_transfer(&cluster, 7, &largest).is_ok());
+    assert!(sign_transfer(&cluster, 7, &[&largest[..], &[0]].concat()).is_err());
+}
+
+#[test]
+fn no_byte_of_a_batch_can_change_unnoticed() {
+    let cluster = TestCluster::new(4);
+    let requests =
+        (0..3).map(|created_at| sign_transfer(&cluster, created_at, b"text").unwrap()).collect();
+    let controls = vec![Control::Complaint { epoch: 3, leader: 1 }];
+    let batch = Batch::sign(&cluster.create_keyring(2), Tip::default(), 11, controls, requests);
+    assert_eq!(Batch::decode(batch.get_bytes().clone()).as_ref(), Ok(&batch));
+    assert!(batch.verify_signatures(&cluster.committee));
+    for index in 0..batch.get_bytes().len() {
+        let mut bytes = batch.get_bytes().to_vec();
+        bytes[index] ^= 1;
+        for altered in [Bytes::from(bytes), batch.get_bytes().slice(..index)] {
+            if let Ok(altered) = Batch::decode(altered) {
+                assert!(
+                    altered.id != batch.id && !altered.verify_signatures(&cluster.committee),
+                    "byte {index}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn merkle_path_proves_one_entry_at_one_index() {
+    let cluster = TestCluster::new(4);
+    let create_entry = |created_at| {
+        let request = sign_transfer(&cluster, created_at, b"").unwrap();
+        Entry {
+            id: request.id,
+            request_digest: request.digest,
+            operation: request.operation,
+            outcome: Outcome::Settled,
+        }
+    };
+    for entry_count in 1..20u32 {
+        let entries: Vec<_> = (0..entry_count.into()).map(create_entry).collect();
+        let tree = MerkleTree::new(&entries);
+        let root = Some(tree.get_root());
+        for (index, entry) in (0..).zip(&entries) {
+            let path = tree.create_path(index);
+            for claimed_index in 0..=entry_count {
+                assert_eq!(
+                    compute_merkle_root(entry, claimed_index, entry_count, &path) == root,
+                    claimed_index == index
+                );
+            }
+            let rejected =
+                Entry { outcome: Outcome::Rejected(Rejection::InsufficientFunds), ..entry.clone() };
+            assert_ne!(compute_merkle_root(&rejected, index, entry_count, &path), root);
+            assert_eq!(
+                compute_merkle_root(
+                    entry,
+                    index,
+                    entry_count,
+                    &[&path[..], &[Digest::default()]].concat()
+                ),
+                None
+            );
+        }
+    }
+}
+
+#[test]
+fn genesis_errors_name_their_cause() {
+    let genesis = (*TestCluster::new(4).genesis).clone();
+    let parse_altered = |alter: fn(&mut Genesis)| {
+        let mut altered = genesis.clone();
+        alter(&mut altered);
+        Genesis::parse_json(&format!("\u{feff}{}", serde_json::to_string(&altered).unwrap()))
+    };
+    assert_eq!(parse_altered(|_| {}).as_ref(), Ok(&genesis));
+    let assert_error = |alter, expected| {
+        assert!(parse_altered(alter).unwrap_err().0.contains(expected), "{expected}")
+    };
+    assert_error(|genesis| genesis.members.truncate(3), "3 members");
+    assert_error(
+        |genesis| genesis.members[1].admin_key = genesis.members[0].terminals[0],
+        "appears twice",
+    );
+    assert_error(
+        |genesis| {
+            genesis.members[0].accounts.push(AccountRange { first_number: 7, count: 1, balance: 0 })
+        },
+        "overlaps",
+    );
+    assert_error(|genesis| genesis.members[0].accounts[0].balance = u64::MAX, "balances total");
+    assert_error(|genesis| genesis.parameters.epoch_duration_us = 0, "epoch_duration_us");
+}
+
+#[test]
+fn evidence_needs_two_different_statements_for_one_step() {
+    let cluster = TestCluster::new(4);
+    let vote = Vote {
+        epoch: 1,
+        configuration_digest: Digest::default(),
+        kind: VoteKind::Prepare,
+        view: 0,
+        slot: 1,
+        digest: Digest([1; 32]),
+    };
+    let other = Vote { digest: Digest([2; 32]), ..vote };
+    let is_proof = |signer, second| {
+        Evidence::Votes(
+            cluster.create_keyring(0).sign_value(vote),
+            cluster.create_keyring(signer).sign_value(second),
+        )
+        .verify_conflict(&cluster.committee)
+    };
+    assert!(is_proof(0, other));
+    assert!(!is_proof(0, vote));
+    assert!(!is_proof(1, other));
+    assert!(!is_proof(0, Vote { view: 1, ..other }));
+    assert!(!is_proof(0, Vote { kind: VoteKind::Commit, ..other }));
+}

@@ -1,0 +1,151 @@
+//! One verification rule on every path, checked against an independent ZIP-215 implementation.
+
+use std::sync::Arc;
+
+use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use sha2::{Digest as _, Sha512};
+use wulan_types::testing::{TestCluster, create_member};
+use wulan_types::*;
+
+fn create_message(digest: &Digest) -> Vec<u8> {
+    [b"\x05wulan", &digest.0[..]].concat()
+}
+
+fn verify_with_zebra(check: &SignatureCheck) -> bool {
+    ed25519_zebra::VerificationKey::try_from(check.key.0).is_ok_and(|key| {
+        key.verify(&check.signature.0.into(), &create_message(&check.digest)).is_ok()
+    })
+}
+
+fn create_valid_check(index: u8) -> SignatureCheck {
+    let signer = Ed25519.create_signer(&[index; 32]);
+    let digest = hash_bytes("test", &[index]);
+    SignatureCheck { key: signer.get_public_key(), digest, signature: signer.sign_digest(&digest) }
+}
+
+fn assert_verdict(check: SignatureCheck, expected: bool) {
+    assert_eq!(verify_with_zebra(&check), expected, "reference verdict on {check:?}");
+    assert_eq!(Ed25519.verify_all(&[check]), expected, "single verdict on {check:?}");
+    let mut batch: Vec<_> = (0..20).map(create_valid_check).collect();
+    batch[7] = check;
+    assert_eq!(Ed25519.verify_all(&batch), expected, "batch verdict on {check:?}");
+    let verdicts = Ed25519.verify_each(&batch);
+    assert!(
+        verdicts.iter().enumerate().all(|(index, &is_valid)| is_valid == (index != 7 || expected))
+    );
+}
+
+fn join_signature(point: [u8; 32], scalar: [u8; 32]) -> Signature {
+    Signature(std::array::from_fn(
+        |index| if index < 32 { point[index] } else { scalar[index - 32] },
+    ))
+}
+
+/// The 8 canonical and 6 non-canonical encodings of the points of small order.
+fn list_small_order_encodings() -> Vec<[u8; 32]> {
+    let mut encodings: Vec<_> =
+        EIGHT_TORSION.iter().map(|point| point.compress().to_bytes()).collect();
+    let create_encoding = |first, fill, last| {
+        std::array::from_fn(|index| [first, fill, last][index.min(1) + index / 31])
+    };
+    for (first, fill, last) in [
+        (1, 0, 0x80),
+        (0xec, 0xff, 0xff),
+        (0xed, 0xff, 0x7f),
+        (0xed, 0xff, 0xff),
+        (0xee, 0xff, 0x7f),
+        (0xee, 0xff, 0xff),
+    ] {
+        encodings.push(create_encoding(first, fill, last));
+    }
+    encodings
+}
+
+#[test]
+fn accepts_all_small_order_vectors() {
+    let encodings = list_small_order_encodings();
+    for key in &encodings {
+        for point in &encodings {
+            assert_verdict(
+                SignatureCheck {
+                    key: PublicKey(*key),
+                    digest: Digest([3; 32]),
+                    signature: join_signature(*point, [0; 32]),
+                },
+                true,
+            );
+        }
+    }
+}
+
+#[test]
+fn accepts_a_torsion_component_in_the_commitment() {
+    let (secret, nonce, digest) =
+        (Scalar::from(12_345u64), Scalar::from(67_890u64), Digest([9; 32]));
+    let key = (ED25519_BASEPOINT_POINT * secret).compress().to_bytes();
+    for torsion in EIGHT_TORSION {
+        let point = (EdwardsPoint::mul_base(&nonce) + torsion).compress().to_bytes();
+        let hash = Sha512::new()
+            .chain_update(point)
+            .chain_update(key)
+            .chain_update(create_message(&digest))
+            .finalize();
+        let scalar = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
+        assert_verdict(
+            SignatureCheck {
+                key: PublicKey(key),
+                digest,
+                signature: join_signature(point, scalar.to_bytes()),
+            },
+            true,
+        );
+    }
+}
+
+#[test]
+fn rejects_altered_signatures() {
+    let valid = create_valid_check(99);
+    assert_verdict(valid, true);
+    assert_verdict(SignatureCheck { digest: Digest([1; 32]), ..valid }, false);
+    assert_verdict(SignatureCheck { key: create_valid_check(98).key, ..valid }, false);
+    for index in 0..64 {
+        let mut altered = valid;
+        altered.signature.0[index] ^= 0x80;
+        assert_verdict(altered, false);
+    }
+    // Adding the group order to the scalar keeps the equation true, but is not canonical.
+    let (mut altered, mut carry) = (valid, 1);
+    for (byte, order_byte) in altered.signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+        carry += u16::from(*byte) + u16::from(order_byte);
+        *byte = carry as u8;
+        carry >>= 8;
+    }
+    assert_verdict(altered, false);
+}
+
+#[test]
+fn counts_only_distinct_members() {
+    let members = (0..4).map(|bank| create_member(&Ed25519, bank, 0, 0, 0)).collect();
+    let cluster = TestCluster::from_genesis(
+        Genesis { name: "test".into(), parameters: Parameters::default(), members },
+        Arc::new(Ed25519),
+    );
+    let digest = Digest([5; 32]);
+    let sign = |id| (id, cluster.create_keyring(id).signer.sign_digest(&digest));
+    assert!(cluster.committee.verify_set(digest, &[sign(0), sign(2)], 2));
+    assert!(!cluster.committee.verify_set(digest, &[sign(0)], 2));
+    assert!(!cluster.committee.verify_set(digest, &[sign(2), sign(2)], 2));
+    assert!(!cluster.committee.verify_set(digest, &[sign(0), sign(4)], 2));
+    assert!(!cluster.committee.verify_set(digest, &[sign(0), (1, sign(2).1)], 2));
+}
+
+#[test]
+fn quorums_intersect_in_a_correct_member_and_survive_the_faults() {
+    for replica_count in MIN_REPLICAS..=MAX_REPLICAS {
+        let (quorum, fault_bound) = (get_quorum(replica_count), get_fault_bound(replica_count));
+        assert!(2 * quorum - replica_count > fault_bound, "n = {replica_count}");
+        assert!(quorum <= replica_count - fault_bound, "n = {replica_count}");
+    }
+    assert_eq!((get_quorum(31), get_quorum(5)), (21, 4));
+}

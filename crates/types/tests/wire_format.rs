@@ -1,0 +1,82 @@
+//! The test vectors of `docs/wire-format.md` are what the code produces.
+
+use std::sync::Arc;
+
+use wulan_types::testing::{TestCluster, create_member, derive_seed};
+use wulan_types::*;
+
+fn create_vectors() -> Vec<(&'static str, String)> {
+    let members = (0..4).map(|bank| create_member(&Ed25519, bank, 1, 2, 1_000)).collect();
+    let parameters = Parameters { policy: Policy::Learned, ..Parameters::default() };
+    let cluster = TestCluster::from_genesis(
+        Genesis { name: "vectors".into(), parameters, members },
+        Arc::new(Ed25519),
+    );
+    let cluster_id = cluster.committee.cluster_id;
+    let terminal = cluster.create_signer("terminal", 0, 0);
+    let created_at = 1_800_000_000 * SECOND;
+    let transfer = Operation::Transfer {
+        from: AccountId { bank: 0, number: 1 },
+        to: AccountId { bank: 2, number: 0 },
+        amount: 250,
+    };
+    let sign_request = |offset| {
+        Request::sign(&*terminal, &cluster_id, created_at + offset, transfer.clone(), b"invoice 7")
+            .expect("the request is small")
+    };
+    let entries = [1, 0, 2].map(sign_request).map(|request| Entry {
+        id: request.id,
+        request_digest: request.digest,
+        operation: request.operation,
+        outcome: Outcome::Settled,
+    });
+    let tree = MerkleTree::new(&entries);
+    let header = BlockHeader {
+        height: 9,
+        epoch: 2,
+        slot: 3,
+        protocol: ProtocolKind::Zyzzyva,
+        parent: Digest([1; 32]),
+        cut_digest: Digest([2; 32]),
+        ledger_time: created_at,
+        entry_count: 3,
+        entries_root: tree.get_root(),
+        summary_digest: Digest([3; 32]),
+        decision_digest: None,
+        ends_epoch: false,
+    };
+    let header_digest = header.compute_digest(&cluster_id);
+    let signatures = [1, 3]
+        .map(|id| (id, cluster.create_keyring(id).signer.sign_digest(&header_digest)))
+        .to_vec();
+    let proof = EntryProof { entry: entries[1].clone(), index: 1, path: tree.create_path(1) };
+    let receipt = Receipt { proof, certificate: BlockCertificate { header, signatures } };
+    assert!(receipt.verify_proof(&cluster.committee));
+    let request = sign_request(0);
+    let query = SignedQuery::sign(
+        &*terminal,
+        &cluster_id,
+        created_at,
+        QueryKind::Lookup { id: request.id },
+    );
+    vec![
+        ("genesis", serde_json::to_string(&cluster.genesis).expect("a genesis is valid JSON")),
+        ("cluster_id", cluster_id.to_string()),
+        ("terminal_seed", hex::encode(derive_seed("terminal", 0, 0))),
+        ("request", hex::encode(request.get_bytes())),
+        ("request_digest", request.digest.to_string()),
+        ("header_digest", header_digest.to_string()),
+        ("receipt_message", hex::encode(encode(&ServerMessage::Receipt(Box::new(receipt))))),
+        ("lookup_message", hex::encode(encode(&ClientMessage::Query(query)))),
+    ]
+}
+
+#[test]
+fn documented_vectors_match_the_code() {
+    let expected: String =
+        create_vectors().iter().map(|(name, value)| format!("{name} = {value}\n")).collect();
+    assert!(
+        include_str!("../../../docs/wire-format.md").contains(&expected),
+        "the page must hold:\n{expected}"
+    );
+}
