@@ -1,0 +1,218 @@
+//! The asynchronous client: a [`Terminal`] with connections, timers and waiting callers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use wulan_types::{
+    Micros, Operation, QueryAnswer, QueryKind, Refusal, ReplicaId, Request, RequestId, SECOND,
+    Signer,
+};
+
+use crate::connection::{Command, Connection};
+use crate::{ClientError, Cluster, Completion, Lookup, Output, Resolution, Terminal, Ticket};
+
+const DEFAULT_QUERY_TIMEOUT: Micros = 10 * SECOND;
+/// The time after its expiry in which a request gets the receipt that says so. A request that is
+/// submitted again after its expiry waits this long too.
+const EXPIRY_MARGIN: Micros = 5 * SECOND;
+
+/// Returns the emulated one-way delay to a replica.
+pub type DelayFunction = Arc<dyn Fn(ReplicaId) -> Duration + Send + Sync>;
+
+/// Settings of one [`Client`].
+#[derive(Clone, Default)]
+pub struct ClientOptions {
+    /// How long a call waits. By default a request waits until 5 s past its expiry, and a query 10 s.
+    pub timeout: Option<Duration>,
+    /// Delays handshakes and messages in both directions, for the lab's link emulation.
+    pub delay_to_replica: Option<DelayFunction>,
+}
+
+pub(crate) struct State {
+    pub(crate) terminal: Terminal,
+    pub(crate) connections: BTreeMap<ReplicaId, Connection>,
+    waiters: BTreeMap<Ticket, oneshot::Sender<Completion>>,
+}
+
+pub(crate) struct Shared {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) home_replica: ReplicaId,
+    pub(crate) options: ClientOptions,
+    pub(crate) state: Mutex<State>,
+    signer: Arc<dyn Signer>,
+}
+
+impl Shared {
+    /// Runs `update` with the current time, and then carries out the terminal's outputs.
+    pub(crate) fn update_state<T>(
+        self: &Arc<Self>,
+        update: impl FnOnce(&mut State, Micros) -> T,
+    ) -> T {
+        let state = &mut *self.state.lock();
+        let result = update(state, self.cluster.get_time());
+        for output in state.terminal.drain_outputs() {
+            match output {
+                Output::Send { replica, message } => {
+                    let open_connection = || Connection::open(self, replica);
+                    let connection =
+                        state.connections.entry(replica).or_insert_with(open_connection);
+                    connection.queue_command(Command::Send(message));
+                }
+                Output::Complete { ticket, completion } => {
+                    // A caller that has gone needs no completion.
+                    state.waiters.remove(&ticket).map(|waiter| waiter.send(completion));
+                }
+            }
+        }
+        result
+    }
+}
+
+/// Cancels a submission whose future is dropped.
+struct CancelGuard<'a>(&'a Shared, Ticket);
+
+impl Drop for CancelGuard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.terminal.cancel_submission(self.1);
+        state.waiters.remove(&self.1);
+    }
+}
+
+/// One terminal. Clones share its connections, which close when the last clone is dropped.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+fn get_unix_time() -> Micros {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, convert_duration)
+}
+
+fn convert_duration(duration: Duration) -> Micros {
+    duration.as_micros().try_into().unwrap_or(Micros::MAX)
+}
+
+impl Client {
+    /// Creates a client that prefers `home_replica`. It connects on first use.
+    ///
+    /// # Panics
+    /// If `home_replica` is not a member.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        signer: Arc<dyn Signer>,
+        home_replica: ReplicaId,
+        options: ClientOptions,
+    ) -> Self {
+        let ids = cluster.get_committee().get_ids();
+        assert!(ids.contains(&home_replica), "home_replica is {home_replica}, expected {ids:?}");
+        let state = Mutex::new(State {
+            terminal: Terminal::new(cluster.clone(), signer.clone(), home_replica),
+            connections: BTreeMap::new(),
+            waiters: BTreeMap::new(),
+        });
+        Self(Arc::new(Shared { cluster, home_replica, options, state, signer }))
+    }
+
+    /// Connects to the home replica, unless a connection exists.
+    pub async fn connect(&self) -> Result<(), ClientError> {
+        let replica = self.0.home_replica;
+        let (sender, receiver) = oneshot::channel();
+        (self.0.state.lock().connections.entry(replica))
+            .or_insert_with(|| Connection::open(&self.0, replica))
+            .queue_command(Command::ReportStatus(sender));
+        let address = &self.0.cluster.get_genesis().members[usize::from(replica)].client_address;
+        (receiver.await.unwrap_or_else(|_| Err("the connection closed".into())))
+            .map_err(|reason| ClientError::Connection { replica, address: address.clone(), reason })
+    }
+
+    /// Signs a request under a new id. Store it before submitting it if a payment must survive a
+    /// restart of the terminal: the same bytes execute at most once.
+    pub fn sign_request(
+        &self,
+        operation: Operation,
+        remittance: &[u8],
+    ) -> Result<Request, ClientError> {
+        let created_at = self.0.state.lock().terminal.allocate_creation_time(get_unix_time());
+        let cluster_id = &self.0.cluster.get_committee().cluster_id;
+        Ok(Request::sign(&*self.0.signer, cluster_id, created_at, operation, remittance)?)
+    }
+
+    /// Submits `request`, and retries the same bytes until it is resolved.
+    pub async fn submit_request(&self, request: Request) -> Resolution {
+        self.resolve_request(request, None).await
+    }
+
+    /// Like [`Self::submit_request`], but tries `replica` first if it is a member.
+    pub async fn submit_request_to(&self, request: Request, replica: ReplicaId) -> Resolution {
+        let is_member = self.0.cluster.get_committee().get_ids().contains(&replica);
+        self.resolve_request(request, is_member.then_some(replica)).await
+    }
+
+    /// Finds out what became of `id`.
+    pub async fn look_up(&self, id: RequestId) -> Result<Lookup, ClientError> {
+        match self.run_query(QueryKind::Lookup { id }).await {
+            Completion::Receipt(receipt) => Ok(Lookup::Executed(receipt)),
+            Completion::Absent(absences) => Ok(Lookup::NeverExecuted(absences)),
+            Completion::Refused(Refusal::Undecided) => Ok(Lookup::Undecided),
+            Completion::Refused(reason) => Err(ClientError::Refused(reason)),
+            Completion::Answer(_) | Completion::Timeout => Err(ClientError::Timeout),
+        }
+    }
+
+    /// Sends a query. Pages and net positions are one replica's word.
+    pub async fn send_query(&self, kind: QueryKind) -> Result<QueryAnswer, ClientError> {
+        match self.run_query(kind).await {
+            Completion::Answer(answer) => Ok(*answer),
+            Completion::Receipt(receipt) => Ok(QueryAnswer::Receipt(receipt)),
+            Completion::Absent(mut absences) => Ok(QueryAnswer::Absence(absences.swap_remove(0))),
+            Completion::Refused(reason) => Err(ClientError::Refused(reason)),
+            Completion::Timeout => Err(ClientError::Timeout),
+        }
+    }
+
+    async fn resolve_request(&self, request: Request, replica: Option<ReplicaId>) -> Resolution {
+        let timeout = self.0.options.timeout.map(convert_duration).unwrap_or_else(|| {
+            let parameters = &self.0.cluster.get_genesis().parameters;
+            let expires_at = *parameters.get_validity_window(request.id.created_at).end();
+            expires_at.saturating_sub(get_unix_time()).saturating_add(EXPIRY_MARGIN)
+        });
+        let submit =
+            |terminal: &mut Terminal, now| terminal.submit_request(now, request, replica, timeout);
+        self.run_submission(submit).await.into()
+    }
+
+    async fn run_query(&self, kind: QueryKind) -> Completion {
+        let timeout = self.0.options.timeout.map_or(DEFAULT_QUERY_TIMEOUT, convert_duration);
+        self.run_submission(|terminal, now| {
+            terminal.submit_query(now, get_unix_time(), kind, timeout)
+        })
+        .await
+    }
+
+    /// Starts a submission and serves its timer until it completes.
+    async fn run_submission(
+        &self,
+        submit: impl FnOnce(&mut Terminal, Micros) -> Ticket,
+    ) -> Completion {
+        let (sender, mut receiver) = oneshot::channel();
+        let (ticket, mut deadline) = self.0.update_state(|state, now| {
+            let ticket = submit(&mut state.terminal, now);
+            state.waiters.insert(ticket, sender);
+            (ticket, state.terminal.get_deadline(ticket))
+        });
+        let _guard = CancelGuard(&self.0, ticket);
+        while let Some(time) = deadline {
+            let wake_at = self.0.cluster.started_at + Duration::from_micros(time);
+            if let Ok(completion) = tokio::time::timeout_at(wake_at, &mut receiver).await {
+                return completion.unwrap_or(Completion::Timeout);
+            }
+            deadline = self.0.update_state(|state, now| {
+                state.terminal.handle_timer(now, ticket);
+                state.terminal.get_deadline(ticket)
+            });
+        }
+        receiver.await.unwrap_or(Completion::Timeout)
+    }
+}

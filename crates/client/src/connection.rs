@@ -1,0 +1,256 @@
+//! The task that owns one TLS connection to one replica.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+use wulan_network::tls;
+use wulan_types::{
+    ClientMessage, MAX_SERVER_MESSAGE_BYTES, ReplicaId, ServerMessage, decode, encode_into,
+};
+
+use crate::client::Shared;
+use crate::{Cluster, ConnectionFailure, DelayFunction};
+
+/// Bounds a handshake and a write, and with that the queue to a replica that does not read.
+const IO_TIMEOUT: Duration = Duration::from_secs(10);
+/// An unneeded connection to another replica than the home replica closes after this time.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// TCP and TLS 1.3 take two round trips.
+const HANDSHAKE_DELAY_COUNT: u32 = 4;
+const READ_BUFFER_BYTES: usize = 2_048;
+const MAX_WRITE_BYTES: usize = 64 * 1024;
+const MAX_DELAYED_MESSAGES: usize = 4_096;
+
+pub(crate) enum Command {
+    Send(ClientMessage),
+    /// Asks for the result of the handshake.
+    ReportStatus(oneshot::Sender<Result<(), String>>),
+}
+
+/// A command, and the time before which emulation holds it back.
+type QueuedCommand = (Command, Option<Instant>);
+
+#[derive(Clone)]
+struct Link {
+    replica: ReplicaId,
+    delay_to_replica: Option<DelayFunction>,
+}
+
+impl Link {
+    fn get_delay(&self) -> Option<Duration> {
+        let delay = self.delay_to_replica.as_ref()?(self.replica);
+        (!delay.is_zero()).then_some(delay)
+    }
+
+    fn get_release_time(&self) -> Option<Instant> {
+        self.get_delay().map(|delay| Instant::now() + delay)
+    }
+}
+
+/// The handle of a connection. Dropping it closes the connection.
+pub(crate) struct Connection {
+    link: Link,
+    commands: mpsc::UnboundedSender<QueuedCommand>,
+}
+
+impl Connection {
+    pub(crate) fn open(shared: &Arc<Shared>, replica: ReplicaId) -> Self {
+        let link = Link { replica, delay_to_replica: shared.options.delay_to_replica.clone() };
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let task = Task {
+            link: link.clone(),
+            is_home: replica == shared.home_replica,
+            cluster: shared.cluster.clone(),
+            shared: Arc::downgrade(shared),
+        };
+        tokio::spawn(task.run_connection(receiver));
+        Self { link, commands }
+    }
+
+    pub(crate) fn queue_command(&self, command: Command) {
+        // The task removes this handle before it ends, unless the runtime is shutting down.
+        let _ = self.commands.send((command, self.link.get_release_time()));
+    }
+}
+
+struct Task {
+    link: Link,
+    is_home: bool,
+    cluster: Arc<Cluster>,
+    shared: Weak<Shared>,
+}
+
+fn classify_connect_error(error: &io::Error) -> ConnectionFailure {
+    const EMFILE: i32 = 24;
+    let is_local = error.raw_os_error() == Some(EMFILE)
+        || matches!(error.kind(), ErrorKind::AddrNotAvailable | ErrorKind::AddrInUse);
+    if is_local { ConnectionFailure::Closed } else { ConnectionFailure::Unreachable }
+}
+
+impl Task {
+    async fn run_connection(self, mut commands: mpsc::UnboundedReceiver<QueuedCommand>) {
+        let permits = &self.cluster.failover_permits;
+        let permit = (!self.is_home).then(|| permits.try_acquire());
+        if let Some(Err(_)) = permit {
+            return self.report_failure(ConnectionFailure::Closed);
+        }
+        // Boxed, so that an established connection does not keep the handshake's memory.
+        let handshake = Box::pin(timeout(IO_TIMEOUT, self.connect_stream())).await;
+        match handshake.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(stream) => {
+                let (reader, writer) = tokio::io::split(stream);
+                let failure = tokio::select! {
+                    biased;
+                    result = self.write_messages(writer, &mut commands) => result.err().map(|_| ConnectionFailure::Closed),
+                    failure = self.read_messages(reader) => Some(failure),
+                };
+                failure.into_iter().for_each(|failure| self.report_failure(failure));
+            }
+            Err(error) => {
+                self.report_failure(classify_connect_error(&error));
+                while let Ok((command, _)) = commands.try_recv() {
+                    if let Command::ReportStatus(caller) = command {
+                        let _ = caller.send(Err(error.to_string()));
+                    }
+                }
+            }
+        }
+    }
+
+    async fn connect_stream(&self) -> io::Result<Box<TlsStream<TcpStream>>> {
+        if let Some(delay) = self.link.get_delay() {
+            sleep(HANDSHAKE_DELAY_COUNT * delay).await;
+        }
+        let index = usize::from(self.link.replica);
+        let member = &self.cluster.get_genesis().members[index];
+        let config = self.cluster.tls_configs[index].get_or_init(|| {
+            let config = tls::create_client_config(&member.transport_key.0);
+            config.map(Arc::new).map_err(|error| error.to_string())
+        });
+        let connector = TlsConnector::from(config.clone().map_err(io::Error::other)?);
+        let stream = TcpStream::connect(&member.client_address).await?;
+        stream.set_nodelay(true)?;
+        let server_name = stream.peer_addr()?.ip().into();
+        connector.connect(server_name, stream).await.map(Box::new)
+    }
+
+    fn report_failure(&self, failure: ConnectionFailure) {
+        if let Some(shared) = self.shared.upgrade() {
+            shared.update_state(|state, now| {
+                state.connections.remove(&self.link.replica);
+                state.terminal.handle_disconnected(now, self.link.replica, failure);
+            });
+        }
+    }
+
+    /// Writes queued messages until the handle is dropped or a write fails.
+    async fn write_messages(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+        commands: &mut mpsc::UnboundedReceiver<QueuedCommand>,
+    ) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        while let Some((command, release_at)) = self.receive_command(commands).await {
+            if let Some(release_at) = release_at {
+                write_buffer(&mut writer, &mut buffer).await?;
+                sleep_until(release_at).await;
+            }
+            match command {
+                Command::Send(message) => append_frame(&mut buffer, &message),
+                Command::ReportStatus(caller) => drop(caller.send(Ok(()))),
+            }
+            if commands.is_empty() || buffer.len() >= MAX_WRITE_BYTES {
+                write_buffer(&mut writer, &mut buffer).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn receive_command(
+        &self,
+        commands: &mut mpsc::UnboundedReceiver<QueuedCommand>,
+    ) -> Option<QueuedCommand> {
+        if self.is_home {
+            return commands.recv().await;
+        }
+        loop {
+            if let Ok(command) = timeout(IDLE_TIMEOUT, commands.recv()).await {
+                return command;
+            }
+            let shared = self.shared.upgrade()?;
+            let mut state = shared.state.lock();
+            if !state.terminal.needs_connection(self.cluster.get_time(), self.link.replica) {
+                state.connections.remove(&self.link.replica);
+                return None;
+            }
+        }
+    }
+
+    /// Passes messages to the terminal until the connection fails.
+    async fn read_messages(&self, reader: impl AsyncRead + Unpin) -> ConnectionFailure {
+        let codec = LengthDelimitedCodec::builder()
+            .little_endian()
+            .max_frame_length(MAX_SERVER_MESSAGE_BYTES)
+            .new_codec();
+        let mut frames = FramedRead::with_capacity(reader, codec, READ_BUFFER_BYTES);
+        let mut delayed = VecDeque::<(Instant, ServerMessage)>::new();
+        loop {
+            let next_release = delayed.front().map(|(release_at, _)| *release_at);
+            let frame = tokio::select! {
+                biased;
+                Some(()) = async { sleep_until(next_release?).await; Some(()) } => {
+                    delayed.pop_front().into_iter().for_each(|(_, message)| self.deliver_message(message));
+                    continue;
+                }
+                frame = frames.next(), if delayed.len() < MAX_DELAYED_MESSAGES => frame,
+            };
+            let message = match frame {
+                Some(Ok(frame)) => decode(&frame),
+                Some(Err(error)) if error.kind() == ErrorKind::InvalidData => Err(error.into()),
+                Some(Err(_)) | None => return ConnectionFailure::Closed,
+            };
+            let Ok(message) = message else { return ConnectionFailure::Malformed };
+            match self.link.get_release_time().or(next_release) {
+                Some(release_at) => delayed.push_back((release_at, message)),
+                None => self.deliver_message(message),
+            }
+        }
+    }
+
+    fn deliver_message(&self, message: ServerMessage) {
+        if let Some(shared) = self.shared.upgrade() {
+            shared.update_state(|state, now| {
+                state.terminal.handle_message(now, self.link.replica, message);
+            });
+        }
+    }
+}
+
+fn append_frame(buffer: &mut Vec<u8>, message: &ClientMessage) {
+    let start = buffer.len();
+    encode_into(buffer, &(0u32, message));
+    let length = (buffer.len() - start - 4) as u32;
+    buffer[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+async fn write_buffer(
+    writer: &mut (impl AsyncWrite + Unpin),
+    buffer: &mut Vec<u8>,
+) -> io::Result<()> {
+    let bytes = std::mem::take(buffer);
+    let write = async {
+        writer.write_all(&bytes).await?;
+        writer.flush().await
+    };
+    timeout(IO_TIMEOUT, write).await?
+}

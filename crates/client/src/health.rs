@@ -1,0 +1,193 @@
+//! What the terminals of one process know about each replica. `journal/client-retries.md` has the reasons.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::{Mutex, MutexGuard};
+use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND, get_fault_bound};
+
+const INITIAL_TIMEOUT: Micros = SECOND;
+const TIMEOUT_MARGIN: Micros = 150 * MILLISECOND;
+pub(crate) const MAX_TIMEOUT: Micros = 4 * SECOND;
+/// A suspicion that nothing renews ends after this time.
+const SUSPICION_DURATION: Micros = 15 * SECOND;
+const MIN_PROBE_INTERVAL: Micros = 250 * MILLISECOND;
+const MAX_PROBE_INTERVAL: Micros = 4 * SECOND;
+/// How long no receipt clears the suspicion of a replica that sent an invalid answer.
+const QUARANTINE_DURATION: Micros = 10 * SECOND;
+/// A penalty outweighs this many timely receipts.
+const PENALTY_WEIGHT: u32 = 4;
+const MAX_PENALTY: u32 = 3 * PENALTY_WEIGHT;
+/// The process makes one retry without evidence of a fault in each interval, after a burst.
+const SPECULATIVE_RETRY_INTERVAL: Micros = 20 * MILLISECOND;
+const SPECULATIVE_RETRY_BURST: u64 = 32;
+const OVERLOAD_WINDOW: Micros = 500 * MILLISECOND;
+
+struct Suspicion {
+    /// Only the receipt of a request sent from this time on clears the suspicion.
+    clearable_from: Micros,
+    expires_at: Micros,
+    next_probe_at: Micros,
+    probe_interval: Micros,
+}
+
+/// The measurements of one replica.
+#[derive(Default)]
+pub(crate) struct ReplicaHealth {
+    latency: Option<Micros>,
+    last_receipt_at: Micros,
+    penalty: u32,
+    last_late_receipt_at: Micros,
+    suspicion: Option<Suspicion>,
+    recovered_at: Option<Micros>,
+}
+
+impl ReplicaHealth {
+    /// Returns the time after which a request to this replica is late.
+    pub(crate) fn get_timeout(&self) -> Micros {
+        self.latency
+            .map_or(INITIAL_TIMEOUT, |latency| (2 * latency + TIMEOUT_MARGIN).min(MAX_TIMEOUT))
+    }
+
+    pub(crate) fn is_suspected(&self, now: Micros) -> bool {
+        self.suspicion.as_ref().is_some_and(|suspicion| now < suspicion.expires_at)
+    }
+
+    /// Returns whether the suspicion ended less than `duration` ago.
+    pub(crate) fn is_recovering(&self, now: Micros, duration: Micros) -> bool {
+        self.recovered_at.is_some_and(|recovered_at| now < recovered_at + duration)
+    }
+
+    pub(crate) fn is_silent_since(&self, time: Micros) -> bool {
+        self.last_receipt_at <= time
+    }
+
+    /// Starts or renews the suspicion.
+    pub(crate) fn record_failure(&mut self, now: Micros) {
+        self.suspect_until(now, now);
+    }
+
+    pub(crate) fn record_invalid_answer(&mut self, now: Micros) {
+        self.suspect_until(now, now + QUARANTINE_DURATION);
+    }
+
+    fn suspect_until(&mut self, now: Micros, clearable_from: Micros) {
+        self.penalty = 0;
+        let previous = self.suspicion.take().filter(|suspicion| now < suspicion.expires_at);
+        let suspicion = self.suspicion.insert(previous.unwrap_or(Suspicion {
+            clearable_from,
+            expires_at: 0,
+            next_probe_at: now + MIN_PROBE_INTERVAL,
+            probe_interval: MIN_PROBE_INTERVAL,
+        }));
+        suspicion.clearable_from = suspicion.clearable_from.max(clearable_from);
+        suspicion.next_probe_at = suspicion.next_probe_at.max(clearable_from);
+        suspicion.expires_at = now + SUSPICION_DURATION;
+    }
+
+    /// Records that another replica answered a request that this one got first.
+    pub(crate) fn add_penalty(&mut self, now: Micros) {
+        self.penalty += PENALTY_WEIGHT;
+        if self.penalty >= MAX_PENALTY {
+            self.record_failure(now);
+        }
+    }
+
+    /// Returns whether the caller should send a copy of its request to this suspected replica.
+    pub(crate) fn claim_probe(&mut self, now: Micros) -> bool {
+        let is_due = |suspicion: &&mut Suspicion| now >= suspicion.next_probe_at;
+        let Some(suspicion) = self.suspicion.as_mut().filter(is_due) else { return false };
+        suspicion.probe_interval = (2 * suspicion.probe_interval).min(MAX_PROBE_INTERVAL);
+        suspicion.next_probe_at = now + suspicion.probe_interval;
+        suspicion.expires_at = now + SUSPICION_DURATION;
+        true
+    }
+
+    fn record_receipt(&mut self, now: Micros, sent_at: Micros, was_retried: bool) {
+        let sample = now.saturating_sub(sent_at).min(MAX_TIMEOUT);
+        // The estimate rises fast and falls slowly, so it lies near the upper tail.
+        self.latency = Some(match self.latency {
+            Some(latency) if sample > latency => latency + (sample - latency) / 2,
+            Some(latency) => latency - (latency - sample) / 8,
+            None => sample,
+        });
+        self.last_receipt_at = now;
+        if self.suspicion.take_if(|suspicion| sent_at >= suspicion.clearable_from).is_some() {
+            self.recovered_at = Some(now);
+        }
+        if !was_retried {
+            self.penalty = self.penalty.saturating_sub(1);
+        } else if sent_at >= self.last_late_receipt_at {
+            // A censor answers once a retry has got the request ordered. A stall also makes
+            // receipts late, but only one generation of them.
+            self.last_late_receipt_at = now;
+            self.add_penalty(now);
+        }
+    }
+}
+
+/// The measurements of all replicas, and the retry budget.
+pub(crate) struct Health {
+    replicas: Vec<Mutex<ReplicaHealth>>,
+    /// When each replica last answered `Busy`, plus [`OVERLOAD_WINDOW`].
+    busy_until: Vec<AtomicU64>,
+    newest_answered_send: AtomicU64,
+    /// When the budget of speculative retries is full again.
+    budget_full_at: AtomicU64,
+}
+
+impl Health {
+    pub(crate) fn new(replica_count: usize) -> Self {
+        Self {
+            replicas: (0..replica_count).map(|_| Mutex::default()).collect(),
+            busy_until: (0..replica_count).map(|_| AtomicU64::new(0)).collect(),
+            newest_answered_send: AtomicU64::new(0),
+            budget_full_at: AtomicU64::new(0),
+        }
+    }
+
+    /// Locks the measurements of `replica`, which is a member.
+    pub(crate) fn lock_replica(&self, replica: ReplicaId) -> MutexGuard<'_, ReplicaHealth> {
+        self.replicas[usize::from(replica)].lock()
+    }
+
+    /// Records a verified receipt from `replica` for a request sent to it at `sent_at`.
+    pub(crate) fn record_receipt(
+        &self,
+        now: Micros,
+        replica: ReplicaId,
+        sent_at: Micros,
+        was_retried: bool,
+    ) {
+        self.lock_replica(replica).record_receipt(now, sent_at, was_retried);
+    }
+
+    /// Records that a request which was first sent at `sent_at` has been saved.
+    pub(crate) fn record_progress(&self, sent_at: Micros) {
+        self.newest_answered_send.fetch_max(sent_at, Relaxed);
+    }
+
+    /// Returns how much later than `sent_at` the newest saved request was sent. This stays near
+    /// zero while the whole cluster is slow.
+    pub(crate) fn get_overtaking_time(&self, sent_at: Micros) -> Micros {
+        self.newest_answered_send.load(Relaxed).saturating_sub(sent_at)
+    }
+
+    /// Takes one retry from the budget, if it has one.
+    pub(crate) fn claim_speculative_retry(&self, now: Micros) -> bool {
+        let limit = now + SPECULATIVE_RETRY_BURST * SPECULATIVE_RETRY_INTERVAL;
+        let take_token = |full_at: Micros| {
+            (full_at < limit).then(|| full_at.max(now) + SPECULATIVE_RETRY_INTERVAL)
+        };
+        self.budget_full_at.fetch_update(Relaxed, Relaxed, take_token).is_ok()
+    }
+
+    pub(crate) fn record_busy(&self, now: Micros, replica: ReplicaId) {
+        self.busy_until[usize::from(replica)].store(now + OVERLOAD_WINDOW, Relaxed);
+    }
+
+    /// Returns whether f + 1 replicas, and so a correct one, have just answered `Busy`.
+    pub(crate) fn is_overloaded(&self, now: Micros) -> bool {
+        let busy_count = self.busy_until.iter().filter(|until| now < until.load(Relaxed)).count();
+        busy_count > get_fault_bound(self.replicas.len())
+    }
+}

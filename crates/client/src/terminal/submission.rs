@@ -1,0 +1,98 @@
+//! One request or query in flight, and the rule that ends it without a receipt.
+
+use wulan_types::{
+    Absence, ClientMessage, Micros, QueryKind, Refusal, ReplicaId, RequestId, Signed,
+};
+
+use super::Completion;
+use crate::Cluster;
+
+/// This many `Busy` answers end a request. Asking f + 1 replicas would multiply an overload.
+const MAX_BUSY_ANSWERS: usize = 3;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum AttemptState {
+    Waiting,
+    /// The replica is unreachable, is not ready, or answered wrongly.
+    Failed,
+    Refused(Refusal),
+    Absent(Box<Signed<Absence>>),
+}
+
+/// The newest transmission to one replica.
+pub(super) struct Attempt {
+    pub(super) replica: ReplicaId,
+    pub(super) sent_at: Micros,
+    pub(super) state: AttemptState,
+}
+
+pub(super) struct Submission {
+    pub(super) message: ClientMessage,
+    pub(super) attempts: Vec<Attempt>,
+    pub(super) submitted_at: Micros,
+    pub(super) retry_at: Micros,
+    pub(super) expires_at: Micros,
+    pub(super) retry_count: u32,
+}
+
+impl Submission {
+    pub(super) fn find_attempt(&self, replica: ReplicaId) -> Option<&Attempt> {
+        self.attempts.iter().find(|attempt| attempt.replica == replica)
+    }
+
+    pub(super) fn list_waiting(&self) -> impl Iterator<Item = &Attempt> {
+        self.attempts.iter().filter(|attempt| attempt.state == AttemptState::Waiting)
+    }
+
+    /// Ends the attempt at `replica`. Returns false if none was waiting.
+    pub(super) fn end_attempt(&mut self, replica: ReplicaId, state: AttemptState) -> bool {
+        self.attempts
+            .iter_mut()
+            .find(|attempt| attempt.replica == replica && attempt.state == AttemptState::Waiting)
+            .map(|attempt| attempt.state = state)
+            .is_some()
+    }
+
+    /// Returns the id that this submission looks up, if it is a lookup.
+    pub(super) fn get_lookup_id(&self) -> Option<RequestId> {
+        match &self.message {
+            ClientMessage::Query(signed) => match signed.query.kind {
+                QueryKind::Lookup { id } => Some(id),
+                _ => None,
+            },
+            ClientMessage::Request(_) => None,
+        }
+    }
+
+    /// Returns the completion that the refusals and absences so far justify.
+    pub(super) fn find_completion(&self, now: Micros, cluster: &Cluster) -> Option<Completion> {
+        let committee = cluster.get_committee();
+        let mut absences = Vec::new();
+        let mut refusals = Vec::new();
+        for attempt in &self.attempts {
+            match &attempt.state {
+                AttemptState::Absent(absence) => absences.push(Signed::clone(absence)),
+                AttemptState::Refused(reason) => refusals.push(*reason),
+                AttemptState::Waiting | AttemptState::Failed => {}
+            }
+        }
+        if absences.len() >= committee.get_weak_quorum() {
+            return Some(Completion::Absent(absences));
+        }
+        let count_reason = |reason: &Refusal| refusals.iter().filter(|&own| own == reason).count();
+        let reason = refusals.iter().copied().max_by_key(count_reason)?;
+        let is_waiting = self.list_waiting().next().is_some();
+        let is_refused = if self.attempts.len() == committee.get_size() && !is_waiting {
+            refusals.len() + absences.len() >= committee.get_weak_quorum()
+        } else if reason == Refusal::Busy {
+            // A replica that has not answered has probably accepted the request.
+            !is_waiting
+                && (refusals.len() >= MAX_BUSY_ANSWERS.min(committee.get_weak_quorum())
+                    || cluster.health.is_overloaded(now))
+        } else {
+            // After one absence, further replicas may complete the proof.
+            absences.is_empty() && count_reason(&reason) >= committee.get_weak_quorum()
+        };
+        is_refused.then_some(Completion::Refused(reason))
+    }
+}

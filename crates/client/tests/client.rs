@@ -1,0 +1,121 @@
+//! The asynchronous client against scripted TLS servers on loopback.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use support::{READ, create_receipt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+use wulan_client::{Client, ClientError, ClientOptions, Cluster, Resolution};
+use wulan_network::tls;
+use wulan_types::testing::{TestCluster, create_member, derive_seed};
+use wulan_types::*;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Behaviour {
+    Answer,
+    Ignore,
+    RefuseConnections,
+    UseWrongKey,
+    SendGarbage,
+    Close,
+}
+use Behaviour::*;
+
+async fn serve_terminals(
+    keys: TestCluster,
+    listener: TcpListener,
+    id: ReplicaId,
+    behaviour: Behaviour,
+) {
+    let seed = derive_seed("transport", id, u32::from(behaviour == UseWrongKey));
+    let acceptor = TlsAcceptor::from(Arc::new(tls::create_server_config(&seed).unwrap()));
+    while let Ok((stream, _)) = listener.accept().await {
+        let Ok(mut stream) = acceptor.accept(stream).await else { continue };
+        while let Ok(length) = stream.read_u32_le().await {
+            let mut frame = vec![0; length as usize];
+            stream.read_exact(&mut frame).await.unwrap();
+            let Ok(ClientMessage::Request(request)) = decode(&frame) else { panic!("no request") };
+            let reply = match behaviour {
+                Ignore => continue,
+                Close => break,
+                SendGarbage => vec![255; 9],
+                _ => encode(&ServerMessage::Receipt(create_receipt(&keys, &request))),
+            };
+            stream.write_all(&encode(&reply)).await.unwrap();
+        }
+    }
+}
+
+/// Returns a client whose home is replica 0, and the bound sockets that do not listen.
+fn start_servers(behaviours: [Behaviour; 4], options: ClientOptions) -> (Client, Vec<TcpSocket>) {
+    let mut members = Vec::new();
+    let mut sockets = Vec::new();
+    for id in 0..4 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let client_address = socket.local_addr().unwrap().to_string();
+        members.push(Member { client_address, ..create_member(&Ed25519, id, 1, 1, 1) });
+        sockets.push(socket);
+    }
+    let genesis = Genesis { name: "test".into(), parameters: Parameters::default(), members };
+    let keys = TestCluster::from_genesis(genesis, Arc::new(Ed25519));
+    let mut closed_sockets = Vec::new();
+    for ((id, socket), behaviour) in (0..).zip(sockets).zip(behaviours) {
+        if behaviour == RefuseConnections {
+            closed_sockets.push(socket);
+        } else {
+            tokio::spawn(serve_terminals(keys.clone(), socket.listen(16).unwrap(), id, behaviour));
+        }
+    }
+    let cluster = Cluster::new(keys.genesis.clone()).unwrap();
+    (Client::new(cluster, keys.create_signer("terminal", 0, 0), 0, options), closed_sockets)
+}
+
+async fn save_request(client: Client) {
+    let request = client.sign_request(READ, &[7; 900]).unwrap();
+    let Resolution::Saved(receipt) = client.submit_request(request.clone()).await else {
+        panic!("the request was not saved")
+    };
+    assert_eq!(receipt.proof.entry.request_digest, request.digest);
+}
+
+#[tokio::test]
+async fn concurrent_requests_survive_every_kind_of_faulty_home() {
+    for home in [Answer, Ignore, RefuseConnections, UseWrongKey, SendGarbage, Close] {
+        let (client, _sockets) = start_servers([home, Answer, Answer, Answer], Default::default());
+        (0..200).map(|_| save_request(client.clone())).collect::<JoinSet<_>>().join_all().await;
+    }
+}
+
+#[tokio::test]
+async fn connect_rejects_a_server_with_another_key() {
+    let (client, _) = start_servers([UseWrongKey; 4], ClientOptions::default());
+    assert!(matches!(client.connect().await, Err(ClientError::Connection { replica: 0, .. })));
+    let (client, _) = start_servers([Answer; 4], ClientOptions::default());
+    client.connect().await.unwrap();
+}
+
+#[tokio::test]
+async fn timeout_is_unknown() {
+    let options = ClientOptions { timeout: Some(Duration::from_millis(200)), ..Default::default() };
+    let (client, _sockets) = start_servers([RefuseConnections; 4], options);
+    let request = client.sign_request(READ, &[]).unwrap();
+    assert_eq!(client.submit_request(request).await, Resolution::Unknown);
+}
+
+#[tokio::test]
+async fn emulated_delay_applies_in_both_directions() {
+    const DELAY: Duration = Duration::from_millis(50);
+    let options = ClientOptions { delay_to_replica: Some(Arc::new(|_| DELAY)), timeout: None };
+    let (client, _) = start_servers([Answer; 4], options);
+    client.connect().await.unwrap();
+    let started_at = Instant::now();
+    save_request(client).await;
+    assert!(started_at.elapsed() >= 2 * DELAY);
+}

@@ -1,0 +1,35 @@
+//! Receipts that a test cluster would sign.
+
+use wulan_types::testing::TestCluster;
+use wulan_types::*;
+
+pub const READ: Operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+
+/// Returns the receipt of a block that holds only `request`, signed by the first f + 1 members.
+pub fn create_receipt(cluster: &TestCluster, request: &Request) -> Box<Receipt> {
+    let entry = Entry {
+        id: request.id,
+        request_digest: request.digest,
+        operation: request.operation.clone(),
+        outcome: Outcome::Balance(7),
+    };
+    let header = BlockHeader {
+        height: request.id.created_at,
+        epoch: 0,
+        slot: 1,
+        protocol: ProtocolKind::Pbft,
+        parent: Digest::default(),
+        cut_digest: Digest::default(),
+        ledger_time: 0,
+        entry_count: 1,
+        entries_root: MerkleTree::new(std::slice::from_ref(&entry)).get_root(),
+        summary_digest: Digest::default(),
+        decision_digest: None,
+        ends_epoch: false,
+    };
+    let signatures = (cluster.committee.get_ids().take(cluster.committee.get_weak_quorum()))
+        .map(|id| (id, cluster.create_keyring(id).sign_value(header.clone()).signature))
+        .collect();
+    let proof = EntryProof { entry, index: 0, path: Vec::new() };
+    Box::new(Receipt { proof, certificate: BlockCertificate { header, signatures } })
+}

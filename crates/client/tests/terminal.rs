@@ -1,0 +1,334 @@
+//! Terminals on virtual time against scripted replicas.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use support::{READ, create_receipt};
+use wulan_client::{Cluster, Completion, ConnectionFailure, Output, Terminal, Ticket};
+use wulan_types::testing::{HashScheme, TestCluster};
+use wulan_types::*;
+
+const REPLICA_COUNT: usize = 31;
+const LATENCY: Micros = 25 * MILLISECOND;
+
+#[derive(Clone, Copy)]
+enum Reaction {
+    AnswerAfter(Micros),
+    Ignore,
+    Refuse(Refusal),
+    Disconnect,
+    Forge,
+}
+use Reaction::*;
+
+enum Step {
+    Submit,
+    Timer(Ticket),
+    Receive(ReplicaId, ServerMessage),
+    Disconnected(ReplicaId),
+}
+
+#[derive(Default)]
+struct Trace {
+    /// The time and the destination of each transmission.
+    sends: Vec<(Micros, ReplicaId)>,
+    /// The submission time, the latency and the completion of each request.
+    completions: Vec<(Micros, Micros, Completion)>,
+}
+
+impl Trace {
+    fn count_sends(&self, from: Micros, replica: ReplicaId) -> usize {
+        self.sends.iter().filter(|&&(time, target)| time >= from && target == replica).count()
+    }
+
+    fn get_worst_latency(&self, from: Micros) -> Micros {
+        assert!(self.completions.iter().all(|(_, _, end)| matches!(end, Completion::Receipt(_))));
+        self.completions.iter().filter(|entry| entry.0 >= from).map(|entry| entry.1).max().unwrap()
+    }
+}
+
+fn create_terminals(count: u32, bank_count: u32) -> (TestCluster, Vec<Terminal>) {
+    let keys = TestCluster::new(REPLICA_COUNT);
+    let cluster = Cluster::with_scheme(keys.genesis.clone(), Arc::new(HashScheme)).unwrap();
+    let create_terminal = |index| {
+        let signer = keys.create_signer("terminal", 0, index);
+        Terminal::new(cluster.clone(), signer, (index % bank_count) as ReplicaId)
+    };
+    let terminals = (0..count).map(create_terminal).collect();
+    (keys, terminals)
+}
+
+/// Submits one request in each `interval` for 10 s, from the terminals in turn.
+fn run_load(
+    (keys, mut terminals): (TestCluster, Vec<Terminal>),
+    interval: Micros,
+    react: impl Fn(Micros, ReplicaId) -> Reaction,
+) -> Trace {
+    let mut queue = BTreeMap::<Micros, Vec<(usize, Step)>>::new();
+    for (index, time) in (1..10 * SECOND).step_by(interval as usize).enumerate() {
+        queue.entry(time).or_default().push((index % terminals.len(), Step::Submit));
+    }
+    let mut submission_times = BTreeMap::new();
+    let mut trace = Trace::default();
+    while let Some((now, steps)) = queue.pop_first() {
+        for (index, step) in steps {
+            let terminal = &mut terminals[index];
+            let mut schedule = |time, step| queue.entry(time).or_default().push((index, step));
+            let mut timed_ticket = None;
+            match step {
+                Step::Submit => {
+                    let request = terminal.sign_request(now, READ, &[]).unwrap();
+                    let ticket = terminal.submit_request(now, request, None, 30 * SECOND);
+                    submission_times.insert(ticket, now);
+                    timed_ticket = Some(ticket);
+                }
+                Step::Timer(ticket) => {
+                    terminal.handle_timer(now, ticket);
+                    timed_ticket = Some(ticket);
+                }
+                Step::Receive(replica, message) => terminal.handle_message(now, replica, message),
+                Step::Disconnected(replica) => {
+                    terminal.handle_disconnected(now, replica, ConnectionFailure::Unreachable);
+                }
+            }
+            if let Some(ticket) = timed_ticket
+                && let Some(deadline) = terminal.get_deadline(ticket)
+            {
+                schedule(deadline, Step::Timer(ticket));
+            }
+            for output in terminal.drain_outputs() {
+                match output {
+                    Output::Send { replica, message: ClientMessage::Request(request) } => {
+                        trace.sends.push((now, replica));
+                        if let Some((delay, step)) =
+                            create_step(&keys, replica, &request, react(now, replica))
+                        {
+                            schedule(now + delay, step);
+                        }
+                    }
+                    Output::Send { .. } => unreachable!("the load holds no queries"),
+                    Output::Complete { ticket, completion } => {
+                        let submitted_at = submission_times[&ticket];
+                        trace.completions.push((submitted_at, now - submitted_at, completion));
+                    }
+                }
+            }
+        }
+    }
+    assert_eq!(trace.completions.len(), submission_times.len());
+    trace
+}
+
+fn create_step(
+    keys: &TestCluster,
+    replica: ReplicaId,
+    request: &Request,
+    reaction: Reaction,
+) -> Option<(Micros, Step)> {
+    let (delay, message) = match reaction {
+        AnswerAfter(delay) => (delay, ServerMessage::Receipt(create_receipt(keys, request))),
+        Ignore => return None,
+        Refuse(reason) => (MILLISECOND, ServerMessage::Refusal { digest: request.digest, reason }),
+        Disconnect => return Some((MILLISECOND, Step::Disconnected(replica))),
+        Forge => {
+            let mut receipt = create_receipt(keys, request);
+            receipt.proof.entry.outcome = Outcome::Balance(8);
+            (MILLISECOND, ServerMessage::Receipt(receipt))
+        }
+    };
+    Some((delay, Step::Receive(replica, message)))
+}
+
+/// Replica 0 shows `fault` from 2 s to 5 s.
+fn fail_home(fault: Reaction) -> impl Fn(Micros, ReplicaId) -> Reaction {
+    move |now, replica| match replica == 0 && (2 * SECOND..5 * SECOND).contains(&now) {
+        true => fault,
+        false => AnswerAfter(LATENCY),
+    }
+}
+
+#[test]
+fn latency_jump_causes_no_retry_storm() {
+    let trace = run_load(create_terminals(620, 31), 500, |now, _| {
+        AnswerAfter(if now < 3 * SECOND { LATENCY } else { 600 * MILLISECOND })
+    });
+    let retry_count = trace.sends.len() - trace.completions.len();
+    assert!(retry_count < 100, "{retry_count} retries, with 1,200 requests in flight");
+    assert_eq!(trace.get_worst_latency(0), 600 * MILLISECOND);
+}
+
+#[test]
+fn stall_causes_no_retry_storm() {
+    let trace = run_load(create_terminals(620, 31), 500, |now, _| {
+        let is_stalled = (2 * SECOND..7 * SECOND).contains(&now);
+        AnswerAfter(LATENCY + if is_stalled { 7 * SECOND - now } else { 0 })
+    });
+    let retry_count = trace.sends.len() - trace.completions.len();
+    assert!(retry_count < 1_000, "{retry_count} retries, with 10,000 requests in flight");
+}
+
+#[test]
+fn faulty_home_is_left_and_tried_again() {
+    for (terminal_count, bank_count, interval) in
+        [(1, 1, 50 * MILLISECOND), (200, 1, MILLISECOND), (620, 31, MILLISECOND)]
+    {
+        for fault in [Ignore, Disconnect, Refuse(Refusal::NotReady), Refuse(Refusal::Busy)] {
+            let terminals = create_terminals(terminal_count, bank_count);
+            let trace = run_load(terminals, interval, fail_home(fault));
+            assert!(trace.get_worst_latency(0) < 500 * MILLISECOND);
+            assert_eq!(trace.get_worst_latency(2_500 * MILLISECOND), LATENCY);
+            let expected_count = (SECOND / interval / u64::from(bank_count)) as usize;
+            assert!(trace.count_sends(9 * SECOND, 0) >= expected_count - 1);
+        }
+    }
+}
+
+#[test]
+fn forging_home_is_quarantined_and_failover_spreads_evenly() {
+    let trace = run_load(create_terminals(3_000, 1), MILLISECOND, fail_home(Forge));
+    assert!(trace.get_worst_latency(0) <= LATENCY + MILLISECOND);
+    assert_eq!(trace.count_sends(7 * SECOND, 0), 0);
+    for replica in 1..REPLICA_COUNT as ReplicaId {
+        assert!((60..140).contains(&trace.count_sends(7 * SECOND, replica)));
+    }
+}
+
+#[test]
+fn ten_silent_replicas_cost_only_time() {
+    let trace = run_load(create_terminals(620, 31), MILLISECOND, |_, replica| match replica {
+        0..10 => Ignore,
+        _ => AnswerAfter(LATENCY),
+    });
+    assert_eq!(trace.get_worst_latency(4 * SECOND), LATENCY);
+}
+
+#[test]
+fn overload_is_refused_without_being_multiplied() {
+    let trace = run_load(create_terminals(620, 31), MILLISECOND, |_, _| Refuse(Refusal::Busy));
+    for (_, latency, completion) in &trace.completions {
+        assert_eq!(*completion, Completion::Refused(Refusal::Busy));
+        assert!(*latency <= 3 * MILLISECOND);
+    }
+    assert!(trace.sends.len() < trace.completions.len() + 100);
+}
+
+#[test]
+fn refusal_needs_a_correct_replica() {
+    for (refuser_count, is_refused) in [(10, false), (31, true)] {
+        let trace = run_load(create_terminals(10, 10), SECOND, |_, replica| {
+            if replica < refuser_count {
+                Refuse(Refusal::UnknownTerminal)
+            } else {
+                AnswerAfter(LATENCY)
+            }
+        });
+        for (_, _, completion) in trace.completions {
+            assert_eq!(completion == Completion::Refused(Refusal::UnknownTerminal), is_refused);
+        }
+    }
+}
+
+#[test]
+fn silence_ends_as_timeout() {
+    let trace = run_load(create_terminals(1, 1), 10 * SECOND, |_, _| Ignore);
+    assert_eq!(trace.completions, [(1, 30 * SECOND, Completion::Timeout)]);
+    let asked_count = (0..31).filter(|&replica| trace.count_sends(0, replica) > 0).count();
+    assert!(asked_count >= 11);
+}
+
+fn take_completion(terminal: &mut Terminal) -> Option<Completion> {
+    terminal.drain_outputs().find_map(|output| match output {
+        Output::Complete { completion, .. } => Some(completion),
+        Output::Send { .. } => None,
+    })
+}
+
+#[test]
+fn only_a_valid_receipt_of_the_same_bytes_is_accepted() {
+    let corruptions: [fn(&mut Receipt); 6] = [
+        |receipt| receipt.certificate.signatures.truncate(10),
+        |receipt| receipt.certificate.signatures[1] = receipt.certificate.signatures[0],
+        |receipt| receipt.certificate.signatures[3].1.0[0] ^= 1,
+        |receipt| receipt.certificate.signatures[10].0 = 999,
+        |receipt| receipt.certificate.header.ledger_time += 1,
+        |receipt| receipt.proof.entry.outcome = Outcome::Settled,
+    ];
+    let (keys, mut terminals) = create_terminals(1, 1);
+    let terminal = &mut terminals[0];
+    let request = terminal.sign_request(1, READ, &[]).unwrap();
+    let valid = create_receipt(&keys, &request);
+    // The valid signatures are in the cache from here on.
+    terminal.handle_message(1, 0, ServerMessage::Receipt(valid.clone()));
+    terminal.submit_request(1, request, None, SECOND);
+    for corrupt in corruptions {
+        let mut receipt = valid.clone();
+        corrupt(&mut receipt);
+        terminal.handle_message(2, 0, ServerMessage::Receipt(receipt));
+    }
+    let signer = keys.create_signer("terminal", 0, 0);
+    let same_id = Request::sign(&*signer, &keys.committee.cluster_id, 1, READ, b"x").unwrap();
+    terminal.handle_message(2, 0, ServerMessage::Receipt(create_receipt(&keys, &same_id)));
+    assert_eq!(take_completion(terminal), None);
+    terminal.handle_message(3, 0, ServerMessage::Receipt(valid.clone()));
+    assert_eq!(take_completion(terminal), Some(Completion::Receipt(valid)));
+}
+
+#[test]
+fn short_receipt_uses_the_previous_certificate() {
+    let (keys, mut terminals) = create_terminals(1, 1);
+    let terminal = &mut terminals[0];
+    let request = terminal.sign_request(1, READ, &[]).unwrap();
+    let receipt = create_receipt(&keys, &request);
+    terminal.handle_message(1, 0, ServerMessage::Receipt(receipt.clone()));
+    terminal.submit_request(1, request, None, SECOND);
+    let proof = receipt.proof.clone();
+    terminal.handle_message(2, 0, ServerMessage::ShortReceipt { height: 1, proof });
+    assert_eq!(take_completion(terminal), Some(Completion::Receipt(receipt)));
+}
+
+#[test]
+fn creation_times_increase_when_the_clock_steps_back() {
+    let terminal = &mut create_terminals(1, 1).1[0];
+    assert_eq!(
+        [50, 50, 20, 60].map(|time| terminal.allocate_creation_time(time)),
+        [50, 51, 52, 60]
+    );
+}
+
+#[test]
+fn absence_needs_eleven_signers() {
+    for absence_count in [10, 11] {
+        let (keys, mut terminals) = create_terminals(1, 1);
+        let terminal = &mut terminals[0];
+        let id = terminal.sign_request(1, READ, &[]).unwrap().id;
+        terminal.submit_query(1, 2, QueryKind::Lookup { id }, SECOND);
+        let mut outputs: Vec<_> = terminal.drain_outputs().collect();
+        let completion = loop {
+            match outputs.pop().unwrap() {
+                Output::Complete { completion, .. } => break completion,
+                Output::Send { replica, message } => {
+                    let ClientMessage::Query(signed) = message else { unreachable!() };
+                    let digest = signed.query.compute_digest(&keys.committee.cluster_id);
+                    let absence = keys.create_keyring(replica).sign_value(Absence { id });
+                    let message = match replica < absence_count {
+                        true => {
+                            ServerMessage::Answer { digest, answer: QueryAnswer::Absence(absence) }
+                        }
+                        false => ServerMessage::Refusal { digest, reason: Refusal::Undecided },
+                    };
+                    terminal.handle_message(2, replica, message);
+                    outputs.extend(terminal.drain_outputs());
+                }
+            }
+        };
+        match completion {
+            Completion::Absent(absences) => assert_eq!((absences.len(), absence_count), (11, 11)),
+            other => {
+                assert_eq!((other, absence_count), (Completion::Refused(Refusal::Undecided), 10))
+            }
+        }
+    }
+}
