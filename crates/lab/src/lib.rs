@@ -1,0 +1,5 @@
+//! The lab: one scenario file drives the simulator, real processes on one machine, or real
+//! processes on many. `docs/lab.md` describes the commands and the file formats.
+
+pub mod scenario;
+pub mod workload;

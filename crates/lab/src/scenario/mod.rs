@@ -1,0 +1,194 @@
+//! The scenario file: cluster size, workload, and a timeline of links and faults.
+//!
+//! Times are microseconds since the start of the first phase.
+
+mod fault;
+mod options;
+mod validation;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
+
+pub use fault::{Fault, FaultKind, FaultTargets, LieStrategy, ScheduledFault};
+pub use options::ScenarioOptions;
+
+/// A parsed scenario file.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    pub seed: u64,
+    pub replicas: usize,
+    pub terminals: u32,
+    pub accounts: u32,
+    pub request_bytes: usize,
+    #[serde(default)]
+    pub workload: WorkloadMix,
+    #[serde(default)]
+    pub sites: BTreeMap<String, Vec<ReplicaId>>,
+    #[serde(rename = "phase")]
+    pub phases: Vec<Phase>,
+}
+
+/// The skews and the shares of special requests.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WorkloadMix {
+    pub account_zipf: f64,
+    pub bank_zipf: f64,
+    pub retry_fraction: f64,
+    pub read_fraction: f64,
+    pub overdraft_fraction: f64,
+}
+
+/// An interval with one arrival rate or ramp, and one set of links.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub name: String,
+    pub duration_s: f64,
+    pub rate: Rate,
+    pub rtt_ms: f64,
+    #[serde(default)]
+    pub jitter_ms: f64,
+    #[serde(default)]
+    pub loss_percent: f64,
+    pub bandwidth_mbit: Option<f64>,
+    #[serde(default, rename = "link")]
+    pub links: Vec<LinkOverride>,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+}
+
+/// Arrivals a second.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "rate must be a number or [start, end]")]
+pub enum Rate {
+    Constant(f64),
+    Ramp([f64; 2]),
+}
+
+impl Rate {
+    /// Returns the rates at the start and at the end of the phase.
+    pub fn get_bounds(self) -> [f64; 2] {
+        match self {
+            Self::Constant(rate) => [rate; 2],
+            Self::Ramp(bounds) => bounds,
+        }
+    }
+}
+
+/// Replaces the phase's defaults between two sites. An absent key keeps the default.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkOverride {
+    pub between: [String; 2],
+    pub rtt_ms: Option<f64>,
+    pub jitter_ms: Option<f64>,
+    pub loss_percent: Option<f64>,
+}
+
+/// The symmetric link between two replicas in one phase.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct Link {
+    pub round_trip_us: Micros,
+    /// The largest uniform extra on the round trip.
+    pub jitter_us: Micros,
+    /// The probability that a packet is lost, in each direction.
+    pub loss_fraction: f64,
+}
+
+/// Converts seconds to microseconds.
+pub fn convert_seconds(seconds: f64) -> Micros {
+    (seconds * SECOND as f64).round() as Micros
+}
+
+/// Converts milliseconds to microseconds.
+pub fn convert_milliseconds(milliseconds: f64) -> Micros {
+    (milliseconds * MILLISECOND as f64).round() as Micros
+}
+
+impl Scenario {
+    /// Reads, parses and validates a scenario file.
+    pub fn read_file(path: &Path) -> Result<Self> {
+        std::fs::read_to_string(path)
+            .map_err(anyhow::Error::from)
+            .and_then(|text| Self::parse_toml(&text))
+            .with_context(|| format!("cannot load scenario {}", path.display()))
+    }
+
+    /// Parses and validates the text of a scenario file.
+    pub fn parse_toml(text: &str) -> Result<Self> {
+        let scenario: Self = toml::from_str(text)?;
+        scenario.validate_contents()?;
+        Ok(scenario)
+    }
+
+    /// Returns the interval of each phase.
+    pub fn list_phase_intervals(&self) -> Vec<Range<Micros>> {
+        let mut end = 0;
+        let advance_end = |phase: &Phase| {
+            let start = end;
+            end += convert_seconds(phase.duration_s);
+            start..end
+        };
+        self.phases.iter().map(advance_end).collect()
+    }
+
+    /// Returns the end of the last phase.
+    pub fn get_duration(&self) -> Micros {
+        self.phases.iter().map(|phase| convert_seconds(phase.duration_s)).sum()
+    }
+
+    /// Returns the index of the phase at `time`. The last phase extends past its end.
+    pub fn find_phase(&self, time: Micros) -> usize {
+        let mut end = 0;
+        let has_ended = |phase: &&Phase| {
+            end += convert_seconds(phase.duration_s);
+            end <= time
+        };
+        self.phases.iter().take_while(has_ended).count().min(self.phases.len() - 1)
+    }
+
+    /// Returns the link between two replicas. A replica's link to itself has no delay or loss.
+    pub fn get_link(&self, phase_index: usize, first: ReplicaId, second: ReplicaId) -> Link {
+        if first == second {
+            return Link::default();
+        }
+        let phase = &self.phases[phase_index];
+        let is_in = |site: &String, id| self.sites.get(site).is_some_and(|ids| ids.contains(&id));
+        let link = phase.links.iter().find(|link| {
+            let [left, right] = &link.between;
+            (is_in(left, first) && is_in(right, second))
+                || (is_in(left, second) && is_in(right, first))
+        });
+        let rtt_ms = link.and_then(|link| link.rtt_ms).unwrap_or(phase.rtt_ms);
+        let jitter_ms = link.and_then(|link| link.jitter_ms).unwrap_or(phase.jitter_ms);
+        let loss_percent = link.and_then(|link| link.loss_percent).unwrap_or(phase.loss_percent);
+        Link {
+            round_trip_us: convert_milliseconds(rtt_ms),
+            jitter_us: convert_milliseconds(jitter_ms),
+            loss_fraction: loss_percent / 100.0,
+        }
+    }
+
+    /// Returns all faults in order of their start. None ends after the last phase.
+    pub fn list_faults(&self) -> Vec<ScheduledFault> {
+        let duration = self.get_duration();
+        let mut faults = Vec::new();
+        for (phase, interval) in self.phases.iter().zip(self.list_phase_intervals()) {
+            faults.extend(phase.faults.iter().map(|fault| {
+                let start = interval.start + convert_seconds(fault.at_s);
+                let end = fault.for_s.map_or(interval.end, |for_s| start + convert_seconds(for_s));
+                ScheduledFault { start, end: end.min(duration), fault: fault.clone() }
+            }));
+        }
+        faults.sort_by_key(|scheduled| scheduled.start);
+        faults
+    }
+}

@@ -1,0 +1,119 @@
+//! The scenario schema and the workload that it yields.
+
+use std::path::Path;
+
+use wulan_lab::scenario::{FaultTargets, Scenario, ScenarioOptions};
+use wulan_lab::workload::Workload;
+use wulan_types::testing::HashScheme;
+use wulan_types::{Operation, Policy, SECOND};
+
+const SCENARIO: &str = r#"
+name = "test"
+seed = 1
+replicas = 7
+terminals = 700
+accounts = 5000
+request_bytes = 1024
+workload = { bank_zipf = 1.0, account_zipf = 0.99, retry_fraction = 0.05, read_fraction = 0.1, overdraft_fraction = 0.02 }
+sites = { a = [0, 1], b = [2, 6] }
+
+[[phase]]
+name = "ramp"
+duration_s = 10
+rate = [0, 10000]
+rtt_ms = 20
+jitter_ms = 1
+link = [{ between = ["b", "a"], rtt_ms = 100 }, { between = ["a", "a"], loss_percent = 2 }]
+fault = [{ kind = "crash", replicas = [1, 6], at_s = 8, for_s = 60 }]
+
+[[phase]]
+name = "flat"
+duration_s = 2.5
+rate = 4000
+rtt_ms = 5
+fault = [{ kind = "slow_leader", replicas = "leader", at_s = 1, delay_ms = 80 }]
+"#;
+
+#[test]
+fn parses_every_shipped_scenario() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    for entry in std::fs::read_dir(directory).unwrap() {
+        Scenario::read_file(&entry.unwrap().path()).unwrap();
+    }
+}
+
+#[test]
+fn accepts_byte_order_mark_and_crlf() {
+    let text = format!("\u{feff}{}", SCENARIO.replace('\n', "\r\n"));
+    assert_eq!(Scenario::parse_toml(&text).unwrap(), Scenario::parse_toml(SCENARIO).unwrap());
+}
+
+#[test]
+fn names_the_cause_of_each_error() {
+    for (old, new, expected_message) in [
+        ("jitter_ms", "jiter_ms", "unknown field `jiter_ms`"),
+        ("[1, 6]", "[1, 7]", "replica index is 7, expected 0 to 6"),
+        ("[2, 6]", "[1, 6]", "replica index 1 appears twice"),
+        (r#"["b", "a"]"#, r#"["c", "a"]"#, r#"site "c" is not in [sites]"#),
+        (r#""leader""#, r#""follower""#, "replicas must be a list"),
+        (", delay_ms = 80", "", "delay_ms is required"),
+        ("at_s = 8", "at_s = 10", "at_s is 10"),
+        ("rate = 4000", "rate = nan", "rate is NaN"),
+    ] {
+        let error = Scenario::parse_toml(&SCENARIO.replace(old, new)).unwrap_err();
+        assert!(format!("{error:#}").contains(expected_message), "{error:#}");
+    }
+}
+
+#[test]
+fn resolves_links_and_fault_intervals() {
+    let scenario = Scenario::parse_toml(SCENARIO).unwrap();
+    let link = scenario.get_link(0, 0, 6);
+    assert_eq!((link.round_trip_us, link.jitter_us), (100_000, 1_000));
+    assert_eq!(link, scenario.get_link(0, 6, 0));
+    assert_eq!(scenario.get_link(0, 0, 1).loss_fraction, 0.02);
+    assert_eq!(scenario.get_link(0, 2, 6).round_trip_us, 20_000);
+    let intervals: Vec<_> =
+        scenario.list_faults().iter().map(|fault| fault.start..fault.end).collect();
+    assert_eq!(intervals, [8_000_000..12_500_000, 11_000_000..12_500_000]);
+    assert_eq!([0, 10 * SECOND, 99 * SECOND].map(|time| scenario.find_phase(time)), [0, 1, 1]);
+}
+
+#[test]
+fn overrides_scale_rates_and_drop_missing_replicas() {
+    let options = ScenarioOptions { rate_scale: 0.5, replicas: Some(4), ..Default::default() };
+    let scenario = options.apply_overrides(Scenario::parse_toml(SCENARIO).unwrap()).unwrap();
+    assert_eq!(scenario.phases[1].rate.get_bounds(), [2000.0; 2]);
+    assert_eq!(scenario.phases[0].faults[0].replicas, FaultTargets::List(vec![1]));
+}
+
+#[test]
+fn partitioned_arrivals_have_the_scenario_rate_and_mix() {
+    let workload = Workload::new(&Scenario::parse_toml(SCENARIO).unwrap());
+    workload.create_genesis(&HashScheme, Policy::Rotate).validate_contents().unwrap();
+    let draw_arrivals = || -> Vec<_> {
+        [0..100, 100..700, 0..0]
+            .into_iter()
+            .flat_map(|terminals| workload.create_arrivals(terminals.collect()))
+            .collect()
+    };
+    let arrivals = draw_arrivals();
+    assert_eq!(arrivals, draw_arrivals());
+    let assert_count = |expected: f64, filter: &dyn Fn(&wulan_lab::workload::Arrival) -> bool| {
+        let count = arrivals.iter().filter(|arrival| filter(arrival)).count() as f64;
+        assert!((count - expected).abs() < 4.0 * expected.sqrt(), "{count}, expected {expected}");
+    };
+    assert_count(12_500.0, &|arrival| arrival.due < 5 * SECOND);
+    assert_count(10_000.0, &|arrival| arrival.due >= 10 * SECOND);
+    assert_count(3_000.0, &|arrival| arrival.retry.is_some());
+    assert_count(6_000.0, &|arrival| matches!(arrival.operation, Operation::Balance { .. }));
+    assert_count(1_200.0, &|arrival| {
+        matches!(arrival.operation, Operation::Transfer { amount: 1_000_000.., .. })
+    });
+    assert_count(60_000.0 * 0.385, &|arrival| workload.get_bank(arrival.terminal) == 0);
+    for arrival in &arrivals {
+        if let Operation::Transfer { from, to, .. } = arrival.operation {
+            assert!(from != to && from.bank == workload.get_bank(arrival.terminal));
+        }
+    }
+}
