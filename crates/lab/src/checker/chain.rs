@@ -1,0 +1,173 @@
+//! Checks one replica's headers and decisions.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::SyncSender;
+
+use serde::{Deserialize, Serialize};
+use wulan_types::{
+    BlockHeader, DecisionRecord, Digest, Epoch, Height, Micros, ProtocolKind, ReplicaId, Signable,
+    TipMode,
+};
+
+use super::{ViolationKind, Witness};
+use crate::records::{BlockRecord, ReplicaHistory, get_digest_prefix};
+
+/// What a replica saw of one epoch.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct EpochRecord {
+    pub protocol: ProtocolKind,
+    /// When the first block was certified.
+    pub started_at: Micros,
+    /// The proposer of the first block that has one.
+    pub leader: Option<ReplicaId>,
+    pub block_count: u64,
+    pub request_count: u64,
+    /// The reason and the tip mode of the decision that configured this epoch.
+    pub decision: Option<(String, TipMode)>,
+}
+
+impl EpochRecord {
+    /// Keeps the more complete view. A replica that caught up late has a late start time.
+    pub(super) fn merge_record(&mut self, other: Self) {
+        let started_at = self.started_at.min(other.started_at);
+        let decision = self.decision.take().or(other.decision.clone());
+        if other.block_count > self.block_count {
+            *self = other;
+        }
+        (self.started_at, self.decision) = (started_at, decision);
+    }
+}
+
+struct ChainChecker {
+    replica_id: ReplicaId,
+    cluster_id: Digest,
+    witness: Witness,
+    previous: Option<(BlockHeader, Digest)>,
+    highest_height: Height,
+    decisions: BTreeMap<Epoch, (ProtocolKind, String, TipMode)>,
+}
+
+/// Checks `history`, and passes the blocks that have entries to `replay_queue`.
+pub(super) fn check_chain(
+    cluster_id: &Digest,
+    history: ReplicaHistory,
+    replay_queue: SyncSender<BlockRecord>,
+) -> Witness {
+    let mut checker = ChainChecker {
+        replica_id: history.replica_id,
+        cluster_id: *cluster_id,
+        witness: Witness::default(),
+        previous: None,
+        highest_height: 0,
+        decisions: Default::default(),
+    };
+    for block in history.blocks {
+        let block = match block {
+            Ok(block) => block,
+            Err(error) => {
+                let message = format!("is unreadable: {error}");
+                checker.add_violation(
+                    ViolationKind::IncompleteHistory,
+                    checker.highest_height,
+                    &message,
+                );
+                break;
+            }
+        };
+        checker.check_block(&block);
+        if block.entries.is_some() {
+            // The replay stops at a gap, and the headers still need their check.
+            replay_queue.send(block).ok();
+        }
+    }
+    // A replica that lost its disk and has not caught up counts with its present height.
+    let final_height = checker.previous.map_or(0, |(header, _)| header.height);
+    checker.witness.final_heights.insert(history.replica_id, final_height);
+    checker.witness
+}
+
+impl ChainChecker {
+    fn add_violation(&mut self, kind: ViolationKind, height: Height, problem: &str) {
+        let replica_id = self.replica_id;
+        self.witness
+            .violations
+            .add_violation(kind, || format!("block {height} of replica {replica_id} {problem}"));
+    }
+
+    fn check_block(&mut self, block: &BlockRecord) {
+        let header = &block.header;
+        let digest = header.compute_digest(&self.cluster_id);
+        let headers = &mut self.witness.replica_headers;
+        let is_consistent = headers.insert_prefix(header.height, get_digest_prefix(&digest));
+        // The parent link also vouches for the last block that a snapshot skipped.
+        let parent_height = header.height.saturating_sub(1);
+        if !headers.insert_prefix(parent_height, get_digest_prefix(&header.parent))
+            || (parent_height == 0 && header.parent != self.cluster_id)
+        {
+            self.add_violation(ViolationKind::Fork, header.height, "does not extend its parent");
+        } else if !is_consistent {
+            self.add_violation(
+                ViolationKind::Fork,
+                header.height,
+                "has changed since it was certified",
+            );
+        }
+        if header.decision_digest != block.decision.as_ref().map(DecisionRecord::compute_digest) {
+            self.add_violation(
+                ViolationKind::InvalidBlock,
+                header.height,
+                "has the wrong decision",
+            );
+        }
+        if let Some(record) = &block.decision {
+            let (next, reason) = (&record.decision.configuration, record.decision.reason.clone());
+            self.decisions.insert(next.epoch, (next.protocol, reason, next.tip_mode));
+        }
+        self.check_epoch(header);
+        if header.height > self.highest_height {
+            self.highest_height = header.height;
+            self.count_block(block);
+        }
+        self.previous = Some((header.clone(), digest));
+    }
+
+    fn check_epoch(&mut self, header: &BlockHeader) {
+        let decided_protocol = self.decisions.get(&header.epoch).map(|decision| decision.0);
+        let first_protocol = self.witness.epochs.get(&header.epoch).map(|epoch| epoch.protocol);
+        if let Some(expected) = decided_protocol.or(first_protocol)
+            && expected != header.protocol
+        {
+            let problem = format!("has protocol {}, expected {expected}", header.protocol);
+            self.add_violation(ViolationKind::WrongProtocol, header.height, &problem);
+        }
+        if let Some((previous, digest)) = &self.previous
+            && *digest == header.parent
+        {
+            let expected = match previous.ends_epoch {
+                true => (previous.epoch + 1, 1),
+                false => (previous.epoch, previous.slot + 1),
+            };
+            let actual = (header.epoch, header.slot);
+            if actual != expected {
+                let problem = format!("has epoch and slot {actual:?}, expected {expected:?}");
+                self.add_violation(ViolationKind::InvalidBlock, header.height, &problem);
+            }
+        }
+    }
+
+    fn count_block(&mut self, block: &BlockRecord) {
+        let header = &block.header;
+        let decision = self.decisions.get(&header.epoch);
+        let epoch = self.witness.epochs.entry(header.epoch).or_insert_with(|| EpochRecord {
+            protocol: header.protocol,
+            started_at: block.certified_at,
+            leader: None,
+            block_count: 0,
+            request_count: 0,
+            decision: decision.map(|(_, reason, tip_mode)| (reason.clone(), *tip_mode)),
+        });
+        epoch.leader = epoch.leader.or(block.proposer);
+        epoch.block_count += 1;
+        epoch.request_count += u64::from(header.entry_count);
+    }
+}

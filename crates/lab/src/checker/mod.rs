@@ -1,0 +1,178 @@
+//! The history checker.
+//!
+//! Each host checks its own history with [`check_host`] and keeps a small [`Witness`] of it.
+//! [`check_witnesses`] then checks the hosts against each other. A receipt's Merkle path ties a
+//! request to a header, the witnesses tie that header to every replica's chain, and a host that
+//! holds the entries of that chain replays them through a separate ledger model.
+
+mod chain;
+mod model;
+mod receipts;
+mod replay;
+mod tables;
+mod violations;
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use wulan_types::{Epoch, Genesis, Height, Micros, ReplicaId};
+
+use crate::records::{RecordStream, ReplicaHistory, RequestRecord, RunDescription};
+use crate::statistics::LoadStatistics;
+use receipts::ReceiptChecker;
+use replay::Replay;
+use tables::{HeaderTable, OrderTable};
+
+pub use chain::EpochRecord;
+pub use violations::{ViolationKind, Violations};
+
+/// How far the clocks of two hosts may differ. Within one host the tolerance is zero.
+pub const CLOCK_TOLERANCE_MS: u32 = 50;
+const REPLAY_QUEUE_BLOCKS: usize = 256;
+
+/// What other hosts need to know of one host's history.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Witness {
+    pub violations: Violations,
+    /// The submissions that had a receipt.
+    pub receipt_count: u64,
+    /// The model has replayed all blocks up to this height.
+    pub replayed_height: Height,
+    pub final_heights: BTreeMap<ReplicaId, Height>,
+    pub epochs: BTreeMap<Epoch, EpochRecord>,
+    replica_headers: HeaderTable,
+    /// The headers of receipts that no replica on this host confirmed.
+    receipt_headers: HeaderTable,
+    highest_receipt_height: Height,
+    order: OrderTable,
+}
+
+impl Witness {
+    /// Makes the encoding smaller and the checks between hosts less precise.
+    pub fn reduce_precision(&mut self) {
+        self.replica_headers.shorten_prefixes();
+        self.receipt_headers.shorten_prefixes();
+        self.order.double_stride();
+    }
+
+    /// Returns how many bits of each header digest are compared.
+    pub fn get_header_bits(&self) -> u32 {
+        self.replica_headers.get_bit_count().min(self.receipt_headers.get_bit_count())
+    }
+
+    /// Returns how many consecutive heights the real-time check treats as one.
+    pub fn get_order_stride(&self) -> u64 {
+        self.order.get_stride()
+    }
+
+    fn merge_witness(&mut self, other: Self) {
+        self.violations.merge_violations(other.violations);
+        self.receipt_count += other.receipt_count;
+        self.replayed_height = self.replayed_height.max(other.replayed_height);
+        self.highest_receipt_height = self.highest_receipt_height.max(other.highest_receipt_height);
+        if let Some(height) = self.replica_headers.merge_table(other.replica_headers) {
+            let (ids, other_ids) = (self.final_heights.keys(), other.final_heights.keys());
+            self.violations.add_violation(ViolationKind::Fork, || {
+                format!("replicas {other_ids:?} and {ids:?} disagree on header {height}")
+            });
+        }
+        if let Some(height) = self.receipt_headers.merge_table(other.receipt_headers) {
+            self.violations.add_violation(ViolationKind::Fork, || {
+                format!("terminals hold receipts of two different headers at height {height}")
+            });
+        }
+        self.final_heights.extend(other.final_heights);
+        self.order.merge_table(other.order);
+        for (epoch, record) in other.epochs {
+            self.epochs.entry(epoch).or_insert_with(|| record.clone()).merge_record(record);
+        }
+    }
+
+    /// Drops the receipts' headers that a replica's chain confirms or contradicts.
+    fn match_receipt_headers(&mut self) {
+        if let Some(height) = self.receipt_headers.subtract_table(&self.replica_headers) {
+            self.violations.add_violation(ViolationKind::Fork, || {
+                format!("a receipt's header at height {height} differs from the replicas' header")
+            });
+        }
+    }
+}
+
+/// Checks the history of one host, and counts its requests. Every stream gets its own thread.
+pub fn check_host(
+    run: &RunDescription,
+    genesis: &Genesis,
+    replicas: Vec<ReplicaHistory>,
+    requests: Vec<RecordStream<RequestRecord>>,
+) -> (Witness, LoadStatistics) {
+    let cluster_id = genesis.compute_cluster_id();
+    let mut witness = Witness::default();
+    let mut replay = Replay::new(genesis, !requests.is_empty());
+    std::thread::scope(|scope| {
+        let mut readers = Vec::new();
+        let mut receivers = Vec::new();
+        for history in replicas {
+            let (sender, receiver) = std::sync::mpsc::sync_channel(REPLAY_QUEUE_BLOCKS);
+            readers.push(scope.spawn(move || chain::check_chain(&cluster_id, history, sender)));
+            receivers.push(receiver);
+        }
+        replay.replay_blocks(receivers, &mut witness.violations);
+        for reader in readers {
+            witness.merge_witness(reader.join().expect("a chain reader does not panic"));
+        }
+    });
+    witness.replayed_height = replay.get_height();
+    let checker = ReceiptChecker::new(run, genesis, &replay);
+    let results: Vec<_> =
+        requests.into_par_iter().map(|records| checker.check_records(records)).collect();
+    let mut statistics = LoadStatistics::default();
+    for (stream_witness, stream_statistics) in results {
+        witness.merge_witness(stream_witness);
+        statistics.merge_statistics(&stream_statistics);
+    }
+    witness.match_receipt_headers();
+    witness.order.check_order(0, &mut witness.violations);
+    (witness, statistics)
+}
+
+/// Merges the witnesses of all hosts and checks them against each other.
+pub fn check_witnesses(witnesses: Vec<Witness>) -> Witness {
+    let host_count = witnesses.len();
+    let mut merged = Witness::default();
+    witnesses.into_iter().for_each(|witness| merged.merge_witness(witness));
+    merged.match_receipt_headers();
+    let violations = &mut merged.violations;
+    if host_count > 1 {
+        merged.order.check_order(CLOCK_TOLERANCE_MS, violations);
+    }
+    let saved_height = merged.highest_receipt_height;
+    if let Some(height) = merged.receipt_headers.find_first_height() {
+        violations.add_violation(ViolationKind::LostRequest, || {
+            format!("a receipt names height {height}, which no replica has")
+        });
+    }
+    for (replica_id, &height) in &merged.final_heights {
+        if height < saved_height {
+            violations.add_violation(ViolationKind::LostRequest, || {
+                format!(
+                    "replica {replica_id} ends at height {height}, below a receipt at height {saved_height}"
+                )
+            });
+        }
+    }
+    if merged.replayed_height < saved_height {
+        let replayed_height = merged.replayed_height;
+        violations.add_violation(ViolationKind::IncompleteHistory, || {
+            format!(
+                "the exported entries end at height {replayed_height}, below a receipt at height {saved_height}"
+            )
+        });
+    }
+    merged
+}
+
+/// Converts a time of the records to whole milliseconds since the start of the first phase.
+pub(crate) fn get_elapsed_ms(run: &RunDescription, time: Micros) -> u32 {
+    u32::try_from(time.saturating_sub(run.started_at) / 1_000).unwrap_or(u32::MAX - 1)
+}

@@ -1,0 +1,163 @@
+//! A simple ledger that shares no code with the product's. It knows transfers and balance reads.
+
+use std::collections::HashMap;
+
+use rayon::prelude::*;
+use wulan_types::{
+    AccountId, Entry, Genesis, Height, Micros, Operation, Outcome, PublicKey, Rejection, ReplicaId,
+    RequestId,
+};
+
+use super::{ViolationKind, Violations};
+
+struct Terminal {
+    bank: ReplicaId,
+    /// The creation times of its executed requests.
+    executions: Vec<Micros>,
+}
+
+pub(super) struct LedgerModel<'a> {
+    genesis: &'a Genesis,
+    terminals: HashMap<PublicKey, Terminal>,
+    /// By bank and account number.
+    balances: Vec<Vec<Option<u64>>>,
+    net_positions: Vec<i128>,
+    /// Conflicts and expiries, each with whether its id must have executed.
+    claims: Vec<(RequestId, bool)>,
+}
+
+impl<'a> LedgerModel<'a> {
+    pub fn new(genesis: &'a Genesis) -> Self {
+        let mut terminals = HashMap::new();
+        let mut balances = Vec::new();
+        for (bank, member) in (0..).zip(&genesis.members) {
+            for key in member.terminals.iter().chain([&member.admin_key]) {
+                terminals.insert(*key, Terminal { bank, executions: Vec::new() });
+            }
+            let mut accounts = Vec::new();
+            for range in &member.accounts {
+                let start = range.first_number as usize;
+                let end = start + range.count as usize;
+                accounts.resize(accounts.len().max(end), None);
+                accounts[start..end].fill(Some(range.balance));
+            }
+            balances.push(accounts);
+        }
+        let net_positions = vec![0; balances.len()];
+        Self { genesis, terminals, balances, net_positions, claims: Vec::new() }
+    }
+
+    /// Executes `entry`, and compares the outcomes.
+    pub fn replay_entry(&mut self, ledger_time: Micros, entry: &Entry) -> Result<(), String> {
+        let window = self.genesis.parameters.get_validity_window(entry.id.created_at);
+        let terminal = self.terminals.get_mut(&entry.id.terminal).ok_or("its key is unknown")?;
+        match entry.outcome {
+            Outcome::Rejected(Rejection::Conflict) => self.claims.push((entry.id, true)),
+            Outcome::Rejected(Rejection::Expired) if ledger_time > *window.end() => {
+                self.claims.push((entry.id, false));
+            }
+            outcome => {
+                terminal.executions.push(entry.id.created_at);
+                let bank = terminal.bank;
+                let expected_outcomes = self.execute_operation(bank, &entry.operation);
+                if !window.contains(&ledger_time) {
+                    return Err(format!("it executed at {ledger_time}, outside {window:?}"));
+                }
+                if !expected_outcomes.contains(&Some(outcome)) {
+                    let expected = expected_outcomes.into_iter().flatten().next();
+                    return Err(format!("its outcome is {outcome:?}, expected {expected:?}"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn get_balance(&self, account: AccountId) -> Option<u64> {
+        *self.balances.get(usize::from(account.bank))?.get(account.number as usize)?
+    }
+
+    fn change_balance(&mut self, account: AccountId, change: i128) {
+        let balance = &mut self.balances[usize::from(account.bank)][account.number as usize];
+        *balance = balance.map(|balance| (i128::from(balance) + change) as u64);
+        self.net_positions[usize::from(account.bank)] += change;
+    }
+
+    /// Returns every outcome that is right: a request with several defects may be rejected for any.
+    fn execute_operation(
+        &mut self,
+        bank: ReplicaId,
+        operation: &Operation,
+    ) -> [Option<Outcome>; 5] {
+        let (from, transfer) = match *operation {
+            Operation::Transfer { from, to, amount } => (from, Some((to, amount))),
+            Operation::Balance { account } => (account, None),
+            Operation::Bank(_) | Operation::Consortium(_) => return [None; 5],
+        };
+        let balance = self.get_balance(from);
+        let (to, amount) = transfer.unzip();
+        let has_unknown_payee = to.is_some_and(|to| self.get_balance(to).is_none());
+        let mut outcomes = [
+            (from.bank != bank, Rejection::NotAuthorized),
+            (balance.is_none() || has_unknown_payee, Rejection::UnknownAccount),
+            (to == Some(from), Rejection::SameAccount),
+            (amount == Some(0), Rejection::InvalidAmount),
+            (balance.is_some() && amount > balance, Rejection::InsufficientFunds),
+        ]
+        .map(|(applies, rejection)| applies.then_some(Outcome::Rejected(rejection)));
+        if outcomes == [None; 5] {
+            outcomes[0] = balance.map(Outcome::Balance);
+            if let Some((to, amount)) = transfer {
+                self.change_balance(from, -i128::from(amount));
+                self.change_balance(to, i128::from(amount));
+                outcomes[0] = Some(Outcome::Settled);
+            }
+        }
+        outcomes
+    }
+
+    /// Compares a replica's net positions with the model's, whose sum is zero by construction.
+    pub fn check_net_positions(
+        &self,
+        height: Height,
+        actual: &[i128],
+        violations: &mut Violations,
+    ) {
+        if actual != self.net_positions {
+            violations.add_violation(ViolationKind::MoneyNotConserved, || {
+                let expected = &self.net_positions;
+                format!("block {height} has net positions {actual:?}, expected {expected:?}")
+            });
+        }
+    }
+
+    /// Checks that no id executed twice, and that conflicts and expiries were true.
+    pub fn check_executions(&mut self, violations: &mut Violations) {
+        let mut duplicates: Vec<_> = self
+            .terminals
+            .par_iter_mut()
+            .flat_map_iter(|(&key, terminal)| {
+                terminal.executions.sort_unstable();
+                let repeats = terminal.executions.windows(2).filter(|pair| pair[0] == pair[1]);
+                repeats.map(move |pair| RequestId { terminal: key, created_at: pair[0] })
+            })
+            .collect();
+        duplicates.sort_unstable();
+        for id in duplicates {
+            violations.add_violation(ViolationKind::DoubleExecution, || {
+                format!("request {id} executed more than once")
+            });
+        }
+        for &(id, must_have_executed) in &self.claims {
+            let executions = &self.terminals[&id.terminal].executions;
+            if executions.binary_search(&id.created_at).is_ok() != must_have_executed {
+                violations.add_violation(
+                    ViolationKind::WrongOutcome,
+                    || match must_have_executed {
+                        true => format!("request {id} is a conflict, but its id never executed"),
+                        false => format!("request {id} both expired and executed"),
+                    },
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! What a run records. The checker and the summary read nothing else.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, ErrorKind};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use wulan_types::{
+    BlockHeader, DecisionRecord, Digest, Entry, EntryPosition, Micros, Operation, Outcome, Policy,
+    Receipt, Refusal, ReplicaId, Request, Signable,
+};
+
+use crate::scenario::{FaultKind, Scenario};
+use crate::workload::TerminalIndex;
+
+/// What all hosts of one run have in common.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct RunDescription {
+    /// With the command line's overrides applied.
+    pub scenario: Scenario,
+    pub policy: Policy,
+    pub rate_scale: f64,
+    pub packet_bytes: usize,
+    pub is_simulated: bool,
+    pub host_count: usize,
+    /// The start of the first phase, on the clock of the records.
+    pub started_at: Micros,
+}
+
+/// One submission as its terminal saw it. Times are on the clock of [`RunDescription::started_at`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestRecord {
+    pub terminal: TerminalIndex,
+    pub created_at: Micros,
+    /// The [`get_digest_prefix`] of the request's digest.
+    pub digest_prefix: u64,
+    pub operation: Operation,
+    /// A deliberate second submission. It is checked, but not counted as offered.
+    pub is_retry: bool,
+    pub due_at: Micros,
+    /// When these bytes were first sent, also for a retry.
+    pub sent_at: Micros,
+    /// When the terminal got the answer or stopped waiting.
+    pub answered_at: Micros,
+    pub answer: Answer,
+}
+
+/// How a submission ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    Receipt {
+        position: EntryPosition,
+        header_prefix: u64,
+        outcome: Outcome,
+    },
+    Refused(Refusal),
+    Unanswered,
+    /// The client accepted a receipt that does not prove this request.
+    InvalidReceipt,
+}
+
+/// Returns the first 8 bytes of `digest` as a little-endian integer.
+pub fn get_digest_prefix(digest: &Digest) -> u64 {
+    u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+}
+
+impl Answer {
+    /// Ties `request` to the receipt's header, independently of the client. The checker ties
+    /// that header to the replicas' chains.
+    pub fn from_receipt(request: &Request, receipt: &Receipt, cluster_id: &Digest) -> Self {
+        let (entry, header) = (&receipt.proof.entry, &receipt.certificate.header);
+        if entry.id != request.id
+            || entry.request_digest != request.digest
+            || entry.operation != request.operation
+            || !receipt.proof.verify_inclusion(header)
+        {
+            return Self::InvalidReceipt;
+        }
+        Self::Receipt {
+            position: EntryPosition { height: header.height, index: receipt.proof.index },
+            header_prefix: get_digest_prefix(&header.compute_digest(cluster_id)),
+            outcome: entry.outcome,
+        }
+    }
+}
+
+impl RequestRecord {
+    /// Starts the record of a first submission, as unanswered.
+    pub fn new(
+        terminal: TerminalIndex,
+        request: &Request,
+        due_at: Micros,
+        sent_at: Micros,
+    ) -> Self {
+        Self {
+            terminal,
+            created_at: request.id.created_at,
+            digest_prefix: get_digest_prefix(&request.digest),
+            operation: request.operation.clone(),
+            is_retry: false,
+            due_at,
+            sent_at,
+            answered_at: sent_at,
+            answer: Answer::Unanswered,
+        }
+    }
+}
+
+/// Decodes concatenated records. A record that the end of the input cuts short is ignored.
+pub fn read_request_records(
+    mut reader: impl BufRead,
+) -> impl Iterator<Item = io::Result<RequestRecord>> {
+    std::iter::from_fn(move || match RequestRecord::deserialize_reader(&mut reader) {
+        Ok(record) => Some(Ok(record)),
+        Err(error) if error.kind() != ErrorKind::InvalidData => Some(Err(error)),
+        Err(error) => reader.fill_buf().is_ok_and(|rest| !rest.is_empty()).then_some(Err(error)),
+    })
+}
+
+/// One certified block as one replica saw it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BlockRecord {
+    /// On the clock of [`RunDescription::started_at`].
+    pub certified_at: Micros,
+    pub header: BlockHeader,
+    pub proposer: Option<ReplicaId>,
+    pub decision: Option<DecisionRecord>,
+    /// The header commits to the entries, so only some replicas need to export them.
+    pub entries: Option<Vec<Entry>>,
+    pub net_positions: Option<Vec<i128>>,
+}
+
+/// A sequence of records that one thread reads.
+pub type RecordStream<'a, T> = Box<dyn Iterator<Item = io::Result<T>> + Send + 'a>;
+
+/// The blocks of a replica that did not lie, in the order of certification. Heights may repeat
+/// after a restart, and jump after a snapshot.
+pub struct ReplicaHistory<'a> {
+    pub replica_id: ReplicaId,
+    pub blocks: RecordStream<'a, BlockRecord>,
+}
+
+/// What one process used in one phase.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct ProcessUsage {
+    /// `None` for a load process.
+    pub replica_id: Option<ReplicaId>,
+    pub phase_index: usize,
+    pub cpu_us: Micros,
+    /// By thread name, without a numeric suffix.
+    pub thread_cpu_us: BTreeMap<String, Micros>,
+    pub peak_rss_bytes: u64,
+    pub peak_open_files: u64,
+    pub peak_disk_bytes: u64,
+    pub view_changes: u64,
+}
+
+/// One fault as it hit one replica. Times are since the start of the first phase.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct FaultRecord {
+    pub kind: FaultKind,
+    pub replica: ReplicaId,
+    pub start_s: f64,
+    pub end_s: f64,
+    /// From the end of an outage until the replica had caught up and voted again.
+    pub voting_after_s: Option<f64>,
+}
+
+/// What the driver of a run saw beside the history.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Observations {
+    pub usage: Vec<ProcessUsage>,
+    pub faults: Vec<FaultRecord>,
+    /// Each fails the check, such as a replica that exited by itself.
+    pub failures: Vec<String>,
+}

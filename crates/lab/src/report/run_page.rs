@@ -1,0 +1,128 @@
+//! The report of one run.
+
+use maud::{Markup, html};
+
+use super::{Band, COLORS, Chart, Scale, Series, render_page, render_table};
+use crate::summary::{EpochSummary, SecondSummary, Summary};
+
+const FAULT_COLOR: &str = "#b3261e";
+
+pub(super) fn render_run(summary: &Summary) -> String {
+    let bands = list_bands(summary);
+    let create_series = |name: &str, color, get_value: fn(&SecondSummary) -> f64| Series {
+        name: name.into(),
+        color,
+        values: summary.seconds.iter().map(get_value).collect(),
+    };
+    let latencies = vec![
+        create_series("p50", COLORS[4], |second| second.get_plot_value(second.p50_ms)),
+        create_series("p99", COLORS[6], |second| second.get_plot_value(second.p99_ms)),
+    ];
+    let rates = vec![
+        create_series("offered", COLORS[9], |second| second.offered as f64),
+        create_series("saved", COLORS[2], |second| second.receipts as f64),
+    ];
+    let render_chart = |scale, series| {
+        Chart { scale, series, phases: &summary.phases, bands: &bands }.render_chart()
+    };
+    let body = html! {
+        p.note {
+            (summary.replicas) " replicas, " (summary.terminals) " terminals, rate scale "
+            (summary.rate_scale) ", " (summary.packet_bytes) "-byte packets, "
+            @if summary.simulated { "simulated" }
+            @else if summary.hosts == 1 { "real processes on one machine" }
+            @else { "real processes on " (summary.hosts) " hosts" }
+        }
+        (render_verdict(summary))
+        h2 { "Latency from due time to verified receipt, in ms" }
+        (render_chart(Scale::Logarithmic, latencies))
+        p.note { "A triangle marks an infinite percentile: too many requests were refused or unanswered." }
+        h2 { "Requests a second" }
+        (render_chart(Scale::Linear, rates))
+        h2 { "Phases" }
+        @for table in summary.list_phase_tables() { (render_table(&table)) }
+        @if !summary.faults.is_empty() { h2 { "Faults" } (render_faults(summary)) }
+        h2 { "Protocol switches" }
+        (render_epochs(list_protocol_runs(summary).map(|epochs| &epochs[0])))
+        details { summary { "All epochs" } (render_epochs(summary.epochs.iter())) }
+    };
+    render_page(&format!("Wulan lab: {}, policy {}", summary.scenario, summary.policy), body)
+}
+
+fn list_protocol_runs(summary: &Summary) -> impl Iterator<Item = &[EpochSummary]> {
+    summary.epochs.chunk_by(|left, right| left.protocol == right.protocol)
+}
+
+fn list_bands(summary: &Summary) -> Vec<Band> {
+    let firsts: Vec<_> = list_protocol_runs(summary).map(|epochs| &epochs[0]).collect();
+    let duration_s = summary.phases.last().map_or(0.0, |phase| phase.end_s);
+    let protocols = firsts.iter().enumerate().map(|(index, epoch)| Band {
+        label: epoch.protocol.to_string(),
+        start_s: epoch.start_s,
+        end_s: firsts.get(index + 1).map_or(duration_s, |next| next.start_s),
+        color: COLORS[epoch.protocol as usize],
+        tooltip: format!("from epoch {}: {}", epoch.epoch, epoch.reason),
+    });
+    let faults = summary.faults.iter().map(|fault| Band {
+        label: fault.kind.to_string(),
+        start_s: fault.start_s,
+        end_s: fault.end_s,
+        color: FAULT_COLOR,
+        tooltip: format!("{} from {} s to {} s", fault.kind, fault.start_s, fault.end_s),
+    });
+    protocols.chain(faults).filter(|band| band.end_s > 0.0 && band.start_s < duration_s).collect()
+}
+
+fn render_verdict(summary: &Summary) -> Markup {
+    let check = &summary.check;
+    let verdict = if check.passed { "passed" } else { "failed" };
+    html! {
+        div class={ "verdict " (verdict) } {
+            strong { "The history check " (verdict) ". " }
+            (check.requests_checked) " receipts were checked against " (check.blocks_replayed)
+            " replayed blocks."
+            @if summary.hosts > 1 {
+                " Real-time order between hosts has a tolerance of " (check.clock_tolerance_ms) " ms."
+            }
+            @if !check.passed { ul { @for violation in &check.violations { li { (violation) } } } }
+        }
+    }
+}
+
+fn render_rows<const N: usize>(
+    header: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> Markup {
+    let rows = std::iter::once(header.map(String::from)).chain(rows);
+    render_table(&rows.map(Vec::from).collect::<Vec<_>>())
+}
+
+fn render_faults(summary: &Summary) -> Markup {
+    let rows = summary.faults.iter().map(|fault| {
+        [
+            fault.kind.to_string(),
+            fault.replica.to_string(),
+            format!("{:.1}", fault.start_s),
+            format!("{:.1}", fault.end_s),
+            fault.voting_after_s.map(|delay_s| format!("{delay_s:.1}")).unwrap_or_default(),
+        ]
+    });
+    render_rows(["kind", "replica", "start s", "end s", "votes again after s"], rows)
+}
+
+fn render_epochs<'a>(epochs: impl Iterator<Item = &'a EpochSummary>) -> Markup {
+    let rows = epochs.map(|epoch| {
+        [
+            epoch.epoch.to_string(),
+            format!("{:.2}", epoch.start_s),
+            epoch.protocol.to_string(),
+            epoch.leader.map(|leader| leader.to_string()).unwrap_or_default(),
+            epoch.tip_mode.map(|mode| format!("{mode:?}").to_lowercase()).unwrap_or_default(),
+            epoch.blocks.to_string(),
+            epoch.requests.to_string(),
+            epoch.reason.clone(),
+        ]
+    });
+    let header = ["epoch", "start s", "protocol", "leader", "tips", "blocks", "requests", "reason"];
+    html! { div.reasons { (render_rows(header, rows)) } }
+}

@@ -1,0 +1,192 @@
+//! `summary.json`: the verdict and the figures of a whole run.
+
+mod phase;
+mod table;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use wulan_types::{Epoch, Micros, Policy, ProtocolKind, ReplicaId, SECOND, TipMode};
+
+use crate::checker::{CLOCK_TOLERANCE_MS, ViolationKind, Witness, check_witnesses};
+use crate::host_summary::HostSummary;
+use crate::records::{FaultRecord, RunDescription};
+use crate::statistics::LoadStatistics;
+
+pub use phase::PhaseSummary;
+pub use table::{format_milliseconds, format_table};
+
+/// The result of a run. An infinite latency is `None`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub scenario: String,
+    pub policy: Policy,
+    pub replicas: usize,
+    pub terminals: u32,
+    pub rate_scale: f64,
+    pub packet_bytes: usize,
+    pub simulated: bool,
+    pub hosts: usize,
+    pub check: CheckSummary,
+    pub phases: Vec<PhaseSummary>,
+    pub faults: Vec<FaultRecord>,
+    pub epochs: Vec<EpochSummary>,
+    pub seconds: Vec<SecondSummary>,
+}
+
+/// The checker's verdict.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct CheckSummary {
+    pub passed: bool,
+    /// The receipts that were checked, those of retries included.
+    pub requests_checked: u64,
+    pub violations: Vec<String>,
+    pub blocks_replayed: u64,
+    /// The three fields below give the precision of the checks between hosts.
+    pub clock_tolerance_ms: u32,
+    pub header_prefix_bits: u32,
+    pub order_stride_blocks: u64,
+}
+
+/// One epoch. Epochs before the first phase have a negative start.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct EpochSummary {
+    pub epoch: Epoch,
+    pub start_s: f64,
+    pub protocol: ProtocolKind,
+    pub leader: Option<ReplicaId>,
+    pub tip_mode: Option<TipMode>,
+    pub blocks: u64,
+    pub requests: u64,
+    pub reason: String,
+}
+
+/// The requests that were due in one second, and the receipts that arrived in it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct SecondSummary {
+    pub offered: u64,
+    pub receipts: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+}
+
+impl SecondSummary {
+    /// Returns one of this second's percentiles as a number, which is NaN without requests.
+    pub fn get_plot_value(&self, latency_ms: Option<f64>) -> f64 {
+        if self.offered == 0 { f64::NAN } else { latency_ms.unwrap_or(f64::INFINITY) }
+    }
+}
+
+/// Converts microseconds to seconds.
+pub fn convert_to_seconds(time: Micros) -> f64 {
+    time as f64 / SECOND as f64
+}
+
+impl Summary {
+    /// Merges the summaries of all hosts of one run, and checks them against each other.
+    pub fn from_hosts(mut hosts: Vec<HostSummary>) -> Result<Self> {
+        hosts.sort_by_key(|host| host.host_index);
+        let first = hosts.first().context("there is no host summary")?;
+        let run = first.run.clone();
+        for pair in hosts.windows(2) {
+            let (left, right) = (pair[0].host_index, pair[1].host_index);
+            ensure!(left != right, "host {left} has two summaries");
+            ensure!(
+                pair[1].run == run && pair[1].cluster_id == first.cluster_id,
+                "hosts {left} and {right} ran with different scenarios, options or start times"
+            );
+        }
+        let missing_hosts: Vec<_> = (0..run.host_count)
+            .filter(|&index| hosts.iter().all(|host| host.host_index != index))
+            .collect();
+        let mut statistics = LoadStatistics::default();
+        let (mut witnesses, mut usage, mut faults) = (Vec::new(), Vec::new(), Vec::new());
+        for host in hosts {
+            statistics.merge_statistics(&host.statistics);
+            witnesses.push(host.witness);
+            usage.extend(host.observations.usage);
+            faults.extend(host.observations.faults);
+        }
+        faults.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+        let mut witness = check_witnesses(witnesses);
+        if !missing_hosts.is_empty() {
+            witness.violations.add_violation(ViolationKind::IncompleteHistory, || {
+                format!("hosts {missing_hosts:?} have no summary")
+            });
+        }
+        let epochs = list_epochs(&run, &witness);
+        Ok(Self {
+            scenario: run.scenario.name.clone(),
+            policy: run.policy,
+            replicas: run.scenario.replicas,
+            terminals: run.scenario.terminals,
+            rate_scale: run.rate_scale,
+            packet_bytes: run.packet_bytes,
+            simulated: run.is_simulated,
+            hosts: run.host_count,
+            check: summarize_check(&run, &witness),
+            phases: phase::summarize_phases(&run.scenario, &statistics, &usage, &epochs),
+            faults,
+            epochs,
+            seconds: list_seconds(&statistics),
+        })
+    }
+
+    /// Returns the highest p99 of any phase.
+    pub fn get_worst_p99_ms(&self) -> Option<f64> {
+        find_worst_latency(self.phases.iter().map(|phase| phase.p99_ms))
+    }
+
+    /// Returns the geometric mean of each second's p99, over the seconds with requests.
+    pub fn compute_geometric_mean_p99_ms(&self) -> Option<f64> {
+        let seconds = self.seconds.iter().filter(|second| second.offered > 0);
+        let logarithms: Vec<_> =
+            seconds.map(|second| second.p99_ms.map(f64::ln)).collect::<Option<_>>()?;
+        (!logarithms.is_empty())
+            .then(|| (logarithms.iter().sum::<f64>() / logarithms.len() as f64).exp())
+    }
+}
+
+fn find_worst_latency(mut latencies: impl Iterator<Item = Option<f64>>) -> Option<f64> {
+    latencies.try_fold(0.0, |worst, latency| Some(f64::max(worst, latency?)))
+}
+
+fn summarize_check(run: &RunDescription, witness: &Witness) -> CheckSummary {
+    let violations = witness.violations.list_messages();
+    CheckSummary {
+        passed: violations.is_empty(),
+        requests_checked: witness.receipt_count,
+        violations,
+        blocks_replayed: witness.replayed_height,
+        clock_tolerance_ms: if run.host_count > 1 { CLOCK_TOLERANCE_MS } else { 0 },
+        header_prefix_bits: witness.get_header_bits(),
+        order_stride_blocks: witness.get_order_stride(),
+    }
+}
+
+fn list_epochs(run: &RunDescription, witness: &Witness) -> Vec<EpochSummary> {
+    let epochs = witness.epochs.iter().map(|(&epoch, record)| {
+        let (reason, tip_mode) = record.decision.clone().unzip();
+        let default_reason = if epoch == 0 { "genesis" } else { "not recorded" };
+        EpochSummary {
+            epoch,
+            start_s: (record.started_at as f64 - run.started_at as f64) / SECOND as f64,
+            protocol: record.protocol,
+            leader: record.leader,
+            tip_mode,
+            blocks: record.block_count,
+            requests: record.request_count,
+            reason: reason.unwrap_or_else(|| default_reason.into()),
+        }
+    });
+    epochs.collect()
+}
+
+fn list_seconds(statistics: &LoadStatistics) -> Vec<SecondSummary> {
+    let seconds = statistics.seconds.iter().map(|second| SecondSummary {
+        offered: second.latencies.offered,
+        receipts: second.arrived_count,
+        p50_ms: second.latencies.get_percentile_ms(0.5),
+        p99_ms: second.latencies.get_percentile_ms(0.99),
+    });
+    seconds.collect()
+}

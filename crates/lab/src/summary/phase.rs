@@ -1,0 +1,148 @@
+//! The figures of one phase.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use wulan_types::ProtocolKind;
+
+use super::{EpochSummary, convert_to_seconds, find_worst_latency};
+use crate::records::ProcessUsage;
+use crate::scenario::Scenario;
+use crate::statistics::{Latencies, LoadStatistics, PhaseStatistics};
+
+const MEGABYTE: f64 = 1_000_000.0;
+
+/// One phase. `docs/lab.md` defines each field.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct PhaseSummary {
+    pub name: String,
+    pub start_s: f64,
+    pub end_s: f64,
+    pub offered: u64,
+    pub saved: u64,
+    pub refused: u64,
+    pub unanswered: u64,
+    pub saved_per_s: f64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub p999_ms: Option<f64>,
+    pub worst_bank_p99_ms: Option<f64>,
+    pub longest_gap_ms: f64,
+    pub protocol_switches: usize,
+    pub view_changes: u64,
+    pub replica_cpu_us_per_request: f64,
+    pub replica_peak_rss_mb: f64,
+    pub replica_peak_open_files: u64,
+    pub replica_peak_disk_mb: f64,
+    pub replica_mean_cores: f64,
+    pub replica_max_cores: f64,
+    /// The mean over the replicas, by thread name.
+    pub replica_thread_cores: BTreeMap<String, f64>,
+    pub load_total_cores: f64,
+    pub load_peak_open_files: u64,
+    pub send_lag_p99_ms: f64,
+    pub refusal_reasons: BTreeMap<String, u64>,
+    pub protocol_time_shares: BTreeMap<ProtocolKind, f64>,
+    pub bank_p99_ms: Vec<Option<f64>>,
+}
+
+pub(super) fn summarize_phases(
+    scenario: &Scenario,
+    statistics: &LoadStatistics,
+    usage: &[ProcessUsage],
+    epochs: &[EpochSummary],
+) -> Vec<PhaseSummary> {
+    let phases = scenario.phases.iter().zip(scenario.list_phase_intervals()).enumerate();
+    let summaries = phases.map(|(index, (phase, interval))| {
+        let mut summary = PhaseSummary {
+            name: phase.name.clone(),
+            start_s: convert_to_seconds(interval.start),
+            end_s: convert_to_seconds(interval.end),
+            longest_gap_ms: statistics.find_longest_gap_ms(&interval) as f64,
+            ..PhaseSummary::default()
+        };
+        summary.add_requests(&statistics.phases.get(index).cloned().unwrap_or_default());
+        summary.add_epochs(epochs);
+        summary.add_usage(usage.iter().filter(|usage| usage.phase_index == index));
+        summary
+    });
+    summaries.collect()
+}
+
+impl PhaseSummary {
+    fn get_duration_s(&self) -> f64 {
+        self.end_s - self.start_s
+    }
+
+    /// Returns the indexes of the seconds that start in this phase.
+    pub fn get_second_indexes(&self) -> Range<usize> {
+        self.start_s.ceil() as usize..self.end_s.ceil() as usize
+    }
+
+    fn add_requests(&mut self, statistics: &PhaseStatistics) {
+        let mut latencies = Latencies::default();
+        statistics.banks.iter().for_each(|bank| latencies.merge_latencies(bank));
+        self.offered = latencies.offered;
+        self.saved = latencies.saved.get_count();
+        self.refused = statistics.refusals.values().sum();
+        self.unanswered = self.offered.saturating_sub(self.saved + self.refused);
+        self.saved_per_s = statistics.arrived_count as f64 / self.get_duration_s();
+        [self.p50_ms, self.p99_ms, self.p999_ms] =
+            [0.5, 0.99, 0.999].map(|fraction| latencies.get_percentile_ms(fraction));
+        self.bank_p99_ms =
+            statistics.banks.iter().map(|bank| bank.get_percentile_ms(0.99)).collect();
+        self.worst_bank_p99_ms = find_worst_latency(self.bank_p99_ms.iter().copied());
+        self.send_lag_p99_ms = statistics.send_lags.get_percentile_ms(0.99).unwrap_or_default();
+        self.refusal_reasons = statistics.refusals.clone();
+    }
+
+    fn add_epochs(&mut self, epochs: &[EpochSummary]) {
+        for (index, epoch) in epochs.iter().enumerate() {
+            let next = epochs.get(index + 1);
+            let end_s = next.map_or(self.end_s, |next| next.start_s.min(self.end_s));
+            let share = (end_s - epoch.start_s.max(self.start_s)) / self.get_duration_s();
+            if share > 0.0 {
+                *self.protocol_time_shares.entry(epoch.protocol).or_default() += share;
+            }
+            self.protocol_switches += usize::from(next.is_some_and(|next| {
+                next.protocol != epoch.protocol
+                    && (self.start_s..self.end_s).contains(&next.start_s)
+            }));
+        }
+    }
+
+    fn add_usage<'a>(&mut self, usage: impl Iterator<Item = &'a ProcessUsage>) {
+        let duration_s = self.get_duration_s();
+        let count_cores = |cpu_us| convert_to_seconds(cpu_us) / duration_s;
+        let (replicas, loads): (Vec<_>, Vec<_>) =
+            usage.partition(|usage| usage.replica_id.is_some());
+        for load in loads {
+            self.load_total_cores += count_cores(load.cpu_us);
+            self.load_peak_open_files = self.load_peak_open_files.max(load.peak_open_files);
+        }
+        // A replica that was down for the whole phase would lower the means.
+        let running_count = replicas.iter().filter(|usage| usage.cpu_us > 0).count().max(1) as f64;
+        for usage in &replicas {
+            self.replica_mean_cores += count_cores(usage.cpu_us) / running_count;
+            self.replica_max_cores = self.replica_max_cores.max(count_cores(usage.cpu_us));
+            for (name, &cpu_us) in &usage.thread_cpu_us {
+                *self.replica_thread_cores.entry(name.clone()).or_default() +=
+                    count_cores(cpu_us) / running_count;
+            }
+        }
+        let find_peak = |get_value: fn(&ProcessUsage) -> u64| {
+            replicas.iter().map(|usage| get_value(usage)).max().unwrap_or(0)
+        };
+        self.replica_peak_rss_mb = find_peak(|usage| usage.peak_rss_bytes) as f64 / MEGABYTE;
+        self.replica_peak_disk_mb = find_peak(|usage| usage.peak_disk_bytes) as f64 / MEGABYTE;
+        self.replica_peak_open_files = find_peak(|usage| usage.peak_open_files);
+        if self.saved_per_s > 0.0 {
+            self.replica_cpu_us_per_request = self.replica_mean_cores * 1e6 / self.saved_per_s;
+        }
+        // The median ignores a replica that was cut off and changed views alone.
+        let mut view_changes: Vec<_> = replicas.iter().map(|usage| usage.view_changes).collect();
+        view_changes.sort_unstable();
+        self.view_changes = view_changes.get(view_changes.len() / 2).copied().unwrap_or(0);
+    }
+}
