@@ -1,0 +1,319 @@
+//! The state that every protocol needs: membership, signatures, the checkpoint and peer limits.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use wulan_types::{
+    BlockCertificate, Committee, Cut, Digest, EpochConfiguration, Evidence, Keyring, MILLISECOND,
+    Micros, Observation, Recipients, ReplicaId, Signable, Signature, SignatureCheck, Signed, Slot,
+    View, Vote, VoteKind, encode,
+};
+
+use crate::timeouts::Timeouts;
+use crate::{Ballot, Certificate, Host, Message, Output, Setup};
+
+/// Each peer may cause this many answers or speculative verifications in one `BUDGET_PERIOD`.
+const BUDGET: u32 = 256;
+const BUDGET_PERIOD: Micros = 100 * MILLISECOND;
+/// The share of `BUDGET` that one retransmission, report or checkpoint costs.
+pub const LARGE_COST: u32 = 32;
+
+#[derive(Clone, Default)]
+struct Peer {
+    /// A correct replica never sends an invalid signature, so one is enough to ignore the peer.
+    is_banned: bool,
+    newest_vote: Option<Signed<Vote>>,
+    budget_period: u64,
+    spent_budget: u32,
+}
+
+pub struct Context {
+    pub keyring: Keyring,
+    pub configuration: Arc<EpochConfiguration>,
+    pub configuration_digest: Digest,
+    pub timeouts: Timeouts,
+    pub checkpoint: Option<Arc<BlockCertificate>>,
+    /// All slots up to this one are delivered or certified.
+    pub committed_slot: Slot,
+    pub last_slot: Slot,
+    /// How many entries of `leader_order` take turns as leader.
+    leader_count: usize,
+    peers: Vec<Peer>,
+    offenders: BTreeSet<ReplicaId>,
+}
+
+impl Context {
+    pub fn new(setup: &Setup, leader_count: usize) -> Self {
+        let replica_count = setup.keyring.committee.get_size();
+        let checkpoint_slot = get_certified_slot(setup.checkpoint.as_ref());
+        Self {
+            keyring: setup.keyring.clone(),
+            configuration: setup.configuration.clone(),
+            configuration_digest: setup.configuration.compute_digest(),
+            timeouts: Timeouts::new(setup.timeout_level),
+            checkpoint: setup.checkpoint.clone().map(Arc::new),
+            committed_slot: setup.executed_slot.max(checkpoint_slot),
+            last_slot: setup.configuration.block_count,
+            leader_count: leader_count.max(1),
+            peers: vec![Peer::default(); replica_count],
+            offenders: BTreeSet::new(),
+        }
+    }
+
+    pub fn get_committee(&self) -> &Committee {
+        &self.keyring.committee
+    }
+
+    pub fn get_own_id(&self) -> ReplicaId {
+        self.keyring.own_id
+    }
+
+    pub fn get_quorum(&self) -> usize {
+        self.get_committee().get_quorum()
+    }
+
+    pub fn get_checkpoint_slot(&self) -> Slot {
+        get_certified_slot(self.checkpoint.as_deref())
+    }
+
+    /// Returns entry `turn` of a rotation through the first `length` entries of `leader_order`.
+    pub fn get_rotation_member(&self, turn: u64, length: usize) -> ReplicaId {
+        let index = (turn % length.max(1) as u64) as usize;
+        self.configuration.leader_order.get(index).copied().unwrap_or(0)
+    }
+
+    pub fn get_leader(&self, view: View) -> ReplicaId {
+        self.get_rotation_member(view, self.leader_count)
+    }
+
+    pub fn is_leader(&self, view: View) -> bool {
+        self.get_leader(view) == self.get_own_id()
+    }
+
+    /// Returns whether `cut` has the shape of a new cut by the leader of `view`.
+    pub fn is_fresh_cut(&self, cut: &Cut, view: View) -> bool {
+        cut.tips.len() == self.peers.len() && cut.proposer == self.get_leader(view)
+    }
+
+    /// Returns what `signer` signs to support `ballot`. The leader's prepare vote is its proposal.
+    fn create_vote(&self, signer: ReplicaId, kind: VoteKind, ballot: &Ballot) -> Vote {
+        let is_proposal = kind == VoteKind::Prepare && signer == self.get_leader(ballot.view);
+        Vote {
+            epoch: self.configuration.epoch,
+            configuration_digest: self.configuration_digest,
+            kind: if is_proposal { VoteKind::Proposal } else { kind },
+            view: ballot.view,
+            slot: ballot.slot,
+            digest: ballot.digest,
+        }
+    }
+
+    pub fn sign_vote(&self, kind: VoteKind, ballot: &Ballot) -> Signed<Vote> {
+        self.keyring.sign_value(self.create_vote(self.get_own_id(), kind, ballot))
+    }
+
+    /// Returns whether `vote` is a proposal of this epoch that names its view's leader as signer.
+    pub fn is_proposal(&self, vote: &Signed<Vote>) -> bool {
+        let ballot = Ballot::from(&vote.value);
+        vote.signer == self.get_leader(ballot.view)
+            && vote.value == self.create_vote(vote.signer, VoteKind::Prepare, &ballot)
+    }
+
+    /// Returns whether `vote` is a prepare or commit vote of `sender` in this epoch.
+    pub fn is_vote_of(&self, sender: ReplicaId, vote: &Signed<Vote>) -> bool {
+        vote.signer == sender
+            && vote.value.kind != VoteKind::Proposal
+            && vote.value == self.create_vote(sender, vote.value.kind, &Ballot::from(&vote.value))
+    }
+
+    /// Returns one check for each signature on `ballot`, or `None` if a signer is not a member.
+    pub fn create_vote_checks(
+        &self,
+        kind: VoteKind,
+        ballot: &Ballot,
+        signatures: &[(ReplicaId, Signature)],
+    ) -> Option<Vec<SignatureCheck>> {
+        let committee = self.get_committee();
+        let compute_digest =
+            |signer| self.create_vote(signer, kind, ballot).compute_digest(&committee.cluster_id);
+        let leader = self.get_leader(ballot.view);
+        let mut backup_digest = None;
+        signatures
+            .iter()
+            .map(|&(signer, signature)| {
+                let digest = if signer == leader {
+                    compute_digest(signer)
+                } else {
+                    *backup_digest.get_or_insert_with(|| compute_digest(signer))
+                };
+                committee.create_check(signer, digest, signature)
+            })
+            .collect()
+    }
+
+    /// Verifies that a quorum of distinct members cast a vote of `kind`, and no signature is invalid.
+    pub fn verify_certificate(&self, kind: VoteKind, certificate: &Certificate) -> bool {
+        let signatures = &certificate.signatures;
+        certificate.kind == kind
+            && kind != VoteKind::Proposal
+            && signatures.len() >= self.get_quorum()
+            && signatures.is_sorted_by(|left, right| left.0 < right.0)
+            && self
+                .create_vote_checks(kind, &certificate.ballot, signatures)
+                .is_some_and(|checks| self.get_committee().scheme.verify_all(&checks))
+    }
+
+    pub fn verify_checkpoint(&self, certificate: &BlockCertificate) -> bool {
+        certificate.header.epoch == self.configuration.epoch
+            && certificate.verify_signatures(self.get_committee())
+    }
+
+    /// Returns whether messages from `sender` are processed.
+    pub fn accepts_sender(&self, sender: ReplicaId) -> bool {
+        sender != self.get_own_id()
+            && self.peers.get(usize::from(sender)).is_some_and(|peer| !peer.is_banned)
+    }
+
+    pub fn ban_peer(&mut self, sender: ReplicaId) {
+        if let Some(peer) = self.peers.get_mut(usize::from(sender)) {
+            peer.is_banned = true;
+        }
+    }
+
+    /// Charges `cost` to `sender`, and returns whether its budget covers it.
+    pub fn spend_budget(&mut self, now: Micros, sender: ReplicaId, cost: u32) -> bool {
+        let Some(peer) = self.peers.get_mut(usize::from(sender)) else { return false };
+        if peer.budget_period != now / BUDGET_PERIOD {
+            peer.budget_period = now / BUDGET_PERIOD;
+            peer.spent_budget = 0;
+        }
+        peer.spent_budget = peer.spent_budget.saturating_add(cost);
+        peer.spent_budget <= BUDGET
+    }
+
+    pub fn note_vote(&mut self, vote: &Signed<Vote>) {
+        let get_rank = |vote: &Signed<Vote>| (vote.value.view, vote.value.slot, vote.value.kind);
+        if let Some(peer) = self.peers.get_mut(usize::from(vote.signer))
+            && peer.newest_vote.as_ref().map(get_rank) < Some(get_rank(vote))
+        {
+            peer.newest_vote = Some(vote.clone());
+        }
+    }
+
+    pub fn get_newest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
+        self.peers.get(usize::from(signer))?.newest_vote.clone()
+    }
+
+    pub fn is_offender(&self, member: ReplicaId) -> bool {
+        self.offenders.contains(&member)
+    }
+
+    /// Records two verified proposals for one view, and reports the first such pair of a leader.
+    pub fn report_equivocation(
+        &mut self,
+        host: &mut dyn Host,
+        first: &Signed<Vote>,
+        second: &Signed<Vote>,
+    ) {
+        // Evidence needs equal slots, which two chain blocks of one view need not have.
+        if self.offenders.insert(first.signer) && first.value.slot == second.value.slot {
+            host.emit(Output::Evidence(Evidence::Votes(first.clone(), second.clone())));
+        }
+    }
+
+    /// Adopts `certificate` and returns true if it is a higher checkpoint of this epoch.
+    pub fn raise_checkpoint(&mut self, certificate: &BlockCertificate) -> bool {
+        let header = &certificate.header;
+        if header.epoch != self.configuration.epoch || header.slot <= self.get_checkpoint_slot() {
+            return false;
+        }
+        self.committed_slot = self.committed_slot.max(header.slot);
+        self.checkpoint = Some(Arc::new(certificate.clone()));
+        true
+    }
+
+    /// Sends the checkpoint to `peer` if it covers `slot`.
+    pub fn offer_checkpoint(&self, host: &mut dyn Host, peer: ReplicaId, slot: Slot) {
+        if let Some(checkpoint) = &self.checkpoint
+            && slot <= checkpoint.header.slot
+        {
+            send_at_once(host, Recipients::One(peer), Message::Checkpoint(checkpoint.clone()));
+        }
+    }
+
+    pub fn handle_checkpoint(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        certificate: &BlockCertificate,
+    ) {
+        if certificate.header.slot <= self.committed_slot
+            || !self.spend_budget(host.get_time(), from, LARGE_COST)
+        {
+            return;
+        }
+        if self.verify_checkpoint(certificate) {
+            host.emit(Output::Behind { peer: from, height: certificate.header.height });
+        } else {
+            self.ban_peer(from);
+        }
+    }
+
+    /// Asks f + 1 of `holders`, and so one correct replica, for the value of `ballot`.
+    pub fn fetch_value(
+        &self,
+        host: &mut dyn Host,
+        ballot: &Ballot,
+        holders: impl Iterator<Item = ReplicaId>,
+    ) {
+        let peers = holders.filter(|&holder| self.accepts_sender(holder));
+        let to = Recipients::Many(peers.take(self.get_committee().get_weak_quorum()).collect());
+        send_at_once(host, to, Message::Fetch { slot: ballot.slot, digest: ballot.digest });
+    }
+
+    pub fn observe_proposal(&self, host: &mut dyn Host, ballot: &Ballot) {
+        host.emit(Output::Observation(Observation::Proposal {
+            epoch: self.configuration.epoch,
+            slot: ballot.slot,
+            leader: self.get_leader(ballot.view),
+        }));
+    }
+
+    pub fn observe_view_change(&self, host: &mut dyn Host, replaced_leader: ReplicaId) {
+        let epoch = self.configuration.epoch;
+        host.emit(Output::Observation(Observation::ViewChange { epoch, replaced_leader }));
+    }
+
+    /// Delivers `cut` in the slot after `committed_slot`.
+    pub fn deliver_cut(&mut self, host: &mut dyn Host, cut: Arc<Cut>, is_fast: bool) {
+        self.committed_slot += 1;
+        let (epoch, slot) = (self.configuration.epoch, self.committed_slot);
+        host.emit(Output::Observation(Observation::Commit { epoch, slot, is_fast }));
+        host.emit(Output::Committed { slot, cut });
+    }
+}
+
+/// Returns how many members at the front of `leader_order` take rotating roles.
+pub fn get_trusted_count(configuration: &EpochConfiguration) -> usize {
+    let replica_count = configuration.leader_order.len();
+    usize::from(configuration.trusted_count)
+        .max(wulan_types::get_quorum(replica_count))
+        .min(replica_count)
+}
+
+pub fn get_certified_slot(checkpoint: Option<&BlockCertificate>) -> Slot {
+    checkpoint.map_or(0, |certificate| certificate.header.slot)
+}
+
+pub fn persist_record(host: &mut dyn Host, record: &impl BorshSerialize) {
+    host.emit(Output::Persist(encode(record)));
+}
+
+pub fn send_after_sync(host: &mut dyn Host, to: Recipients, message: Message) {
+    host.emit(Output::Send { to, message });
+}
+
+pub fn send_at_once(host: &mut dyn Host, to: Recipients, message: Message) {
+    host.emit(Output::SendAtOnce { to, message });
+}

@@ -1,0 +1,400 @@
+//! Chained HotStuff-2: the leader rotates every view, and votes go to the next leader alone. A
+//! block commits when its child from the very next view is certified, 5 delays after its proposal.
+//!
+//! Departures from Malkhi and Nayak (2023):
+//! - It is chained: the first round of a block is the second round of its parent.
+//! - A certificate is a list of Ed25519 signatures, not a threshold signature.
+//! - The pacemaker is all-to-all on every failed view, not once in f + 1 views. Its messages carry
+//!   each sender's newest votes, so a failed leader does not cost its predecessor's block.
+//! - After a failed view the leader waits for the other replicas' locks, as in the paper, but no
+//!   longer than until every live member has sent its state.
+//! - Reputation: only the trusted members of the epoch lead. Within the epoch, replicas skip a
+//!   leader that is silent, has equivocated or has recently timed out.
+//! - A leader without a cut proposes an empty one while an ancestor with tips is uncommitted.
+
+mod chain;
+mod synchronization;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use wulan_types::{
+    BlockCertificate, Cut, Digest, Micros, Recipients, ReplicaId, Signed, Slot, View, Vote,
+    VoteKind, decode,
+};
+
+use self::chain::Chain;
+use crate::context::{Context, get_trusted_count, persist_record, send_after_sync};
+use crate::pacemaker::Pacemaker;
+use crate::tally::Tally;
+use crate::{
+    Ballot, Certificate, ChainBlock, Host, IDLE_INTERVAL, Message, Output, Protocol, Setup,
+    compute_block_digest,
+};
+
+/// Blocks and votes are stored for views within this distance of the current one.
+const VIEW_WINDOW: View = 64;
+/// How many own votes a `ChainStatus` carries. With only one, a faulty leader could make some
+/// replicas replace the vote that completes a commit.
+const REPEATED_VOTE_COUNT: usize = 2;
+
+pub struct HotStuff2 {
+    context: Context,
+    pacemaker: Pacemaker,
+    chain: Chain,
+    /// Votes for the views above the highest certificate.
+    tallies: BTreeMap<View, Tally>,
+    /// The newest own votes, oldest first.
+    own_votes: VecDeque<Signed<Vote>>,
+    /// The highest view of a parent of a block that this replica has voted for.
+    locked_view: Option<View>,
+    /// When the newest own vote was cast.
+    voted_at: Micros,
+    /// When this leader's wait for its turn to propose ends.
+    proposal_deadline: Option<Micros>,
+    /// The at most f leaders that most recently timed out.
+    failed_leaders: VecDeque<ReplicaId>,
+}
+
+fn get_parent_view(block: &ChainBlock) -> Option<View> {
+    block.parent.as_ref().map(|parent| parent.ballot.view)
+}
+
+impl HotStuff2 {
+    pub fn new(setup: Setup) -> Self {
+        let context = Context::new(&setup, get_trusted_count(&setup.configuration));
+        let mut instance = Self {
+            pacemaker: Pacemaker::new(&context, setup.now),
+            context,
+            chain: Chain::default(),
+            tallies: BTreeMap::new(),
+            own_votes: VecDeque::new(),
+            locked_view: None,
+            voted_at: setup.now,
+            proposal_deadline: None,
+            failed_leaders: VecDeque::new(),
+        };
+        // Each record is a block that this replica has proposed or voted for.
+        for bytes in &setup.records {
+            let block: Arc<ChainBlock> =
+                decode(bytes).expect("the log returns checksummed records of this protocol");
+            if let Some(parent) = &block.parent {
+                instance.chain.raise_certificate(parent);
+            }
+            instance.pacemaker.enter_view(&instance.context, setup.now, block.vote.value.view);
+            instance.context.note_vote(&block.vote);
+            let vote = instance.record_vote(&block);
+            let tally = instance.tallies.entry(vote.value.view).or_default();
+            tally.add_vote(&block.vote, true);
+            tally.add_vote(&vote, true);
+            instance.chain.add_block(block);
+        }
+        instance.chain.prune_blocks(instance.context.get_checkpoint_slot());
+        instance
+    }
+
+    fn get_voted_view(&self) -> Option<View> {
+        self.own_votes.back().map(|vote| vote.value.view)
+    }
+
+    fn record_vote(&mut self, block: &ChainBlock) -> Signed<Vote> {
+        let vote = match self.context.is_leader(block.vote.value.view) {
+            true => block.vote.clone(),
+            false => self.context.sign_vote(VoteKind::Prepare, &block.get_ballot()),
+        };
+        self.locked_view = self.locked_view.max(get_parent_view(block));
+        if self.own_votes.len() == REPEATED_VOTE_COUNT {
+            self.own_votes.pop_front();
+        }
+        self.own_votes.push_back(vote.clone());
+        vote
+    }
+
+    /// Persists `block`, and signs and counts the own vote for it.
+    fn cast_vote(&mut self, host: &mut dyn Host, block: &ChainBlock) -> Signed<Vote> {
+        persist_record(host, block);
+        let vote = self.record_vote(block);
+        self.count_vote(host, &vote, true);
+        self.voted_at = host.get_time();
+        self.pacemaker.note_progress(self.voted_at);
+        if vote.value.slot <= self.context.last_slot
+            && vote.value.slot > self.context.committed_slot
+        {
+            host.emit(Output::Proposed { slot: vote.value.slot, cut: block.cut.clone() });
+        }
+        vote
+    }
+
+    fn count_vote(&mut self, host: &mut dyn Host, vote: &Signed<Vote>, is_verified: bool) -> bool {
+        let view = vote.value.view;
+        Some(view) >= self.chain.get_certified_view()
+            && view.abs_diff(self.get_view()) <= VIEW_WINDOW
+            && self.tallies.entry(view).or_default().add_timed_vote(
+                &self.context,
+                host,
+                vote,
+                is_verified,
+            )
+    }
+
+    fn handle_vote(&mut self, host: &mut dyn Host, from: ReplicaId, vote: &Signed<Vote>) {
+        if vote.value.kind != VoteKind::Prepare || !self.context.is_vote_of(from, vote) {
+            return;
+        }
+        let ballot = Ballot::from(&vote.value);
+        self.context.note_vote(vote);
+        if self.count_vote(host, vote, false)
+            && let Some(block) = self.chain.get_proposal(ballot.view)
+            && block.get_ballot() != ballot
+            && !self.context.is_offender(block.vote.signer)
+        {
+            // If the voter is correct, its block proves that the leader equivocated.
+            self.context.fetch_value(host, &ballot, [from].into_iter());
+        }
+    }
+
+    /// Adopts a verified certificate, and enters the view after it.
+    fn adopt_certificate(&mut self, now: Micros, certificate: &Certificate) {
+        let view = certificate.ballot.view;
+        if self.chain.raise_certificate(certificate) {
+            // The certified view keeps its tally, to measure the lag of the remaining votes.
+            self.tallies = self.tallies.split_off(&view);
+            if view >= self.get_view() {
+                self.pacemaker.enter_view(&self.context, now, view.saturating_add(1));
+            }
+        }
+    }
+
+    fn collect_votes(&mut self, now: Micros) {
+        let (quorum, certified_view) = (self.context.get_quorum(), self.chain.get_certified_view());
+        let uncertified =
+            self.tallies.iter_mut().rev().take_while(|(view, _)| Some(**view) > certified_view);
+        let mut certificates = uncertified.filter_map(|(_, tally)| {
+            let ballot = tally.find_ballot(quorum)?;
+            tally.create_certificate(&mut self.context, VoteKind::Prepare, ballot, quorum)
+        });
+        if let Some(certificate) = certificates.next() {
+            self.adopt_certificate(now, &certificate);
+        }
+    }
+
+    /// Verifies all of `block` but its view, and adopts its parent's certificate.
+    fn verify_block(&mut self, now: Micros, block: &ChainBlock) -> bool {
+        let ballot = block.get_ballot();
+        let parent_slot = block.parent.as_ref().map_or(0, |parent| parent.ballot.slot);
+        let is_valid = parent_slot.checked_add(1) == Some(ballot.slot)
+            && get_parent_view(block) < Some(ballot.view)
+            && (self.context.is_fresh_cut(&block.cut, ballot.view) || *block.cut == Cut::default())
+            && ballot.digest
+                == compute_block_digest(ballot.view, block.parent.as_ref(), &block.cut)
+            && self.context.get_committee().verify_signed(&block.vote)
+            && block
+                .parent
+                .as_ref()
+                .is_none_or(|parent| self.context.verify_certificate(VoteKind::Prepare, parent));
+        if is_valid && let Some(parent) = &block.parent {
+            self.adopt_certificate(now, parent);
+        }
+        is_valid
+    }
+
+    fn handle_block(&mut self, host: &mut dyn Host, from: ReplicaId, block: Arc<ChainBlock>) {
+        let (ballot, leader, now) = (block.get_ballot(), block.vote.signer, host.get_time());
+        let is_missing = self.chain.is_missing(&ballot);
+        let first_vote = self.chain.get_proposal(ballot.view).map(|first| first.vote.clone());
+        if !self.context.is_proposal(&block.vote)
+            || self.chain.get_block(&ballot.digest).is_some()
+            || ballot.slot <= self.context.get_checkpoint_slot()
+            || (first_vote.is_some() && !is_missing && self.context.is_offender(leader))
+            || (ballot.view.abs_diff(self.get_view()) > 1
+                && !self.context.spend_budget(now, from, 1))
+        {
+            return;
+        }
+        if !self.verify_block(now, &block) {
+            return self.context.ban_peer(from);
+        }
+        self.context.note_vote(&block.vote);
+        if let Some(first_vote) = &first_vote {
+            self.context.report_equivocation(host, first_vote, &block.vote);
+        }
+        if is_missing
+            || (first_vote.is_none() && ballot.view.abs_diff(self.get_view()) <= VIEW_WINDOW)
+        {
+            if ballot.view == self.get_view() {
+                self.context.observe_proposal(host, &ballot);
+            }
+            self.count_vote(host, &block.vote, true);
+            self.chain.add_block(block);
+        }
+    }
+
+    /// Votes for the highest proposal of a view that has begun. A vote in a past view is safe,
+    /// and lets a block be certified although its successor's leader was skipped.
+    fn vote_on_proposal(&mut self, host: &mut dyn Host) {
+        let Some(block) = self.chain.find_newest_proposal(self.get_view()).cloned() else { return };
+        let view = block.vote.value.view;
+        if Some(view) <= self.get_voted_view().max(self.chain.get_certified_view())
+            || self.context.is_leader(view)
+            || get_parent_view(&block) < self.locked_view
+            || !(block.cut.tips.is_empty() || host.check_cut(&block.cut))
+        {
+            return;
+        }
+        let vote = self.cast_vote(host, &block);
+        let next_view = view.saturating_add(1);
+        let is_collector_skipped =
+            self.pacemaker.get_request(self.context.get_own_id()) > next_view;
+        let to = match is_collector_skipped {
+            true => Recipients::AllPeers,
+            false => Recipients::One(self.context.get_leader(next_view)),
+        };
+        send_after_sync(host, to, Message::Vote(vote));
+    }
+
+    /// Returns the earliest time at which no correct replica has a lock above the highest certificate.
+    fn get_synchronized_time(&self) -> Micros {
+        let (view, certified_view) = (self.get_view(), self.chain.get_certified_view());
+        let has_reported = |peer| {
+            self.pacemaker.get_request(peer) >= view || self.context.timeouts.is_silent(peer)
+        };
+        let is_synchronized = certified_view == view.checked_sub(1)
+            || (certified_view >= self.get_voted_view()
+                && self.context.keyring.get_peers().all(has_reported));
+        match is_synchronized {
+            true => 0,
+            false => {
+                self.pacemaker.get_view_start() + self.context.timeouts.get_synchronization_delay()
+            }
+        }
+    }
+
+    /// Returns whether `time` has come. If not, it is the next deadline.
+    fn wait_until(&mut self, now: Micros, time: Micros) -> bool {
+        self.proposal_deadline = (now < time).then_some(time);
+        now >= time
+    }
+
+    fn choose_cut(&mut self, host: &mut dyn Host, slot: Slot) -> Option<Cut> {
+        let now = host.get_time();
+        let paced_at = self.voted_at.saturating_add(self.context.configuration.block_interval_us);
+        let is_first_block = self.own_votes.is_empty() || slot > self.context.last_slot;
+        let earliest_at =
+            self.get_synchronized_time().max(if is_first_block { 0 } else { paced_at });
+        if !self.wait_until(now, earliest_at) {
+            return None;
+        }
+        if slot <= self.context.last_slot
+            && let Some(cut) = host.create_cut()
+        {
+            return Some(cut);
+        }
+        // Replicas learn of a commit from the proposal after the one that completes it.
+        let is_urgent = self.chain.has_recent_tips(&self.context)
+            || (slot > self.context.last_slot && slot - self.context.last_slot <= 2);
+        let idle_at = self.voted_at.saturating_add(IDLE_INTERVAL);
+        (is_urgent || (slot > self.context.last_slot && self.wait_until(now, idle_at)))
+            .then(Cut::default)
+    }
+
+    fn propose_block(&mut self, host: &mut dyn Host) {
+        self.proposal_deadline = None;
+        let view = self.get_view();
+        if !self.context.is_leader(view) || Some(view) <= self.get_voted_view() {
+            return;
+        }
+        let parent = self.chain.get_highest_certificate().cloned();
+        let slot = parent.as_ref().map_or(0, |parent| parent.ballot.slot).saturating_add(1);
+        let Some(cut) = self.choose_cut(host, slot) else { return };
+        let ballot =
+            Ballot { view, slot, digest: compute_block_digest(view, parent.as_ref(), &cut) };
+        let vote = self.context.sign_vote(VoteKind::Prepare, &ballot);
+        let block = Arc::new(ChainBlock { vote, parent, cut: Arc::new(cut) });
+        self.context.observe_proposal(host, &ballot);
+        self.cast_vote(host, &block);
+        send_after_sync(host, Recipients::AllPeers, Message::Block(block.clone()));
+        self.chain.add_block(block);
+    }
+
+    fn handle_fetch(&mut self, host: &mut dyn Host, from: ReplicaId, slot: Slot, digest: &Digest) {
+        if !self.context.spend_budget(host.get_time(), from, 1) {
+            return;
+        }
+        match self.chain.get_block(digest) {
+            Some(block) => {
+                send_after_sync(host, Recipients::One(from), Message::Block(block.clone()))
+            }
+            None => self.context.offer_checkpoint(host, from, slot),
+        }
+    }
+}
+
+impl Protocol for HotStuff2 {
+    fn handle_message(&mut self, host: &mut dyn Host, from: ReplicaId, message: Message) {
+        if !self.context.accepts_sender(from) {
+            return;
+        }
+        match message {
+            Message::Block(block) => self.handle_block(host, from, block),
+            Message::Vote(vote) => self.handle_vote(host, from, &vote),
+            Message::ChainStatus(status) => self.handle_status(host, from, &status),
+            Message::Fetch { slot, digest } => self.handle_fetch(host, from, slot, &digest),
+            Message::Checkpoint(checkpoint) => {
+                self.context.handle_checkpoint(host, from, &checkpoint)
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_connected(&mut self, host: &mut dyn Host, peer: ReplicaId) {
+        self.send_status(host, Recipients::One(peer), true);
+    }
+
+    fn poll(&mut self, host: &mut dyn Host) {
+        let now = host.get_time();
+        let is_tick = self.pacemaker.take_tick(&mut self.context, host);
+        self.vote_on_proposal(host);
+        self.collect_votes(now);
+        self.synchronize_view(host, is_tick);
+        self.vote_on_proposal(host);
+        self.propose_block(host);
+        self.chain.deliver_commits(&mut self.context, host);
+    }
+
+    fn get_deadline(&self) -> Option<Micros> {
+        Some(self.pacemaker.get_deadline().min(self.proposal_deadline.unwrap_or(Micros::MAX)))
+    }
+
+    fn advance_checkpoint(&mut self, _host: &mut dyn Host, certificate: &BlockCertificate) {
+        if self.context.raise_checkpoint(certificate) {
+            self.chain.prune_blocks(certificate.header.slot);
+        }
+    }
+
+    fn set_last_slot(&mut self, slot: Slot) {
+        self.context.last_slot = self.context.last_slot.min(slot);
+    }
+
+    fn get_leader(&self) -> ReplicaId {
+        self.context.get_leader(self.get_view())
+    }
+
+    fn get_view(&self) -> View {
+        self.pacemaker.get_view()
+    }
+
+    fn get_newest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
+        self.context.get_newest_vote(signer)
+    }
+
+    fn has_signed(&self, vote: &Vote) -> bool {
+        // A vote at or below the checkpoint still matters: its view bounds all later votes.
+        self.own_votes
+            .back()
+            .is_some_and(|newest| vote.view < newest.value.view || *vote == newest.value)
+    }
+
+    fn get_timeout_level(&self) -> u32 {
+        self.context.timeouts.get_level()
+    }
+}

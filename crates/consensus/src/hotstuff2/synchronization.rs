@@ -1,0 +1,111 @@
+//! Timeouts, leader reputation and the exchange of state after a failed view.
+
+use std::sync::Arc;
+
+use wulan_types::{Recipients, ReplicaId, View, VoteKind};
+
+use super::{HotStuff2, REPEATED_VOTE_COUNT, VIEW_WINDOW};
+use crate::context::{LARGE_COST, send_after_sync};
+use crate::{ChainStatus, Host, Message, Protocol};
+
+impl HotStuff2 {
+    pub(super) fn send_status(&self, host: &mut dyn Host, to: Recipients, requests_reply: bool) {
+        let status = ChainStatus {
+            requested_view: self.pacemaker.get_request(self.context.get_own_id()),
+            highest_certificate: self.chain.get_highest_certificate().cloned(),
+            votes: self.own_votes.iter().cloned().collect(),
+            committed_slot: self.context.committed_slot,
+            requests_reply,
+        };
+        send_after_sync(host, to, Message::ChainStatus(Arc::new(status)));
+    }
+
+    pub(super) fn handle_status(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        status: &ChainStatus,
+    ) {
+        if let Some(certificate) = &status.highest_certificate
+            && Some(certificate.ballot.view) > self.chain.get_certified_view()
+        {
+            if !self.context.verify_certificate(VoteKind::Prepare, certificate) {
+                return self.context.ban_peer(from);
+            }
+            self.adopt_certificate(host.get_time(), certificate);
+        }
+        for vote in status.votes.iter().take(REPEATED_VOTE_COUNT) {
+            if vote.signer == from && self.context.is_proposal(vote) {
+                self.count_vote(host, vote, false);
+            } else {
+                self.handle_vote(host, from, vote);
+            }
+        }
+        self.pacemaker.add_request(from, status.requested_view);
+        if !status.requests_reply || !self.context.spend_budget(host.get_time(), from, LARGE_COST) {
+            return;
+        }
+        self.send_status(host, Recipients::One(from), false);
+        self.context.offer_checkpoint(host, from, status.committed_slot.saturating_add(1));
+        if self.context.is_leader(self.get_view())
+            && let Some(block) = self.chain.get_proposal(self.get_view())
+        {
+            send_after_sync(host, Recipients::One(from), Message::Block(block.clone()));
+        }
+    }
+
+    /// Requests a later view if the awaited leader has timed out or is suspected. Returns whether
+    /// that raised the own request.
+    fn check_leader(&mut self, host: &dyn Host) -> bool {
+        let (context, view) = (&self.context, self.pacemaker.get_view());
+        // A commit needs two consecutive views, which a wrong reputation could prevent for good.
+        let uses_reputation =
+            view.saturating_sub(self.chain.get_committed_view()) < context.get_quorum() as View + 2;
+        let should_skip = |leader| {
+            context.timeouts.is_silent(leader)
+                || context.is_offender(leader)
+                || (uses_reputation && self.failed_leaders.contains(&leader))
+        };
+        let has_voted = self.own_votes.back().is_some_and(|vote| vote.value.view == view);
+        let awaited_view = view.saturating_add(View::from(has_voted));
+        let waiting_time = self.pacemaker.get_time_without_progress(host.get_time());
+        if should_skip(context.get_leader(awaited_view)) {
+            self.pacemaker.request_successor(context, awaited_view, should_skip)
+        } else {
+            waiting_time > context.timeouts.get_progress_timeout()
+                && self.pacemaker.request_successor(context, view, should_skip)
+        }
+    }
+
+    /// Enters a view that a quorum has requested. Skipping a suspected leader costs no back-off.
+    fn enter_requested_view(&mut self, host: &mut dyn Host, view: View) {
+        let (now, leader) = (host.get_time(), self.get_leader());
+        if self.pacemaker.get_time_without_progress(now)
+            > self.context.timeouts.get_progress_timeout() / 2
+        {
+            self.context.timeouts.raise_level();
+            self.context.observe_view_change(host, leader);
+            self.failed_leaders.retain(|&failed_leader| failed_leader != leader);
+            self.failed_leaders.push_front(leader);
+            self.failed_leaders.truncate(self.context.get_committee().get_fault_bound());
+        }
+        self.pacemaker.enter_view(&self.context, now, view);
+        self.tallies = self.tallies.split_off(&view.saturating_sub(VIEW_WINDOW));
+    }
+
+    pub(super) fn synchronize_view(&mut self, host: &mut dyn Host, is_tick: bool) {
+        let has_requested = self.check_leader(host);
+        let has_joined = self.pacemaker.join_requests(&self.context);
+        if let Some(view) = self.pacemaker.take_agreed_view(&self.context) {
+            self.enter_requested_view(host, view);
+        }
+        let is_stalled =
+            is_tick && self.pacemaker.take_resend(&self.context, host.get_time(), None);
+        if is_stalled {
+            self.chain.retry_fetch();
+        }
+        if has_requested || has_joined || is_stalled {
+            self.send_status(host, Recipients::AllPeers, is_stalled);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The interface between a protocol instance and the replica that runs it.
+
+use std::sync::Arc;
+
+use wulan_types::{
+    BlockCertificate, Cut, Environment, EpochConfiguration, Evidence, Height, Keyring, MILLISECOND,
+    Micros, Observation, Recipients, ReplicaId, Signed, Slot, View, Vote,
+};
+
+use crate::Message;
+
+/// The longest time for which [`Host::create_cut`] returns no cut to a leader.
+pub const IDLE_INTERVAL: Micros = 100 * MILLISECOND;
+
+/// What an instance asks the replica to do.
+#[derive(Debug, Clone)]
+pub enum Output {
+    /// Every later `Send`, and the effect of every later `Committed`, waits until this is synced.
+    Persist(Vec<u8>),
+    /// Sends after all earlier `Persist` outputs are synced.
+    Send { to: Recipients, message: Message },
+    /// Sends a message that promises nothing, so it waits for no sync.
+    SendAtOnce { to: Recipients, message: Message },
+    /// A proposal was accepted. Slots arrive in any order, and again after a view change.
+    Proposed { slot: Slot, cut: Arc<Cut> },
+    /// The cut may be executed now, and is rolled back if another commits. Follows `Proposed`.
+    Speculate { slot: Slot, cut: Arc<Cut> },
+    /// Strictly in order, from the slot after the executed slot or the checkpoint.
+    Committed { slot: Slot, cut: Arc<Cut> },
+    /// `peer` showed a verified checkpoint above this replica's.
+    Behind { peer: ReplicaId, height: Height },
+    /// A leader signed conflicting proposals.
+    Evidence(Evidence),
+    /// A sample for the monitor.
+    Observation(Observation),
+}
+
+/// What an instance needs from the replica.
+pub trait Host {
+    /// Returns the driver's monotonic time.
+    fn get_time(&self) -> Micros;
+    /// Returns the newest link and disk measurements.
+    fn get_environment(&self) -> &Environment;
+    /// Returns the time since any message from `peer`. A live peer sends at least every 50 ms.
+    fn get_silence(&self, peer: ReplicaId) -> Micros;
+    /// Returns the cut to propose now, if any. The instance calls this on each poll in which it
+    /// may propose. The host paces the cuts and sets the timer for the next one.
+    fn create_cut(&mut self) -> Option<Cut>;
+    /// Returns whether the cut's batches are available. If not, later polls ask again.
+    fn check_cut(&mut self, cut: &Cut) -> bool;
+    /// Returns when the oldest tip that no committed cut covers was certified.
+    fn get_oldest_uncommitted_at(&self) -> Option<Micros>;
+    /// Returns when the oldest tip with payload that no proposal covers was certified.
+    fn get_oldest_unproposed_at(&self) -> Option<Micros>;
+    /// Takes one output. Outputs take effect in order.
+    fn emit(&mut self, output: Output);
+}
+
+/// One replica's protocol instance for one epoch.
+pub trait Protocol: Send {
+    /// Takes a message that the link has authenticated. Most effects follow in [`Self::poll`].
+    fn handle_message(&mut self, host: &mut dyn Host, from: ReplicaId, message: Message);
+    /// Starts a retransmission, because messages to and from `peer` may have been lost.
+    fn handle_connected(&mut self, host: &mut dyn Host, peer: ReplicaId);
+    /// Ends a turn.
+    fn poll(&mut self, host: &mut dyn Host);
+    /// Returns the time of the next timer. After a poll it is in the future.
+    fn get_deadline(&self) -> Option<Micros>;
+    /// Records that all slots up to the certificate's are certified. The instance continues
+    /// after that slot even if it has not committed it.
+    fn advance_checkpoint(&mut self, host: &mut dyn Host, certificate: &BlockCertificate);
+    /// Makes all higher slots void.
+    fn set_last_slot(&mut self, slot: Slot);
+    /// Returns the leader of the current view.
+    fn get_leader(&self) -> ReplicaId;
+    /// Returns the current view.
+    fn get_view(&self) -> View;
+    /// Returns the newest vote received from `signer`, not necessarily verified.
+    fn get_newest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>>;
+    /// Returns whether the records of this instance contain or supersede this own vote.
+    fn has_signed(&self, vote: &Vote) -> bool;
+    /// Returns the back-off level, for the next epoch's [`Setup`].
+    fn get_timeout_level(&self) -> u32;
+}
+
+/// The input of [`crate::create_protocol`].
+pub struct Setup {
+    pub keyring: Keyring,
+    pub configuration: Arc<EpochConfiguration>,
+    pub now: Micros,
+    pub timeout_level: u32,
+    /// After a restart, all `Persist` payloads of this epoch, in order.
+    pub records: Vec<Vec<u8>>,
+    /// The newest block certificate in this epoch.
+    pub checkpoint: Option<BlockCertificate>,
+    /// Blocks up to this slot are executed here. The instance still helps other replicas to
+    /// commit those above the checkpoint.
+    pub executed_slot: Slot,
+}

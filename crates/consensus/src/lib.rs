@@ -1,0 +1,37 @@
+//! The six ordering protocols. An instance orders the cuts of one epoch and performs no I/O.
+//!
+//! Five protocols have a stable leader and share the slot log and the view change in `stable`.
+//! All six share the vote counter, the pacemaker and the timeouts. `docs/protocols.md` compares them.
+
+mod cheapbft;
+mod context;
+mod hotstuff2;
+mod interface;
+mod message;
+mod pacemaker;
+mod pbft;
+mod prime;
+mod sbft;
+mod stable;
+mod tally;
+mod timeouts;
+mod zyzzyva;
+
+pub use interface::*;
+pub use message::*;
+
+use stable::StableLeader;
+use wulan_types::ProtocolKind;
+
+/// Creates the instance that `setup.configuration` names, and restores it from `setup.records`.
+pub fn create_protocol(setup: Setup) -> Box<dyn Protocol> {
+    let rules: Box<dyn stable::Rules> = match setup.configuration.protocol {
+        ProtocolKind::Pbft => Box::new(pbft::Pbft),
+        ProtocolKind::Zyzzyva => Box::new(zyzzyva::Zyzzyva),
+        ProtocolKind::Sbft => Box::new(sbft::Sbft::default()),
+        ProtocolKind::CheapBft => Box::new(cheapbft::CheapBft::default()),
+        ProtocolKind::Prime => Box::new(prime::Prime::new(&setup)),
+        ProtocolKind::HotStuff2 => return Box::new(hotstuff2::HotStuff2::new(setup)),
+    };
+    Box::new(StableLeader::new(setup, rules))
+}

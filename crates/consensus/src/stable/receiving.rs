@@ -1,0 +1,187 @@
+//! Admission of the messages that concern one slot.
+
+use wulan_types::{Digest, Recipients, ReplicaId, Signature, Signed, Slot, Vote, VoteKind};
+
+use super::StableLeader;
+use super::slot::Decision;
+use crate::context::{send_after_sync, send_at_once};
+use crate::{Ballot, Certificate, Host, Message, Proposal, Protocol};
+
+impl StableLeader {
+    /// Returns whether `proposal` adds anything to its slot, before any verification.
+    fn is_useful_proposal(&self, proposal: &Proposal) -> bool {
+        let (ballot, leader) = (proposal.get_ballot(), proposal.vote.signer);
+        let state = self.slots.get(&ballot.slot);
+        let has_decided_cut =
+            state.and_then(|state| state.decision.as_ref()).is_some_and(|decision| {
+                decision.proposal.is_none() && decision.ballot.digest == ballot.digest
+            });
+        let is_new =
+            match state.and_then(|state| state.proposals.get(&leader)).map(Proposal::get_ballot) {
+                Some(stored) if stored.view == ballot.view => {
+                    stored != ballot && !self.context.is_offender(leader)
+                }
+                Some(stored) => stored.view < ballot.view,
+                None => true,
+            };
+        has_decided_cut || (is_new && leader != self.context.get_own_id())
+    }
+
+    pub(super) fn handle_proposal(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        proposal: Proposal,
+    ) {
+        let (ballot, leader) = (proposal.get_ballot(), proposal.vote.signer);
+        let (now, view) = (host.get_time(), self.get_view());
+        if !self.is_in_window(ballot.slot)
+            || !self.context.is_proposal(&proposal.vote)
+            || !self.is_useful_proposal(&proposal)
+            || (ballot.view != view && !self.context.spend_budget(now, from, 1))
+        {
+            return;
+        }
+        let committee = self.context.get_committee();
+        if proposal.cut.tips.len() > committee.get_size()
+            || proposal.cut.compute_digest() != ballot.digest
+            || !committee.verify_signed(&proposal.vote)
+        {
+            return self.context.ban_peer(from);
+        }
+        let floods_proposal =
+            self.rules.floods_proposals() && ballot.view >= view && from == leader;
+        let (state, context) = self.mark_slot(now, ballot.slot);
+        context.note_vote(&proposal.vote);
+        if let Some(decision) = &mut state.decision
+            && decision.ballot.digest == ballot.digest
+        {
+            decision.proposal = Some(proposal.clone());
+        }
+        match state.proposals.get(&leader) {
+            _ if leader == context.get_own_id() => {}
+            Some(stored) if stored.vote.value.view >= ballot.view => {
+                if stored.vote.value.view == ballot.view && stored.vote.value != proposal.vote.value
+                {
+                    context.report_equivocation(host, &stored.vote, &proposal.vote);
+                }
+            }
+            _ => {
+                if ballot.view == view {
+                    context.observe_proposal(host, &ballot);
+                }
+                if floods_proposal {
+                    let backups =
+                        context.keyring.get_peers().filter(|&peer| peer != leader).collect();
+                    send_at_once(
+                        host,
+                        Recipients::Many(backups),
+                        Message::Proposal(proposal.clone()),
+                    );
+                }
+                state.prepares.add_timed_vote(context, host, &proposal.vote, true);
+                if let Some((voter, conflict)) = state.prepares.find_conflict(&ballot) {
+                    context.fetch_value(host, &conflict, [voter].into_iter());
+                }
+                state.proposals.insert(leader, proposal);
+            }
+        }
+    }
+
+    pub(super) fn handle_vote(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        vote: &Signed<Vote>,
+    ) {
+        let ballot = Ballot::from(&vote.value);
+        if !self.context.is_vote_of(from, vote) {
+            return;
+        }
+        self.context.note_vote(vote);
+        if !self.is_in_window(ballot.slot) {
+            return;
+        }
+        let (state, context) = self.mark_slot(host.get_time(), ballot.slot);
+        if vote.value.kind == VoteKind::Commit {
+            state.commits.add_vote(vote, false);
+        } else if state.prepares.add_timed_vote(context, host, vote, false)
+            && let Some(proposal) = state.get_proposal(context, ballot.view)
+            && proposal.get_ballot() != ballot
+            && !context.is_offender(proposal.vote.signer)
+        {
+            // If the voter is correct, its proposal proves that the leader equivocated.
+            context.fetch_value(host, &ballot, [from].into_iter());
+        }
+    }
+
+    pub(super) fn handle_certificate(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        certificate: Certificate,
+    ) {
+        let (ballot, kind) = (certificate.ballot, certificate.kind);
+        let is_fast = kind == VoteKind::Prepare
+            && self.rules.has_fast_path()
+            && certificate.signatures.len() == self.context.get_committee().get_size();
+        let is_decisive = is_fast || kind == VoteKind::Commit;
+        let is_known = self.slots.get(&ballot.slot).is_some_and(|state| match is_decisive {
+            true => state.decision.is_some(),
+            false => state
+                .received_certificate
+                .as_ref()
+                .is_some_and(|stored| stored.ballot.view >= ballot.view),
+        });
+        if is_known || !self.is_in_window(ballot.slot) {
+            return;
+        }
+        if !self.context.verify_certificate(kind, &certificate) {
+            return self.context.ban_peer(from);
+        }
+        let (state, _) = self.mark_slot(host.get_time(), ballot.slot);
+        if is_decisive {
+            let holders = certificate.signatures.iter().map(|&(signer, _)| signer).collect();
+            state.decision = Some(Decision { ballot, is_fast, holders, proposal: None });
+        }
+        if kind == VoteKind::Prepare
+            && state
+                .received_certificate
+                .as_ref()
+                .is_none_or(|stored| stored.ballot.view < ballot.view)
+        {
+            state.received_certificate = Some(certificate);
+        }
+    }
+
+    pub(super) fn handle_decided(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        slot: Slot,
+        digest: Digest,
+    ) {
+        if self.is_in_window(slot) {
+            let claims = &mut self.mark_slot(host.get_time(), slot).0.decision_claims;
+            claims.add_entry(from, Ballot { view: 0, slot, digest }, Signature::default(), false);
+        }
+    }
+
+    pub(super) fn handle_fetch(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        slot: Slot,
+        digest: &Digest,
+    ) {
+        if !self.context.spend_budget(host.get_time(), from, 1) {
+            return;
+        }
+        match self.slots.get(&slot).and_then(|state| state.find_proposal(digest)) {
+            Some(proposal) => {
+                send_after_sync(host, Recipients::One(from), Message::Proposal(proposal.clone()))
+            }
+            None => self.context.offer_checkpoint(host, from, slot),
+        }
+    }
+}

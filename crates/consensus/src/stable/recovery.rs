@@ -1,0 +1,159 @@
+//! Recovery from a restart, from lost messages and from a failed subset of voters.
+
+use wulan_types::{Micros, Recipients, ReplicaId, VoteKind, decode};
+
+use super::reports::derive_plan;
+use super::slot::Record;
+use super::{ActiveView, StableLeader};
+use crate::context::{LARGE_COST, send_after_sync, send_at_once};
+use crate::{Host, Message, Proposal, Protocol, Setup, Status};
+
+/// The most slots whose votes one `Status` makes a peer resend.
+const MAX_RESENT_SLOTS: usize = 64;
+
+impl StableLeader {
+    pub(super) fn restore_records(&mut self, setup: &Setup) {
+        for bytes in &setup.records {
+            // To skip a record would be to forget a promise.
+            match decode(bytes).expect("the log returns checksummed records of this protocol") {
+                Record::Vote(proposal) => self.restore_vote(setup.now, proposal),
+                Record::Lock(lock) => {
+                    if let Some(state) = self.slots.get_mut(&lock.ballot.slot) {
+                        state.received_certificate = Some(lock.clone());
+                        state.set_lock(&self.context, lock);
+                    }
+                }
+                Record::EnterView(view) => {
+                    self.pacemaker.enter_view(&self.context, setup.now, view);
+                    self.active_view = None;
+                }
+                Record::ActivateView(new_view) => {
+                    let plan = derive_plan(&self.context, &new_view);
+                    self.active_view = Some(ActiveView {
+                        plan,
+                        new_view: Some(new_view),
+                        ..ActiveView::default()
+                    });
+                }
+            }
+        }
+    }
+
+    fn restore_vote(&mut self, now: Micros, proposal: Proposal) {
+        let ballot = proposal.get_ballot();
+        if let Some(active_view) = &mut self.active_view
+            && self.context.is_leader(ballot.view)
+        {
+            active_view.note_own_proposal(ballot.slot, &proposal.cut);
+        }
+        if ballot.slot > self.context.get_checkpoint_slot() {
+            let (state, context) = self.mark_slot(now, ballot.slot);
+            let vote = context.sign_vote(VoteKind::Prepare, &ballot);
+            context.note_vote(&proposal.vote);
+            state.prepares.add_vote(&proposal.vote, true);
+            state.prepares.add_vote(&vote, true);
+            state.has_partial_votes = true;
+            state.set_prepare(vote, proposal);
+        }
+    }
+
+    /// Sends the votes of each late slot to all peers, if they went to a subset or were withheld.
+    pub(super) fn broadcast_partial_votes(&mut self, host: &mut dyn Host) {
+        let (context, view) = (&self.context, self.pacemaker.get_view());
+        let opened_before = host.get_time().saturating_sub(context.timeouts.get_slot_timeout());
+        for (&slot, state) in self.slots.iter_mut().filter(|(_, state)| state.has_partial_votes) {
+            let Some(ballot) = state.get_proposal(context, view).map(Proposal::get_ballot) else {
+                continue;
+            };
+            let is_needed_by_peers =
+                state.stalled_peers.len() > context.get_committee().get_fault_bound();
+            if slot > context.last_slot || (state.decision.is_some() && !is_needed_by_peers) {
+                continue;
+            }
+            if is_needed_by_peers || state.opened_at < opened_before {
+                self.rules.handle_slot_timeout(context, &ballot);
+            }
+            if self.rules.route_vote(context, VoteKind::Prepare, &ballot) == Recipients::AllPeers {
+                state.has_partial_votes = false;
+                state.resend_votes(host, &Recipients::AllPeers);
+                self.marked_slots.insert(slot);
+            }
+        }
+    }
+
+    pub(super) fn resend_if_stalled(&mut self, host: &mut dyn Host) {
+        let first_open_slot = self.context.committed_slot + 1;
+        // Only a proposal or a decision opens a slot: one faulty voter must not start the timer.
+        let opened_at = self
+            .slots
+            .range(first_open_slot..)
+            .map(|(_, state)| state)
+            .find(|state| state.decision.is_some() || state.accepted_view.is_some())
+            .map(|state| state.opened_at);
+        if !self.pacemaker.take_resend(&self.context, host.get_time(), opened_at) {
+            return;
+        }
+        self.send_status(host, None);
+        for (&slot, state) in self.slots.range_mut(first_open_slot..) {
+            if state.fetched_digest.take().is_some() {
+                self.marked_slots.insert(slot);
+            }
+        }
+    }
+
+    /// Asks a reconnected peer, or else all peers, to resend what this replica lacks.
+    pub(super) fn send_status(&mut self, host: &mut dyn Host, reconnected_peer: Option<ReplicaId>) {
+        let to = reconnected_peer.map_or(Recipients::AllPeers, Recipients::One);
+        let committed_slot = self.context.committed_slot;
+        let later_slots = self.slots.range(committed_slot + 1..);
+        let status = Status {
+            view: self.get_view(),
+            is_active: self.active_view.is_some(),
+            is_stalled: reconnected_peer.is_none(),
+            committed_slot,
+            decided_slots: later_slots
+                .filter_map(|(&slot, state)| state.get_decided_proposal().map(|_| slot))
+                .collect(),
+        };
+        send_at_once(host, to.clone(), Message::Status(status));
+        self.send_view_request(host, to);
+        let leader = self.get_leader();
+        if self.active_view.is_none()
+            && (reconnected_peer.is_none_or(|peer| peer == leader)
+                || leader == self.context.get_own_id())
+        {
+            self.send_report(host);
+        }
+    }
+
+    pub(super) fn handle_status(&mut self, host: &mut dyn Host, from: ReplicaId, status: &Status) {
+        if !self.context.spend_budget(host.get_time(), from, LARGE_COST) {
+            return;
+        }
+        let (to, view) = (Recipients::One(from), self.get_view());
+        if self.pacemaker.get_request(self.context.get_own_id()) > status.view {
+            self.send_view_request(host, to.clone());
+        }
+        if let Some(ActiveView { new_view: Some(new_view), .. }) = &self.active_view
+            && self.context.is_leader(view)
+            && (status.view, status.is_active) < (view, true)
+        {
+            send_after_sync(host, to.clone(), Message::NewView(new_view.clone()));
+        }
+        let first_slot = status.committed_slot.saturating_add(1);
+        self.context.offer_checkpoint(host, from, first_slot);
+        let later_slots = self.slots.range_mut(first_slot..);
+        let missing_slots =
+            later_slots.filter(|(slot, _)| status.decided_slots.binary_search(slot).is_err());
+        for (&slot, state) in missing_slots.take(MAX_RESENT_SLOTS) {
+            if status.is_stalled && slot == first_slot {
+                state.stalled_peers.insert(from);
+            }
+            state.resend_votes(host, &to);
+            if let Some(proposal) = state.get_decided_proposal() {
+                let digest = proposal.vote.value.digest;
+                send_after_sync(host, to.clone(), Message::Decided { slot, digest });
+            }
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Suspecting the leader, leaving a view and starting the next.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use wulan_types::{Recipients, ReplicaId, View};
+
+use super::reports::verify_new_view;
+use super::safe_value::ViewPlan;
+use super::slot::Record;
+use super::{ActiveView, StableLeader};
+use crate::context::{LARGE_COST, persist_record, send_after_sync, send_at_once};
+use crate::{Ballot, Host, Message, NewView, Output, Protocol, ViewChange, ViewReport};
+
+impl StableLeader {
+    pub(super) fn send_view_request(&self, host: &mut dyn Host, to: Recipients) {
+        let view = self.pacemaker.get_request(self.context.get_own_id());
+        if view > 0 {
+            send_at_once(host, to, Message::ViewRequest { view });
+        }
+    }
+
+    pub(super) fn suspect_leader(&mut self, host: &mut dyn Host) {
+        let context = &self.context;
+        let should_skip =
+            |leader| context.timeouts.is_silent(leader) || context.is_offender(leader);
+        if self.pacemaker.request_successor(context, self.pacemaker.get_view(), should_skip) {
+            self.send_view_request(host, Recipients::AllPeers);
+        }
+    }
+
+    pub(super) fn check_leader(&mut self, host: &mut dyn Host) {
+        let now = host.get_time();
+        // If fewer than f + 1 replicas have committed these slots, the others request a view.
+        if self.context.committed_slot >= self.get_last_proposable_slot() {
+            return self.pacemaker.suspend_timers(now);
+        }
+        let is_slow = self.is_proposal_expected()
+            && self.rules.monitor_leader(&self.context, host, &self.pacemaker);
+        let (timeouts, leader) = (&self.context.timeouts, self.get_leader());
+        let tip_age = self.pacemaker.measure_wait(now, host.get_oldest_uncommitted_at());
+        if is_slow
+            || timeouts.is_silent(leader)
+            || self.context.is_offender(leader)
+            || self.pacemaker.get_time_without_progress(now) > timeouts.get_progress_timeout()
+            || tip_age > timeouts.get_censorship_timeout()
+        {
+            self.suspect_leader(host);
+        }
+    }
+
+    /// Returns whether the leader has started its view and has slots left.
+    fn is_proposal_expected(&self) -> bool {
+        let newest_proposal = self
+            .slots
+            .values()
+            .rev()
+            .find_map(|state| state.get_proposal(&self.context, self.get_view()));
+        self.active_view.is_some()
+            && newest_proposal.is_none_or(|proposal| {
+                !proposal.cut.closes_epoch
+                    && proposal.vote.value.slot < self.get_last_proposable_slot()
+            })
+    }
+
+    /// Acts on view requests and reports. Returns whether this replica started a view as its leader.
+    pub(super) fn advance_view(&mut self, host: &mut dyn Host) -> bool {
+        if self.pacemaker.join_requests(&self.context) {
+            self.send_view_request(host, Recipients::AllPeers);
+        }
+        if let Some(view) = self.pacemaker.take_agreed_view(&self.context) {
+            self.enter_view(host, view);
+            self.send_report(host);
+        }
+        self.active_view.is_none()
+            && self.context.is_leader(self.get_view())
+            && self.start_own_view(host)
+    }
+
+    /// Stops voting in all views below `view`.
+    fn enter_view(&mut self, host: &mut dyn Host, view: View) {
+        persist_record(host, &Record::EnterView(view));
+        self.context.observe_view_change(host, self.get_leader());
+        self.context.timeouts.raise_level();
+        self.pacemaker.enter_view(&self.context, host.get_time(), view);
+        self.active_view = None;
+    }
+
+    fn create_report(&self) -> ViewChange {
+        let (mut votes, mut certificates, mut cuts) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for state in self.slots.values() {
+            if let Some(prepare) = state.prepare.as_ref().filter(|_| self.rules.has_fast_path()) {
+                votes.push(prepare.get_ballot());
+                cuts.insert(prepare.get_ballot().digest, prepare.proposal.cut.clone());
+            }
+            if let Some((commit, lock)) = &state.commit {
+                certificates.push(lock.clone());
+                cuts.insert(lock.ballot.digest, commit.proposal.cut.clone());
+            }
+        }
+        let report = self.context.keyring.sign_value(ViewReport {
+            configuration_digest: self.context.configuration_digest,
+            view: self.get_view(),
+            checkpoint_slot: self.context.get_checkpoint_slot(),
+            votes,
+            locks: certificates.iter().map(|certificate| certificate.ballot).collect(),
+        });
+        let checkpoint = self.context.checkpoint.as_deref().cloned();
+        ViewChange { report, checkpoint, certificates, cuts: cuts.into_values().collect() }
+    }
+
+    /// Gives the leader of a view that has not started this replica's report.
+    pub(super) fn send_report(&mut self, host: &mut dyn Host) {
+        let report = Arc::new(self.create_report());
+        if self.context.is_leader(self.get_view()) {
+            self.reports.add_report(&self.context, report);
+        } else {
+            send_after_sync(host, Recipients::One(self.get_leader()), Message::ViewChange(report));
+        }
+    }
+
+    pub(super) fn handle_view_change(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        message: Arc<ViewChange>,
+    ) {
+        let view = message.report.value.view;
+        self.pacemaker.add_request(from, view);
+        if message.report.signer == from
+            && self.context.is_leader(view)
+            && self.is_unstarted_view(view)
+            && self.context.spend_budget(host.get_time(), from, LARGE_COST)
+        {
+            self.reports.add_report(&self.context, message);
+        }
+    }
+
+    fn is_unstarted_view(&self, view: View) -> bool {
+        view > self.get_view() || (view == self.get_view() && self.active_view.is_none())
+    }
+
+    fn start_own_view(&mut self, host: &mut dyn Host) -> bool {
+        let view = self.get_view();
+        let Some((new_view, plan, cuts)) = self.reports.create_new_view(&mut self.context, view)
+        else {
+            return false;
+        };
+        let (new_view, first_slot) = (Arc::new(new_view), plan.base_slot + 1);
+        // The report with the highest checkpoint names a peer that can serve its blocks.
+        let best_report = new_view.reports.iter().max_by_key(|report| report.value.checkpoint_slot);
+        let source = best_report.map_or(self.get_leader(), |report| report.signer);
+        self.activate_view(host, source, new_view.clone(), plan);
+        send_after_sync(host, Recipients::AllPeers, Message::NewView(new_view));
+        for (slot, cut) in (first_slot..=self.context.last_slot).zip(cuts) {
+            if slot > self.context.get_checkpoint_slot() {
+                self.propose_cut(host, slot, cut);
+            }
+        }
+        true
+    }
+
+    pub(super) fn handle_new_view(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        new_view: Arc<NewView>,
+    ) {
+        if from != self.context.get_leader(new_view.view) || !self.is_unstarted_view(new_view.view)
+        {
+            return;
+        }
+        let is_known_lock = |ballot: &Ballot| {
+            self.slots
+                .get(&ballot.slot)
+                .is_some_and(|state| state.get_locked_ballot() == Some(*ballot))
+        };
+        let Some(plan) = verify_new_view(&self.context, &new_view, is_known_lock) else {
+            self.context.ban_peer(from);
+            if new_view.view == self.get_view() {
+                self.suspect_leader(host);
+            }
+            return;
+        };
+        if new_view.view > self.get_view() {
+            self.enter_view(host, new_view.view);
+        }
+        self.activate_view(host, from, new_view, plan);
+    }
+
+    fn activate_view(
+        &mut self,
+        host: &mut dyn Host,
+        source: ReplicaId,
+        new_view: Arc<NewView>,
+        plan: ViewPlan,
+    ) {
+        let now = host.get_time();
+        persist_record(host, &Record::ActivateView(new_view.clone()));
+        if let Some(checkpoint) = &new_view.checkpoint
+            && checkpoint.header.slot > self.context.committed_slot
+        {
+            host.emit(Output::Behind { peer: source, height: checkpoint.header.height });
+        }
+        self.pacemaker.enter_view(&self.context, now, new_view.view);
+        self.active_view =
+            Some(ActiveView { plan, new_view: Some(new_view), ..ActiveView::default() });
+        for (&slot, state) in &mut self.slots {
+            state.opened_at = now;
+            state.has_partial_votes = false;
+            state.stalled_peers.clear();
+            self.marked_slots.insert(slot);
+        }
+    }
+}

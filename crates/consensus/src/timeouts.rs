@@ -1,0 +1,139 @@
+//! Timeouts and the failure detector, both computed from the host's measurements.
+
+use wulan_types::{EpochConfiguration, Keyring, MILLISECOND, Micros, ReplicaId, SECOND};
+
+use crate::{Host, IDLE_INTERVAL};
+
+/// Covers three one-way delays of 100 ms, which can pass before a jump in latency is measured.
+const MIN_PROGRESS_TIMEOUT: Micros = 300 * MILLISECOND;
+/// Covers the scheduling delays of one slot.
+const PROCESSING_MARGIN: Micros = 30 * MILLISECOND;
+/// A connected peer is silent after two missed heartbeats and a round trip.
+const SILENCE_TIMEOUT: Micros = 120 * MILLISECOND;
+/// A disconnected peer is silent after one missed heartbeat.
+const DISCONNECTED_TIMEOUT: Micros = 60 * MILLISECOND;
+/// Bounds every measured or configured input, so that no sum overflows.
+const MAX_INPUT: Micros = 3600 * SECOND;
+const MAX_LEVEL: u32 = 64;
+/// This many consecutive commits within the unscaled timeout lower the level by a quarter.
+const RECOVERY_COMMIT_COUNT: u32 = 4;
+
+#[derive(Default)]
+pub struct Timeouts {
+    /// Each level adds half of the unscaled timeout.
+    level: u32,
+    timely_commit_count: u32,
+    round_trip: Micros,
+    sync_duration: Micros,
+    slot_timeout: Micros,
+    progress_timeout: Micros,
+    silent_peers: Vec<ReplicaId>,
+}
+
+impl Timeouts {
+    pub fn new(level: u32) -> Self {
+        Self { level: level.min(MAX_LEVEL), ..Self::default() }
+    }
+
+    /// Takes the host's newest measurements.
+    pub fn update(
+        &mut self,
+        host: &dyn Host,
+        keyring: &Keyring,
+        configuration: &EpochConfiguration,
+    ) {
+        let environment = host.get_environment();
+        self.round_trip = environment.get_quorum_round_trip().min(MAX_INPUT);
+        self.sync_duration = environment.sync_us.min(MAX_INPUT);
+        self.slot_timeout = 3 * self.round_trip
+            + 4 * self.sync_duration
+            + configuration.fast_path_wait_us.min(MAX_INPUT)
+            + PROCESSING_MARGIN;
+        // After the slot timeout, a retransmission or the all-to-all path needs two round trips.
+        let measured_timeout = self.slot_timeout
+            + 2 * (self.round_trip + self.sync_duration)
+            + 2 * configuration.block_interval_us.min(MAX_INPUT);
+        let configured_timeout = configuration.view_timeout_us.min(MAX_INPUT);
+        self.progress_timeout =
+            measured_timeout.max(configured_timeout).max(MIN_PROGRESS_TIMEOUT) + IDLE_INTERVAL;
+        self.silent_peers = self.find_silent_peers(host, keyring);
+    }
+
+    /// Measures silence relative to the quorum, so that a local pause or a slower network
+    /// makes no peer a suspect.
+    fn find_silent_peers(&self, host: &dyn Host, keyring: &Keyring) -> Vec<ReplicaId> {
+        let mut silences: Vec<_> = keyring.get_peers().map(|peer| host.get_silence(peer)).collect();
+        silences.sort_unstable();
+        let peer_quorum = keyring.committee.get_quorum().saturating_sub(1);
+        let quorum_silence = silences.get(peer_quorum.saturating_sub(1)).copied().unwrap_or(0);
+        let links = &host.get_environment().links;
+        let is_silent = |&peer: &ReplicaId| {
+            let timeout = match links.get(usize::from(peer)) {
+                Some(link) if !link.is_connected => DISCONNECTED_TIMEOUT,
+                _ => self.apply_level(SILENCE_TIMEOUT + self.round_trip),
+            };
+            host.get_silence(peer) > quorum_silence.saturating_add(timeout)
+        };
+        keyring.get_peers().filter(is_silent).collect()
+    }
+
+    fn apply_level(&self, timeout: Micros) -> Micros {
+        timeout * Micros::from(2 + self.level) / 2
+    }
+
+    pub fn get_level(&self) -> u32 {
+        self.level
+    }
+
+    pub fn raise_level(&mut self) {
+        self.level = (self.level + 1).min(MAX_LEVEL);
+        self.timely_commit_count = 0;
+    }
+
+    /// Records a commit for which this replica waited `delay`.
+    pub fn note_commit(&mut self, delay: Micros) {
+        self.timely_commit_count =
+            if delay <= self.progress_timeout { self.timely_commit_count + 1 } else { 0 };
+        if self.timely_commit_count >= RECOVERY_COMMIT_COUNT {
+            self.level = self.level * 3 / 4;
+            self.timely_commit_count = 0;
+        }
+    }
+
+    pub fn get_round_trip(&self) -> Micros {
+        self.round_trip
+    }
+
+    pub fn get_sync_duration(&self) -> Micros {
+        self.sync_duration
+    }
+
+    /// Returns the time from a proposal to its commit after which a message is presumed lost.
+    pub fn get_slot_timeout(&self) -> Micros {
+        self.slot_timeout
+    }
+
+    /// Returns the time without progress after which the leader is suspected.
+    pub fn get_progress_timeout(&self) -> Micros {
+        self.apply_level(self.progress_timeout)
+    }
+
+    /// Returns the age of an uncommitted tip at which the leader is suspected. It allows for
+    /// one fetch by the leader and one by the voters.
+    pub fn get_censorship_timeout(&self) -> Micros {
+        self.apply_level(self.progress_timeout + 2 * self.round_trip + IDLE_INTERVAL)
+    }
+
+    /// Returns the time in which every correct replica enters a view and its state reaches the leader.
+    pub fn get_synchronization_delay(&self) -> Micros {
+        self.apply_level(self.round_trip + 2 * self.sync_duration + PROCESSING_MARGIN)
+    }
+
+    pub fn is_silent(&self, peer: ReplicaId) -> bool {
+        self.silent_peers.contains(&peer)
+    }
+
+    pub fn has_silent_peers(&self) -> bool {
+        !self.silent_peers.is_empty()
+    }
+}
