@@ -1,0 +1,115 @@
+//! Prepares the next segment ahead of time, so that a rollover costs the log no metadata sync.
+
+use std::fs;
+use std::io;
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+
+use crate::StorageConfig;
+use crate::error::PathContext;
+use crate::files::{
+    create_parents, list_numbered_entries, open_for_writing, sync_parent, sync_path,
+};
+use crate::layout::{Layout, SegmentId};
+use crate::segment_writer::SegmentWriter;
+
+/// The most pruned segments that wait for reuse. Pruning frees a snapshot interval's worth at once.
+const MAX_RECYCLED_SEGMENTS: usize = 64;
+
+pub(crate) struct Allocator {
+    layout: Layout,
+    segment_bytes: u64,
+    direct_io: bool,
+    /// Held while a segment is prepared.
+    preparation: Mutex<()>,
+    requested_segment: Mutex<Option<SegmentId>>,
+    spare: Mutex<Option<SegmentWriter>>,
+    recycled_paths: Mutex<Vec<PathBuf>>,
+}
+
+impl Allocator {
+    pub fn new(layout: Layout, config: &StorageConfig) -> io::Result<Self> {
+        let recycled = list_numbered_entries(&layout.get_recycled_directory())?;
+        let allocator = Self {
+            layout,
+            segment_bytes: config.get_segment_bytes(),
+            direct_io: config.direct_io,
+            preparation: Mutex::default(),
+            requested_segment: Mutex::default(),
+            spare: Mutex::default(),
+            recycled_paths: Mutex::new(recycled.into_iter().map(|(_, path)| path).collect()),
+        };
+        // A crash during a rename across directories can leave both names.
+        allocator.delete_recycled_segments()?;
+        Ok(allocator)
+    }
+
+    /// Durably creates `segment` with `preallocated_bytes`, or from a recycled file.
+    pub fn create_segment(
+        &self,
+        segment: SegmentId,
+        preallocated_bytes: u64,
+    ) -> io::Result<SegmentWriter> {
+        let path = self.layout.get_segment_path(segment);
+        let recycled_path = self.recycled_paths.lock().pop();
+        if let Some(recycled_path) = recycled_path {
+            create_parents(&path)?;
+            fs::rename(&recycled_path, &path).with_path(&recycled_path)?;
+        } else {
+            preallocate_file(&open_for_writing(&path)?, preallocated_bytes);
+            sync_path(&path)?;
+        }
+        sync_parent(&path)?;
+        SegmentWriter::open_segment(&self.layout, segment, self.direct_io)
+    }
+
+    /// Asks for `segment` to become the spare.
+    pub fn request_spare(&self, segment: SegmentId) {
+        *self.requested_segment.lock() = Some(segment);
+    }
+
+    /// Creates the requested spare, if any. When it returns, no earlier request is in progress.
+    pub fn prepare_spare(&self) -> io::Result<()> {
+        let _guard = self.preparation.lock();
+        let requested_segment = *self.requested_segment.lock();
+        if let Some(segment) = requested_segment {
+            let spare = self.create_segment(segment, self.segment_bytes)?;
+            *self.requested_segment.lock() = None;
+            *self.spare.lock() = Some(spare);
+        }
+        Ok(())
+    }
+
+    pub fn take_spare(&self) -> Option<SegmentWriter> {
+        self.spare.lock().take()
+    }
+
+    /// Keeps the file of a pruned segment for reuse, or deletes it.
+    pub fn recycle_segment(&self, segment: SegmentId) -> io::Result<()> {
+        let path = self.layout.get_segment_path(segment);
+        let length = fs::metadata(&path).with_path(&path)?.len();
+        if length < self.segment_bytes || self.recycled_paths.lock().len() >= MAX_RECYCLED_SEGMENTS
+        {
+            return fs::remove_file(&path).with_path(&path);
+        }
+        let recycled_path = self.layout.get_recycled_directory().join(segment.to_string());
+        create_parents(&recycled_path)?;
+        fs::rename(&path, &recycled_path).with_path(&path)?;
+        sync_parent(&path)?;
+        self.recycled_paths.lock().push(recycled_path);
+        Ok(())
+    }
+
+    pub fn delete_recycled_segments(&self) -> io::Result<()> {
+        let paths = std::mem::take(&mut *self.recycled_paths.lock());
+        paths.iter().try_for_each(|path| fs::remove_file(path).with_path(path))
+    }
+}
+
+/// Best effort: without it, writes allocate as they go and report their own errors.
+fn preallocate_file(file: &fs::File, length: u64) {
+    if length > 0 {
+        rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, length).ok();
+    }
+}

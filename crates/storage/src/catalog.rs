@@ -1,0 +1,282 @@
+//! Which heights are stored, and where.
+//!
+//! Each bucket has a `.heights` file with one checksummed 64-byte slot for each height. Slots wait
+//! in memory until the index thread writes them. They are synced with the next snapshot; until then
+//! recovery rewrites them from the log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io;
+use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Condvar, Mutex};
+use rangemap::RangeInclusiveSet;
+use wulan_types::{Block, Height, Micros, encode, encode_into};
+
+use crate::error::{PathContext, create_data_error};
+use crate::files::{allow_missing, open_for_writing, sync_parent, sync_path};
+use crate::frame::{FrameKind, StoredCertificate};
+use crate::layout::{BUCKET_HEIGHTS, BucketId, FileId, Layout, Location, SegmentId, get_bucket};
+use crate::manifest::Manifest;
+
+const SLOT_BYTES: usize = 64;
+const SLOT_BODY_BYTES: usize = SLOT_BYTES - 4;
+
+/// The entry of one height.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Slot {
+    pub ledger_time: Micros,
+    pub block: Location,
+    pub certificate: Location,
+    /// The first segment that the block or its batches lie in. `None` for a filled block.
+    pub first_segment: Option<SegmentId>,
+}
+
+fn get_slot_offset(height: Height) -> u64 {
+    height % BUCKET_HEIGHTS * SLOT_BYTES as u64
+}
+
+fn compute_slot_crc(height: Height, body: &[u8]) -> [u8; 4] {
+    crc32fast::hash(&encode(&(height, body))).to_le_bytes()
+}
+
+impl Slot {
+    pub fn read_file(layout: &Layout, height: Height) -> io::Result<Self> {
+        let path = layout.get_bucket_path(get_bucket(height), "heights");
+        let mut bytes = [0; SLOT_BYTES];
+        File::open(&path)
+            .and_then(|file| file.read_exact_at(&mut bytes, get_slot_offset(height)))
+            .with_path(&path)?;
+        let (mut body, crc) = bytes.split_at(SLOT_BODY_BYTES);
+        if crc != compute_slot_crc(height, body) {
+            return Err(create_data_error(format!("invalid slot of height {height}")))
+                .with_path(&path);
+        }
+        Self::deserialize(&mut body)
+    }
+
+    fn encode_bytes(&self, height: Height) -> [u8; SLOT_BYTES] {
+        let mut bytes = [0; SLOT_BYTES];
+        let (body, crc) = bytes.split_at_mut(SLOT_BODY_BYTES);
+        encode_into(&mut &mut *body, self);
+        crc.copy_from_slice(&compute_slot_crc(height, body));
+        bytes
+    }
+}
+
+pub(crate) fn read_certificate(
+    layout: &Layout,
+    location: Location,
+) -> io::Result<StoredCertificate> {
+    borsh::from_slice(&layout.read_payload(location, FrameKind::Certificate)?)
+}
+
+/// Reads the block at `location`, which must have `height`.
+pub(crate) fn read_block(
+    layout: &Layout,
+    location: Location,
+    height: Height,
+) -> io::Result<Arc<Block>> {
+    let block: Arc<Block> = borsh::from_slice(&layout.read_payload(location, FrameKind::Block)?)?;
+    if block.header.height != height {
+        let found = block.header.height;
+        return Err(create_data_error(format!(
+            "{location:?} has height {found}, expected {height}"
+        )));
+    }
+    Ok(block)
+}
+
+/// A height that is known to be certified. Its block may not be stored.
+pub(crate) struct CertifiedHeight {
+    pub height: Height,
+    pub stored: Option<(Slot, Arc<Block>)>,
+}
+
+/// The heights that the history should hold, and those of them that it lacks.
+#[derive(Clone)]
+pub(crate) struct Coverage {
+    pub oldest_height: Height,
+    pub newest_height: Height,
+    pub missing: RangeInclusiveSet<Height>,
+}
+
+impl Coverage {
+    pub fn contains_height(&self, height: Height) -> bool {
+        (self.oldest_height..=self.newest_height).contains(&height)
+            && !self.missing.contains(&height)
+    }
+
+    /// Returns the lowest stored height that is at least `height`.
+    pub fn find_next_stored(&self, height: Height) -> Option<Height> {
+        let height = height.max(self.oldest_height);
+        let stored = self.missing.get(&height).map_or(height, |gap| gap.end().saturating_add(1));
+        (stored <= self.newest_height).then_some(stored)
+    }
+
+    /// Returns the last height of the unbroken run that holds the stored `height`.
+    pub fn find_run_end(&self, height: Height) -> Height {
+        let later = height..=self.newest_height;
+        self.missing.overlapping(&later).next().map_or(self.newest_height, |gap| gap.start() - 1)
+    }
+
+    fn extend_to(&mut self, height: Height) {
+        if height > self.newest_height {
+            self.missing.insert(self.newest_height + 1..=height);
+            self.newest_height = height;
+        }
+    }
+}
+
+struct State {
+    coverage: Coverage,
+    unwritten: BTreeMap<Height, (Slot, Arc<Block>)>,
+    /// The highest certificate in the queue of a running log.
+    appended_height: Height,
+    is_log_stopped: bool,
+}
+
+pub(crate) struct Catalog {
+    layout: Layout,
+    state: Mutex<State>,
+    height_published: Condvar,
+    /// Held while slots are written or synced.
+    unsynced_buckets: Mutex<BTreeSet<BucketId>>,
+}
+
+impl Catalog {
+    pub fn new(layout: Layout, manifest: &Manifest) -> Self {
+        let mut coverage = Coverage {
+            oldest_height: manifest.oldest_height,
+            newest_height: manifest.durable_height,
+            missing: manifest.missing_heights.iter().cloned().collect(),
+        };
+        coverage.missing.remove(0..=manifest.oldest_height - 1);
+        let state = State {
+            coverage,
+            unwritten: BTreeMap::new(),
+            appended_height: 0,
+            is_log_stopped: false,
+        };
+        Self {
+            layout,
+            state: Mutex::new(state),
+            height_published: Condvar::new(),
+            unsynced_buckets: Mutex::default(),
+        }
+    }
+
+    pub fn get_coverage(&self) -> Coverage {
+        self.state.lock().coverage.clone()
+    }
+
+    pub fn note_appended(&self, height: Height) {
+        let mut state = self.state.lock();
+        state.appended_height = state.appended_height.max(height);
+    }
+
+    pub fn note_log_stopped(&self) {
+        self.state.lock().is_log_stopped = true;
+        self.height_published.notify_all();
+    }
+
+    /// Waits until the log has written the certificates up to `height` that are in its queue now.
+    pub fn wait_for_height(&self, height: Height) {
+        let mut state = self.state.lock();
+        let height = height.min(state.appended_height);
+        self.height_published.wait_while(&mut state, |state| {
+            state.coverage.newest_height < height && !state.is_log_stopped
+        });
+    }
+
+    /// Makes heights readable. Heights that were skipped become missing.
+    pub fn publish_heights(&self, heights: impl IntoIterator<Item = CertifiedHeight>) {
+        let mut state = self.state.lock();
+        for CertifiedHeight { height, stored } in heights {
+            state.coverage.extend_to(height);
+            if let Some(stored) = stored.filter(|_| height >= state.coverage.oldest_height) {
+                state.coverage.missing.remove(height..=height);
+                state.unwritten.insert(height, stored);
+            }
+        }
+        self.height_published.notify_all();
+    }
+
+    pub fn mark_missing(&self, height: Height) -> bool {
+        let coverage = &mut self.state.lock().coverage;
+        let was_stored = coverage.contains_height(height);
+        if was_stored {
+            coverage.missing.insert(height..=height);
+        }
+        was_stored
+    }
+
+    pub fn prune_below(&self, oldest_height: Height) {
+        let coverage = &mut self.state.lock().coverage;
+        coverage.oldest_height = oldest_height;
+        coverage.missing.remove(0..=oldest_height - 1);
+    }
+
+    /// Returns `None` unless `height` is stored.
+    pub fn read_slot(&self, height: Height) -> io::Result<Option<Slot>> {
+        {
+            let state = self.state.lock();
+            if !state.coverage.contains_height(height) {
+                return Ok(None);
+            }
+            if let Some((slot, _)) = state.unwritten.get(&height) {
+                return Ok(Some(*slot));
+            }
+        }
+        Slot::read_file(&self.layout, height).map(Some)
+    }
+
+    /// Writes the slots that wait in memory, and returns their blocks.
+    pub fn write_slots(&self) -> io::Result<Vec<Arc<Block>>> {
+        let mut unsynced_buckets = self.unsynced_buckets.lock();
+        let unwritten: Vec<_> = self.state.lock().unwritten.clone().into_iter().collect();
+        for slots in unwritten.chunk_by(|left, right| get_bucket(left.0) == get_bucket(right.0)) {
+            let bucket = get_bucket(slots[0].0);
+            let path = self.layout.get_bucket_path(bucket, "heights");
+            let file = open_for_writing(&path)?;
+            for (height, (slot, _)) in slots {
+                file.write_all_at(&slot.encode_bytes(*height), get_slot_offset(*height))
+                    .with_path(&path)?;
+            }
+            unsynced_buckets.insert(bucket);
+        }
+        let mut state = self.state.lock();
+        for (height, (slot, _)) in &unwritten {
+            if state.unwritten.get(height).is_some_and(|(current, _)| current == slot) {
+                state.unwritten.remove(height);
+            }
+        }
+        Ok(unwritten.into_iter().map(|(_, (_, block))| block).collect())
+    }
+
+    /// Syncs the written slots, and the filled blocks that they point to.
+    pub fn sync_slots(&self) -> io::Result<()> {
+        let buckets = std::mem::take(&mut *self.unsynced_buckets.lock());
+        for bucket in buckets {
+            // Pruning may have deleted the bucket.
+            let path = self.layout.get_bucket_path(bucket, "heights");
+            allow_missing(sync_path(&self.layout.get_file_path(FileId::Fill(bucket))))?;
+            allow_missing(sync_path(&path).and_then(|()| sync_parent(&path)))?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the runs of `missing` heights up to `last_height`.
+pub(crate) fn clip_ranges(
+    missing: &RangeInclusiveSet<Height>,
+    last_height: Height,
+) -> Vec<RangeInclusive<Height>> {
+    missing
+        .overlapping(0..=last_height)
+        .map(|gap| *gap.start()..=last_height.min(*gap.end()))
+        .collect()
+}

@@ -1,0 +1,59 @@
+//! The operator's settings.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::StorageError;
+
+const MEBIBYTE: u64 = 1024 * 1024;
+
+/// Settings of one replica's storage. They may change between starts.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    /// Prunes the oldest history beyond this size, but never what follows the newest snapshot.
+    /// It bounds disk use and lets the log reuse its segments, which makes syncs faster
+    /// (`journal/storage-write-path.md`). It is off because deleting history is the operator's choice.
+    pub retention_bytes: Option<u64>,
+    /// Receives blocks before they are pruned. Set it if audits must reach past the retention.
+    pub archive_directory: Option<PathBuf>,
+    /// The size at which the log starts a new segment. Small retentions reduce it.
+    pub segment_bytes: u64,
+    /// The disk counts as full below this much free space, or a tenth of its size if that is less.
+    pub reserve_bytes: u64,
+    /// Writes the log past the page cache where the file system supports that.
+    pub direct_io: bool,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            retention_bytes: None,
+            archive_directory: None,
+            segment_bytes: 64 * MEBIBYTE,
+            reserve_bytes: 4096 * MEBIBYTE,
+            direct_io: true,
+        }
+    }
+}
+
+impl StorageConfig {
+    pub(crate) fn validate_limits(&self) -> Result<(), StorageError> {
+        // Recovery reads a whole segment into memory.
+        let valid_range = 4096..=1024 * MEBIBYTE;
+        if !valid_range.contains(&self.segment_bytes) {
+            return Err(StorageError::InvalidConfig(format!(
+                "segment_bytes is {}, expected a value in {valid_range:?}",
+                self.segment_bytes
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns a segment size that lets pruning stay within about an eighth of the retention.
+    pub(crate) fn get_segment_bytes(&self) -> u64 {
+        let limit = self.retention_bytes.map_or(u64::MAX, |bytes| (bytes / 8).max(MEBIBYTE));
+        self.segment_bytes.min(limit)
+    }
+}

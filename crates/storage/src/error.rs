@@ -1,0 +1,47 @@
+//! Errors that stop a replica or keep it from starting.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use wulan_types::{Digest, Height};
+
+use crate::FORMAT_VERSION;
+
+/// Why storage cannot be opened, written or read.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("invalid storage configuration: {0}")]
+    InvalidConfig(String),
+    #[error("another process holds the lock of the data directory {0}")]
+    Locked(PathBuf),
+    #[error("{path} belongs to cluster {found}, expected cluster {expected}")]
+    WrongCluster { path: PathBuf, found: Digest, expected: Digest },
+    #[error("{path} has format version {found}, but this program reads version {FORMAT_VERSION}")]
+    UnsupportedVersion { path: PathBuf, found: u32 },
+    #[error(
+        "{0} is missing or damaged; start the replica with an empty data directory to restore its state from its peers"
+    )]
+    InvalidManifest(PathBuf),
+    #[error("the block at height {height} is unreadable: {cause}")]
+    UnreadableBlock { height: Height, cause: io::Error },
+}
+
+/// Adds a path to an I/O error and keeps its kind.
+pub(crate) trait PathContext<T> {
+    fn with_path(self, path: &Path) -> io::Result<T>;
+}
+
+impl<T, E: Into<io::Error>> PathContext<T> for Result<T, E> {
+    fn with_path(self, path: &Path) -> io::Result<T> {
+        self.map_err(|error| {
+            let error = error.into();
+            io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+        })
+    }
+}
+
+pub(crate) fn create_data_error(message: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message.into())
+}

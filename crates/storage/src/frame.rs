@@ -1,0 +1,221 @@
+//! The checksummed unit of segments, fill files, archive files and snapshot chunks.
+//!
+//! ```text
+//! marker: [u8; 8] | kind: u8 | payload_length: u32 | synced_offset: u64 | payload_crc: u32 | header_crc: u32 | payload
+//! ```
+//!
+//! Integers are little-endian. `header_crc` also covers the frame's offset in its file.
+
+use std::fs::File;
+use std::io::{self, IoSlice};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use wulan_types::{Batch, BlockCertificate, Record, encode, encode_into};
+
+use crate::error::create_data_error;
+use crate::layout::Location;
+
+pub(crate) const HEADER_BYTES: usize = 29;
+const CHECKED_HEADER_BYTES: usize = HEADER_BYTES - 4;
+
+/// Starts every frame of one file.
+pub(crate) type Marker = [u8; 8];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum FrameKind {
+    Batch,
+    Block,
+    Certificate,
+    Consensus,
+    Standing,
+    /// Empty. Only reports a `synced_offset` when no record does.
+    SyncPoint,
+    /// Empty. Ends a segment whose successor already exists.
+    Seal,
+    Chunk,
+}
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FrameHeader {
+    marker: Marker,
+    pub kind: FrameKind,
+    payload_length: u32,
+    /// The bytes of the file that were durable before this frame was written.
+    pub synced_offset: u64,
+    payload_crc: u32,
+}
+
+/// Where the frames of one block are.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlockLocations {
+    pub block: Location,
+    pub batches: Vec<Location>,
+}
+
+/// The payload of a certificate frame. It has no locations if the log lacks part of the block.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredCertificate {
+    pub certificate: BlockCertificate,
+    pub locations: Option<BlockLocations>,
+}
+
+fn compute_header_crc(bytes: &[u8], offset: u64) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&offset.to_le_bytes());
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}
+
+impl FrameHeader {
+    /// Parses the header at the start of `bytes`, which were read at `offset`.
+    pub fn parse_bytes(bytes: &[u8], marker: Marker, offset: u64) -> Option<Self> {
+        let (checked, crc) = bytes.get(..HEADER_BYTES)?.split_at(CHECKED_HEADER_BYTES);
+        let is_valid = checked.starts_with(&marker) && crc == compute_header_crc(checked, offset);
+        is_valid.then(|| borsh::from_slice(checked).ok())?
+    }
+
+    pub fn get_frame_length(&self) -> usize {
+        HEADER_BYTES + self.payload_length as usize
+    }
+
+    pub fn verify_payload(&self, payload: &[u8]) -> bool {
+        crc32fast::hash(payload) == self.payload_crc
+    }
+}
+
+pub(crate) fn read_header(file: &File, marker: Marker, offset: u64) -> io::Result<FrameHeader> {
+    let mut bytes = [0; HEADER_BYTES];
+    file.read_exact_at(&mut bytes, offset)?;
+    FrameHeader::parse_bytes(&bytes, marker, offset)
+        .ok_or_else(|| create_data_error(format!("invalid frame header at offset {offset}")))
+}
+
+/// Reads and verifies the payload of the frame at `offset`.
+pub(crate) fn read_frame(
+    file: &File,
+    marker: Marker,
+    offset: u64,
+    kind: FrameKind,
+) -> io::Result<Bytes> {
+    let header = read_header(file, marker, offset)?;
+    let mut payload = vec![0; header.payload_length as usize];
+    file.read_exact_at(&mut payload, offset + HEADER_BYTES as u64)?;
+    if header.kind != kind || !header.verify_payload(&payload) {
+        return Err(create_data_error(format!("invalid {kind:?} frame at offset {offset}")));
+    }
+    Ok(payload.into())
+}
+
+/// Consecutive frames that are not written yet. Payloads are shared, not copied.
+pub(crate) struct FrameGroup {
+    marker: Marker,
+    frames: Vec<([u8; HEADER_BYTES], Bytes)>,
+    pub start_offset: u64,
+    pub end_offset: u64,
+    pub synced_offset: u64,
+}
+
+impl FrameGroup {
+    pub fn new(marker: Marker, offset: u64) -> Self {
+        Self {
+            marker,
+            frames: Vec::new(),
+            start_offset: offset,
+            end_offset: offset,
+            synced_offset: 0,
+        }
+    }
+
+    /// Appends a frame and returns its offset.
+    pub fn push_frame(&mut self, kind: FrameKind, payload: impl Into<Bytes>) -> io::Result<u64> {
+        let (offset, payload) = (self.end_offset, payload.into());
+        let header = FrameHeader {
+            marker: self.marker,
+            kind,
+            payload_length: payload.len().try_into().map_err(io::Error::other)?,
+            synced_offset: self.synced_offset,
+            payload_crc: crc32fast::hash(&payload),
+        };
+        let mut bytes = [0; HEADER_BYTES];
+        let (checked, crc) = bytes.split_at_mut(CHECKED_HEADER_BYTES);
+        encode_into(&mut &mut *checked, &header);
+        crc.copy_from_slice(&compute_header_crc(checked, offset));
+        self.end_offset += header.get_frame_length() as u64;
+        self.frames.push((bytes, payload));
+        Ok(offset)
+    }
+
+    pub fn iterate_slices(&self) -> impl Iterator<Item = &[u8]> {
+        self.frames.iter().flat_map(|(header, payload)| [&header[..], &payload[..]])
+    }
+
+    /// Discards the frames, once they are written.
+    pub fn clear_frames(&mut self) {
+        self.frames.clear();
+        self.start_offset = self.end_offset;
+    }
+
+    /// Writes the frames at their offsets and discards them.
+    pub fn write_frames(&mut self, file: &File) -> io::Result<()> {
+        let mut slices: Vec<_> =
+            self.iterate_slices().filter(|slice| !slice.is_empty()).map(IoSlice::new).collect();
+        let (mut remaining, mut offset) = (&mut slices[..], self.start_offset);
+        while !remaining.is_empty() {
+            let written =
+                rustix::io::retry_on_intr(|| rustix::io::pwritev(file, remaining, offset))?;
+            if written == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            IoSlice::advance_slices(&mut remaining, written);
+            offset += written as u64;
+        }
+        self.clear_frames();
+        Ok(())
+    }
+}
+
+/// Returns the frame of `record`. `locations` belong to a certificate's block.
+pub(crate) fn encode_record(
+    record: &Record,
+    locations: Option<&BlockLocations>,
+) -> (FrameKind, Bytes) {
+    match record {
+        Record::Batch(batch) => (FrameKind::Batch, batch.get_bytes().clone()),
+        Record::Block(block) => {
+            let mut bytes = Vec::with_capacity(4096 + 96 * block.entries.len());
+            encode_into(&mut bytes, block);
+            (FrameKind::Block, bytes.into())
+        }
+        Record::Certificate(certificate) => {
+            (FrameKind::Certificate, encode(&(certificate, locations)).into())
+        }
+        Record::Consensus { epoch, payload } => {
+            (FrameKind::Consensus, encode(&(epoch, payload)).into())
+        }
+        Record::Standing { is_rejoining } => (FrameKind::Standing, encode(is_rejoining).into()),
+    }
+}
+
+pub(crate) fn decode_batch(payload: Bytes) -> io::Result<Arc<Batch>> {
+    Batch::decode(payload).map(Arc::new).map_err(|error| create_data_error(error.0))
+}
+
+/// Returns the record in a frame, if frames of `kind` hold one.
+pub(crate) fn decode_record(kind: FrameKind, payload: &[u8]) -> io::Result<Option<Record>> {
+    Ok(Some(match kind {
+        FrameKind::Batch => Record::Batch(decode_batch(Bytes::copy_from_slice(payload))?),
+        FrameKind::Block => Record::Block(borsh::from_slice(payload)?),
+        FrameKind::Certificate => {
+            Record::Certificate(borsh::from_slice::<StoredCertificate>(payload)?.certificate)
+        }
+        FrameKind::Consensus => {
+            let (epoch, payload) = borsh::from_slice(payload)?;
+            Record::Consensus { epoch, payload }
+        }
+        FrameKind::Standing => Record::Standing { is_rejoining: borsh::from_slice(payload)? },
+        FrameKind::SyncPoint | FrameKind::Seal | FrameKind::Chunk => return Ok(None),
+    }))
+}

@@ -1,0 +1,35 @@
+//! A replica's disk: a segmented write-ahead log that is also the history, its indexes, and snapshots.
+//!
+//! Call [`Storage::open`], [`Recovery::replay_records`] and [`Recovery::start_log`], in this order.
+//! `docs/storage.md` describes the files and what happens when they are damaged.
+
+mod allocator;
+mod archive;
+mod background;
+mod catalog;
+mod config;
+mod error;
+mod files;
+mod fill;
+mod frame;
+mod history_reader;
+mod key_index;
+mod layout;
+mod log;
+mod manifest;
+mod queries;
+mod recovery;
+mod retention;
+mod segment_scan;
+mod segment_writer;
+mod snapshots;
+mod storage;
+mod tracker;
+
+pub use config::StorageConfig;
+pub use error::StorageError;
+pub use history_reader::HistoryReader;
+pub use log::Log;
+pub use manifest::FORMAT_VERSION;
+pub use recovery::{Recovery, ReplaySummary};
+pub use storage::{Storage, StorageStatistics};

@@ -1,0 +1,302 @@
+//! The log thread: group commit and rollover. It does no other disk work.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender};
+use wulan_types::{Batch, Record, SnapshotManifest};
+
+use crate::background::Workers;
+use crate::catalog::CertifiedHeight;
+use crate::frame::{FrameKind, encode_record};
+use crate::layout::{FileId, Location, SegmentId};
+use crate::segment_writer::SegmentWriter;
+use crate::tracker::Tracker;
+use crate::{Storage, StorageError};
+
+/// Bounds the time for which a backlog delays the first acknowledgement.
+const MAX_GROUP_BYTES: u64 = 8 * 1024 * 1024;
+/// How long a certificate waits for another record's sync.
+const LAZY_SYNC_DELAY: Duration = Duration::from_millis(5);
+/// How long a sync waits for another record to report it, before a `SyncPoint` frame does.
+const SYNC_POINT_DELAY: Duration = Duration::from_millis(50);
+
+pub(crate) type SyncCallback = Box<dyn Fn(Result<u64, StorageError>) + Send>;
+
+/// What the log still holds for recovery once a snapshot is committed.
+pub(crate) struct Checkpoint {
+    pub replay_segment: SegmentId,
+    /// Unexecuted batches from before the previous snapshot. They would hold back pruning forever.
+    pub stale_batches: Vec<Location>,
+}
+
+pub(crate) enum Command {
+    Append(Vec<Record>),
+    /// Writes a stale batch again, unless it has been executed meanwhile.
+    Relocate(Arc<Batch>),
+    /// Syncs all earlier records, then replies.
+    Checkpoint(SnapshotManifest, Sender<Checkpoint>),
+    Fail(io::Error),
+    Stop,
+}
+
+/// The running write-ahead log. Dropping it is the same as [`Log::shut_down`].
+pub struct Log {
+    storage: Arc<Storage>,
+    commands: Sender<Command>,
+    thread: Option<JoinHandle<()>>,
+    _workers: Workers,
+}
+
+impl Log {
+    pub(crate) fn start_threads(
+        storage: Arc<Storage>,
+        tracker: Tracker,
+        active: SegmentWriter,
+        on_synced: SyncCallback,
+    ) -> io::Result<Self> {
+        let (commands, receiver) = crossbeam_channel::unbounded();
+        *storage.log_commands.lock() = Some(commands.clone());
+        storage.active_segment.store(active.segment, Relaxed);
+        let workers = Workers::start_threads(&storage)?;
+        let writer = LogWriter {
+            storage: storage.clone(),
+            allocator_thread: workers.allocator.get_thread(),
+            checkpoint_segment: active.segment,
+            tracker,
+            active,
+            on_synced,
+            certified_heights: Vec::new(),
+            written_count: 0,
+            synced_count: 0,
+            sync_deadline: None,
+            needs_sync_point: false,
+            is_spare_requested: false,
+        };
+        let thread = thread::Builder::new()
+            .name("wulan-log".into())
+            .spawn(move || writer.run_thread(receiver))?;
+        Ok(Self { storage, commands, thread: Some(thread), _workers: workers })
+    }
+
+    /// Queues `records` without blocking. After a failure, which `on_synced` has reported, it drops them.
+    pub fn append(&self, records: Vec<Record>) {
+        for record in &records {
+            if let Record::Certificate(certificate) = record {
+                self.storage.catalog.note_appended(certificate.header.height);
+            }
+        }
+        self.storage.queued_bytes.fetch_add(estimate_bytes(&records), Relaxed);
+        self.commands.send(Command::Append(records)).ok();
+    }
+
+    /// Syncs all appended records and stops the threads.
+    pub fn shut_down(self) {}
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.commands.send(Command::Stop).ok();
+        if self.thread.take().is_some_and(|thread| thread.join().is_err()) {
+            tracing::error!("the log thread panicked");
+        }
+        if let Err(error) = self.storage.catalog.write_slots() {
+            tracing::warn!(%error, "cannot write the newest slots; recovery rebuilds them");
+        }
+    }
+}
+
+fn estimate_bytes(records: &[Record]) -> u64 {
+    let estimate_record = |record: &Record| match record {
+        Record::Batch(batch) => batch.get_bytes().len(),
+        Record::Block(block) => size_of_val(&block.entries[..]),
+        Record::Consensus { payload, .. } => payload.len(),
+        Record::Certificate(_) | Record::Standing { .. } => 0,
+    };
+    records.iter().map(|record| (size_of::<Record>() + estimate_record(record)) as u64).sum()
+}
+
+struct LogWriter {
+    storage: Arc<Storage>,
+    allocator_thread: thread::Thread,
+    tracker: Tracker,
+    active: SegmentWriter,
+    on_synced: SyncCallback,
+    /// Certificates in the unwritten group.
+    certified_heights: Vec<CertifiedHeight>,
+    /// The segment that was active at the previous snapshot.
+    checkpoint_segment: SegmentId,
+    written_count: u64,
+    synced_count: u64,
+    sync_deadline: Option<Instant>,
+    needs_sync_point: bool,
+    is_spare_requested: bool,
+}
+
+impl LogWriter {
+    fn run_thread(mut self, commands: Receiver<Command>) {
+        let result = self.process_commands(&commands);
+        // Dropping the receiver releases the callers that wait for a reply.
+        drop(commands);
+        self.storage.catalog.note_log_stopped();
+        if let Err(error) = result {
+            (self.on_synced)(Err(error.into()));
+        }
+    }
+
+    fn process_commands(&mut self, commands: &Receiver<Command>) -> io::Result<()> {
+        self.repeat_standing()?;
+        loop {
+            let sync_point_deadline =
+                self.needs_sync_point.then(|| Instant::now() + SYNC_POINT_DELAY);
+            let mut next_command = match self.sync_deadline.or(sync_point_deadline) {
+                Some(deadline) => commands.recv_deadline(deadline).ok(),
+                None => commands.recv().ok(),
+            };
+            if next_command.is_none() && self.sync_deadline.is_none() {
+                self.push_sync_point()?;
+            }
+            while let Some(command) = next_command {
+                match command {
+                    Command::Append(records) => self.append_records(records)?,
+                    Command::Relocate(batch) => self.relocate_batch(batch)?,
+                    Command::Checkpoint(snapshot, reply) => {
+                        drop(reply.send(self.create_checkpoint(&snapshot)?))
+                    }
+                    Command::Fail(error) => return Err(error),
+                    Command::Stop => return self.finish_log(),
+                }
+                next_command = commands.try_recv().ok();
+            }
+            self.commit_group()?;
+        }
+    }
+
+    fn append_records(&mut self, records: Vec<Record>) -> io::Result<()> {
+        let queued_bytes = estimate_bytes(&records);
+        for record in records {
+            let is_lazy = matches!(record, Record::Certificate(_));
+            self.push_record(&record)?;
+            self.written_count += 1;
+            self.schedule_sync(if is_lazy { LAZY_SYNC_DELAY } else { Duration::ZERO });
+            let group = &self.active.group;
+            let limit = MAX_GROUP_BYTES.min(self.storage.config.get_segment_bytes());
+            if group.end_offset - group.start_offset >= limit {
+                self.sync_group()?;
+            }
+        }
+        self.storage.queued_bytes.fetch_sub(queued_bytes, Relaxed);
+        Ok(())
+    }
+
+    fn relocate_batch(&mut self, batch: Arc<Batch>) -> io::Result<()> {
+        if self.tracker.holds_batch(&batch.id) {
+            self.push_record(&Record::Batch(batch))?;
+        }
+        Ok(())
+    }
+
+    /// Every segment starts with the newest `Standing`, so that none has to be kept for it.
+    fn repeat_standing(&mut self) -> io::Result<()> {
+        let is_rejoining = self.tracker.is_rejoining;
+        is_rejoining
+            .map_or(Ok(()), |is_rejoining| self.push_record(&Record::Standing { is_rejoining }))
+    }
+
+    fn push_record(&mut self, record: &Record) -> io::Result<()> {
+        let locations = match record {
+            Record::Certificate(certificate) => self.tracker.get_locations(certificate),
+            _ => None,
+        };
+        let (kind, payload) = encode_record(record, locations);
+        let segment = self.active.segment;
+        let offset = self.active.group.push_frame(kind, payload)?;
+        let location = Location { file: FileId::Segment(segment), offset };
+        self.certified_heights.extend(self.tracker.track_record(record, segment, location));
+        Ok(())
+    }
+
+    fn push_sync_point(&mut self) -> io::Result<()> {
+        self.needs_sync_point = false;
+        self.active.group.push_frame(FrameKind::SyncPoint, Bytes::new()).map(drop)
+    }
+
+    fn schedule_sync(&mut self, delay: Duration) {
+        let deadline = Instant::now() + delay;
+        self.sync_deadline =
+            Some(self.sync_deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+    }
+
+    /// Writes the group unless its sync can wait, and syncs it if a record or a seal needs that.
+    fn commit_group(&mut self) -> io::Result<()> {
+        let successor = self.take_successor()?;
+        if successor.is_some() {
+            self.active.group.push_frame(FrameKind::Seal, Bytes::new())?;
+            self.schedule_sync(Duration::ZERO);
+        }
+        let started_at = Instant::now();
+        if self.sync_deadline.is_some_and(|deadline| deadline > started_at) {
+            return Ok(());
+        }
+        self.active.write_group()?;
+        if !self.certified_heights.is_empty() {
+            self.storage.catalog.publish_heights(self.certified_heights.drain(..));
+        }
+        if self.sync_deadline.take().is_some() {
+            self.active.sync_data()?;
+            self.needs_sync_point = true;
+            self.storage.record_sync_duration(started_at.elapsed());
+            if self.synced_count < self.written_count {
+                self.synced_count = self.written_count;
+                (self.on_synced)(Ok(self.synced_count));
+            }
+        }
+        if let Some(successor) = successor {
+            self.storage.active_segment.store(successor.segment, Relaxed);
+            (self.active, self.is_spare_requested) = (successor, false);
+            self.repeat_standing()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the next segment if the active one is full. A late spare only lets it grow.
+    fn take_successor(&mut self) -> io::Result<Option<SegmentWriter>> {
+        let (length, limit) =
+            (self.active.group.end_offset, self.storage.config.get_segment_bytes());
+        let allocator = &self.storage.allocator;
+        if length >= limit / 2 && !self.is_spare_requested {
+            self.is_spare_requested = true;
+            allocator.request_spare(self.active.segment + 1);
+            self.allocator_thread.unpark();
+        }
+        if length >= 2 * limit {
+            allocator.prepare_spare()?;
+        }
+        Ok((length >= limit).then(|| allocator.take_spare()).flatten())
+    }
+
+    fn sync_group(&mut self) -> io::Result<()> {
+        self.schedule_sync(Duration::ZERO);
+        self.commit_group()
+    }
+
+    fn create_checkpoint(&mut self, snapshot: &SnapshotManifest) -> io::Result<Checkpoint> {
+        // A successor that this sync starts does not hold a durable `Standing` yet.
+        let synced_segment = self.active.segment;
+        self.sync_group()?;
+        let replay_segment = self.tracker.apply_snapshot(snapshot).unwrap_or(synced_segment);
+        let stale_batches = self.tracker.find_batches_before(self.checkpoint_segment);
+        self.checkpoint_segment = synced_segment;
+        Ok(Checkpoint { replay_segment, stale_batches })
+    }
+
+    fn finish_log(&mut self) -> io::Result<()> {
+        self.sync_group()?;
+        self.push_sync_point()?;
+        self.sync_group()
+    }
+}

@@ -1,0 +1,156 @@
+//! Request lookups and statement pages. Each call does a bounded amount of work.
+
+use std::ops::RangeInclusive;
+
+use wulan_types::{
+    Block, Entry, EntryPosition, Height, MAX_PAGE_ROWS, Micros, Page, PageScope, RequestId,
+    RequestSearch, StatementRow,
+};
+
+use crate::Storage;
+use crate::catalog::Coverage;
+use crate::key_index::get_moved_accounts;
+use crate::layout::{get_bucket, get_bucket_heights};
+
+// Work is counted in decoded entries. The other two costs are their equivalents.
+const BLOCK_COST: usize = 300;
+const BUCKET_COST: usize = 500;
+const PAGE_BUDGET: usize = 150_000;
+/// Enough to search a whole validity window whose key files are lost.
+const LOOKUP_BUDGET: usize = 20_000_000;
+
+fn is_in_scope(entry: &Entry, scope: PageScope) -> bool {
+    get_moved_accounts(entry).any(|account| match scope {
+        PageScope::Account(expected) => account == expected,
+        PageScope::Bank(bank) => account.bank == bank,
+    })
+}
+
+fn get_block_start(height: Height) -> EntryPosition {
+    EntryPosition { height, index: 0 }
+}
+
+impl Storage {
+    /// Returns the lowest stored height whose ledger time satisfies the monotonic `predicate`, or
+    /// the height after the newest. `None` if a slot is unreadable.
+    fn find_first_height(
+        &self,
+        coverage: &Coverage,
+        predicate: impl Fn(Micros) -> bool,
+    ) -> Option<Height> {
+        let end = coverage.newest_height + 1;
+        let (mut low, mut high) = (coverage.oldest_height, end);
+        while low < high {
+            let middle = low + (high - low) / 2;
+            match coverage.find_next_stored(middle) {
+                Some(height)
+                    if !predicate(self.read_stored(height, |slot| Ok(slot.ledger_time))?) =>
+                {
+                    low = height + 1
+                }
+                _ => high = middle,
+            }
+        }
+        Some(coverage.find_next_stored(low).unwrap_or(end))
+    }
+
+    /// `None` stands for [`RequestSearch::NotCovered`].
+    pub(crate) fn search_request(
+        &self,
+        id: &RequestId,
+        window: RangeInclusive<Micros>,
+    ) -> Option<RequestSearch> {
+        let coverage = self.catalog.get_coverage();
+        let first = self.find_first_height(&coverage, |time| time >= *window.start())?;
+        let end = self.find_first_height(&coverage, |time| time > *window.end())?;
+        // Absence needs an unbroken run from before the window to after it.
+        let run_start = (first - 1).max(1);
+        let mut is_covered =
+            coverage.contains_height(run_start) && coverage.find_run_end(run_start) >= end;
+        let (key, mut cost) = (self.key_index.hash_request(id), 0);
+        for bucket in get_bucket(first)..=get_bucket(end - 1) {
+            let candidates = self.key_index.find_candidates(bucket, key, &coverage);
+            for height in candidates.into_iter().filter(|height| (first..end).contains(height)) {
+                let Some(block) = self.read_block_only(height) else {
+                    is_covered = false;
+                    continue;
+                };
+                if let Some(index) =
+                    block.entries.iter().position(|entry| entry.id == *id && entry.is_execution())
+                {
+                    return Some(RequestSearch::Executed(EntryPosition {
+                        height,
+                        index: index as u32,
+                    }));
+                }
+                cost += BLOCK_COST + block.entries.len();
+            }
+            cost += BUCKET_COST;
+            if cost > LOOKUP_BUDGET {
+                return None;
+            }
+        }
+        is_covered.then_some(RequestSearch::Absent)
+    }
+
+    pub(crate) fn collect_page(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        row_limit: u32,
+    ) -> Option<Page> {
+        let coverage = self.catalog.get_coverage();
+        let start = if start.height == 0 { get_block_start(coverage.oldest_height) } else { start };
+        let mut page = Page {
+            rows: Vec::new(),
+            next: start,
+            is_complete: start.height > coverage.newest_height,
+        };
+        if !coverage.contains_height(start.height) {
+            return page.is_complete.then_some(page);
+        }
+        let row_limit = row_limit.clamp(1, MAX_PAGE_ROWS) as usize;
+        let last_height = coverage.find_run_end(start.height);
+        let (key, mut cost) = (self.key_index.hash_scope(scope), 0);
+        while page.next.height <= last_height && cost < PAGE_BUDGET {
+            let bucket = get_bucket(page.next.height);
+            let heights = page.next.height..=last_height.min(*get_bucket_heights(bucket).end());
+            let candidates = self.key_index.find_candidates(bucket, key, &coverage);
+            for height in candidates.into_iter().filter(|height| heights.contains(height)) {
+                page.next = page.next.max(get_block_start(height));
+                if cost >= PAGE_BUDGET {
+                    return Some(page);
+                }
+                let Some(block) = self.read_block_only(height) else {
+                    return (page.next != start).then_some(page);
+                };
+                if !append_rows(&mut page, &block, scope, row_limit) {
+                    return Some(page);
+                }
+                cost += BLOCK_COST + block.entries.len();
+            }
+            page.next = get_block_start(heights.end() + 1);
+            cost += BUCKET_COST;
+        }
+        page.is_complete = page.next.height > coverage.newest_height;
+        Some(page)
+    }
+}
+
+/// Adds the rows of `block` from `page.next` on. Returns false if one did not fit.
+fn append_rows(page: &mut Page, block: &Block, scope: PageScope, row_limit: usize) -> bool {
+    let entries = (0..).zip(&block.entries).skip(page.next.index as usize);
+    for (index, entry) in entries.filter(|(_, entry)| is_in_scope(entry, scope)) {
+        let position = EntryPosition { height: block.header.height, index };
+        if page.rows.len() == row_limit {
+            page.next = position;
+            return false;
+        }
+        page.rows.push(StatementRow {
+            position,
+            ledger_time: block.header.ledger_time,
+            entry: entry.clone(),
+        });
+    }
+    true
+}

@@ -1,0 +1,217 @@
+//! Opening a data directory: choosing the snapshot, replaying the log after it, closing its tail.
+
+use std::fs::TryLockError;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+
+use bytes::Bytes;
+use wulan_types::{Digest, Record, SnapshotCertificate};
+
+use crate::error::PathContext;
+use crate::files::{open_for_writing, sync_parent, sync_path};
+use crate::frame::{FrameGroup, FrameKind, decode_record};
+use crate::layout::{FileId, Location, SegmentId};
+use crate::manifest::Manifest;
+use crate::segment_scan::{ScannedFrame, SegmentScan};
+use crate::tracker::Tracker;
+use crate::{Log, Storage, StorageConfig, StorageError};
+
+const MAX_DECODE_THREADS: usize = 4;
+
+/// What replay found.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ReplaySummary {
+    /// Whether synced records were lost. The valid records after the loss are still replayed.
+    pub is_damaged: bool,
+    pub record_count: u64,
+}
+
+/// An open data directory whose log does not run yet.
+pub struct Recovery {
+    storage: Arc<Storage>,
+    snapshot: Option<SnapshotCertificate>,
+    replay_segment: SegmentId,
+    is_snapshot_lost: bool,
+    replay: Option<Replay>,
+}
+
+/// The state at the end of the replayed segments.
+#[derive(Default)]
+struct Replay {
+    tracker: Tracker,
+    summary: ReplaySummary,
+    /// The trailing segments that lack a seal, with their valid lengths.
+    open_segments: Vec<(SegmentId, u64)>,
+    next_segment: SegmentId,
+}
+
+impl Storage {
+    /// Locks and opens `data_directory`, which exists and may be empty.
+    pub fn open(
+        data_directory: &Path,
+        cluster_id: Digest,
+        mut config: StorageConfig,
+    ) -> Result<Recovery, StorageError> {
+        config.validate_limits()?;
+        config.archive_directory = config.archive_directory.map(std::path::absolute).transpose()?;
+        let root = data_directory.canonicalize().with_path(data_directory)?;
+        let lock_file = open_for_writing(&root.join("lock"))?;
+        lock_file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => StorageError::Locked(root.clone()),
+            TryLockError::Error(error) => error.into(),
+        })?;
+        let manifest = Manifest::load_or_create(&root, cluster_id)?;
+        let storage = Arc::new(Storage::new(root, config, manifest.clone(), lock_file)?);
+        storage.delete_pruned_segments(manifest.first_segment)?;
+        let snapshot = storage.select_snapshot()?;
+        Ok(Recovery {
+            replay_segment: snapshot
+                .as_ref()
+                .map_or(manifest.get_replay_segment(), |snapshot| snapshot.replay_segment),
+            is_snapshot_lost: snapshot.is_none() && !manifest.snapshots.is_empty(),
+            snapshot: snapshot.map(|snapshot| snapshot.certificate),
+            storage,
+            replay: None,
+        })
+    }
+}
+
+impl Recovery {
+    /// Returns the store. Before the replay it serves only the snapshot and older history.
+    pub fn get_store(&self) -> Arc<Storage> {
+        self.storage.clone()
+    }
+
+    /// Returns the newest snapshot whose chunks are intact.
+    pub fn get_snapshot(&self) -> Option<SnapshotCertificate> {
+        self.snapshot.clone()
+    }
+
+    /// Visits the records that the snapshot does not cover, in log order.
+    pub fn replay_records(
+        &mut self,
+        visit: &mut dyn FnMut(Record),
+    ) -> Result<ReplaySummary, StorageError> {
+        Ok(self.replay.insert(self.replay_segments(visit)?).summary)
+    }
+
+    /// Starts the log in a new segment. `on_synced` receives the count of durable records appended
+    /// since this call, or the error that stopped the log.
+    pub fn start_log(
+        mut self,
+        on_synced: Box<dyn Fn(Result<u64, StorageError>) + Send>,
+    ) -> Result<Log, StorageError> {
+        let replay = self.replay.take().map_or_else(|| self.replay_segments(&mut drop), Ok)?;
+        // The successor comes first, so that a seal always proves its existence.
+        let active = self.storage.allocator.create_segment(replay.next_segment, 0)?;
+        for (segment, length) in replay.open_segments {
+            self.seal_segment(segment, length)?;
+        }
+        Ok(Log::start_threads(self.storage, replay.tracker, active, on_synced)?)
+    }
+
+    fn replay_segments(&self, visit: &mut dyn FnMut(Record)) -> io::Result<Replay> {
+        let layout = &self.storage.layout;
+        let mut replay = Replay::default();
+        replay.summary.is_damaged = self.is_snapshot_lost;
+        let last_segment = layout.find_last_segment(self.replay_segment)?;
+        replay.next_segment = last_segment.map_or(self.replay_segment, |segment| segment + 1);
+        for segment in self.replay_segment..replay.next_segment {
+            let Some(scan) = SegmentScan::read_segment(layout, segment)? else {
+                replay.report_damage(segment, "the segment is missing");
+                continue;
+            };
+            if scan.is_damaged {
+                replay.report_damage(segment, "a synced frame is invalid");
+            }
+            // A segment is written only after its predecessor's seal is synced.
+            if scan.end_offset > 0 {
+                for (truncated, _) in std::mem::take(&mut replay.open_segments) {
+                    replay.report_damage(truncated, "the end of the segment is invalid");
+                }
+            }
+            if !scan.is_sealed() {
+                replay.open_segments.push((segment, scan.end_offset));
+            }
+            if !scan.frames.is_empty() {
+                // After a process crash the records may be in the page cache only.
+                sync_path(&layout.get_segment_path(segment))?;
+                self.replay_frames(&mut replay, segment, &scan, visit)?;
+            }
+        }
+        if replay.open_segments.is_empty() && (last_segment.is_some() || self.snapshot.is_some()) {
+            replay.report_damage(replay.next_segment, "the last segment is missing");
+            // The gap keeps the evidence, in case of a crash before the replica has acted on it.
+            replay.next_segment += 1;
+        }
+        Ok(replay)
+    }
+
+    fn replay_frames(
+        &self,
+        replay: &mut Replay,
+        segment: SegmentId,
+        scan: &SegmentScan,
+        visit: &mut dyn FnMut(Record),
+    ) -> io::Result<()> {
+        let records =
+            decode_frames(scan).with_path(&self.storage.layout.get_segment_path(segment))?;
+        let snapshot = self.snapshot.as_ref().map(|snapshot| &snapshot.manifest);
+        for (frame, record) in scan.frames.iter().zip(records) {
+            let is_needed =
+                |record: &Record| snapshot.is_none_or(|snapshot| record.is_needed_after(snapshot));
+            let Some(record) = record.filter(is_needed) else { continue };
+            let location =
+                Location { file: FileId::Segment(segment), offset: frame.range.start as u64 };
+            self.storage
+                .catalog
+                .publish_heights(replay.tracker.track_record(&record, segment, location));
+            replay.summary.record_count += 1;
+            visit(record);
+        }
+        self.storage.index_new_blocks()?;
+        while self.storage.build_next_key_file()? {}
+        Ok(())
+    }
+
+    /// Drops the torn tail of `segment` and ends it.
+    fn seal_segment(&self, segment: SegmentId, length: u64) -> io::Result<()> {
+        let layout = &self.storage.layout;
+        let path = layout.get_segment_path(segment);
+        let file = open_for_writing(&path)?;
+        file.set_len(length).and_then(|()| file.sync_all()).with_path(&path)?;
+        let mut group = FrameGroup::new(layout.get_marker(FileId::Segment(segment)), length);
+        group.synced_offset = length;
+        group.push_frame(FrameKind::Seal, Bytes::new())?;
+        group.write_frames(&file).and_then(|()| file.sync_all()).with_path(&path)?;
+        sync_parent(&path)
+    }
+}
+
+impl Replay {
+    fn report_damage(&mut self, segment: SegmentId, cause: &str) {
+        tracing::error!(segment, "the log has lost synced records: {cause}");
+        self.summary.is_damaged = true;
+    }
+}
+
+/// Returns the record of each frame. Decoding hashes every payload, so it runs in parallel.
+fn decode_frames(scan: &SegmentScan) -> io::Result<Vec<Option<Record>>> {
+    let thread_count =
+        thread::available_parallelism().map_or(1, usize::from).min(MAX_DECODE_THREADS);
+    let decode_part = |frames: &[ScannedFrame]| -> io::Result<Vec<_>> {
+        frames.iter().map(|frame| decode_record(frame.kind, scan.get_payload(frame))).collect()
+    };
+    thread::scope(|scope| {
+        let parts = scan.frames.chunks(scan.frames.len().div_ceil(thread_count));
+        let handles: Vec<_> =
+            parts.map(|frames| scope.spawn(move || decode_part(frames))).collect();
+        let mut records = Vec::with_capacity(scan.frames.len());
+        for handle in handles {
+            records.extend(handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+        }
+        Ok(records)
+    })
+}

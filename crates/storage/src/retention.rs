@@ -1,0 +1,137 @@
+//! Prunes the oldest history: first in the manifest, then on the disk.
+
+use std::fs;
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use wulan_types::Height;
+
+use crate::Storage;
+use crate::catalog::{Coverage, Slot};
+use crate::error::PathContext;
+use crate::files::{allow_missing, get_file_length, list_numbered_entries};
+use crate::layout::{
+    BucketId, SHARD_SIZE, SegmentId, get_bucket, get_bucket_heights, get_shard_path,
+};
+use crate::manifest::Manifest;
+
+/// The start of the history after one step.
+struct PruningPlan {
+    first_segment: SegmentId,
+    oldest_height: Height,
+}
+
+impl Storage {
+    /// Prunes one segment or one filled bucket if the retention is exceeded. Returns whether it did.
+    pub(crate) fn prune_oldest(&self) -> io::Result<bool> {
+        let is_exceeded = self
+            .config
+            .retention_bytes
+            .is_some_and(|limit| self.get_statistics().stored_bytes > limit);
+        // While recovery depends on the previous snapshot, its segments must stay.
+        if !is_exceeded || !self.damaged_snapshots.lock().is_empty() {
+            return Ok(false);
+        }
+        let (previous, coverage) = (self.manifest.lock().clone(), self.catalog.get_coverage());
+        let Some(plan) = self.plan_pruning(&previous, &coverage) else { return Ok(false) };
+        let mut first_unarchived_bucket = previous.first_unarchived_bucket;
+        if let Some(archive_directory) = &self.config.archive_directory
+            && plan.oldest_height > previous.oldest_height
+        {
+            let last_bucket = get_bucket(plan.oldest_height - 1);
+            if *get_bucket_heights(last_bucket).end() > coverage.newest_height {
+                return Ok(false);
+            }
+            for bucket in
+                first_unarchived_bucket.max(get_bucket(previous.oldest_height))..=last_bucket
+            {
+                self.archive_bucket(archive_directory, bucket)?;
+            }
+            first_unarchived_bucket = last_bucket + 1;
+        }
+        let pruned_bytes = self.sum_segment_bytes(previous.first_segment..plan.first_segment)?;
+        {
+            let mut manifest = self.manifest.lock();
+            let updated = Manifest {
+                first_segment: plan.first_segment,
+                oldest_height: plan.oldest_height,
+                first_unarchived_bucket,
+                settled_bytes: self.settled_bytes.load(Relaxed).saturating_sub(pruned_bytes),
+                ..manifest.clone()
+            };
+            updated.save_file(&self.layout.root)?;
+            *manifest = updated;
+            self.subtract_settled_bytes(pruned_bytes);
+        }
+        self.catalog.prune_below(plan.oldest_height);
+        self.delete_pruned_segments(plan.first_segment)?;
+        self.delete_buckets(get_bucket(previous.oldest_height), get_bucket(plan.oldest_height))?;
+        Ok(true)
+    }
+
+    fn plan_pruning(&self, manifest: &Manifest, coverage: &Coverage) -> Option<PruningPlan> {
+        let snapshot_height = manifest.snapshots.last()?.certificate.manifest.height;
+        let heights = std::iter::successors(coverage.find_next_stored(0), |height| {
+            coverage.find_next_stored(height + 1)
+        });
+        let mut slots = heights
+            .take_while(|&height| height <= snapshot_height)
+            .filter_map(|height| Some((height, self.read_stored(height, Ok)?)))
+            .peekable();
+        let segment = manifest.first_segment;
+        if let Some(&(height, Slot { first_segment: None, .. })) = slots.peek() {
+            let oldest_height =
+                snapshot_height.min(*get_bucket_heights(get_bucket(height)).end()) + 1;
+            return Some(PruningPlan { first_segment: segment, oldest_height });
+        }
+        if segment >= manifest.get_replay_segment() {
+            return None;
+        }
+        // Blocks in the next segment may still have batches in this one.
+        let dependent_heights = slots
+            .take_while(|(_, slot)| {
+                slot.block.get_segment().is_none_or(|other| other <= segment + 1)
+            })
+            .filter(|(_, slot)| slot.first_segment.is_some_and(|first| first <= segment));
+        let oldest_height =
+            dependent_heights.last().map_or(manifest.oldest_height, |(height, _)| height + 1);
+        Some(PruningPlan { first_segment: segment + 1, oldest_height })
+    }
+
+    /// Removes the segment before `first_segment`. Recovery repeats this, in case a crash came first.
+    pub(crate) fn delete_pruned_segments(&self, first_segment: SegmentId) -> io::Result<()> {
+        let Some(segment) = first_segment.checked_sub(1) else { return Ok(()) };
+        allow_missing(self.allocator.recycle_segment(segment))?;
+        if first_segment.is_multiple_of(SHARD_SIZE) {
+            let shard_path = get_shard_path(&self.layout.get_log_directory(), segment / SHARD_SIZE);
+            allow_missing(fs::remove_dir_all(&shard_path)).with_path(&shard_path)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the files of the buckets before `end_bucket`, from the shard of `start_bucket` on.
+    fn delete_buckets(&self, start_bucket: BucketId, end_bucket: BucketId) -> io::Result<()> {
+        if start_bucket == end_bucket {
+            return Ok(());
+        }
+        for shard in start_bucket / SHARD_SIZE..=end_bucket / SHARD_SIZE {
+            let shard_path = get_shard_path(&self.layout.get_history_directory(), shard);
+            for (_, path) in list_numbered_entries(&shard_path)?
+                .iter()
+                .filter(|(bucket, _)| *bucket < end_bucket)
+            {
+                if path
+                    .extension()
+                    .is_some_and(|extension| extension == "keys" || extension == "fill")
+                {
+                    self.subtract_settled_bytes(get_file_length(path)?);
+                }
+                allow_missing(fs::remove_file(path)).with_path(path)?;
+            }
+            if shard < end_bucket / SHARD_SIZE {
+                allow_missing(fs::remove_dir_all(&shard_path)).with_path(&shard_path)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! Finds the valid frames of a segment, and tells a torn tail from damage.
+//!
+//! A power loss may keep any subset of the unsynced pages, so valid frames after an invalid one
+//! prove nothing by themselves. They prove damage only if their `synced_offset` lies past it.
+
+use std::io;
+use std::ops::Range;
+
+use crate::error::PathContext;
+use crate::files::allow_missing;
+use crate::frame::{FrameHeader, FrameKind, HEADER_BYTES, Marker};
+use crate::layout::{FileId, Layout, SegmentId};
+
+pub(crate) struct ScannedFrame {
+    pub kind: FrameKind,
+    pub range: Range<usize>,
+}
+
+pub(crate) struct SegmentScan {
+    bytes: Vec<u8>,
+    /// The valid frames before the torn tail.
+    pub frames: Vec<ScannedFrame>,
+    /// Where the torn tail or the unused space starts.
+    pub end_offset: u64,
+    /// Whether bytes that were synced are invalid.
+    pub is_damaged: bool,
+}
+
+impl SegmentScan {
+    /// Returns `None` if the file does not exist.
+    pub fn read_segment(layout: &Layout, segment: SegmentId) -> io::Result<Option<Self>> {
+        let path = layout.get_segment_path(segment);
+        let bytes = allow_missing(std::fs::read(&path)).with_path(&path)?;
+        Ok(bytes.map(|bytes| Self::scan_bytes(bytes, layout.get_marker(FileId::Segment(segment)))))
+    }
+
+    fn scan_bytes(bytes: Vec<u8>, marker: Marker) -> Self {
+        let (mut frames, synced_offset) = find_frames(&bytes, marker);
+        let (mut end_offset, mut is_damaged, mut frame_count) = (0, false, 0);
+        for frame in &frames {
+            if frame.range.start != end_offset {
+                if end_offset >= synced_offset {
+                    break;
+                }
+                is_damaged = true;
+                if frame.range.start > synced_offset {
+                    break;
+                }
+            }
+            (end_offset, frame_count) = (frame.range.end, frame_count + 1);
+        }
+        frames.truncate(frame_count);
+        is_damaged |= end_offset < synced_offset;
+        Self { bytes, frames, end_offset: end_offset.max(synced_offset) as u64, is_damaged }
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.frames.last().is_some_and(|frame| frame.kind == FrameKind::Seal)
+    }
+
+    pub fn get_payload(&self, frame: &ScannedFrame) -> &[u8] {
+        &self.bytes[frame.range.start + HEADER_BYTES..frame.range.end]
+    }
+}
+
+/// Returns every valid frame, and the highest `synced_offset` of any valid header.
+fn find_frames(bytes: &[u8], marker: Marker) -> (Vec<ScannedFrame>, usize) {
+    let finder = memchr::memmem::Finder::new(&marker);
+    let (mut frames, mut synced_offset, mut offset) = (Vec::new(), 0, 0);
+    while let Some(distance) = finder.find(&bytes[offset..]) {
+        let start = offset + distance;
+        offset = start + 1;
+        let Some(header) = FrameHeader::parse_bytes(&bytes[start..], marker, start as u64) else {
+            continue;
+        };
+        synced_offset = synced_offset.max(header.synced_offset as usize);
+        let end = start + header.get_frame_length();
+        if bytes
+            .get(start + HEADER_BYTES..end)
+            .is_some_and(|payload| header.verify_payload(payload))
+        {
+            frames.push(ScannedFrame { kind: header.kind, range: start..end });
+            offset = end;
+        }
+    }
+    (frames, synced_offset)
+}

@@ -1,0 +1,100 @@
+//! Appends frames to one segment, through the page cache or past it.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use crate::error::PathContext;
+use crate::frame::FrameGroup;
+use crate::layout::{FileId, Layout, SegmentId};
+
+const PAGE_BYTES: usize = 4096;
+const DIRECT_BUFFER_BYTES: usize = 2 * 1024 * 1024;
+
+pub(crate) struct SegmentWriter {
+    pub segment: SegmentId,
+    pub group: FrameGroup,
+    path: PathBuf,
+    file: File,
+    direct_buffer: Option<DirectBuffer>,
+}
+
+impl SegmentWriter {
+    /// Opens an existing file, to write from its start.
+    pub fn open_segment(layout: &Layout, segment: SegmentId, direct_io: bool) -> io::Result<Self> {
+        let path = layout.get_segment_path(segment);
+        let file = OpenOptions::new().write(true).open(&path).with_path(&path)?;
+        let direct_buffer = (direct_io && enable_direct_io(&file)).then(DirectBuffer::new);
+        let group = FrameGroup::new(layout.get_marker(FileId::Segment(segment)), 0);
+        Ok(Self { segment, group, path, file, direct_buffer })
+    }
+
+    pub fn write_group(&mut self) -> io::Result<()> {
+        match &mut self.direct_buffer {
+            Some(buffer) => buffer.write_group(&self.file, &mut self.group),
+            None => self.group.write_frames(&self.file),
+        }
+        .with_path(&self.path)
+    }
+
+    /// Makes the written frames durable.
+    pub fn sync_data(&mut self) -> io::Result<()> {
+        self.file.sync_data().with_path(&self.path)?;
+        self.group.synced_offset = self.group.start_offset;
+        Ok(())
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn enable_direct_io(file: &File) -> bool {
+    use rustix::fs::{OFlags, fcntl_setfl, fstatfs};
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    // tmpfs accepts the flag but still copies, so the buffer would only add a second copy.
+    fstatfs(file).is_ok_and(|status| status.f_type != TMPFS_MAGIC)
+        && fcntl_setfl(file, OFlags::DIRECT).is_ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn enable_direct_io(_: &File) -> bool {
+    false
+}
+
+/// Direct writes cover whole pages, so each one repeats the partial last page of the one before.
+struct DirectBuffer {
+    allocation: Vec<u8>,
+}
+
+impl DirectBuffer {
+    fn new() -> Self {
+        // Non-zero bytes make the allocating thread, not the log thread, take the page faults.
+        Self { allocation: vec![1; DIRECT_BUFFER_BYTES + PAGE_BYTES] }
+    }
+
+    fn write_group(&mut self, file: &File, group: &mut FrameGroup) -> io::Result<()> {
+        if group.start_offset == group.end_offset {
+            return Ok(());
+        }
+        let alignment = self.allocation.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        let buffer = &mut self.allocation[alignment..alignment + DIRECT_BUFFER_BYTES];
+        let mut length = (group.start_offset % PAGE_BYTES as u64) as usize;
+        let mut offset = group.start_offset - length as u64;
+        for mut slice in group.iterate_slices() {
+            while !slice.is_empty() {
+                let (part, rest) = slice.split_at(slice.len().min(buffer.len() - length));
+                buffer[length..length + part.len()].copy_from_slice(part);
+                (slice, length) = (rest, length + part.len());
+                if length == buffer.len() {
+                    file.write_all_at(buffer, offset)?;
+                    (offset, length) = (offset + length as u64, 0);
+                }
+            }
+        }
+        let padded_length = length.next_multiple_of(PAGE_BYTES);
+        buffer[length..padded_length].fill(0);
+        file.write_all_at(&buffer[..padded_length], offset)?;
+        buffer.copy_within(length - length % PAGE_BYTES..length, 0);
+        group.clear_frames();
+        Ok(())
+    }
+}

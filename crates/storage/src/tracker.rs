@@ -1,0 +1,133 @@
+//! Follows the records after the newest snapshot, to link blocks to their batches and to find the
+//! segment where recovery starts. Replay and the log thread feed it the same sequence.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use wulan_types::{
+    BatchId, Block, BlockCertificate, Digest, Epoch, Height, Record, SnapshotManifest,
+};
+
+use crate::catalog::{CertifiedHeight, Slot};
+use crate::frame::BlockLocations;
+use crate::layout::{Location, SegmentId};
+
+/// A block whose batches are all in the log, and whose certificate is not yet.
+struct PendingBlock {
+    block: Arc<Block>,
+    locations: BlockLocations,
+    first_segment: SegmentId,
+}
+
+#[derive(Default)]
+pub(crate) struct Tracker {
+    /// Batches that no block has executed or superseded.
+    batches: BTreeMap<BatchId, Location>,
+    blocks: BTreeMap<Height, PendingBlock>,
+    /// The first segment with a record of each height, its batches included.
+    height_segments: BTreeMap<Height, SegmentId>,
+    epoch_segments: BTreeMap<Epoch, SegmentId>,
+    pub is_rejoining: Option<bool>,
+}
+
+impl Tracker {
+    pub fn holds_batch(&self, id: &BatchId) -> bool {
+        self.batches.contains_key(id)
+    }
+
+    pub fn get_locations(&self, certificate: &BlockCertificate) -> Option<&BlockLocations> {
+        let pending = self.blocks.get(&certificate.header.height)?;
+        (pending.block.header == certificate.header).then_some(&pending.locations)
+    }
+
+    /// Notes that `record` is at `location`, in `segment`. Returns what a certificate adds to the history.
+    pub fn track_record(
+        &mut self,
+        record: &Record,
+        segment: SegmentId,
+        location: Location,
+    ) -> Option<CertifiedHeight> {
+        match record {
+            Record::Batch(batch) => drop(self.batches.insert(batch.id, location)),
+            Record::Block(block) => self.track_block(block, segment, location),
+            Record::Certificate(certificate) => {
+                return Some(self.track_certificate(certificate, segment, location));
+            }
+            Record::Consensus { epoch, .. } => {
+                self.epoch_segments.entry(*epoch).or_insert(segment);
+            }
+            Record::Standing { is_rejoining } => self.is_rejoining = Some(*is_rejoining),
+        }
+        None
+    }
+
+    fn track_block(&mut self, block: &Arc<Block>, segment: SegmentId, location: Location) {
+        let batches: Vec<_> =
+            block.batches.iter().filter_map(|id| self.batches.remove(id)).collect();
+        let first_segment =
+            batches.iter().filter_map(Location::get_segment).fold(segment, u64::min);
+        self.pin_height(block.header.height, first_segment);
+        for id in &block.batches {
+            // Forks at or below an executed position can never execute.
+            let lane_start = BatchId { lane: id.lane, position: 0, digest: Digest::default() };
+            let executed = BatchId { digest: Digest([u8::MAX; 32]), ..*id };
+            self.batches.extract_if(lane_start..=executed, |_, _| true).for_each(drop);
+        }
+        if batches.len() == block.batches.len() {
+            let locations = BlockLocations { block: location, batches };
+            let pending = PendingBlock { block: block.clone(), locations, first_segment };
+            self.blocks.insert(block.header.height, pending);
+        }
+    }
+
+    fn track_certificate(
+        &mut self,
+        certificate: &BlockCertificate,
+        segment: SegmentId,
+        location: Location,
+    ) -> CertifiedHeight {
+        let height = certificate.header.height;
+        self.pin_height(height, segment);
+        let pending = self.blocks.remove(&height);
+        let stored =
+            pending.filter(|pending| pending.block.header == certificate.header).map(|pending| {
+                let slot = Slot {
+                    ledger_time: certificate.header.ledger_time,
+                    block: pending.locations.block,
+                    certificate: location,
+                    first_segment: Some(pending.first_segment),
+                };
+                (slot, pending.block)
+            });
+        CertifiedHeight { height, stored }
+    }
+
+    fn pin_height(&mut self, height: Height, segment: SegmentId) {
+        let pinned = self.height_segments.entry(height).or_insert(segment);
+        *pinned = segment.min(*pinned);
+    }
+
+    /// Forgets what `snapshot` covers, and returns the first segment with a record that it does not.
+    pub fn apply_snapshot(&mut self, snapshot: &SnapshotManifest) -> Option<SegmentId> {
+        self.batches.retain(|id, _| {
+            let executed = snapshot.lane_positions.get(usize::from(id.lane));
+            executed.is_some_and(|&executed| id.position > executed)
+        });
+        self.blocks.retain(|&height, _| height > snapshot.height);
+        self.height_segments.retain(|&height, _| height > snapshot.height);
+        self.epoch_segments.retain(|&epoch, _| epoch >= snapshot.next_epoch);
+        let batch_segments = self.batches.values().filter_map(Location::get_segment);
+        self.height_segments
+            .values()
+            .chain(self.epoch_segments.values())
+            .copied()
+            .chain(batch_segments)
+            .min()
+    }
+
+    /// Returns the unexecuted batches that lie before `segment`.
+    pub fn find_batches_before(&self, segment: SegmentId) -> Vec<Location> {
+        let is_older = |location: &&Location| location.get_segment() < Some(segment);
+        self.batches.values().filter(is_older).copied().collect()
+    }
+}
