@@ -45,6 +45,13 @@ pub enum Transport {
     /// The same link protocol inside QUIC datagrams, so that every packet is standard QUIC.
     /// It is off because it costs more CPU. Use it behind a firewall that passes only QUIC.
     Quic,
+    /// TLS over TCP, one connection for each priority. It is off because one lost packet delays
+    /// all later messages by a round trip, and because the emulator cannot drop its packets.
+    /// Use it where UDP is blocked, or on a network without loss.
+    Tcp,
+    /// Control messages as in `Udp`, batches and bulk data as in `Tcp`. It is off because batches
+    /// get no parity. Use it where packets are costly and loss is rare.
+    Mixed,
 }
 
 /// The `[network]` table of `config.toml`.
@@ -60,6 +67,8 @@ pub struct NetworkOptions {
     pub redundancy: bool,
     /// A busy thread polls its socket at this interval instead of waking for every packet.
     pub poll_interval_us: u64,
+    /// Longest time for which a saturated machine holds small messages to share a packet.
+    pub max_coalescing_us: u64,
     /// Limit on the unsent bytes of each peer and priority.
     pub queue_bytes: usize,
     /// Limit on the rate of each link, enforced by both ends.
@@ -76,6 +85,7 @@ impl Default for NetworkOptions {
             transport: Transport::default(),
             redundancy: true,
             poll_interval_us: 250,
+            max_coalescing_us: 8_000,
             queue_bytes: 32 << 20,
             max_link_mbit: 1_000,
             socket_buffer_bytes: 32 << 20,
@@ -94,6 +104,7 @@ impl NetworkOptions {
         check_range("packet_bytes", self.packet_bytes, MIN_PACKET_BYTES..=max_packet_bytes)?;
         check_range("thread_count", self.thread_count, 1..=max_thread_count)?;
         check_range("poll_interval_us", self.poll_interval_us, 0..=10_000)?;
+        check_range("max_coalescing_us", self.max_coalescing_us, 0..=20_000)?;
         check_range("queue_bytes", self.queue_bytes, 1 << 16..=1 << 30)?;
         check_range("max_link_mbit", self.max_link_mbit, 10..=100_000)?;
         check_range("socket_buffer_bytes", self.socket_buffer_bytes, 1 << 16..=1 << 29)

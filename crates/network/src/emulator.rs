@@ -42,13 +42,19 @@ pub(crate) struct Bottleneck {
 }
 
 impl Bottleneck {
-    /// Returns when the packet leaves the queue, or `None` if the queue is full.
-    fn enqueue_packet(&self, now: Micros, bytes: usize, bandwidth_mbit: u32) -> Option<Micros> {
+    /// Returns when `bytes` leave the queue, or `None` if they would wait over `max_wait_ns`.
+    fn enqueue_bytes(
+        &self,
+        now: Micros,
+        bytes: usize,
+        bandwidth_mbit: u32,
+        max_wait_ns: u64,
+    ) -> Option<Micros> {
         let now_ns = now * 1_000;
-        let duration_ns = (bytes as u64 * 8_000).checked_div(u64::from(bandwidth_mbit))?;
+        let duration_ns = bytes as u64 * 8_000 / u64::from(bandwidth_mbit.max(1));
         let get_end = |idle_at_ns: u64| idle_at_ns.max(now_ns) + duration_ns;
         let idle_at_ns = self.idle_at_ns.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |at| {
-            (at <= now_ns + BOTTLENECK_QUEUE_NS).then(|| get_end(at))
+            (at.saturating_sub(now_ns) <= max_wait_ns).then(|| get_end(at))
         });
         idle_at_ns.ok().map(|at| get_end(at) / 1_000)
     }
@@ -92,12 +98,27 @@ impl EmulatedPath {
             return None;
         }
         let departure = match self.bandwidth_mbit {
-            Some(bandwidth_mbit) => bottleneck.enqueue_packet(now, bytes, bandwidth_mbit)?,
+            Some(bandwidth_mbit) => {
+                bottleneck.enqueue_bytes(now, bytes, bandwidth_mbit, BOTTLENECK_QUEUE_NS)?
+            }
             None => now,
         };
         let loss_ppm = self.conditions.loss_ppm;
         let is_lost = loss_ppm > 0 && self.random.random_range(0..1_000_000) < loss_ppm;
         (!is_lost).then_some(departure)
+    }
+
+    /// Returns when `bytes` of a stream, which cannot be dropped, arrive.
+    pub fn schedule_stream_data(
+        &mut self,
+        now: Micros,
+        bytes: usize,
+        bottleneck: &Bottleneck,
+    ) -> Micros {
+        let departure = self
+            .bandwidth_mbit
+            .and_then(|mbit| bottleneck.enqueue_bytes(now, bytes, mbit, u64::MAX));
+        departure.unwrap_or(now).saturating_add(self.draw_delay())
     }
 
     /// Draws the delay, including jitter, of packets that are sent together.

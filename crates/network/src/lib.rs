@@ -11,6 +11,7 @@ mod message;
 mod network;
 mod quic;
 mod statistics;
+mod tcp;
 pub mod tls;
 mod token_bucket;
 
@@ -25,3 +26,8 @@ type Micros = u64;
 
 const MILLISECOND: Micros = 1_000;
 const SECOND: Micros = 1_000_000;
+
+/// Counted against a queue's limit for each message, so that empty messages are bounded too.
+const MESSAGE_OVERHEAD_BYTES: usize = 64;
+/// Bounds the wait for a thread whose callback is blocked, or is the caller.
+const SHUTDOWN_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);

@@ -1,12 +1,14 @@
 //! The handle through which a replica uses its links.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use crate::emulator::Bottleneck;
 use crate::quic::QuicTransport;
+use crate::tcp::TcpTransport;
 use crate::{
-    LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, NetworkConfig, NetworkError, Outgoing,
-    Receiver, tls,
+    LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, Micros, NetworkConfig, NetworkError,
+    Outgoing, Priority, Receiver, Transport, tls,
 };
 
 /// What the threads of all transports share.
@@ -14,19 +16,21 @@ pub(crate) struct Context {
     pub config: NetworkConfig,
     pub receiver: Arc<dyn Receiver>,
     pub bottleneck: Bottleneck,
-    pub started_at: std::time::Instant,
+    pub started_at: Instant,
 }
 
 impl Context {
-    pub fn get_time(&self) -> crate::Micros {
-        self.started_at.elapsed().as_micros() as crate::Micros
+    pub fn get_time(&self) -> Micros {
+        self.started_at.elapsed().as_micros() as Micros
     }
 }
 
 /// The links from one replica to all others. Dropping the last clone shuts them down.
 #[derive(Clone)]
 pub struct Network {
-    quic: Arc<QuicTransport>,
+    /// At least one is present. With both, `quic` sends only control messages.
+    quic: Option<Arc<QuicTransport>>,
+    tcp: Option<Arc<TcpTransport>>,
 }
 
 impl Network {
@@ -40,10 +44,18 @@ impl Network {
                 config.own_index
             )));
         }
-        let started_at = std::time::Instant::now();
+        let started_at = Instant::now();
         let bottleneck = Bottleneck::default();
         let context = Arc::new(Context { config, receiver, bottleneck, started_at });
-        Ok(Self { quic: Arc::new(QuicTransport::start(&context)?) })
+        let start_quic = || QuicTransport::start(&context).map(Arc::new).map(Some);
+        let start_tcp =
+            |priorities| TcpTransport::start(&context, priorities).map(Arc::new).map(Some);
+        let (quic, tcp) = match context.config.options.transport {
+            Transport::Udp | Transport::Quic => (start_quic()?, None),
+            Transport::Tcp => (None, start_tcp(&Priority::ALL)?),
+            Transport::Mixed => (start_quic()?, start_tcp(&[Priority::Batch, Priority::Bulk])?),
+        };
+        Ok(Self { quic, tcp })
     }
 
     /// Queues `messages`. Those for one peer share packets, and each thread wakes at most once.
@@ -56,21 +68,36 @@ impl Network {
             }
             length <= MAX_MESSAGE_BYTES
         });
-        self.quic.send(messages);
+        if let Some(tcp) = &self.tcp {
+            let is_for_tcp = |outgoing: &mut Outgoing| {
+                self.quic.is_none() || outgoing.priority != Priority::Control
+            };
+            tcp.send(messages.extract_if(.., is_for_tcp).collect());
+        }
+        if let Some(quic) = &self.quic {
+            quic.send(messages);
+        }
     }
 
     /// Returns the statistics of every link by replica index. The own entry is the default.
     pub fn get_link_statistics(&self) -> Vec<LinkStatistics> {
-        self.quic.get_link_statistics()
+        let quic = self.quic.iter().map(|quic| quic.get_link_statistics());
+        let tcp = self.tcp.iter().map(|tcp| tcp.get_link_statistics());
+        let merge_links = |first: Vec<LinkStatistics>, second| {
+            first.into_iter().zip(second).map(|(link, other)| link.merge_with(other)).collect()
+        };
+        quic.chain(tcp).reduce(merge_links).unwrap_or_default()
     }
 
     /// Replaces the emulated conditions. They apply to every message sent after this call.
     pub fn set_link_conditions(&self, conditions: LinkConditions) {
-        self.quic.set_link_conditions(&conditions);
+        self.quic.iter().for_each(|quic| quic.set_link_conditions(&conditions));
+        self.tcp.iter().for_each(|tcp| tcp.set_link_conditions(&conditions));
     }
 
     /// Closes every link, and waits up to a second for the threads to release the port.
     pub fn shut_down(&self) {
-        self.quic.shut_down();
+        self.quic.iter().for_each(|quic| quic.shut_down());
+        self.tcp.iter().for_each(|tcp| tcp.shut_down());
     }
 }

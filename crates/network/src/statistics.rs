@@ -19,3 +19,15 @@ pub struct LinkStatistics {
     /// The congestion controller's current limit, in bytes per second.
     pub rate_limit: u64,
 }
+
+impl LinkStatistics {
+    /// Combines two connections to one peer. The path's measurements are those of `self`.
+    pub(crate) fn merge_with(self, other: Self) -> Self {
+        Self {
+            connected: self.connected && other.connected,
+            queued_bytes: self.queued_bytes + other.queued_bytes,
+            sent_bytes: self.sent_bytes + other.sent_bytes,
+            ..self
+        }
+    }
+}

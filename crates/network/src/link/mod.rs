@@ -80,6 +80,8 @@ pub struct Link {
     receive_limiter: TokenBucket,
     acknowledged_at: Micros,
     ping_deadline: Micros,
+    /// When the last packet with a message or a shard was sent.
+    data_sent_at: Micros,
     /// Priorities that dropped a message and have not drained since.
     has_overflowed: [bool; 3],
     sent_bytes: u64,
@@ -102,6 +104,7 @@ impl Link {
             receive_limiter: TokenBucket::new(),
             acknowledged_at: now,
             ping_deadline: now,
+            data_sent_at: 0,
             has_overflowed: [false; 3],
             sent_bytes: 0,
             retransmission_count: 0,
@@ -158,7 +161,7 @@ impl Link {
             }
         }
         if needs_ack {
-            let max_delay = (self.sent.get_round_trip() / 4).clamp(MIN_ACK_DELAY, MAX_ACK_DELAY);
+            let max_delay = (self.sent.get_round_trip() / 2).clamp(MIN_ACK_DELAY, MAX_ACK_DELAY);
             self.received.schedule_ack(now, max_delay);
         }
         Ok(())

@@ -6,9 +6,7 @@ use std::sync::Arc;
 
 use super::payload::Payload;
 use super::{WINDOW_BYTES, WINDOW_MESSAGES};
-
-/// Counted against the queue limit for each message, so that empty messages are bounded too.
-const MESSAGE_OVERHEAD_BYTES: usize = 64;
+use crate::MESSAGE_OVERHEAD_BYTES;
 
 /// Names one shard of an open message. A small message is its own shard 0.
 #[derive(Clone, Copy, Debug)]

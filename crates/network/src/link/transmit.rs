@@ -63,18 +63,25 @@ impl Link {
         self.finish_packet(&mut writer);
     }
 
-    /// Returns when [`Self::write_packets`] next has something to send.
-    pub fn get_deadline(&self, now: Micros) -> Micros {
-        let deadline = self.received.get_ack_deadline().unwrap_or(Micros::MAX);
-        let mut deadline = deadline.min(self.ping_deadline);
-        let is_sendable =
-            |priority: &Priority| self.queues[*priority as usize].has_sendable_shard();
-        if let Some(priority) = Priority::ALL.into_iter().find(is_sendable)
-            && self.get_silence_duration(now) < STALL_TIMEOUT
-        {
-            let rate = self.controller.get_rate();
-            let tokens = self.get_min_tokens(priority) + rate * PACING_QUANTUM_SECONDS;
-            deadline = deadline.min(self.pacer.get_refill_time(tokens, rate));
+    /// Returns when [`Self::write_packets`] should next be called. Control messages wait for
+    /// `send_interval` after the last data, unless something else is sent first.
+    pub fn get_deadline(&self, now: Micros, send_interval: Micros) -> Micros {
+        let ack_deadline = self.received.get_ack_deadline().unwrap_or(Micros::MAX);
+        let mut deadline = ack_deadline.min(self.ping_deadline);
+        if self.get_silence_duration(now) >= STALL_TIMEOUT {
+            return deadline;
+        }
+        for priority in Priority::ALL {
+            if self.queues[priority as usize].has_sendable_shard() {
+                let rate = self.controller.get_rate();
+                let tokens = self.get_min_tokens(priority) + rate * PACING_QUANTUM_SECONDS;
+                let held_until = if priority == Priority::Control {
+                    self.data_sent_at + send_interval
+                } else {
+                    0
+                };
+                deadline = deadline.min(self.pacer.get_refill_time(tokens, rate).max(held_until));
+            }
         }
         deadline
     }
@@ -171,6 +178,7 @@ impl Link {
         if !contents.is_empty() {
             let probe_delay = (round_trip / 4).clamp(MIN_PROBE_DELAY, IDLE_PING_INTERVAL);
             self.ping_deadline = writer.now + probe_delay;
+            self.data_sent_at = writer.now;
         }
         let is_urgent = contents.iter().any(|(priority, _)| *priority != Priority::Bulk);
         if !std::mem::take(&mut writer.has_shard) && is_urgent {

@@ -3,18 +3,15 @@
 use std::io;
 use std::os::unix::net::UnixDatagram;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
 use crate::link::Payload;
-use crate::{LinkConditions, LinkStatistics, Priority};
+use crate::{LinkConditions, LinkStatistics, Priority, SHUTDOWN_TIMEOUT};
 
 /// Limit on what waits for a worker that is held up in a callback.
 const MAX_INBOX_BYTES: usize = 256 << 20;
 const ENVELOPE_OVERHEAD_BYTES: usize = 256;
-/// Bounds the wait for a worker whose callback is blocked, or is the caller.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Envelope {
     pub recipients: Vec<u16>,

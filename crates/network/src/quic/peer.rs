@@ -31,6 +31,8 @@ pub struct Turn<'a> {
     pub now: Micros,
     /// The same time as `now`, for quinn.
     pub instant: Instant,
+    /// See [`Link::get_deadline`].
+    pub send_interval: Micros,
     pub context: &'a Context,
     pub router: &'a mut Router,
     pub frame_buffer: &'a mut Vec<u8>,
@@ -145,7 +147,7 @@ impl RemotePeer {
             if connection.link.take_overflow_recovery() {
                 turn.context.receiver.handle_connected(self.index);
             }
-            deadline = connection.link.get_deadline(turn.now);
+            deadline = connection.link.get_deadline(turn.now, turn.send_interval);
         }
         for session in &mut self.handshakes {
             session.write_packets(turn.instant, turn.quic_buffer, output);
@@ -273,7 +275,7 @@ impl Connection {
     fn write_packets(&mut self, turn: &mut Turn, output: &mut PacketOutput) {
         let Self { session, link, send_keys, .. } = self;
         session.write_packets(turn.instant, turn.quic_buffer, output);
-        if link.get_deadline(turn.now) > turn.now {
+        if link.get_deadline(turn.now, turn.send_interval) > turn.now {
             return;
         }
         let uses_datagrams = turn.context.config.options.transport == Transport::Quic;

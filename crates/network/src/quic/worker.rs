@@ -8,6 +8,7 @@ use quinn_proto::{DatagramEvent, Incoming, Transmit};
 use quinn_udp::RecvMeta;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use super::coalescing::CoalescingPolicy;
 use super::mailbox::{Inbox, Mailbox};
 use super::output::{DelayLine, PacketOutput};
 use super::peer::{RemotePeer, Turn};
@@ -53,6 +54,7 @@ pub struct Worker {
     socket: Socket,
     router: Router,
     peers: PeerTable,
+    coalescing: CoalescingPolicy,
     is_isolated: bool,
     frame_buffer: Vec<u8>,
     quic_buffer: Vec<u8>,
@@ -75,6 +77,7 @@ impl Worker {
         }
         Ok(Self {
             router: Router::new(endpoint::create_endpoint(&context.config, thread_index)?),
+            coalescing: CoalescingPolicy::new(&context.config.options),
             context,
             mailbox,
             socket,
@@ -118,11 +121,12 @@ impl Worker {
 
     /// Sleeps until `deadline` or the next input. After a turn that received packets it sleeps
     /// for the poll interval without watching the socket, so one wake-up serves many packets.
-    fn wait_for_work(&self, turn_start: Micros, deadline: Micros, activity: Activity) {
-        let next_poll = turn_start + self.context.config.options.poll_interval_us;
+    fn wait_for_work(&mut self, turn_start: Micros, deadline: Micros, activity: Activity) {
+        let next_poll = turn_start + self.coalescing.get_poll_interval();
         let is_polling = activity == Activity::Drained;
         let wake_at = if is_polling { next_poll } else { deadline.max(next_poll) };
-        let duration = wake_at.saturating_sub(self.context.get_time()).min(MAX_SLEEP);
+        let now = self.context.get_time();
+        let duration = wake_at.saturating_sub(now).min(MAX_SLEEP);
         if duration == 0 {
             return;
         }
@@ -132,7 +136,12 @@ impl Worker {
         ];
         let timeout = Timespec { tv_sec: 0, tv_nsec: (duration * 1_000) as _ };
         // An interrupted wait only starts the next turn early.
-        let _ = poll(&mut descriptors[..if is_polling { 1 } else { 2 }], Some(&timeout));
+        let result = poll(&mut descriptors[..if is_polling { 1 } else { 2 }], Some(&timeout));
+        if let Some(lateness) = self.context.get_time().checked_sub(now + duration)
+            && result.is_ok()
+        {
+            self.coalescing.record_lateness(lateness);
+        }
         if !descriptors[0].revents().is_empty() {
             self.mailbox.clear_signal();
         }
@@ -181,6 +190,7 @@ impl Worker {
         let turn = Turn {
             now,
             instant: self.context.started_at + Duration::from_micros(now),
+            send_interval: self.coalescing.get_send_interval(),
             context: &self.context,
             router: &mut self.router,
             frame_buffer: &mut self.frame_buffer,

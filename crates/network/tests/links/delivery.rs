@@ -9,7 +9,7 @@ use wulan_network::{
 
 use crate::cluster::*;
 
-fn check_all_to_all(options: NetworkOptions, loss_ppm: u32) {
+pub fn check_all_to_all(options: NetworkOptions, loss_ppm: u32) {
     let replicas = start_cluster(&create_configs(4, &options));
     let messages = create_messages((0..40).map(|index| index * index * 150).chain(1_390..1_430));
     for replica in &replicas {

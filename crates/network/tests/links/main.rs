@@ -5,3 +5,4 @@ mod authentication;
 mod cluster;
 mod delivery;
 mod recovery;
+mod tcp;

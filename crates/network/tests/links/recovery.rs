@@ -23,7 +23,7 @@ pub fn check_restart(options: NetworkOptions) {
         replicas[restarted].network.shut_down();
         replicas[restarted] = Replica::start(&configs[restarted]);
         wait_until(|| replicas[survivor].count_connections() > connection_count);
-        wait_until(|| replicas[restarted].count_connections() > 0);
+        wait_until(|| replicas[0].get_link(1).connected && replicas[1].get_link(0).connected);
     }
     check_exchange(&replicas);
 }

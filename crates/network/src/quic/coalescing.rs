@@ -1,0 +1,48 @@
+//! Trades delay for CPU time when the machine is saturated.
+//!
+//! Most of a link's CPU cost is per packet and per wake-up. A thread that wakes late shares its
+//! core with others, so it then polls less often and holds small messages to share packets.
+
+use crate::{Micros, NetworkOptions};
+
+/// Timer slack and wake-up latency of an idle machine.
+const NORMAL_LATENESS_US: f64 = 150.0;
+/// One stall counts for at most this much.
+const MAX_LATENESS_US: f64 = 4_000.0;
+const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
+/// The send interval as a multiple of the excess lateness.
+const LATENESS_FACTOR: f64 = 24.0;
+/// The send interval as a multiple of the poll interval.
+const SEND_TO_POLL_RATIO: Micros = 4;
+
+pub struct CoalescingPolicy {
+    min_poll_interval: Micros,
+    max_send_interval: Micros,
+    mean_lateness_us: f64,
+}
+
+impl CoalescingPolicy {
+    pub fn new(options: &NetworkOptions) -> Self {
+        Self {
+            min_poll_interval: options.poll_interval_us,
+            max_send_interval: options.max_coalescing_us,
+            mean_lateness_us: 0.0,
+        }
+    }
+
+    /// Records how long after its timer the thread resumed.
+    pub fn record_lateness(&mut self, lateness: Micros) {
+        let sample = (lateness as f64).min(MAX_LATENESS_US);
+        self.mean_lateness_us += SAMPLE_WEIGHT * (sample - self.mean_lateness_us);
+    }
+
+    /// Returns how long after its last send a link holds control messages.
+    pub fn get_send_interval(&self) -> Micros {
+        let interval = LATENESS_FACTOR * (self.mean_lateness_us - NORMAL_LATENESS_US).max(0.0);
+        (interval as Micros).min(self.max_send_interval)
+    }
+
+    pub fn get_poll_interval(&self) -> Micros {
+        self.min_poll_interval.max(self.get_send_interval() / SEND_TO_POLL_RATIO)
+    }
+}

@@ -1,0 +1,157 @@
+//! The receiving ends of the TCP connections.
+
+use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, watch};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+
+use super::{PING, STREAM_BUFFER_BYTES, TIMEOUT, run_unless_isolated, sleep_until};
+use crate::emulator::EmulatedPath;
+use crate::network::Context;
+use crate::{LinkConditions, MAX_MESSAGE_BYTES, Micros, NetworkError, Priority, tls};
+
+/// A handshake is cancelled when this many newer ones have begun.
+const MAX_HANDSHAKES: usize = 1_024;
+/// Shows liveness while a ping waits behind messages.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+struct Connection {
+    peer_index: u16,
+    priority: Priority,
+    stream: TlsStream<TcpStream>,
+}
+
+pub struct Acceptor {
+    context: Arc<Context>,
+    conditions: watch::Receiver<LinkConditions>,
+    listener: TcpListener,
+    tls: TlsAcceptor,
+}
+
+impl Acceptor {
+    pub fn bind(
+        context: &Arc<Context>,
+        conditions: watch::Receiver<LinkConditions>,
+    ) -> Result<Self, NetworkError> {
+        let address = context.config.listen_address;
+        let listener = std::net::TcpListener::bind(address)
+            .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
+            .and_then(TcpListener::from_std)
+            .map_err(|source| NetworkError::Listen { address, source })?;
+        let tls = Arc::new(tls::create_link_server_config(&context.config)?).into();
+        Ok(Self { context: context.clone(), conditions, listener, tls })
+    }
+
+    /// Serves the newest connection of each peer and priority until the runtime stops.
+    pub async fn run(self) {
+        let acceptor = Arc::new(self);
+        let mut handshakes = JoinSet::new();
+        let mut recent_handshakes: VecDeque<AbortHandle> = VecDeque::new();
+        let mut connections = HashMap::new();
+        loop {
+            tokio::select! {
+                accepted = acceptor.listener.accept() => {
+                    let Ok((socket, _)) = accepted else {
+                        sleep(ACCEPT_RETRY_DELAY).await;
+                        continue;
+                    };
+                    let handshake = timeout(TIMEOUT, acceptor.clone().authenticate_peer(socket));
+                    recent_handshakes.push_back(handshakes.spawn(handshake));
+                    let excess_count = recent_handshakes.len().saturating_sub(MAX_HANDSHAKES);
+                    recent_handshakes.drain(..excess_count).for_each(|task| task.abort());
+                }
+                Some(result) = handshakes.join_next() => {
+                    let Ok(Ok(Ok(connection))) = result else { continue };
+                    let key = (connection.peer_index, connection.priority);
+                    let task = tokio::spawn(acceptor.clone().serve_connection(connection));
+                    if let Some(previous) = connections.insert(key, task) {
+                        previous.abort();
+                    }
+                }
+            }
+        }
+    }
+
+    async fn authenticate_peer(self: Arc<Self>, socket: TcpStream) -> io::Result<Connection> {
+        socket.set_nodelay(true)?;
+        let mut stream = run_unless_isolated(&self.conditions, self.tls.accept(socket)).await?;
+        let priority = Priority::ALL.get(usize::from(stream.read_u8().await?));
+        let session = stream.get_ref().1;
+        let certificate = session.peer_certificates().and_then(<[_]>::first);
+        let key = certificate.and_then(|certificate| tls::parse_public_key(certificate).ok());
+        let mut peers = self.context.config.list_remote_peers();
+        let peer = peers.find(|(_, peer)| Some(peer.transport_key) == key);
+        // Without ALPN the dialer has not named the cluster.
+        match (peer, priority, session.alpn_protocol()) {
+            (Some((peer_index, _)), Some(&priority), Some(_)) => {
+                Ok(Connection { peer_index, priority, stream })
+            }
+            _ => Err(io::Error::other("invalid key, priority or protocol")),
+        }
+    }
+
+    async fn serve_connection(self: Arc<Self>, Connection { peer_index, stream, .. }: Connection) {
+        let (reader, writer) = tokio::io::split(stream);
+        let (ping_sender, pings) = mpsc::channel(1);
+        let connection = async {
+            tokio::select! {
+                result = self.read_frames(peer_index, reader, ping_sender) => result,
+                result = self.write_echoes(peer_index, writer, pings) => result,
+            }
+        };
+        let Err(error) = run_unless_isolated(&self.conditions, connection).await;
+        tracing::debug!(peer = peer_index, %error, "accepted TCP connection ended");
+    }
+
+    async fn read_frames(
+        &self,
+        peer_index: u16,
+        reader: impl AsyncRead + Unpin,
+        pings: mpsc::Sender<Micros>,
+    ) -> io::Result<Infallible> {
+        let mut reader = BufReader::with_capacity(STREAM_BUFFER_BYTES, reader);
+        loop {
+            let length = reader.read_u32_le().await?;
+            if length == PING {
+                // A correct dialer has one ping outstanding, so the channel has room.
+                let _ = pings.try_send(reader.read_u64_le().await?);
+            } else if length as usize <= MAX_MESSAGE_BYTES {
+                let mut message = vec![0; length as usize];
+                reader.read_exact(&mut message).await?;
+                self.context.receiver.handle_message(peer_index, Bytes::from(message));
+                tokio::task::consume_budget().await;
+            } else {
+                return Err(io::Error::other(format!("message length {length} exceeds the limit")));
+            }
+        }
+    }
+
+    async fn write_echoes(
+        &self,
+        peer_index: u16,
+        mut writer: impl AsyncWrite + Unpin,
+        mut pings: mpsc::Receiver<Micros>,
+    ) -> io::Result<Infallible> {
+        let mut path = EmulatedPath::new(peer_index, rand::random());
+        writer.write_u8(0).await?;
+        loop {
+            writer.flush().await?;
+            let echo = timeout(KEEP_ALIVE_INTERVAL, pings.recv()).await.ok().flatten();
+            path.set_conditions(&self.conditions.borrow());
+            let due_at = self.context.get_time().saturating_add(path.draw_delay());
+            sleep_until(&self.context, due_at).await;
+            writer.write_u64_le(echo.unwrap_or(0)).await?;
+        }
+    }
+}

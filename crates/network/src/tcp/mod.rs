@@ -1,0 +1,125 @@
+//! Links over TLS on TCP, for networks that block UDP and for comparison.
+//!
+//! A replica dials one connection for each peer and priority, and sends only on those. After the
+//! handshake the dialer writes the priority as one byte. Frames follow: a length (u32) and a
+//! message, or [`PING`] and a time (u64), which the acceptor echoes.
+//!
+//! The emulator cannot reach TCP's packets. It delays and rate-limits whole messages, and
+//! ignores `loss_ppm`.
+
+mod acceptor;
+mod dialer;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+
+use self::dialer::Channel;
+use crate::network::Context;
+use crate::{LinkConditions, LinkStatistics, Micros, NetworkError, Outgoing, Priority, tls};
+
+/// Stands for the length in a ping frame.
+const PING: u32 = u32::MAX;
+/// Limit on a handshake, and on the silence of an established connection.
+const TIMEOUT: Duration = Duration::from_secs(3);
+const STREAM_BUFFER_BYTES: usize = 64 << 10;
+
+pub struct TcpTransport {
+    /// By replica index. The own entry is empty.
+    channels: Vec<Vec<Arc<Channel>>>,
+    conditions: watch::Sender<LinkConditions>,
+    runtime: Mutex<Option<Runtime>>,
+}
+
+impl TcpTransport {
+    /// Starts a transport that sends `priorities`.
+    pub fn start(context: &Arc<Context>, priorities: &[Priority]) -> Result<Self, NetworkError> {
+        let config = &context.config;
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(config.options.thread_count)
+            .thread_name("network-tcp")
+            .enable_all()
+            .build()
+            .map_err(NetworkError::Thread)?;
+        let handle = runtime.handle().clone();
+        let _guard = handle.enter();
+        let mut transport = Self {
+            channels: vec![Vec::new(); config.peers.len()],
+            conditions: watch::Sender::default(),
+            runtime: Mutex::new(Some(runtime)),
+        };
+        handle.spawn(acceptor::Acceptor::bind(context, transport.conditions.subscribe())?.run());
+        for (index, peer) in config.list_remote_peers() {
+            let tls = Arc::new(tls::create_link_client_config(config, &peer.transport_key)?);
+            for priority in priorities {
+                let channel = Arc::new(Channel::new(context.clone(), index, *priority));
+                handle.spawn(channel.clone().run(tls.clone(), transport.conditions.subscribe()));
+                transport.channels[usize::from(index)].push(channel);
+            }
+        }
+        Ok(transport)
+    }
+
+    pub fn send(&self, messages: Vec<Outgoing>) {
+        let conditions = self.conditions.borrow();
+        for Outgoing { recipients, priority, message } in messages {
+            let peers = recipients.iter().filter_map(|peer| self.channels.get(usize::from(*peer)));
+            for channel in peers.flatten().filter(|channel| channel.priority == priority) {
+                channel.push_message(message.clone(), &conditions);
+            }
+        }
+    }
+
+    pub fn get_link_statistics(&self) -> Vec<LinkStatistics> {
+        let get_statistics = |channels: &Vec<Arc<Channel>>| {
+            let statistics = channels.iter().map(|channel| channel.get_statistics());
+            statistics.reduce(LinkStatistics::merge_with).unwrap_or_default()
+        };
+        self.channels.iter().map(get_statistics).collect()
+    }
+
+    pub fn set_link_conditions(&self, conditions: &LinkConditions) {
+        if conditions.peers.iter().any(|peer| peer.loss_ppm > 0) {
+            tracing::warn!("loss_ppm is not emulated on TCP connections");
+        }
+        self.conditions.send_replace(conditions.clone());
+    }
+
+    pub fn shut_down(&self) {
+        let Some(runtime) = self.runtime.lock().take() else { return };
+        // tokio refuses to wait for a runtime on a thread that belongs to one.
+        let _ = std::thread::spawn(|| runtime.shutdown_timeout(crate::SHUTDOWN_TIMEOUT)).join();
+    }
+}
+
+impl Drop for TcpTransport {
+    fn drop(&mut self) {
+        self.shut_down();
+    }
+}
+
+/// Runs `task`, and fails as soon as the emulator isolates this replica.
+async fn run_unless_isolated<T>(
+    conditions: &watch::Receiver<LinkConditions>,
+    task: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let mut conditions = conditions.clone();
+    tokio::select! {
+        biased;
+        _ = conditions.wait_for(|conditions| conditions.isolated) => {
+            Err(io::Error::other("the replica is isolated"))
+        }
+        result = task => result,
+    }
+}
+
+async fn sleep_until(context: &Context, time: Micros) {
+    let duration = time.saturating_sub(context.get_time());
+    if duration > 0 {
+        tokio::time::sleep(Duration::from_micros(duration)).await;
+    }
+}
