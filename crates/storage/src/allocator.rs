@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
@@ -88,9 +89,10 @@ impl Allocator {
     /// Keeps the file of a pruned segment for reuse, or deletes it.
     pub fn recycle_segment(&self, segment: SegmentId) -> io::Result<()> {
         let path = self.layout.get_segment_path(segment);
-        let length = fs::metadata(&path).with_path(&path)?.len();
-        if length < self.segment_bytes || self.recycled_paths.lock().len() >= MAX_RECYCLED_SEGMENTS
-        {
+        let metadata = fs::metadata(&path).with_path(&path)?;
+        // Overwriting a file with another link would destroy a backup.
+        let is_reusable = metadata.len() >= self.segment_bytes && metadata.nlink() == 1;
+        if !is_reusable || self.recycled_paths.lock().len() >= MAX_RECYCLED_SEGMENTS {
             return fs::remove_file(&path).with_path(&path);
         }
         let recycled_path = self.layout.get_recycled_directory().join(segment.to_string());

@@ -61,7 +61,10 @@ impl Storage {
         let payloads = self.read_stored(height, |slot| {
             let block = self.layout.read_payload(slot.block, FrameKind::Block)?;
             let certificate = read_certificate(&self.layout, slot.certificate)?.certificate;
-            Ok((self.read_batch_payloads(slot)?, block, certificate))
+            let batches = self.read_batch_locations(slot)?.into_iter();
+            let batches =
+                batches.map(|(_, location)| self.layout.read_payload(location, FrameKind::Batch));
+            Ok((batches.collect::<io::Result<Vec<_>>>()?, block, certificate))
         });
         // The next attempt includes the block if it is repaired by then, and otherwise omits it.
         let (batches, block, certificate) = payloads.ok_or_else(|| {

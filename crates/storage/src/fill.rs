@@ -47,7 +47,9 @@ impl Storage {
             let (kind, payload) = encode_record(&record, locations);
             io::Result::Ok(Location { file: file_id, offset: group.push_frame(kind, payload)? })
         };
-        let batches = batches.iter().map(|batch| push_record(Record::Batch(batch.clone()), None));
+        let batches = batches
+            .iter()
+            .map(|batch| Ok((batch.id, push_record(Record::Batch(batch.clone()), None)?)));
         let batches = batches.collect::<io::Result<_>>()?;
         let locations =
             BlockLocations { block: push_record(Record::Block(block.clone()), None)?, batches };

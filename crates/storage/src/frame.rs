@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use wulan_types::{Batch, BlockCertificate, Record, encode, encode_into};
+use wulan_types::{Batch, BatchId, BlockCertificate, Record, encode, encode_into};
 
 use crate::error::create_data_error;
 use crate::layout::Location;
@@ -52,7 +52,7 @@ pub(crate) struct FrameHeader {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BlockLocations {
     pub block: Location,
-    pub batches: Vec<Location>,
+    pub batches: Vec<(BatchId, Location)>,
 }
 
 /// The payload of a certificate frame. It has no locations if the log lacks part of the block.
@@ -60,6 +60,12 @@ pub(crate) struct BlockLocations {
 pub(crate) struct StoredCertificate {
     pub certificate: BlockCertificate,
     pub locations: Option<BlockLocations>,
+}
+
+impl StoredCertificate {
+    pub fn take_locations(&mut self) -> io::Result<BlockLocations> {
+        self.locations.take().ok_or_else(|| create_data_error("the certificate has no locations"))
+    }
 }
 
 fn compute_header_crc(bytes: &[u8], offset: u64) -> [u8; 4] {

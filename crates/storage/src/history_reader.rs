@@ -10,7 +10,7 @@ use wulan_types::{Block, BlockCertificate, Digest, Height};
 use crate::StorageError;
 use crate::archive::ArchivedBucket;
 use crate::catalog::{Slot, read_block, read_certificate};
-use crate::error::{PathContext, create_data_error};
+use crate::error::PathContext;
 use crate::frame::{FrameKind, StoredCertificate};
 use crate::layout::{FileId, Layout, Location, get_bucket, get_bucket_heights};
 use crate::manifest::Manifest;
@@ -69,11 +69,8 @@ impl HistoryReader {
             Some(location) => *location,
             None => Slot::read_file(&self.layout, height)?.certificate,
         };
-        let StoredCertificate { certificate, locations } =
-            read_certificate(&self.layout, location)?;
-        let locations =
-            locations.ok_or_else(|| create_data_error("the certificate has no locations"))?;
-        Ok((read_block(&self.layout, locations.block, height)?, certificate))
+        let mut stored = read_certificate(&self.layout, location)?;
+        Ok((read_block(&self.layout, stored.take_locations()?.block, height)?, stored.certificate))
     }
 
     fn read_archived_block(&mut self, height: Height) -> io::Result<Option<StoredBlock>> {

@@ -14,18 +14,18 @@ use crossbeam_channel::Sender;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Batch, Block, BlockCertificate, EntryPosition, Height, Micros, Page, PageScope, RequestId,
-    RequestSearch, SnapshotCertificate, Store,
+    Batch, BatchId, Block, BlockCertificate, EntryPosition, Height, Micros, Page, PageScope,
+    RequestId, RequestSearch, SnapshotCertificate, Store,
 };
 
 use crate::StorageConfig;
 use crate::allocator::Allocator;
 use crate::catalog::{self, Catalog, Slot};
-use crate::error::{PathContext, create_data_error};
+use crate::error::PathContext;
 use crate::files::get_file_length;
 use crate::frame::{FrameKind, decode_batch};
 use crate::key_index::KeyIndex;
-use crate::layout::{Layout, SegmentId};
+use crate::layout::{Layout, Location, SegmentId};
 use crate::log::Command;
 use crate::manifest::Manifest;
 
@@ -192,16 +192,8 @@ impl Storage {
         self.read_stored(height, |slot| catalog::read_block(&self.layout, slot.block, height))
     }
 
-    /// Reads the encoded batches of the block in `slot`.
-    pub(crate) fn read_batch_payloads(&self, slot: Slot) -> io::Result<Vec<Bytes>> {
-        let locations = catalog::read_certificate(&self.layout, slot.certificate)?.locations;
-        let locations =
-            locations.ok_or_else(|| create_data_error("the certificate has no locations"))?;
-        locations
-            .batches
-            .iter()
-            .map(|&location| self.layout.read_payload(location, FrameKind::Batch))
-            .collect()
+    pub(crate) fn read_batch_locations(&self, slot: Slot) -> io::Result<Vec<(BatchId, Location)>> {
+        Ok(catalog::read_certificate(&self.layout, slot.certificate)?.take_locations()?.batches)
     }
 }
 
@@ -215,12 +207,15 @@ impl Store for Storage {
         })
     }
 
-    fn read_batches(&self, block: &Block) -> Option<Vec<Arc<Batch>>> {
-        self.catalog.wait_for_height(block.header.height);
-        let batches: Vec<_> = self.read_stored(block.header.height, |slot| {
-            self.read_batch_payloads(slot)?.into_iter().map(decode_batch).collect()
-        })?;
-        batches.iter().map(|batch| &batch.id).eq(&block.batches).then_some(batches)
+    fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
+        self.catalog.wait_for_height(height);
+        self.read_stored(height, |slot| {
+            let batches = self.read_batch_locations(slot)?;
+            let Some((_, location)) = batches.iter().find(|(stored, _)| stored == id) else {
+                return Ok(None);
+            };
+            self.layout.read_payload(*location, FrameKind::Batch).and_then(decode_batch).map(Some)
+        })?
     }
 
     fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch {

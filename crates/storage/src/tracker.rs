@@ -63,9 +63,11 @@ impl Tracker {
 
     fn track_block(&mut self, block: &Arc<Block>, segment: SegmentId, location: Location) {
         let batches: Vec<_> =
-            block.batches.iter().filter_map(|id| self.batches.remove(id)).collect();
-        let first_segment =
-            batches.iter().filter_map(Location::get_segment).fold(segment, u64::min);
+            block.batches.iter().filter_map(|id| self.batches.remove_entry(id)).collect();
+        let first_segment = batches
+            .iter()
+            .filter_map(|(_, location)| location.get_segment())
+            .fold(segment, u64::min);
         self.pin_height(block.header.height, first_segment);
         for id in &block.batches {
             // Forks at or below an executed position can never execute.
