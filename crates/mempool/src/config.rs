@@ -1,0 +1,134 @@
+//! Settings, and the limits for one lane that follow from them.
+
+use serde::{Deserialize, Serialize};
+use wulan_types::{
+    Batch, MAX_BATCH_BYTES, MAX_REQUEST_BYTES, MILLISECOND, Micros, Request, SECOND,
+};
+
+use crate::rate::{Nanos, compute_cost};
+
+pub(crate) const MEBIBYTE: usize = 1024 * 1024;
+/// The memory charged for a batch beside its payload. It also bounds the count of empty batches.
+const BATCH_OVERHEAD_BYTES: usize = 1024;
+
+/// Which batches this replica verifies as soon as they arrive.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VerificationPolicy {
+    /// `Assigned` while the CPU is saturated, otherwise `All`.
+    #[default]
+    Adaptive,
+    /// Every batch. Certification then takes one message delay after the broadcast.
+    All,
+    /// Only lanes whose owners name this replica. It skips over half of the signature checks, but
+    /// certification takes one more delay, so fix it only where the CPU is always the limit.
+    /// See `journal/lane-verification.md`.
+    Assigned,
+}
+
+/// Settings of the mempool. The `cluster_` limits are divided evenly among the lanes, and should
+/// be the same on all replicas.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MempoolConfig {
+    /// How often an idle lane seals an empty batch.
+    pub heartbeat_interval_us: Micros,
+    /// The least time between two ack messages. It doubles while the CPU is saturated.
+    pub ack_interval_us: Micros,
+    /// The payload size at which a batch is sealed before its interval ends.
+    pub batch_bytes: usize,
+    pub cluster_bytes_per_s: u64,
+    pub cluster_requests_per_s: u64,
+    /// The memory of all sealed, unexecuted batches of correct lanes.
+    pub cluster_window_bytes: usize,
+    pub lane_batches_per_s: u64,
+    /// The queueing delay, beyond the network's latency, at which overload gives `Busy`.
+    pub max_queueing_delay_us: Micros,
+    pub verification_policy: VerificationPolicy,
+    /// How many assigned verifiers a lane has beyond f + 1.
+    pub spare_verifier_count: usize,
+    pub is_forwarding_enabled: bool,
+    /// A lane carries this much of its own terminals' traffic, however idle the others are.
+    pub min_share_bytes_per_s: u64,
+    /// What this replica serves to each fetching peer.
+    pub fetch_bytes_per_s: u64,
+    /// How long executed batches stay available to fetches.
+    pub retention_us: Micros,
+    pub retention_bytes: usize,
+}
+
+impl Default for MempoolConfig {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval_us: 100 * MILLISECOND,
+            ack_interval_us: 4 * MILLISECOND,
+            batch_bytes: 256 * 1024,
+            cluster_bytes_per_s: 400_000_000,
+            cluster_requests_per_s: 372_000,
+            cluster_window_bytes: 372 * MEBIBYTE,
+            lane_batches_per_s: 500,
+            max_queueing_delay_us: 400 * MILLISECOND,
+            verification_policy: VerificationPolicy::Adaptive,
+            spare_verifier_count: 2,
+            is_forwarding_enabled: true,
+            min_share_bytes_per_s: 3_000_000,
+            fetch_bytes_per_s: 12_000_000,
+            retention_us: 3 * SECOND,
+            retention_bytes: 256 * MEBIBYTE,
+        }
+    }
+}
+
+/// The limits of one lane. A *weight* is an estimate of memory in bytes. A *cost* is the time that
+/// a lane running at its rate limits needs for some traffic.
+pub(crate) struct Limits {
+    pub batch_bytes: usize,
+    /// The pending weight up to which an owner seals requests.
+    pub send_window: usize,
+    /// The pending weight up to which a receiver stores whatever the owner sends.
+    pub receive_window: usize,
+    /// The pending weight up to which a receiver stores proposed and vouched batches.
+    pub fetch_window: usize,
+    bytes_per_s: u64,
+    requests_per_s: u64,
+    min_batch_cost: Nanos,
+}
+
+impl Limits {
+    pub fn new(config: &MempoolConfig, lane_count: usize) -> Self {
+        let send_window = (config.cluster_window_bytes / lane_count).max(MAX_BATCH_BYTES);
+        Self {
+            // The margin holds the request that crosses the limit, the header and the controls.
+            batch_bytes: config.batch_bytes.clamp(1, MAX_BATCH_BYTES - 3 * MAX_REQUEST_BYTES),
+            send_window,
+            receive_window: send_window.saturating_mul(3) / 2,
+            fetch_window: send_window.saturating_mul(3),
+            bytes_per_s: config.cluster_bytes_per_s / lane_count as u64,
+            requests_per_s: config.cluster_requests_per_s / lane_count as u64,
+            min_batch_cost: compute_cost(1, config.lane_batches_per_s),
+        }
+    }
+
+    pub fn compute_payload_cost(&self, byte_count: usize, request_count: usize) -> Nanos {
+        compute_cost(byte_count, self.bytes_per_s)
+            .max(compute_cost(request_count, self.requests_per_s))
+    }
+
+    pub fn compute_requests_cost(&self, requests: &[Request]) -> Nanos {
+        let byte_count = requests.iter().map(|request| request.get_bytes().len()).sum();
+        self.compute_payload_cost(byte_count, requests.len())
+    }
+
+    pub fn compute_batch_cost(&self, batch: &Batch) -> Nanos {
+        self.compute_payload_cost(batch.get_bytes().len(), batch.requests.len())
+            .max(self.min_batch_cost)
+    }
+}
+
+pub(crate) fn compute_request_weight(request: &Request) -> usize {
+    request.get_bytes().len() + size_of::<Request>()
+}
+
+pub(crate) fn compute_batch_weight(batch: &Batch) -> usize {
+    batch.get_bytes().len() + batch.requests.len() * size_of::<Request>() + BATCH_OVERHEAD_BYTES
+}

@@ -1,0 +1,78 @@
+//! The state that all parts of the mempool share.
+
+use std::sync::Arc;
+
+use wulan_types::{Batch, Environment, Keyring, Micros, Recipients, ReplicaId};
+
+use crate::ack_queue::AckQueue;
+use crate::config::Limits;
+use crate::timing::Timing;
+use crate::{MempoolConfig, Message, Output};
+
+pub struct Context {
+    /// The newest time that the driver has passed in.
+    pub now: Micros,
+    pub keyring: Keyring,
+    pub quorum: usize,
+    pub weak_quorum: usize,
+    pub config: MempoolConfig,
+    pub limits: Limits,
+    pub timing: Timing,
+    pub environment: Environment,
+    pub ack_queue: AckQueue,
+    /// Held batches that have become vouched since the previous poll.
+    pub vouched_batches: Vec<Arc<Batch>>,
+    pub outputs: Vec<Output>,
+}
+
+impl Context {
+    pub fn new(keyring: Keyring, config: MempoolConfig) -> Self {
+        let committee = &keyring.committee;
+        Self {
+            now: 0,
+            quorum: committee.get_quorum(),
+            weak_quorum: committee.get_weak_quorum(),
+            limits: Limits::new(&config, committee.get_size()),
+            timing: Timing::new(&config),
+            environment: Environment::default(),
+            ack_queue: AckQueue::default(),
+            vouched_batches: Vec::new(),
+            outputs: Vec::new(),
+            keyring,
+            config,
+        }
+    }
+
+    pub fn set_time(&mut self, now: Micros) {
+        self.now = self.now.max(now);
+    }
+
+    pub fn get_replica_count(&self) -> usize {
+        self.keyring.committee.get_size()
+    }
+
+    pub fn is_peer(&self, id: ReplicaId) -> bool {
+        id != self.keyring.own_id && usize::from(id) < self.get_replica_count()
+    }
+
+    /// A link that has not been measured yet counts as connected.
+    pub fn is_connected(&self, peer: ReplicaId) -> bool {
+        self.environment.links.get(usize::from(peer)).is_none_or(|link| link.is_connected)
+    }
+
+    /// Returns the round trip to `peer` on a scale so coarse that jitter does not order peers.
+    /// Class 0 reaches to just above the nearest peer, and each further class doubles the limit.
+    pub fn get_distance_class(&self, peer: ReplicaId) -> u32 {
+        (self.environment.get_round_trip(peer) / self.timing.near_round_trip)
+            .checked_ilog2()
+            .map_or(0, |log| log + 1)
+    }
+
+    pub fn send_message(&mut self, peer: ReplicaId, message: Message) {
+        self.outputs.push(Output::Send { to: Recipients::One(peer), message });
+    }
+
+    pub fn send_batch(&mut self, peer: ReplicaId, batch: Arc<Batch>) {
+        self.outputs.push(Output::SendBatch { to: Recipients::One(peer), batch });
+    }
+}

@@ -1,0 +1,335 @@
+//! One lane's pending batches and the acks for them.
+//!
+//! A batch is *vouched* once a correct replica is known to have acked it, and *certified* once a
+//! quorum has. A lying owner can fork its lane, so batches are keyed by position and digest.
+
+mod missing;
+mod ordering;
+mod pipeline;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use fixedbitset::FixedBitSet;
+use wulan_types::{
+    Batch, BatchHeader, BatchId, Digest, Evidence, MILLISECOND, Micros, ReplicaId, SECOND, Signed,
+    Tip,
+};
+
+pub use self::missing::{MissingBatch, Need};
+pub use self::ordering::OrderingState;
+pub use self::pipeline::{Durability, Validity};
+use crate::config::compute_batch_weight;
+use crate::context::Context;
+use crate::rate::Throttle;
+use crate::{LaneProgress, Output};
+
+/// How many forks of one position the owner can make a receiver store.
+const MAX_UNSOLICITED_FORKS: usize = 2;
+/// How far above the executed position an unsolicited batch may be.
+const MAX_POSITION_DISTANCE: u64 = 1 << 17;
+/// How far a lane may run ahead of its rate limits, such as after a network outage.
+const RECEIVE_BURST: Micros = SECOND;
+/// The pauses between checks of evidence, after a failed and after a successful one.
+const INVALID_EVIDENCE_INTERVAL: Micros = 100 * MILLISECOND;
+const VALID_EVIDENCE_INTERVAL: Micros = 2 * SECOND;
+
+/// A pending batch in memory.
+pub struct HeldBatch {
+    pub batch: Arc<Batch>,
+    pub acks: FixedBitSet,
+    pub durability: Durability,
+    pub validity: Validity,
+    pub is_vouched: bool,
+    pub is_acked: bool,
+    /// Whether it has passed the rate limits, as have all its pending ancestors.
+    is_admitted: bool,
+    /// Whether a vote waits for it.
+    is_awaited: bool,
+    /// When to verify it even if this replica is not assigned to the lane.
+    verify_at: Micros,
+}
+
+pub struct Lane {
+    pub owner: ReplicaId,
+    pub executed: Tip,
+    pub is_closed: bool,
+    pub batches: BTreeMap<Tip, HeldBatch>,
+    pub missing: BTreeMap<Tip, MissingBatch>,
+    pub ordering: OrderingState,
+    pub pending_weight: usize,
+    pub pending_request_count: usize,
+    pub newest_header: Option<Signed<BatchHeader>>,
+    /// Whether the owner has asked this replica to verify its batches.
+    pub is_assigned: bool,
+    /// When [`Self::process_batches`] has work.
+    pub process_at: Micros,
+    /// When a missing batch is next due to be fetched.
+    pub fetch_at: Micros,
+    /// Until when the owner is expected to withhold batches, so that fetches start at once.
+    pub withholding_until: Micros,
+    unacked: BTreeSet<Tip>,
+    /// Each peer's newest acks for missing batches. Their number bounds `missing`.
+    unresolved_acks: Vec<VecDeque<Tip>>,
+    throttle: Throttle,
+    evidence_check_at: Micros,
+    /// The executed position at the previous repetition of acks.
+    refreshed_position: u64,
+}
+
+pub fn get_parent_tip(batch: &Batch) -> Tip {
+    Tip { position: batch.id.position.saturating_sub(1), digest: batch.header.value.parent }
+}
+
+pub fn has_payload(batch: &Batch) -> bool {
+    !batch.requests.is_empty() || !batch.controls.is_empty()
+}
+
+/// Returns the keys of all forks at positions `first` to `last`. Requires `first <= last`.
+pub fn get_tip_range(first: u64, last: u64) -> RangeInclusive<Tip> {
+    Tip { position: first, digest: Digest([0; 32]) }..=Tip {
+        position: last,
+        digest: Digest([u8::MAX; 32]),
+    }
+}
+
+impl Lane {
+    pub fn new(owner: ReplicaId, replica_count: usize, progress: LaneProgress) -> Self {
+        Self {
+            owner,
+            executed: progress.executed,
+            is_closed: progress.is_closed,
+            batches: BTreeMap::new(),
+            missing: BTreeMap::new(),
+            ordering: OrderingState::new(progress.executed.position),
+            pending_weight: 0,
+            pending_request_count: 0,
+            newest_header: None,
+            is_assigned: true,
+            process_at: Micros::MAX,
+            fetch_at: Micros::MAX,
+            withholding_until: 0,
+            unacked: BTreeSet::new(),
+            unresolved_acks: vec![VecDeque::new(); replica_count],
+            throttle: Throttle::new(RECEIVE_BURST),
+            evidence_check_at: 0,
+            refreshed_position: progress.executed.position,
+        }
+    }
+
+    pub fn get_batch_id(&self, tip: Tip) -> BatchId {
+        BatchId { lane: self.owner, position: tip.position, digest: tip.digest }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.pending_weight + self.missing.len() * size_of::<(Tip, MissingBatch)>()
+    }
+
+    pub fn is_pending(&self, tip: Tip) -> bool {
+        tip.position > self.executed.position
+    }
+
+    /// Lists the held batches at `position`.
+    pub fn list_forks(&self, position: u64) -> impl Iterator<Item = &HeldBatch> {
+        self.batches.range(get_tip_range(position, position)).map(|(_, held)| held)
+    }
+
+    /// Returns whether the limits allow storing the pending batch `tip`.
+    pub fn has_room(&self, context: &Context, tip: Tip, need: Option<Need>) -> bool {
+        let distance = tip.position.saturating_sub(self.executed.position);
+        match need {
+            Some(Need::Committed) => true,
+            // Whatever else fills the window, the lane must be able to advance.
+            Some(Need::Vouched) if distance == 1 => true,
+            Some(Need::Vouched | Need::Proposed) => {
+                self.pending_weight < context.limits.fetch_window
+            }
+            Some(Need::Announced) | None => {
+                self.pending_weight < context.limits.receive_window
+                    && distance <= MAX_POSITION_DISTANCE
+                    && self.list_forks(tip.position).count() < MAX_UNSOLICITED_FORKS
+            }
+        }
+    }
+
+    /// Stores a batch, whatever the limits. Returns `None` if it is not pending.
+    pub fn insert_batch(
+        &mut self,
+        context: &mut Context,
+        batch: Arc<Batch>,
+    ) -> Option<&mut HeldBatch> {
+        let tip = batch.id.get_tip();
+        if self.is_pending(tip) && !self.batches.contains_key(&tip) {
+            let parent = get_parent_tip(&batch);
+            self.store_batch(context, batch);
+            self.resolve_missing(context, tip, parent);
+        }
+        self.batches.get_mut(&tip)
+    }
+
+    fn store_batch(&mut self, context: &Context, batch: Arc<Batch>) {
+        let tip = batch.id.get_tip();
+        self.pending_weight += compute_batch_weight(&batch);
+        self.pending_request_count += batch.requests.len();
+        if self.newest_header.as_ref().is_none_or(|header| header.value.position < tip.position) {
+            self.newest_header = Some(batch.header.clone());
+        }
+        let held = HeldBatch {
+            batch,
+            acks: FixedBitSet::with_capacity(context.get_replica_count()),
+            durability: Durability::Volatile,
+            validity: Validity::Unknown,
+            is_vouched: false,
+            is_acked: false,
+            is_admitted: false,
+            is_awaited: false,
+            verify_at: Micros::MAX,
+        };
+        self.batches.insert(tip, held);
+        self.unacked.insert(tip);
+        self.process_at = 0;
+    }
+
+    /// Outputs evidence if `batch` conflicts with a held batch or with `executed_batch`.
+    pub fn detect_fork(
+        &mut self,
+        context: &mut Context,
+        batch: &Batch,
+        executed_batch: Option<&Arc<Batch>>,
+    ) {
+        if context.now < self.evidence_check_at {
+            return;
+        }
+        let rivals = self.list_forks(batch.id.position).map(|held| &held.batch);
+        let rival =
+            rivals.chain(executed_batch).find(|rival| rival.header.value != batch.header.value);
+        let Some(rival_header) = rival.map(|rival| rival.header.clone()) else { return };
+        let evidence = Evidence::Batches(rival_header, batch.header.clone());
+        if evidence.verify_conflict(&context.keyring.committee) {
+            context.outputs.push(Output::Evidence(evidence));
+            self.ordering.withdraw_optimism(context.now);
+            self.evidence_check_at = context.now + VALID_EVIDENCE_INTERVAL;
+        } else {
+            self.evidence_check_at = context.now + INVALID_EVIDENCE_INTERVAL;
+        }
+    }
+
+    /// Counts the ack of member `acker` for `tip` and its ancestors. The walk ends at the first
+    /// batch that already has this ack, so it takes one step for each batch and acker.
+    pub fn record_ack(&mut self, context: &mut Context, acker: ReplicaId, mut tip: Tip) {
+        while self.is_pending(tip) {
+            let Some(held) = self.batches.get_mut(&tip) else {
+                return self.record_missing_ack(context, acker, tip);
+            };
+            if held.acks.put(usize::from(acker)) {
+                return;
+            }
+            let ack_count = held.acks.count_ones(..);
+            let parent = get_parent_tip(&held.batch);
+            if ack_count == context.weak_quorum {
+                self.mark_vouched(context, tip);
+            }
+            if ack_count == context.quorum {
+                self.ordering.record_certified(context.now, tip);
+            }
+            tip = parent;
+        }
+    }
+
+    /// Records that `tip` and its ancestors need no verification, and fetches the missing ones.
+    pub fn mark_vouched(&mut self, context: &mut Context, mut tip: Tip) {
+        while self.is_pending(tip) {
+            let Some(held) = self.batches.get_mut(&tip) else {
+                return self.require_batch(context, tip, Need::Vouched);
+            };
+            if std::mem::replace(&mut held.is_vouched, true) {
+                return;
+            }
+            if !held.is_acked {
+                self.process_at = 0;
+            }
+            context.vouched_batches.push(held.batch.clone());
+            tip = get_parent_tip(&held.batch);
+        }
+    }
+
+    /// Returns whether a vote may cover `tip`.
+    pub fn is_available(&self, tip: Tip) -> bool {
+        !self.is_pending(tip)
+            || self.batches.get(&tip).is_some_and(|held| held.is_acked || held.is_vouched)
+            || self.get_need(tip) >= Some(Need::Vouched)
+    }
+
+    /// Appends the chain from `tip` down to `above_position` + 1, or returns its highest missing batch.
+    pub fn collect_chain(
+        &self,
+        mut tip: Tip,
+        above_position: u64,
+        chain: &mut Vec<Arc<Batch>>,
+    ) -> Result<(), Tip> {
+        let start = chain.len();
+        while tip.position > above_position {
+            let held = self.batches.get(&tip).ok_or(tip)?;
+            chain.push(held.batch.clone());
+            tip = get_parent_tip(&held.batch);
+        }
+        chain[start..].reverse();
+        Ok(())
+    }
+
+    /// Returns the end of the held chain above the executed position. A lane that is known to have
+    /// forked reports none of it, because the held fork may not be the committed one.
+    pub fn get_held_position(&self) -> u64 {
+        let mut end = self.executed;
+        for (&tip, held) in &self.batches {
+            if tip.position == end.position {
+                return self.executed.position;
+            }
+            let is_first = end == self.executed && tip.position - 1 == end.position;
+            if !is_first && get_parent_tip(&held.batch) != end {
+                break;
+            }
+            end = tip;
+        }
+        let mut rivals = self.missing.range(get_tip_range(0, end.position));
+        let has_rival = rivals.any(|(_, missing)| missing.need >= Some(Need::Vouched));
+        if has_rival { self.executed.position } else { end.position }
+    }
+
+    /// Moves the executed prefix, and returns the batches that are no longer pending.
+    pub fn advance_prefix(&mut self, progress: LaneProgress) -> Vec<HeldBatch> {
+        let position = progress.executed.position;
+        if position < self.executed.position
+            || (progress.executed == self.executed && progress.is_closed == self.is_closed)
+        {
+            return Vec::new();
+        }
+        self.executed = progress.executed;
+        self.is_closed = progress.is_closed;
+        self.ordering.advance_prefix(position);
+        self.process_at = 0;
+        let range = get_tip_range(0, position);
+        self.missing.extract_if(range.clone(), |_, _| true).for_each(drop);
+        self.unacked.extract_if(range.clone(), |_| true).for_each(drop);
+        let removed: Vec<_> =
+            self.batches.extract_if(range, |_, _| true).map(|(_, held)| held).collect();
+        for held in &removed {
+            self.pending_weight -= compute_batch_weight(&held.batch);
+            self.pending_request_count -= held.batch.requests.len();
+        }
+        removed
+    }
+
+    /// Returns whether a batch above `above_position`, up to `tip`, may hold requests or controls.
+    pub fn covers_payload(&self, above_position: u64, tip: Tip) -> bool {
+        let mut next = tip;
+        while next.position > above_position {
+            match self.batches.get(&next) {
+                Some(held) if !has_payload(&held.batch) => next = get_parent_tip(&held.batch),
+                _ => return true,
+            }
+        }
+        false
+    }
+}

@@ -1,0 +1,175 @@
+//! Batches that are known by digest but not held.
+
+use fixedbitset::FixedBitSet;
+use wulan_types::{Micros, ReplicaId, Tip};
+
+use super::{Lane, get_tip_range};
+use crate::context::Context;
+
+/// How many acks for missing batches are kept for each lane and peer.
+const MAX_UNRESOLVED_ACKS: usize = 128;
+
+/// Why a missing batch is needed. A greater need overrides more limits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// Its owner has acked it or has sent its child.
+    Announced,
+    /// A vote waits for it.
+    Proposed,
+    /// A correct replica has acked it.
+    Vouched,
+    /// Execution waits for it.
+    Committed,
+}
+
+pub struct MissingBatch {
+    pub acks: FixedBitSet,
+    pub need: Option<Need>,
+    pub has_child: bool,
+    pub fetch_at: Micros,
+    pub attempt_count: u32,
+    /// The peers asked in the newest attempt.
+    pub sources: Vec<ReplicaId>,
+}
+
+impl MissingBatch {
+    /// Returns whether only a proposal, if anything, names this batch.
+    pub fn is_unreferenced(&self) -> bool {
+        self.acks.is_clear() && !self.has_child && self.need != Some(Need::Committed)
+    }
+}
+
+impl Lane {
+    pub fn get_need(&self, tip: Tip) -> Option<Need> {
+        self.missing.get(&tip)?.need
+    }
+
+    pub fn list_due_tips(&self, now: Micros) -> Vec<Tip> {
+        self.missing
+            .iter()
+            .filter(|(_, entry)| entry.fetch_at <= now)
+            .map(|(&tip, _)| tip)
+            .collect()
+    }
+
+    fn track_missing(&mut self, context: &Context, tip: Tip) -> &mut MissingBatch {
+        self.missing.entry(tip).or_insert_with(|| MissingBatch {
+            acks: FixedBitSet::with_capacity(context.get_replica_count()),
+            need: None,
+            has_child: false,
+            fetch_at: Micros::MAX,
+            attempt_count: 0,
+            sources: Vec::new(),
+        })
+    }
+
+    /// Schedules a fetch of `tip`, which is not held, unless an equal need already has.
+    pub fn require_batch(&mut self, context: &Context, tip: Tip, need: Need) {
+        if !self.is_pending(tip) {
+            return;
+        }
+        let timing = &context.timing;
+        let delay = if need == Need::Announced {
+            // The transport's own retransmission is faster than a fetch from the owner.
+            timing.get_fetch_timeout(1)
+        } else if context.now < self.withholding_until {
+            0
+        } else {
+            timing.get_fetch_delay()
+        };
+        let missing = self.track_missing(context, tip);
+        if missing.need >= Some(need) {
+            return;
+        }
+        // A fetch that went only to the owner says nothing about the ackers.
+        if missing.attempt_count == 0 || missing.need == Some(Need::Announced) {
+            missing.fetch_at = missing.fetch_at.min(context.now + delay);
+            missing.attempt_count = 0;
+        }
+        missing.need = Some(need);
+        let fetch_at = missing.fetch_at;
+        self.fetch_at = self.fetch_at.min(fetch_at);
+    }
+
+    pub(super) fn record_missing_ack(&mut self, context: &Context, acker: ReplicaId, tip: Tip) {
+        let missing = self.track_missing(context, tip);
+        if missing.acks.put(usize::from(acker)) {
+            return;
+        }
+        let ack_count = missing.acks.count_ones(..);
+        if ack_count >= context.weak_quorum {
+            self.require_batch(context, tip, Need::Vouched);
+        } else if acker == self.owner {
+            self.require_batch(context, tip, Need::Announced);
+        }
+        if ack_count == context.quorum {
+            self.ordering.record_certified(context.now, tip);
+        }
+        let unresolved = &mut self.unresolved_acks[usize::from(acker)];
+        unresolved.push_back(tip);
+        if unresolved.len() > MAX_UNRESOLVED_ACKS
+            && let Some(oldest) = unresolved.pop_front()
+        {
+            self.forget_missing_ack(acker, oldest);
+        }
+    }
+
+    fn forget_missing_ack(&mut self, acker: ReplicaId, tip: Tip) {
+        // The acks of a held child are not repeated, so its parent keeps them.
+        if let Some(missing) = self.missing.get_mut(&tip).filter(|missing| !missing.has_child) {
+            missing.acks.set(usize::from(acker), false);
+            if missing.is_unreferenced() {
+                self.missing.remove(&tip);
+            }
+        }
+    }
+
+    /// Passes what was known about the newly held batch `tip` on to it and to its `parent`.
+    pub(super) fn resolve_missing(&mut self, context: &mut Context, tip: Tip, parent: Tip) {
+        let resolved = self.missing.remove(&tip);
+        let need = resolved.as_ref().and_then(|missing| missing.need).unwrap_or(Need::Announced);
+        if self.is_pending(parent) && !self.batches.contains_key(&parent) {
+            self.track_missing(context, parent).has_child = true;
+            self.require_batch(context, parent, need);
+            if let Some(resolved) = &resolved {
+                self.inherit_fetch(resolved, parent);
+            }
+        } else if need == Need::Proposed {
+            self.await_tip(context, parent);
+        }
+        if need >= Need::Vouched {
+            self.mark_vouched(context, tip);
+        }
+        for acker in resolved.iter().flat_map(|missing| missing.acks.ones()) {
+            self.record_ack(context, acker as ReplicaId, tip);
+        }
+    }
+
+    /// Leaves `parent` to the fetch of its child, whose response may still be arriving.
+    fn inherit_fetch(&mut self, child: &MissingBatch, parent: Tip) {
+        if child.sources.is_empty() {
+            return;
+        }
+        if let Some(missing) =
+            self.missing.get_mut(&parent).filter(|entry| entry.sources.is_empty())
+        {
+            missing.fetch_at = missing.fetch_at.max(child.fetch_at);
+            missing.sources.clone_from(&child.sources);
+        }
+    }
+
+    /// Returns the position above which a fetch of the missing batch `tip` needs its ancestors.
+    pub fn find_fetch_floor(&self, tip: Tip, need: Need) -> u64 {
+        let executed = self.executed.position;
+        if self.list_forks(tip.position).next().is_some() {
+            // The held batches below probably belong to the other fork as well.
+            return executed;
+        }
+        let below = get_tip_range(0, tip.position - 1);
+        let held = self.batches.range(below.clone()).next_back().map(|(tip, _)| tip.position);
+        let mut missing = self.missing.range(below).rev();
+        let fetched_separately =
+            missing.find(|(_, entry)| entry.need >= Some(need.min(Need::Vouched)));
+        held.max(fetched_separately.map(|(tip, _)| tip.position)).unwrap_or(executed)
+    }
+}

@@ -1,0 +1,65 @@
+//! Disseminates requests in one hash chain of batches for each replica, so that consensus orders
+//! only the chains' tips. `docs/lanes.md` describes the rules.
+//!
+//! [`Mempool`] does no I/O. Its driver feeds it events, calls [`Mempool::poll`] at the end of each
+//! turn, and carries out the [`Output`]s.
+
+mod ack_queue;
+mod config;
+mod congestion;
+mod context;
+mod fetcher;
+mod forwarder;
+mod lane;
+mod mempool;
+mod message;
+mod producer;
+mod rate;
+mod recent_batches;
+mod request_index;
+mod timing;
+mod verification;
+
+use std::sync::Arc;
+
+use wulan_types::{Batch, Evidence, Observation, Recipients, ReplicaId, Request, Tip};
+
+pub use config::{MempoolConfig, VerificationPolicy};
+pub use mempool::Mempool;
+pub use message::{FetchRange, Message};
+
+/// The state of one lane after the replica's executed prefix.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct LaneProgress {
+    pub executed: Tip,
+    pub is_closed: bool,
+}
+
+/// What the mempool asks of its driver.
+#[derive(Debug, Clone)]
+#[expect(clippy::large_enum_variant, reason = "outputs live for one turn")]
+pub enum Output {
+    /// Everything that the message promises is already synced.
+    Send {
+        to: Recipients,
+        message: Message,
+    },
+    SendBatch {
+        to: Recipients,
+        batch: Arc<Batch>,
+    },
+    /// Answered by [`Mempool::handle_batch_synced`].
+    Persist(Arc<Batch>),
+    /// Answered by [`Mempool::handle_batch_verified`].
+    Verify(Arc<Batch>),
+    /// Answered by [`Mempool::handle_forward_verified`] with the valid requests.
+    VerifyForward {
+        from: ReplicaId,
+        requests: Vec<Request>,
+    },
+    /// An own batch was just created.
+    Sealed(Arc<Batch>),
+    /// Verified proof that a lane has forked.
+    Evidence(Evidence),
+    Observation(Observation),
+}

@@ -1,0 +1,184 @@
+//! What consensus and execution ask of the lanes.
+
+use std::sync::Arc;
+
+use wulan_types::{Batch, Cut, Micros, Observation, Tip, TipMode};
+
+use super::Mempool;
+use crate::lane::{Durability, Lane, Need};
+use crate::{LaneProgress, Output};
+
+impl Mempool {
+    /// Returns one tip for each lane. A lane with nothing pending gets the default tip, which
+    /// advances for no voter, however far its prefix lags.
+    pub fn get_proposal_tips(&mut self, now: Micros, mode: TipMode) -> Vec<Tip> {
+        self.context.set_time(now);
+        let now = self.context.now;
+        let choose_tip = |lane: &Lane| {
+            let certified = now
+                .checked_sub(self.get_lane_delay(lane))
+                .and_then(|time| lane.ordering.find_certified_tip(time));
+            let optimistic =
+                lane.ordering.find_optimistic_tip(now).filter(|_| mode == TipMode::Optimistic);
+            // At equal positions the certified fork wins.
+            let highest = optimistic.into_iter().chain(certified).max_by_key(|tip| tip.position);
+            highest.filter(|&tip| lane.is_pending(tip) && !lane.is_closed).unwrap_or_default()
+        };
+        self.lanes.iter().map(choose_tip).collect()
+    }
+
+    /// Returns how long a correct leader holds back the certified tips of `lane`.
+    fn get_lane_delay(&self, lane: &Lane) -> Micros {
+        if lane.ordering.is_delayed { self.context.timing.get_fetch_duration() } else { 0 }
+    }
+
+    /// Returns whether `tips` cover requests or controls that no noted proposal covers.
+    pub fn has_unproposed_payload(&self, tips: &[Tip]) -> bool {
+        self.lanes
+            .iter()
+            .zip(tips)
+            .any(|(lane, &tip)| lane.covers_payload(lane.ordering.proposed_position, tip))
+    }
+
+    /// Returns whether this replica may vote for `cut`. If not, it fetches what is missing.
+    pub fn check_cut(&mut self, now: Micros, cut: &Cut) -> bool {
+        self.context.set_time(now);
+        if cut.tips.len() != self.lanes.len() {
+            return cut.tips.is_empty();
+        }
+        let mut is_available = true;
+        for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
+            if !lane.is_available(tip) {
+                lane.await_tip(&mut self.context, tip);
+                is_available = false;
+            }
+        }
+        is_available
+    }
+
+    /// Notes an accepted proposal.
+    pub fn note_proposed(&mut self, now: Micros, cut: &Cut) {
+        self.context.set_time(now);
+        for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
+            let is_known = lane.is_available(tip) || lane.batches.contains_key(&tip);
+            if let Some(delay_us) = lane.ordering.record_proposal(self.context.now, tip, is_known) {
+                let observation = Observation::LaneDelay { lane: lane.owner, delay_us };
+                self.context.outputs.push(Output::Observation(observation));
+            }
+        }
+    }
+
+    /// Stops the censorship timers for the positions that `cut` covers.
+    pub fn note_committed(&mut self, cut: &Cut) {
+        for (lane, tip) in self.lanes.iter_mut().zip(&cut.tips) {
+            lane.ordering.record_commit(tip.position);
+        }
+    }
+
+    /// Forgets all noted cuts, because the end of an epoch may have voided them. The censorship
+    /// timers of the tips that they covered restart.
+    pub fn forget_unexecuted_cuts(&mut self, now: Micros) {
+        self.context.set_time(now);
+        for lane in &mut self.lanes {
+            lane.ordering.forget_cuts(self.context.now, lane.executed.position);
+        }
+    }
+
+    /// Returns when the oldest certified tip that no committed cut covers became due for proposal.
+    pub fn get_oldest_uncommitted_at(&self) -> Option<Micros> {
+        self.find_oldest_due_at(|lane| {
+            lane.ordering
+                .list_certified_above(lane.ordering.committed_position)
+                .next()
+                .map(|entry| entry.due_at)
+        })
+    }
+
+    /// Returns when the oldest certified tip with requests or controls that no proposal covers
+    /// became due for proposal.
+    pub fn get_oldest_unproposed_at(&self) -> Option<Micros> {
+        self.find_oldest_due_at(|lane| {
+            let mut previous_position = lane.ordering.proposed_position;
+            let mut certified = lane.ordering.list_certified_above(previous_position);
+            let oldest = certified.find(|entry| {
+                let above_position = std::mem::replace(&mut previous_position, entry.tip.position);
+                lane.batches.contains_key(&entry.tip)
+                    && lane.covers_payload(above_position, entry.tip)
+            });
+            oldest.map(|entry| entry.due_at)
+        })
+    }
+
+    fn find_oldest_due_at(&self, find_in_lane: impl Fn(&Lane) -> Option<Micros>) -> Option<Micros> {
+        let open_lanes = self.lanes.iter().filter(|lane| !lane.is_closed);
+        let due_times =
+            open_lanes.filter_map(|lane| Some(find_in_lane(lane)? + self.get_lane_delay(lane)));
+        due_times.filter(|&due_at| due_at <= self.context.now).min()
+    }
+
+    /// Returns the chains from the tips of `cut` down to just above `executed`, by lane and then by
+    /// position. Each returned batch has had its [`Output::Persist`], or was restored.
+    ///
+    /// Returns `None` if a batch is missing, and then fetches it if `is_committed`.
+    pub fn collect_batches(
+        &mut self,
+        now: Micros,
+        cut: &Cut,
+        executed: &[Tip],
+        is_committed: bool,
+    ) -> Option<Vec<Arc<Batch>>> {
+        self.context.set_time(now);
+        let mut batches = Vec::new();
+        let mut is_complete = true;
+        for ((lane, &tip), executed) in self.lanes.iter_mut().zip(&cut.tips).zip(executed) {
+            if let Err(missing) = lane.collect_chain(tip, executed.position, &mut batches) {
+                is_complete = false;
+                if is_committed {
+                    lane.require_batch(&self.context, missing, Need::Committed);
+                }
+            }
+        }
+        if !is_complete {
+            return None;
+        }
+        for batch in &batches {
+            let lane = &mut self.lanes[usize::from(batch.id.lane)];
+            if let Some(held) = lane.batches.get_mut(&batch.id.get_tip()) {
+                held.start_write(&mut self.context);
+            }
+        }
+        Some(batches)
+    }
+
+    /// Returns, for each lane, the position up to which one unbroken chain is held or executed.
+    pub fn get_held_positions(&self) -> Vec<u64> {
+        self.lanes.iter().map(Lane::get_held_position).collect()
+    }
+
+    /// Moves the executed prefix, after a block or by any distance after a snapshot.
+    pub fn advance_lanes(&mut self, now: Micros, progress: &[LaneProgress]) {
+        self.context.set_time(now);
+        let context = &self.context;
+        for (lane, &progress) in self.lanes.iter_mut().zip(progress) {
+            let previous_weight = lane.pending_weight;
+            for held in lane.advance_prefix(progress) {
+                // Every executed batch has a log record. Others are forks or junk.
+                if held.durability == Durability::Volatile {
+                    continue;
+                }
+                if !held.is_vouched {
+                    self.forwarder.record_batch(context, &held.batch);
+                }
+                self.executed_batches.insert_batch(context.now, held.batch);
+            }
+            if lane.owner == context.keyring.own_id {
+                self.producer.advance_prefix(
+                    context,
+                    lane.executed,
+                    previous_weight - lane.pending_weight,
+                );
+            }
+        }
+        self.executed_batches.evict_expired(context.now, context.config.retention_us);
+    }
+}

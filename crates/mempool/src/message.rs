@@ -1,0 +1,41 @@
+//! Messages between mempools. Batches travel beside them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{BatchId, ReplicaId, Request};
+
+/// A message on an authenticated link. Loss, duplication and reordering cost only time.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Acks {
+        /// Each ack also counts for the ancestors of its batch.
+        acks: Vec<BatchId>,
+        /// The peers that the sender asks to verify its own batches at once.
+        verifiers: Vec<ReplicaId>,
+        /// Whether the sender's lane has room for forwarded requests.
+        accepts_forwards: bool,
+    },
+    Fetch(Vec<FetchRange>),
+    /// Asks the receiver to put `requests` in its lane.
+    Forward {
+        sequence_number: u64,
+        requests: Vec<Request>,
+    },
+    /// The receiver of a forward had no room for it.
+    Decline {
+        sequence_number: u64,
+    },
+}
+
+impl Message {
+    /// Returns whether the message carries payloads.
+    pub fn is_bulky(&self) -> bool {
+        matches!(self, Self::Forward { .. })
+    }
+}
+
+/// Asks for the batch `tip` and its ancestors at positions greater than `above_position`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FetchRange {
+    pub tip: BatchId,
+    pub above_position: u64,
+}

@@ -1,0 +1,209 @@
+//! Seals the replica's own batches.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use wulan_types::{Batch, Control, MAX_BATCH_CONTROLS, MILLISECOND, Micros, Request, SECOND, Tip};
+
+use crate::Output;
+use crate::config::compute_request_weight;
+use crate::congestion::CongestionControl;
+use crate::context::Context;
+use crate::lane::{Lane, Validity};
+use crate::rate::{NANOS_PER_MICRO, Throttle};
+
+const SEND_BURST: Micros = 100 * MILLISECOND;
+/// The longest that a request waits for the lane's rate limit, beyond the batch interval.
+const MAX_QUEUE_DELAY: Micros = 200 * MILLISECOND;
+const MAX_QUEUED_CONTROLS: usize = 256;
+/// Heartbeats slow down once the oldest pending batch has this age, and go at this interval.
+/// They never stop before the window's reserve is used, so ledger time is current after a stall.
+const STALLED_HEARTBEAT_INTERVAL: Micros = 2 * SECOND;
+
+pub struct Producer {
+    pub is_producing: bool,
+    /// The newest batch that this replica has sealed, restored or executed in its own lane.
+    tip: Tip,
+    requests: VecDeque<Request>,
+    queued_weight: usize,
+    queued_bytes: usize,
+    has_forwarded_requests: bool,
+    controls: VecDeque<Control>,
+    /// The position and sealing time of each pending batch.
+    seal_times: VecDeque<(u64, Micros)>,
+    sealed_at: Option<Micros>,
+    heartbeat_at: Micros,
+    throttle: Throttle,
+    congestion: CongestionControl,
+}
+
+impl Producer {
+    pub fn new(tip: Tip) -> Self {
+        Self {
+            is_producing: false,
+            tip,
+            requests: VecDeque::new(),
+            queued_weight: 0,
+            queued_bytes: 0,
+            has_forwarded_requests: false,
+            controls: VecDeque::new(),
+            seal_times: VecDeque::new(),
+            sealed_at: None,
+            heartbeat_at: 0,
+            throttle: Throttle::new(SEND_BURST),
+            congestion: CongestionControl::default(),
+        }
+    }
+
+    pub fn get_tip(&self) -> Tip {
+        self.tip
+    }
+
+    pub fn raise_tip(&mut self, tip: Tip) {
+        if tip.position > self.tip.position {
+            self.tip = tip;
+        }
+    }
+
+    pub fn get_queued_count(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn get_queued_weight(&self) -> usize {
+        self.queued_weight
+    }
+
+    pub fn is_open(&self, context: &Context, lane: &Lane) -> bool {
+        self.is_producing && !lane.is_closed && !context.environment.is_disk_full
+    }
+
+    /// Returns whether the queue is shorter than `1 / divisor` of its limit.
+    pub fn is_queue_short(&self, context: &Context, divisor: u64) -> bool {
+        let cost = context.limits.compute_payload_cost(self.queued_bytes, self.requests.len());
+        cost / NANOS_PER_MICRO < context.timing.batch_interval + MAX_QUEUE_DELAY / divisor
+    }
+
+    /// Returns whether the lane can take a request of one of its own terminals.
+    pub fn has_room(&self, context: &Context, lane: &Lane) -> bool {
+        self.is_open(context, lane)
+            && lane.pending_weight + self.queued_weight < self.congestion.get_window(context)
+            && self.is_queue_short(context, 1)
+    }
+
+    /// Returns whether the lane can take forwarded requests, and still has room for its own.
+    pub fn has_spare_room(&self, context: &Context, lane: &Lane) -> bool {
+        self.is_open(context, lane)
+            && lane.pending_weight + self.queued_weight
+                < self.congestion.get_window(context) / 4 * 3
+            && self.is_queue_short(context, 8)
+    }
+
+    pub fn push_request(&mut self, request: Request, is_forwarded: bool) {
+        self.queued_weight += compute_request_weight(&request);
+        self.queued_bytes += request.get_bytes().len();
+        self.has_forwarded_requests |= is_forwarded;
+        self.requests.push_back(request);
+    }
+
+    /// Queues a control. The oldest gives way if the queue is full.
+    pub fn push_control(&mut self, control: Control) {
+        if self.controls.len() == MAX_QUEUED_CONTROLS {
+            self.controls.pop_front();
+        }
+        self.controls.push_back(control);
+    }
+
+    /// Notes that a block has executed own batches of `executed_weight`.
+    pub fn advance_prefix(&mut self, context: &Context, executed: Tip, executed_weight: usize) {
+        self.raise_tip(executed);
+        while self.seal_times.pop_front_if(|(position, _)| *position <= executed.position).is_some()
+        {
+        }
+        self.congestion.record_block(context, executed_weight, self.get_oldest_age(context.now));
+    }
+
+    fn get_oldest_age(&self, now: Micros) -> Micros {
+        self.seal_times.front().map_or(0, |&(_, sealed_at)| now.saturating_sub(sealed_at))
+    }
+
+    fn can_seal_requests(&self, context: &Context, lane: &Lane) -> bool {
+        !self.requests.is_empty() && lane.pending_weight < context.limits.send_window
+    }
+
+    /// Returns when the next batch is due, if nothing else happens.
+    pub fn get_deadline(&self, context: &Context, lane: &Lane) -> Micros {
+        // Controls and heartbeats have a reserve above the window.
+        let send_window = context.limits.send_window;
+        if !self.is_open(context, lane) || lane.pending_weight >= send_window + send_window / 4 {
+            return Micros::MAX;
+        }
+        let can_seal_requests = self.can_seal_requests(context, lane);
+        let due_at = if can_seal_requests && self.queued_bytes >= context.limits.batch_bytes {
+            0
+        } else if can_seal_requests || !self.controls.is_empty() {
+            // Forwarded requests have already spent a message delay.
+            let interval = context.timing.batch_interval >> u32::from(self.has_forwarded_requests);
+            self.sealed_at.map_or(0, |sealed_at| sealed_at + interval)
+        } else {
+            self.heartbeat_at
+        };
+        due_at.max(self.throttle.get_ready_at())
+    }
+
+    /// Seals every batch that is due.
+    pub fn seal_batches(&mut self, context: &mut Context, lane: &mut Lane) {
+        while self.get_deadline(context, lane) <= context.now {
+            self.seal_batch(context, lane);
+        }
+    }
+
+    fn seal_batch(&mut self, context: &mut Context, lane: &mut Lane) {
+        let now = context.now;
+        let requests = if self.can_seal_requests(context, lane) {
+            self.take_requests(context.limits.batch_bytes)
+        } else {
+            Vec::new()
+        };
+        let controls = self.controls.drain(..self.controls.len().min(MAX_BATCH_CONTROLS)).collect();
+        let timestamp = context.environment.get_unix_time(now);
+        let batch =
+            Arc::new(Batch::sign(&context.keyring, self.tip, timestamp, controls, requests));
+        self.tip = batch.id.get_tip();
+        self.seal_times.push_back((self.tip.position, now));
+        self.sealed_at = Some(now);
+        self.heartbeat_at = now + self.compute_heartbeat_delay(context, timestamp);
+        self.throttle.charge_cost(now, context.limits.compute_batch_cost(&batch));
+        context.outputs.push(Output::Sealed(batch.clone()));
+        if let Some(held) = lane.insert_batch(context, batch) {
+            held.validity = Validity::Valid;
+            held.start_write(context);
+        }
+    }
+
+    fn take_requests(&mut self, batch_bytes: usize) -> Vec<Request> {
+        let mut requests = Vec::with_capacity(self.requests.len().min(1024));
+        let mut byte_count = 0;
+        while byte_count < batch_bytes
+            && let Some(request) = self.requests.pop_front()
+        {
+            byte_count += request.get_bytes().len();
+            self.queued_weight -= compute_request_weight(&request);
+            requests.push(request);
+        }
+        self.queued_bytes -= byte_count;
+        self.has_forwarded_requests &= !self.requests.is_empty();
+        requests
+    }
+
+    /// Aligns heartbeats to Unix time, so that those of all lanes share one sync and one ack message.
+    fn compute_heartbeat_delay(&self, context: &Context, unix_time: Micros) -> Micros {
+        let mut interval = context.timing.heartbeat_interval;
+        if self.get_oldest_age(context.now)
+            > STALLED_HEARTBEAT_INTERVAL + context.timing.get_base_latency()
+        {
+            interval = interval.max(STALLED_HEARTBEAT_INTERVAL);
+        }
+        let delay = interval - unix_time % interval;
+        if delay < interval / 4 { delay + interval } else { delay }
+    }
+}

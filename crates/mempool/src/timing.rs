@@ -1,0 +1,102 @@
+//! Timeouts, derived from measured delays.
+
+use wulan_types::{Environment, MILLISECOND, Micros, SECOND};
+
+use crate::MempoolConfig;
+use crate::rate::update_average;
+
+const MAX_MEASURED_DELAY: Micros = 10 * SECOND;
+const NEAR_MARGIN: Micros = 10 * MILLISECOND;
+const SATURATED_CPU_PERMILLE: u16 = 750;
+/// Low enough that verifying every batch again does not saturate the CPU.
+const RELAXED_CPU_PERMILLE: u16 = 400;
+const MIN_SATURATION_DURATION: Micros = 2 * SECOND;
+
+#[derive(Default)]
+pub struct Timing {
+    /// The round trip within which a quorum answers.
+    pub round_trip: Micros,
+    /// Peers with a shorter round trip count as equally near. Never zero.
+    pub near_round_trip: Micros,
+    pub batch_interval: Micros,
+    pub heartbeat_interval: Micros,
+    pub is_cpu_saturated: bool,
+    saturated_until: Micros,
+    ack_interval: Micros,
+    sync_duration: Micros,
+    verification_duration: Micros,
+}
+
+impl Timing {
+    pub fn new(config: &MempoolConfig) -> Self {
+        Self {
+            near_round_trip: NEAR_MARGIN,
+            batch_interval: 5 * MILLISECOND,
+            heartbeat_interval: config.heartbeat_interval_us.clamp(MILLISECOND, 3_600 * SECOND),
+            ack_interval: config.ack_interval_us.min(SECOND),
+            ..Self::default()
+        }
+    }
+
+    pub fn set_environment(&mut self, now: Micros, environment: &Environment) {
+        self.round_trip = environment.get_quorum_round_trip().min(MAX_MEASURED_DELAY);
+        let round_trips = environment.links.iter().map(|link| link.round_trip_us);
+        let nearest = round_trips.filter(|&round_trip| round_trip > 0).min().unwrap_or(0);
+        self.near_round_trip = nearest.min(MAX_MEASURED_DELAY) * 3 / 2 + NEAR_MARGIN;
+        self.sync_duration = environment.sync_us.min(MAX_MEASURED_DELAY);
+        let threshold =
+            if self.is_cpu_saturated { RELAXED_CPU_PERMILLE } else { SATURATED_CPU_PERMILLE };
+        if environment.cpu_permille >= threshold {
+            self.saturated_until = now + MIN_SATURATION_DURATION;
+        }
+        self.is_cpu_saturated = now < self.saturated_until;
+    }
+
+    pub fn record_verification(&mut self, duration: Micros) {
+        update_average(&mut self.verification_duration, duration.min(SECOND));
+    }
+
+    pub fn get_ack_interval(&self) -> Micros {
+        self.ack_interval << u32::from(self.is_cpu_saturated)
+    }
+
+    /// Estimates how long a peer takes from receiving a batch to sending its ack.
+    pub fn get_ack_delay(&self) -> Micros {
+        self.sync_duration.max(self.verification_duration) + self.get_ack_interval()
+    }
+
+    /// Returns how long a replica that is not assigned to a batch waits for f + 1 acks.
+    pub fn get_verification_fallback(&self) -> Micros {
+        self.round_trip + 3 * self.get_ack_delay() + 10 * MILLISECOND
+    }
+
+    /// Returns how long a needed batch may still be on its way from its owner.
+    pub fn get_fetch_delay(&self) -> Micros {
+        self.round_trip / 8 + 2 * self.get_ack_delay()
+    }
+
+    /// Returns the time that one fetch is expected to take, up to the ack of its batch.
+    pub fn get_fetch_duration(&self) -> Micros {
+        self.round_trip + self.get_ack_delay()
+    }
+
+    pub fn get_fetch_timeout(&self, attempt_count: u32) -> Micros {
+        let back_off = (10 * MILLISECOND) << attempt_count.min(6);
+        self.round_trip * 3 / 2 + 2 * self.get_ack_delay() + back_off
+    }
+
+    /// Returns how soon after its proposal a tip is certified if no voter had to fetch it.
+    pub fn get_certification_timeout(&self) -> Micros {
+        self.round_trip * 3 / 2 + 4 * self.get_ack_delay() + 10 * MILLISECOND
+    }
+
+    /// Returns the time without progress after which a lane or a peer counts as silent.
+    pub fn get_silence_timeout(&self) -> Micros {
+        2 * self.heartbeat_interval + self.round_trip / 2 + 4 * self.get_ack_delay()
+    }
+
+    /// Returns an upper estimate of the time from sealing to execution without queueing.
+    pub fn get_base_latency(&self) -> Micros {
+        4 * self.round_trip + 50 * MILLISECOND
+    }
+}

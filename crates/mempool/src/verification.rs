@@ -1,0 +1,59 @@
+//! Assigns the peers that verify the own lane's batches at once.
+
+use wulan_types::{Micros, ReplicaId};
+
+use crate::VerificationPolicy;
+use crate::context::Context;
+
+pub struct VerifierAssignment {
+    /// When each peer last acked a pending batch of the own lane.
+    acked_at: Vec<Micros>,
+    verifiers: Vec<ReplicaId>,
+}
+
+impl VerifierAssignment {
+    pub fn new(context: &Context) -> Self {
+        let mut assignment =
+            Self { acked_at: vec![0; context.get_replica_count()], verifiers: Vec::new() };
+        assignment.update_verifiers(context);
+        assignment
+    }
+
+    pub fn get_verifiers(&self) -> Vec<ReplicaId> {
+        self.verifiers.clone()
+    }
+
+    pub fn record_ack(&mut self, now: Micros, peer: ReplicaId) {
+        self.acked_at[usize::from(peer)] = now;
+    }
+
+    /// Takes responsive peers, near ones first. Ties go to the owner's successors in a ring, which
+    /// gives every replica the same number of lanes.
+    pub fn update_verifiers(&mut self, context: &Context) {
+        let own_id = context.keyring.own_id;
+        let mut peers: Vec<_> = context.keyring.get_peers().collect();
+        peers.sort_by_cached_key(|&peer| {
+            let silence = context.now.saturating_sub(self.acked_at[usize::from(peer)]);
+            (
+                !context.is_connected(peer),
+                silence > context.timing.get_silence_timeout(),
+                context.get_distance_class(peer),
+                peer.wrapping_sub(own_id),
+            )
+        });
+        // The owner is the first of the f + 1.
+        peers.truncate(
+            (context.weak_quorum - 1).saturating_add(context.config.spare_verifier_count),
+        );
+        self.verifiers = peers;
+    }
+}
+
+/// Returns whether this replica verifies lanes that it is not assigned to.
+pub fn verifies_all_lanes(context: &Context) -> bool {
+    match context.config.verification_policy {
+        VerificationPolicy::Adaptive => !context.timing.is_cpu_saturated,
+        VerificationPolicy::All => true,
+        VerificationPolicy::Assigned => false,
+    }
+}
