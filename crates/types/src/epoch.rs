@@ -160,6 +160,8 @@ pub struct DecisionInput {
 pub struct CandidateScore {
     pub protocol: ProtocolKind,
     pub tip_mode: TipMode,
+    /// Whether `zyzzyva`'s two-round path waits for its fast path.
+    pub waits_for_fast_path: bool,
     pub leader: ReplicaId,
     /// What the latency model predicts, or zero if the policy has none.
     pub predicted_us: Micros,

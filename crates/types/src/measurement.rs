@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Micros, ReplicaId, Signable, Slot};
 
-/// One replica's measurements of one epoch. Each vector has one element for each member.
+/// One replica's measurements since its previous report. Each vector has one element for each
+/// member, or none if nothing was measured.
 #[derive(
     Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -14,7 +15,7 @@ pub struct Report {
     /// `u32::MAX` stands for an unreachable peer.
     pub round_trip_us: Vec<u32>,
     pub loss_ppm: Vec<u32>,
-    /// How long after the quorum each member's vote arrived.
+    /// How long after the quorum each member's vote arrived. `u32::MAX` stands for missing votes.
     pub vote_lag_us: Vec<u32>,
     /// Each lane's delay from certification to proposal.
     pub lane_delay_us: Vec<u32>,
@@ -27,6 +28,10 @@ pub struct Report {
     pub tail_latency_us: u32,
     pub latency_sample_count: u32,
     pub backlog_request_count: u32,
+    /// The share of slots that committed on a fast path.
+    pub fast_commit_permille: u16,
+    /// The mean time between proposals.
+    pub proposal_gap_us: u32,
 }
 
 impl Signable for Report {

@@ -1,0 +1,89 @@
+//! What a quorum of reports establishes about the cluster.
+
+use wulan_types::{DecisionInput, ReplicaId, Report, SECOND, get_fault_bound, get_quorum};
+
+use crate::links::Links;
+use crate::reports::{MAX_DELAY_US, ReportTable};
+use crate::statistics::{compute_median, select_rank};
+
+pub(crate) struct Conditions {
+    pub report_count: usize,
+    pub links: Links,
+    /// Each member's round trip to a quorum, by the upper bounds.
+    pub quorum_round_trips_us: Vec<u32>,
+    /// The median of `quorum_round_trips_us`.
+    pub round_trip_us: u32,
+    pub loss_ppm: u32,
+    pub cpu_permille: u32,
+    pub sync_us: u32,
+    /// From the log, not from reports.
+    pub requests_per_s: u32,
+    /// Whether each member has executed batches and reaches a quorum.
+    pub is_live: Vec<bool>,
+    /// Lanes that f + 1 members had to fetch regularly.
+    pub fetched_lanes: Vec<ReplicaId>,
+    /// Whether f + 1 members had to fetch some lane regularly.
+    pub has_frequent_fetches: bool,
+}
+
+/// Returns the median of one field over all reports.
+pub(crate) fn compute_field_median(table: &ReportTable, get_field: impl Fn(&Report) -> u32) -> u32 {
+    compute_median(table.iterate_reports().map(|(_, report)| get_field(report)))
+}
+
+impl Conditions {
+    /// Returns `None` unless a quorum has reported its links.
+    pub fn from_reports(table: &ReportTable, input: &DecisionInput) -> Option<Self> {
+        let replica_count = table.reports.len();
+        let quorum = get_quorum(replica_count);
+        let report_count =
+            table.iterate_reports().filter(|(_, report)| !report.round_trip_us.is_empty()).count();
+        if report_count < quorum {
+            return None;
+        }
+        let links = Links::from_reports(table);
+        let quorum_round_trips_us: Vec<_> = (0..replica_count)
+            .map(|member| links.upper.compute_quorum_round_trip(member))
+            .collect();
+        let is_live = (0..replica_count)
+            .map(|member| {
+                input.lane_batch_counts.get(member) != Some(&0)
+                    && links.lower.compute_quorum_round_trip(member) < MAX_DELAY_US / 2
+            })
+            .collect();
+        let round_trip_us = compute_median(quorum_round_trips_us.iter().copied());
+        if round_trip_us >= MAX_DELAY_US / 2 {
+            return None;
+        }
+        let is_fetched = |report: &Report, lane: usize| {
+            let batch_count = input.lane_batch_counts.get(lane).copied().unwrap_or(0);
+            let fetch_count = report.lane_fetch_counts.get(lane).copied().unwrap_or(0);
+            u32::from(fetch_count) > (batch_count / 4).max(2)
+        };
+        let has_witnesses = |is_witness: &dyn Fn(&Report) -> bool| {
+            table.iterate_reports().filter(|(_, report)| is_witness(report)).count()
+                > get_fault_bound(replica_count)
+        };
+        let requests_per_s = input.request_count.saturating_mul(SECOND) / input.duration_us.max(1);
+        Some(Self {
+            report_count,
+            links,
+            quorum_round_trips_us,
+            round_trip_us,
+            loss_ppm: compute_field_median(table, |report| {
+                select_rank(&mut report.loss_ppm.clone(), quorum)
+            }),
+            cpu_permille: compute_field_median(table, |report| report.cpu_permille.into()),
+            sync_us: compute_field_median(table, |report| report.sync_us),
+            requests_per_s: requests_per_s.try_into().unwrap_or(u32::MAX),
+            is_live,
+            fetched_lanes: (0..replica_count)
+                .filter(|&lane| has_witnesses(&|report| is_fetched(report, lane)))
+                .map(|lane| lane as ReplicaId)
+                .collect(),
+            has_frequent_fetches: has_witnesses(&|report| {
+                (0..replica_count).any(|lane| is_fetched(report, lane))
+            }),
+        })
+    }
+}

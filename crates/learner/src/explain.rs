@@ -1,0 +1,122 @@
+//! Presents one decision to an operator.
+
+use wulan_types::{DecisionInput, DecisionRecord, EpochConfiguration, Micros, ReplicaId, SECOND};
+
+use crate::arm::Arm;
+use crate::statistics::compute_median;
+
+pub(crate) fn format_duration(duration_us: Micros) -> String {
+    format!("{}.{} ms", duration_us / 1_000, duration_us % 1_000 / 100)
+}
+
+fn format_members(members: impl IntoIterator<Item = ReplicaId>) -> String {
+    let names: Vec<_> = members.into_iter().map(|member| member.to_string()).collect();
+    if names.is_empty() { "none".into() } else { names.join(", ") }
+}
+
+/// Returns the decision, its reason, each candidate's score and the inputs, as lines of text.
+pub fn explain_decision(record: &DecisionRecord) -> String {
+    let (input, configuration) = (&record.input, &record.decision.configuration);
+    let mut lines = vec![
+        format!("Decided in epoch {}, for epoch {}", input.epoch, configuration.epoch),
+        format!("  reason          {}", record.decision.reason),
+    ];
+    lines.extend(describe_configuration(configuration));
+    lines.extend(describe_scores(record));
+    lines.extend(describe_log_facts(input));
+    lines.extend(describe_reports(input));
+    lines.join("\n") + "\n"
+}
+
+fn describe_configuration(configuration: &EpochConfiguration) -> Vec<String> {
+    let order = configuration.leader_order.iter().copied();
+    vec![
+        format!("  protocol        {}", Arm::from_configuration(configuration)),
+        format!("  leader          {}", format_members(order.clone().take(1))),
+        format!(
+            "  suspected       {}",
+            format_members(order.skip(configuration.trusted_count.into()))
+        ),
+        format!(
+            "  delayed lanes   {}",
+            format_members(configuration.delayed_lanes.iter().copied())
+        ),
+        format!("  block interval  {}", format_duration(configuration.block_interval_us)),
+        format!("  batch interval  {}", format_duration(configuration.batch_interval_us)),
+        format!("  fast path wait  {}", format_duration(configuration.fast_path_wait_us)),
+        format!("  view timeout    {}", format_duration(configuration.view_timeout_us)),
+        format!("  duration        {}", format_duration(configuration.max_duration_us)),
+    ]
+}
+
+fn describe_scores(record: &DecisionRecord) -> Vec<String> {
+    let configuration = &record.decision.configuration;
+    let chosen = (Arm::from_configuration(configuration), configuration.leader_order.first());
+    let mut scores: Vec<_> = record.decision.scores.iter().collect();
+    if scores.is_empty() {
+        return Vec::new();
+    }
+    scores.sort_by_key(|score| score.score_us);
+    let mut lines = vec![
+        "\nCandidates (lower is better; * is the choice)".into(),
+        format!("  {:<32}{:>7}{:>12}{:>12}", "configuration", "leader", "model", "score"),
+    ];
+    let format_estimate = |value| if value == 0 { "-".into() } else { format_duration(value) };
+    lines.extend(scores.iter().map(|score| {
+        let (protocol, tip_mode) = (score.protocol, score.tip_mode);
+        let arm = Arm { protocol, tip_mode, waits_for_fast_path: score.waits_for_fast_path };
+        let marker = if (arm, Some(&score.leader)) == chosen { '*' } else { ' ' };
+        let [model, estimate] = [score.predicted_us, score.score_us].map(format_estimate);
+        format!("{marker} {arm:<32}{:>7}{model:>12}{estimate:>12}", score.leader)
+    }));
+    lines
+}
+
+fn describe_log_facts(input: &DecisionInput) -> Vec<String> {
+    let list_members = |counts: &[u32], has_count: bool| {
+        let members =
+            (0..=ReplicaId::MAX).zip(counts).filter(|(_, count)| (**count > 0) == has_count);
+        format_members(members.map(|(member, _)| member))
+    };
+    let rate = input.request_count.saturating_mul(SECOND) / input.duration_us.max(1);
+    let duration = format_duration(input.duration_us);
+    let mut lines = vec![
+        "\nFrom the log".into(),
+        format!("  requests        {} in {duration} ({rate}/s)", input.request_count),
+        format!("  proposers       {}", list_members(&input.proposal_counts, true)),
+        format!("  silent lanes    {}", list_members(&input.lane_batch_counts, false)),
+        format!("  barred leaders  {}", format_members(input.barred_leaders.iter().copied())),
+    ];
+    let rules = &input.protocol_rules;
+    lines.extend(input.alarms.iter().map(|alarm| format!("  alarm           {alarm:?}")));
+    lines.extend(rules.pinned.iter().map(|protocol| format!("  pinned          {protocol}")));
+    lines.extend(rules.barred.iter().map(|protocol| format!("  barred          {protocol}")));
+    lines
+}
+
+fn describe_reports(input: &DecisionInput) -> Vec<String> {
+    let format_row = |cells: [String; 9]| cells.map(|cell| format!("{cell:>12}")).concat();
+    let headings =
+        ["member", "epoch", "round trip", "loss", "lane delay", "p50", "tail", "offered/s", "CPU"];
+    let mut lines = vec![
+        format!("\n{} signed reports (medians over peers)", input.reports.len()),
+        format_row(headings.map(String::from)),
+    ];
+    let get_median = |values: &[u32]| compute_median(values.iter().copied());
+    lines.extend(input.reports.iter().map(|signed| {
+        let report = &signed.value;
+        let loss_ppm = get_median(&report.loss_ppm);
+        format_row([
+            signed.signer.to_string(),
+            report.epoch.to_string(),
+            format_duration(get_median(&report.round_trip_us).into()),
+            format!("{}.{}%", loss_ppm / 10_000, loss_ppm % 10_000 / 1_000),
+            format_duration(get_median(&report.lane_delay_us).into()),
+            format_duration(report.median_latency_us.into()),
+            format_duration(report.tail_latency_us.into()),
+            report.offered_per_s.to_string(),
+            format!("{}%", report.cpu_permille / 10),
+        ])
+    }));
+    lines
+}

@@ -1,0 +1,137 @@
+//! The replicated learning step.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{Decision, DecisionInput, EpochConfiguration, Genesis, ReplicaId, Report};
+
+use crate::arm::Arm;
+use crate::conditions::Conditions;
+use crate::model::Model;
+use crate::policies::{PolicyState, Situation};
+use crate::reports::ReportTable;
+use crate::standings::{Ranking, Standings};
+use crate::tuning::Tuning;
+
+/// The learner's replicated state. Its size is bounded by the member count.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Learner {
+    configuration: EpochConfiguration,
+    reports: ReportTable,
+    standings: Standings,
+    tuning: Tuning,
+    policy: PolicyState,
+}
+
+fn create_model<'a>(
+    conditions: &'a Conditions,
+    voter_delays_us: &'a [u32],
+    tuning: &Tuning,
+) -> Model<'a> {
+    Model {
+        conditions,
+        delays: &conditions.links.upper,
+        voter_delays_us,
+        block_interval_us: tuning.get_interval() as u32,
+        fast_path_wait_us: tuning.get_fast_path_wait() as u32,
+    }
+}
+
+impl Learner {
+    /// Creates the state before the first decision of a validated genesis.
+    pub fn new(genesis: &Genesis) -> Self {
+        let replica_count = genesis.members.len();
+        let tuning = Tuning::new(replica_count, genesis.parameters.epoch_duration_us);
+        let policy = PolicyState::new(genesis);
+        let leader_order = (0..replica_count as ReplicaId).collect();
+        let arm = policy.get_initial_arm();
+        Self {
+            configuration: tuning.create_configuration(0, arm, leader_order, replica_count as u16),
+            reports: ReportTable::new(replica_count),
+            standings: Standings::new(replica_count),
+            tuning,
+            policy,
+        }
+    }
+
+    /// Returns the newest decided configuration.
+    pub fn get_configuration(&self) -> &EpochConfiguration {
+        &self.configuration
+    }
+
+    /// Returns each member's newest report that is still in use, clipped.
+    pub fn get_reports(&self) -> &[Option<Report>] {
+        &self.reports.reports
+    }
+
+    /// Decides the configuration of the epoch after `input.epoch`. Reports may hold any values.
+    pub fn decide(&mut self, input: &DecisionInput) -> Decision {
+        let new_reporters = self.reports.add_reports(input);
+        let mut reasons = self.standings.record_failures(&self.configuration, input);
+        let has_failures = !reasons.is_empty();
+        let conditions = Conditions::from_reports(&self.reports, input);
+        if let Some(conditions) = &conditions {
+            self.update_measurements(conditions, has_failures);
+        }
+        let ranking = Ranking {
+            standings: self.standings.list_standings(input, conditions.as_ref()),
+            records: &self.standings,
+            conditions: conditions.as_ref(),
+            previous_order: &self.configuration.leader_order,
+        };
+        let incumbent = self.find_incumbent(input);
+        let leader = ranking.choose_leader(incumbent);
+        if leader != self.configuration.leader_order[0] {
+            reasons.push(format!("member {leader} takes over"));
+        }
+        let choice = self.policy.choose_action(&Situation {
+            input,
+            configuration: &self.configuration,
+            reports: &self.reports,
+            new_reporters: &new_reporters,
+            model: (conditions.as_ref()).map(|conditions| {
+                create_model(conditions, &self.standings.voter_delays_us, &self.tuning)
+            }),
+            ranking: &ranking,
+            leader,
+            has_failures,
+        });
+        self.configuration = self.tuning.create_configuration(
+            input.epoch.saturating_add(1),
+            choice.arm.apply_rules(&input.protocol_rules),
+            ranking.create_leader_order(choice.leader),
+            ranking.count_trusted_members(),
+        );
+        if let Some(slow_leader) = choice.slow_leader {
+            self.standings.bar_leader(slow_leader, input.epoch);
+        }
+        reasons.push(choice.reason);
+        if self.configuration.protocol != choice.arm.protocol {
+            reasons.push(format!("the consortium's rules exclude {}", choice.arm.protocol));
+        }
+        Decision {
+            configuration: self.configuration.clone(),
+            reason: reasons.join("; "),
+            scores: choice.scores,
+        }
+    }
+
+    fn update_measurements(&mut self, conditions: &Conditions, has_failures: bool) {
+        self.tuning.update_from_conditions(conditions);
+        let order = &self.configuration.leader_order;
+        // After a leader's failure, the lags describe another leader than the configured one.
+        if !has_failures {
+            let no_delays = vec![0; order.len()];
+            let model = create_model(conditions, &no_delays, &self.tuning);
+            self.standings.update_voter_delays(&model, &self.reports, &self.configuration);
+        }
+        let model = create_model(conditions, &self.standings.voter_delays_us, &self.tuning);
+        self.tuning.update_vote_lag(&model, order);
+    }
+
+    /// Returns the member that led at the end of the epoch.
+    fn find_incumbent(&self, input: &DecisionInput) -> ReplicaId {
+        let order = &self.configuration.leader_order;
+        let has_stable_leader = Arm::from_configuration(&self.configuration).has_stable_leader();
+        let last_proposer = input.last_proposer.filter(|member| order.contains(member));
+        last_proposer.filter(|_| has_stable_leader).unwrap_or(order[0])
+    }
+}

@@ -1,0 +1,25 @@
+//! Chooses each epoch's configuration from signed reports.
+//!
+//! [`Learner`] is replicated: it uses integers only and is a function of the committed log.
+//! [`Monitor`] is local: it turns observations into reports and complaints. [`Auditor`] replays
+//! the decisions. `docs/learner.md` describes the rules and what lying members can achieve.
+
+mod arm;
+mod audit;
+mod conditions;
+mod explain;
+mod learner;
+mod links;
+mod model;
+mod monitor;
+mod policies;
+mod reports;
+mod standings;
+mod statistics;
+mod tuning;
+
+pub use audit::{AuditError, AuditFinding, Auditor};
+pub use explain::explain_decision;
+pub use learner::Learner;
+pub use model::predict_latency;
+pub use monitor::{EpochProgress, Monitor, MonitorOutput};

@@ -1,0 +1,207 @@
+//! Predicts each bank's latency from the link delays, by order statistics over quorums.
+//!
+//! The model knows no queues, so it is close to a lower bound. Rewards supply the rest.
+
+use wulan_types::{
+    DecisionInput, EpochConfiguration, Micros, ProtocolKind, ReplicaId, Report, TipMode,
+    get_fault_bound, get_quorum,
+};
+
+use crate::arm::Arm;
+use crate::conditions::Conditions;
+use crate::links::DelayMatrix;
+use crate::reports::{MAX_DELAY_US, ReportTable};
+use crate::statistics::select_rank;
+
+/// Decoding, verifying and signing in one protocol step.
+const STEP_PROCESSING_US: u32 = 300;
+
+/// A time for each member, in microseconds. No sum of clipped delays overflows it.
+pub(crate) type Times = Vec<u32>;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Model<'a> {
+    pub conditions: &'a Conditions,
+    pub delays: &'a DelayMatrix,
+    /// How much later than its links explain each member votes.
+    pub voter_delays_us: &'a [u32],
+    pub block_interval_us: u32,
+    pub fast_path_wait_us: u32,
+}
+
+/// The times, after a proposal, that all stable-leader protocols share.
+pub(crate) struct FirstRound {
+    leader_order: Vec<usize>,
+    /// When each member sends its vote.
+    pub voted_at: Times,
+    /// When each member has a quorum of votes.
+    pub prepared_at: Times,
+}
+
+impl Model<'_> {
+    fn get_size(&self) -> usize {
+        self.delays.get_size()
+    }
+
+    fn get_step_time(&self) -> u32 {
+        self.conditions.sync_us + STEP_PROCESSING_US
+    }
+
+    /// Returns when `receiver` has `count` of the messages that members send at `sent_at`.
+    fn gather_at(&self, sent_at: &[u32], receiver: usize, count: usize) -> u32 {
+        let mut arrivals = [0; wulan_types::MAX_REPLICAS];
+        let arrivals = &mut arrivals[..sent_at.len()];
+        for ((arrival, sent), delay) in
+            arrivals.iter_mut().zip(sent_at).zip(self.delays.get_row(receiver))
+        {
+            *arrival = sent + delay;
+        }
+        if count == arrivals.len() {
+            return arrivals.iter().copied().max().unwrap_or(0);
+        }
+        select_rank(arrivals, count)
+    }
+
+    fn gather_everywhere(&self, sent_at: &[u32], count: usize) -> Times {
+        (0..self.get_size()).map(|receiver| self.gather_at(sent_at, receiver, count)).collect()
+    }
+
+    fn broadcast_from(&self, sender: usize, sent_at: u32) -> Times {
+        self.delays.get_row(sender).iter().map(|delay| sent_at + delay).collect()
+    }
+
+    fn add_voting_time(&self, received_at: &[u32]) -> Times {
+        (received_at.iter().zip(self.voter_delays_us))
+            .map(|(received, delay)| received + self.get_step_time() + delay)
+            .collect()
+    }
+
+    /// Returns the tail cost of loss for a step that needs all of `message_count` messages. Lossy
+    /// links send them twice. A failure rate of 1% puts a whole retransmission into p99.
+    fn compute_loss_penalty(&self, message_count: usize) -> u32 {
+        let loss_ppm = u64::from(self.conditions.loss_ppm);
+        let failure_ppm = (loss_ppm * loss_ppm / 1_000_000 * message_count as u64).min(10_000);
+        (u64::from(self.conditions.round_trip_us) * failure_ppm / 10_000) as u32
+    }
+
+    pub fn predict_first_round(&self, leader_order: &[ReplicaId]) -> FirstRound {
+        let leader_order: Vec<_> = leader_order.iter().map(|&id| usize::from(id)).collect();
+        let voted_at = self.add_voting_time(self.delays.get_row(leader_order[0]));
+        let prepared_at = self.gather_everywhere(&voted_at, get_quorum(self.get_size()));
+        FirstRound { leader_order, voted_at, prepared_at }
+    }
+
+    /// Returns when each member commits, after the proposal.
+    fn predict_commits(&self, arm: Arm, round: &FirstRound) -> Times {
+        let quorum = get_quorum(self.get_size());
+        let predict_two_rounds =
+            || self.gather_everywhere(&self.add_voting_time(&round.prepared_at), quorum);
+        match arm.protocol {
+            ProtocolKind::Pbft | ProtocolKind::Prime => predict_two_rounds(),
+            ProtocolKind::Zyzzyva => {
+                let wait = if arm.waits_for_fast_path { self.fast_path_wait_us } else { 0 };
+                let penalty = self.compute_loss_penalty(self.get_size());
+                let fast_commits = self.gather_everywhere(&round.voted_at, self.get_size());
+                (fast_commits.iter().zip(predict_two_rounds()))
+                    .map(|(fast, slow)| (fast + penalty).min(slow + wait))
+                    .collect()
+            }
+            ProtocolKind::Sbft => self.predict_collected_commits(round),
+            ProtocolKind::CheapBft => self.predict_active_commits(round),
+            ProtocolKind::HotStuff2 => {
+                // The tail comes from the least central of the rotating leaders. A batch waits up
+                // to one round for a proposal, and commits two rounds after it.
+                let leader = round.leader_order[quorum - 1];
+                let voted_at = self.add_voting_time(self.delays.get_row(leader));
+                let round_time = self.gather_at(&voted_at, leader, quorum) + self.get_step_time();
+                self.broadcast_from(leader, 3 * round_time + self.compute_loss_penalty(3))
+            }
+        }
+    }
+
+    fn predict_collected_commits(&self, round: &FirstRound) -> Times {
+        let (collector, size) = (round.leader_order[1], self.get_size());
+        let fast_at =
+            self.gather_at(&round.voted_at, collector, size) + self.compute_loss_penalty(2 * size);
+        let prepared_at = round.prepared_at[collector] + self.get_step_time();
+        let voted_at = self.add_voting_time(&self.broadcast_from(collector, prepared_at));
+        let slow_at = self.gather_at(&voted_at, collector, get_quorum(size));
+        let sent_at = fast_at.min(slow_at + self.fast_path_wait_us) + self.get_step_time();
+        self.broadcast_from(collector, sent_at)
+    }
+
+    fn predict_active_commits(&self, round: &FirstRound) -> Times {
+        let quorum = get_quorum(self.get_size());
+        let gather_active = |sent_at: &[u32]| -> Times {
+            let compute_last_arrival = |receiver: usize| {
+                let delays = self.delays.get_row(receiver);
+                let active = round.leader_order[..quorum].iter();
+                active.map(|&member| sent_at[member] + delays[member]).max().unwrap_or(0)
+            };
+            let penalty = self.compute_loss_penalty(quorum * quorum);
+            (0..self.get_size()).map(|receiver| compute_last_arrival(receiver) + penalty).collect()
+        };
+        gather_active(&self.add_voting_time(&gather_active(&round.voted_at)))
+    }
+
+    /// Returns how long after its sealing `receiver` has a quorum of acks for a batch of `lane`.
+    pub fn predict_certification(&self, lane: usize, receiver: usize) -> u32 {
+        self.gather_at(self.delays.get_row(lane), receiver, get_quorum(self.get_size()))
+    }
+
+    /// Returns how long after its sealing `leader` may propose a batch of `lane`.
+    pub fn predict_availability(&self, tip_mode: TipMode, lane: usize, leader: usize) -> u32 {
+        match tip_mode {
+            TipMode::Optimistic => self.delays.get_row(lane)[leader],
+            TipMode::Certified => self.predict_certification(lane, leader) + STEP_PROCESSING_US,
+        }
+    }
+
+    /// Returns each bank's tail latency from the sealing of a batch to its block's certificate.
+    pub fn predict_latencies(&self, arm: Arm, round: &FirstRound) -> Times {
+        let committed_at = self.predict_commits(arm, round);
+        let signed_at = self.gather_everywhere(&committed_at, get_fault_bound(self.get_size()) + 1);
+        // The owner, the leader twice and the signers each sync once.
+        let fixed_us = self.block_interval_us + 4 * self.get_step_time();
+        (0..self.get_size())
+            .map(|bank| {
+                let available_at =
+                    self.predict_availability(arm.tip_mode, bank, round.leader_order[0]);
+                available_at + committed_at[bank].max(signed_at[bank]) + fixed_us
+            })
+            .collect()
+    }
+
+    /// Returns the latency of the worst live bank.
+    pub fn predict_worst_latency(&self, arm: Arm, round: &FirstRound) -> u32 {
+        (self.predict_latencies(arm, round).into_iter().zip(&self.conditions.is_live))
+            .filter_map(|(latency, &is_live)| is_live.then_some(latency))
+            .max()
+            .unwrap_or(MAX_DELAY_US)
+    }
+}
+
+/// Returns the model's latency of the worst bank under `configuration`, given one report for each
+/// member. Returns `None` without a quorum of reports, or if the sizes differ.
+pub fn predict_latency(reports: &[Report], configuration: &EpochConfiguration) -> Option<Micros> {
+    let replica_count = reports.len();
+    let order = &configuration.leader_order;
+    let is_valid = (wulan_types::MIN_REPLICAS..=wulan_types::MAX_REPLICAS).contains(&replica_count)
+        && order.len() == replica_count
+        && order.iter().all(|&member| usize::from(member) < replica_count);
+    if !is_valid {
+        return None;
+    }
+    let conditions =
+        Conditions::from_reports(&ReportTable::from_reports(reports), &DecisionInput::default())?;
+    let clip_duration = |duration: Micros| duration.min(MAX_DELAY_US.into()) as u32;
+    let model = Model {
+        conditions: &conditions,
+        delays: &conditions.links.upper,
+        voter_delays_us: &vec![0; replica_count],
+        block_interval_us: clip_duration(configuration.block_interval_us),
+        fast_path_wait_us: clip_duration(configuration.fast_path_wait_us),
+    };
+    let arm = Arm::from_configuration(configuration);
+    Some(model.predict_worst_latency(arm, &model.predict_first_round(order)).into())
+}

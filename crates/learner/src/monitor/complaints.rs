@@ -1,0 +1,163 @@
+//! Detects a leader that is slow, but fast enough to avoid a view change.
+//!
+//! When this replica has a quorum of acks for a batch, a correct leader has them half a round
+//! trip later at most. So its proposal arrives within one round trip and one block interval.
+
+use std::collections::VecDeque;
+
+use wulan_types::{Environment, Epoch, MILLISECOND, Micros, ReplicaId, SECOND, get_fault_bound};
+
+use super::EpochProgress;
+use crate::arm::Arm;
+use crate::statistics::select_percentile;
+
+const MIN_WINDOW_US: Micros = 150 * MILLISECOND;
+const MAX_LANE_SAMPLES: usize = 256;
+/// Scheduling and processing on an idle machine.
+const BASE_SLACK_US: Micros = 15 * MILLISECOND;
+/// What a lane's owner can add by withholding a batch from the leader, besides round trips.
+const FETCH_SLACK_US: Micros = 50 * MILLISECOND;
+/// A single late lane needs this many windows in a row. f + 1 late lanes need one.
+const LATE_LANE_WINDOWS: u8 = 3;
+/// How long a complaint counts towards the back-off.
+const COMPLAINT_MEMORY_US: Micros = 30 * SECOND;
+
+pub(super) struct LeaderWatch {
+    /// The leader whose delays the window holds.
+    watched_leader: Option<ReplicaId>,
+    window_started_at: Micros,
+    /// The round trip when the window started.
+    initial_round_trip_us: Micros,
+    lane_delays: Vec<Vec<Micros>>,
+    late_window_counts: Vec<u8>,
+    /// The newest proposal's time and leader, and its distance from the one before.
+    newest_proposal: Option<(Micros, ReplicaId, Micros)>,
+    /// For rotating leaders: the longest delay that each one's proposals caused.
+    turn_delays: Vec<Micros>,
+    complaints: VecDeque<(Micros, Epoch, ReplicaId)>,
+}
+
+impl LeaderWatch {
+    pub fn new(replica_count: usize) -> Self {
+        Self {
+            watched_leader: None,
+            window_started_at: 0,
+            initial_round_trip_us: 0,
+            lane_delays: vec![Vec::new(); replica_count],
+            late_window_counts: vec![0; replica_count],
+            newest_proposal: None,
+            turn_delays: vec![0; replica_count],
+            complaints: VecDeque::new(),
+        }
+    }
+
+    pub fn record_proposal(&mut self, now: Micros, leader: ReplicaId) {
+        let gap = self.newest_proposal.map_or(0, |(time, ..)| now.saturating_sub(time));
+        self.newest_proposal = Some((now, leader, gap));
+    }
+
+    pub fn record_lane_delay(&mut self, lane: ReplicaId, delay_us: Micros) {
+        let Some((_, leader, gap)) = self.newest_proposal else { return };
+        if let Some(turn_delay) = self.turn_delays.get_mut(usize::from(leader)) {
+            // The rest of the delay passed under the previous leader.
+            *turn_delay = delay_us.min(gap).max(*turn_delay);
+        }
+        if Some(leader) == self.watched_leader
+            && let Some(delays) = self.lane_delays.get_mut(usize::from(lane))
+            && delays.len() < MAX_LANE_SAMPLES
+        {
+            delays.push(delay_us);
+        }
+    }
+
+    /// Returns the leaders to complain about, each at most once in an epoch.
+    pub fn find_slow_leaders(
+        &mut self,
+        now: Micros,
+        progress: &EpochProgress,
+        environment: &Environment,
+    ) -> Vec<ReplicaId> {
+        let configuration = progress.configuration;
+        let has_stable_leader = Arm::from_configuration(configuration).has_stable_leader();
+        let leader = has_stable_leader.then_some(progress.leader);
+        let quorum_round_trip = environment.get_quorum_round_trip();
+        // A leader can inflate its own round trip, but not the quorum's.
+        let round_trip = (leader.map_or(Micros::MAX, |leader| environment.get_round_trip(leader)))
+            .clamp(quorum_round_trip, 3 * quorum_round_trip);
+        let is_same_leader = leader == self.watched_leader;
+        if is_same_leader && now < self.window_started_at + MIN_WINDOW_US.max(2 * round_trip) {
+            return Vec::new();
+        }
+        // Estimates lag behind a jump, so a window in which they move proves nothing.
+        let is_steady = round_trip.abs_diff(self.initial_round_trip_us)
+            <= round_trip.min(self.initial_round_trip_us) / 4 + 2 * MILLISECOND;
+        let slack = self.compute_slack(now, environment);
+        let bound = round_trip + configuration.block_interval_us + slack;
+        let mut slow_leaders = match leader {
+            _ if !is_same_leader || !is_steady => {
+                self.late_window_counts.fill(0);
+                Vec::new()
+            }
+            Some(leader) => {
+                let is_slow = self.check_lanes(bound, round_trip, &configuration.delayed_lanes);
+                Vec::from_iter(is_slow.then_some(leader))
+            }
+            // One proposal is the only evidence, so it must be later by a wider margin.
+            None => (0..)
+                .zip(&self.turn_delays)
+                .filter_map(|(leader, &delay)| (delay > bound + slack).then_some(leader))
+                .collect(),
+        };
+        self.watched_leader = leader;
+        self.window_started_at = now;
+        self.initial_round_trip_us = round_trip;
+        self.lane_delays.iter_mut().for_each(Vec::clear);
+        self.turn_delays.fill(0);
+        slow_leaders.retain(|&leader| self.register_complaint(now, configuration.epoch, leader));
+        slow_leaders
+    }
+
+    /// Grows with disk and CPU pressure. It doubles for each leader beyond f that was recently
+    /// slow, because one of those is correct and so the bound is too tight.
+    fn compute_slack(&mut self, now: Micros, environment: &Environment) -> Micros {
+        self.complaints.retain(|&(time, ..)| time + COMPLAINT_MEMORY_US > now);
+        let fault_bound = get_fault_bound(self.lane_delays.len());
+        let doubling_count = self.complaints.len().saturating_sub(fault_bound).min(6);
+        let cpu_slack = Micros::from(environment.cpu_permille.saturating_sub(600)) * 250;
+        (BASE_SLACK_US + 4 * environment.sync_us + cpu_slack) << doubling_count
+    }
+
+    fn check_lanes(
+        &mut self,
+        bound: Micros,
+        round_trip: Micros,
+        delayed_lanes: &[ReplicaId],
+    ) -> bool {
+        let fetch_time = 2 * round_trip + FETCH_SLACK_US;
+        let mut late_lane_count = 0;
+        let lanes = self.lane_delays.iter_mut().zip(&mut self.late_window_counts);
+        for (lane, (delays, late_window_count)) in (0..).zip(lanes) {
+            if delays.is_empty() {
+                continue;
+            }
+            let bound = bound + if delayed_lanes.contains(&lane) { fetch_time } else { 0 };
+            // The lower quartile ignores a single stall, of the leader or of this replica.
+            let delay = select_percentile(delays, 25);
+            late_lane_count += usize::from(delay > bound && delays.len() > 1);
+            *late_window_count =
+                if delay > bound + fetch_time { late_window_count.saturating_add(1) } else { 0 };
+        }
+        late_lane_count > get_fault_bound(self.lane_delays.len())
+            || self.late_window_counts.iter().any(|&count| count >= LATE_LANE_WINDOWS)
+    }
+
+    /// Keeps one entry for each leader. Returns false if the complaint is a repeat.
+    fn register_complaint(&mut self, now: Micros, epoch: Epoch, leader: ReplicaId) -> bool {
+        if self.complaints.iter().any(|complaint| (complaint.1, complaint.2) == (epoch, leader)) {
+            return false;
+        }
+        self.complaints.retain(|complaint| complaint.2 != leader);
+        self.complaints.push_back((now, epoch, leader));
+        true
+    }
+}

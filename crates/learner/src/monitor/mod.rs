@@ -1,0 +1,151 @@
+//! Turns one replica's observations into reports and complaints.
+
+mod complaints;
+mod window;
+
+use wulan_types::{
+    Environment, Epoch, EpochConfiguration, MILLISECOND, Micros, Observation, ReplicaId, Report,
+    Slot,
+};
+
+use crate::arm::Arm;
+use complaints::LeaderWatch;
+use window::Window;
+
+/// Covers the interval between polls.
+const REPORT_SLACK_US: Micros = 50 * MILLISECOND;
+
+/// Where the replica stands in its newest epoch.
+#[derive(Debug, Clone, Copy)]
+pub struct EpochProgress<'a> {
+    /// The newest decided configuration.
+    pub configuration: &'a EpochConfiguration,
+    /// The local time at which its instance started.
+    pub started_at: Micros,
+    pub executed_slot: Slot,
+    pub leader: ReplicaId,
+    /// Requests that wait for a batch.
+    pub backlog_request_count: usize,
+}
+
+/// A record for the replica's own lane.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum MonitorOutput {
+    Report(Report),
+    Complaint { epoch: Epoch, leader: ReplicaId },
+}
+
+/// Local measurement. It is not replicated, and a restart loses nothing of value.
+pub struct Monitor {
+    own_id: ReplicaId,
+    replica_count: usize,
+    environment: Environment,
+    window: Window,
+    leader_watch: LeaderWatch,
+    /// The newest epoch seen, with its arm and its configured leader.
+    current: Option<(Epoch, Arm, ReplicaId)>,
+    /// Latencies of earlier epochs belong to another arm or leader.
+    first_sampled_epoch: Epoch,
+    reported_epoch: Option<Epoch>,
+    /// The median latency in the newest report.
+    latency_us: Micros,
+}
+
+impl Monitor {
+    /// Creates the monitor of member `own_id`.
+    pub fn new(own_id: ReplicaId, replica_count: usize) -> Self {
+        Self {
+            own_id,
+            replica_count,
+            environment: Environment::default(),
+            window: Window::new(replica_count, 0),
+            leader_watch: LeaderWatch::new(replica_count),
+            current: None,
+            first_sampled_epoch: 0,
+            reported_epoch: None,
+            latency_us: 0,
+        }
+    }
+
+    /// Stores the driver's newest measurements.
+    pub fn set_environment(&mut self, environment: &Environment) {
+        self.environment.clone_from(environment);
+        self.window.record_environment(environment);
+    }
+
+    /// Records one event in constant time.
+    pub fn record_observation(&mut self, now: Micros, observation: Observation) {
+        match observation {
+            Observation::BatchLatency { epoch, .. } if epoch < self.first_sampled_epoch => return,
+            Observation::Proposal { leader, .. } => self.leader_watch.record_proposal(now, leader),
+            Observation::LaneDelay { lane, delay_us } => {
+                self.leader_watch.record_lane_delay(lane, delay_us);
+            }
+            _ => {}
+        }
+        self.window.record_observation(observation);
+    }
+
+    /// Returns what is due: one report for each epoch, and complaints about slow leaders.
+    pub fn poll(&mut self, now: Micros, progress: &EpochProgress) -> Vec<MonitorOutput> {
+        let mut outputs = Vec::new();
+        let epoch = progress.configuration.epoch;
+        if self.current.is_none_or(|(current_epoch, ..)| current_epoch != epoch) {
+            outputs.extend(self.enter_epoch(now, progress));
+        }
+        if self.reported_epoch != Some(epoch) && self.is_report_due(now, progress) {
+            outputs.push(self.create_report(now, epoch, progress));
+        }
+        let slow_leaders = self.leader_watch.find_slow_leaders(now, progress, &self.environment);
+        outputs.extend(
+            (slow_leaders.into_iter().filter(|&leader| leader != self.own_id))
+                .map(|leader| MonitorOutput::Complaint { epoch, leader }),
+        );
+        outputs
+    }
+
+    /// Returns the report for the previous epoch if that ended before its report was due.
+    fn enter_epoch(&mut self, now: Micros, progress: &EpochProgress) -> Option<MonitorOutput> {
+        let configuration = progress.configuration;
+        let leader = configuration.leader_order.first().copied().unwrap_or(0);
+        let (epoch, arm) = (configuration.epoch, Arm::from_configuration(configuration));
+        let previous = self.current.replace((epoch, arm, leader));
+        let previous_epoch = previous.map(|(previous_epoch, ..)| previous_epoch);
+        let report = previous_epoch
+            .filter(|&previous_epoch| previous_epoch + 1 == epoch)
+            .filter(|&previous_epoch| self.reported_epoch != Some(previous_epoch))
+            .map(|previous_epoch| self.create_report(now, previous_epoch, progress));
+        if previous != Some((epoch.wrapping_sub(1), arm, leader)) {
+            self.first_sampled_epoch = epoch;
+            self.window = Window::new(self.replica_count, now);
+        }
+        report
+    }
+
+    /// The decision block is proposed `max_duration_us` after the previous one, which was a
+    /// commit before `started_at`. With the report's way to the leader that makes one latency.
+    fn is_report_due(&self, now: Micros, progress: &EpochProgress) -> bool {
+        let configuration = progress.configuration;
+        let latency_us = self.latency_us.max(2 * self.environment.get_quorum_round_trip());
+        let lead_time = latency_us + 2 * configuration.batch_interval_us + REPORT_SLACK_US;
+        let duration = configuration.max_duration_us;
+        now >= progress.started_at + duration.saturating_sub(lead_time).max(duration / 3)
+    }
+
+    fn create_report(
+        &mut self,
+        now: Micros,
+        epoch: Epoch,
+        progress: &EpochProgress,
+    ) -> MonitorOutput {
+        let window = std::mem::replace(&mut self.window, Window::new(self.replica_count, now));
+        let report = Report {
+            epoch,
+            backlog_request_count: progress.backlog_request_count.try_into().unwrap_or(u32::MAX),
+            ..window.summarize(now, &self.environment)
+        };
+        self.reported_epoch = Some(epoch);
+        self.latency_us = report.median_latency_us.into();
+        MonitorOutput::Report(report)
+    }
+}

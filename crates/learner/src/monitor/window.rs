@@ -1,0 +1,145 @@
+//! The observations between two reports.
+
+use wulan_types::{Environment, Micros, Observation, Report, SECOND, get_quorum};
+
+use crate::statistics::{select_percentile, select_rank};
+
+const MAX_SAMPLE_COUNT: usize = 512;
+/// An epoch has too few batches for p99.
+const TAIL_LATENCY_PERCENTILE: usize = 95;
+const TAIL_DELAY_PERCENTILE: usize = 90;
+/// With fewer slots, a missing vote may just be on its way.
+const MIN_VOTE_COUNT: usize = 3;
+
+fn clip_duration(duration: Micros) -> u32 {
+    duration.try_into().unwrap_or(u32::MAX)
+}
+
+/// The newest samples of one duration.
+#[derive(Clone, Default)]
+struct Samples {
+    values: Vec<u32>,
+    total_count: usize,
+}
+
+impl Samples {
+    fn add_sample(&mut self, duration: Micros) {
+        match self.values.get_mut(self.total_count % MAX_SAMPLE_COUNT) {
+            Some(value) => *value = clip_duration(duration),
+            None => self.values.push(clip_duration(duration)),
+        }
+        self.total_count += 1;
+    }
+
+    fn select_percentile(&mut self, percent: usize) -> u32 {
+        select_percentile(&mut self.values, percent)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Window {
+    started_at: Micros,
+    latencies: Samples,
+    vote_lags: Vec<Samples>,
+    lane_delays: Vec<Samples>,
+    lane_fetch_counts: Vec<u16>,
+    cpu_permille: Samples,
+    sync_durations: Samples,
+    offered_count: u64,
+    proposal_count: u64,
+    commit_count: u64,
+    fast_commit_count: u64,
+}
+
+impl Window {
+    pub fn new(replica_count: usize, now: Micros) -> Self {
+        Self {
+            started_at: now,
+            vote_lags: vec![Samples::default(); replica_count],
+            lane_delays: vec![Samples::default(); replica_count],
+            lane_fetch_counts: vec![0; replica_count],
+            ..Self::default()
+        }
+    }
+
+    pub fn record_environment(&mut self, environment: &Environment) {
+        self.cpu_permille.add_sample(environment.cpu_permille.into());
+        self.sync_durations.add_sample(environment.sync_us);
+    }
+
+    pub fn record_observation(&mut self, observation: Observation) {
+        let add_sample = |samples: &mut [Samples], member: u16, duration| {
+            if let Some(samples) = samples.get_mut(usize::from(member)) {
+                samples.add_sample(duration);
+            }
+        };
+        match observation {
+            Observation::Offered => self.offered_count += 1,
+            // A heartbeat may wait for the idle interval, which no request does.
+            Observation::BatchLatency { request_count: 0, .. } | Observation::ViewChange { .. } => {
+            }
+            Observation::BatchLatency { latency_us, .. } => self.latencies.add_sample(latency_us),
+            Observation::LaneDelay { lane, delay_us } => {
+                add_sample(&mut self.lane_delays, lane, delay_us);
+            }
+            Observation::VoteLag { voter, lag_us } => {
+                add_sample(&mut self.vote_lags, voter, lag_us)
+            }
+            Observation::LaneFetch { lane } => {
+                if let Some(count) = self.lane_fetch_counts.get_mut(usize::from(lane)) {
+                    *count = count.saturating_add(1);
+                }
+            }
+            Observation::Proposal { .. } => self.proposal_count += 1,
+            Observation::Commit { is_fast, .. } => {
+                self.commit_count += 1;
+                self.fast_commit_count += u64::from(is_fast);
+            }
+        }
+    }
+
+    /// Fills every field of a report but the epoch and the backlog.
+    pub fn summarize(mut self, now: Micros, environment: &Environment) -> Report {
+        let duration = now.saturating_sub(self.started_at).max(1);
+        self.record_environment(environment);
+        Report {
+            round_trip_us: (environment.links.iter())
+                .map(|link| if link.is_connected { link.round_trip_us } else { Micros::MAX })
+                .map(clip_duration)
+                .collect(),
+            loss_ppm: environment.links.iter().map(|link| link.loss_ppm).collect(),
+            vote_lag_us: self.summarize_vote_lags(),
+            lane_delay_us: (self.lane_delays.iter_mut())
+                .map(|samples| samples.select_percentile(TAIL_DELAY_PERCENTILE))
+                .collect(),
+            offered_per_s: clip_duration(self.offered_count * SECOND / duration),
+            cpu_permille: self.cpu_permille.select_percentile(50) as u16,
+            sync_us: self.sync_durations.select_percentile(50),
+            median_latency_us: self.latencies.select_percentile(50),
+            tail_latency_us: self.latencies.select_percentile(TAIL_LATENCY_PERCENTILE),
+            latency_sample_count: self.latencies.values.len() as u32,
+            fast_commit_permille: (1_000 * self.fast_commit_count / self.commit_count.max(1))
+                as u16,
+            proposal_gap_us: clip_duration(duration / self.proposal_count.max(1)),
+            lane_fetch_counts: self.lane_fetch_counts,
+            ..Report::default()
+        }
+    }
+
+    /// A voter counts as missing if it has under half of the votes that a quorum of voters has.
+    fn summarize_vote_lags(&mut self) -> Vec<u32> {
+        let mut counts: Vec<_> = self.vote_lags.iter().map(|samples| samples.total_count).collect();
+        let replica_count = counts.len();
+        // Two ranks short of a quorum, since the own vote and the leader's may be implicit.
+        let usual_count = select_rank(&mut counts, replica_count + 3 - get_quorum(replica_count));
+        if usual_count < MIN_VOTE_COUNT {
+            return Vec::new();
+        }
+        (self.vote_lags.iter_mut())
+            .map(|samples| match samples.total_count {
+                count if 2 * count < usual_count => u32::MAX,
+                _ => samples.select_percentile(TAIL_DELAY_PERCENTILE),
+            })
+            .collect()
+    }
+}

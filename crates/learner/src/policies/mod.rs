@@ -1,0 +1,114 @@
+//! The policies. Each picks an arm and a leader; everything else is shared.
+
+mod forest;
+mod learned;
+mod nomination;
+mod rewards;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{
+    CandidateScore, DecisionInput, Epoch, EpochConfiguration, Genesis, Policy, ProtocolKind,
+    ReplicaId,
+};
+
+use crate::arm::Arm;
+use crate::model::Model;
+use crate::reports::ReportTable;
+use crate::standings::Ranking;
+use forest::ForestPolicy;
+use learned::LearnedPolicy;
+
+/// A de Bruijn sequence of indexes into [`ProtocolKind::ALL`]: each ordered pair is adjacent once.
+const ROTATION: [usize; 36] = [
+    0, 1, 2, 3, 4, 5, 0, 2, 4, 0, 3, 5, 1, 3, 0, 4, 1, 4, 2, 5, 2, 0, 5, 3, 1, 5, 5, 4, 4, 3, 3, 2,
+    2, 1, 1, 0,
+];
+
+/// What a policy may use in one decision.
+pub(crate) struct Situation<'a> {
+    pub input: &'a DecisionInput,
+    /// The configuration of the epoch that is ending.
+    pub configuration: &'a EpochConfiguration,
+    pub reports: &'a ReportTable,
+    /// The members whose report no earlier decision has seen.
+    pub new_reporters: &'a [usize],
+    /// `None` without a quorum of reports.
+    pub model: Option<Model<'a>>,
+    pub ranking: &'a Ranking<'a>,
+    /// The incumbent, or its successor if it failed.
+    pub leader: ReplicaId,
+    /// Whether an alarm or a view change disturbed the epoch.
+    pub has_failures: bool,
+}
+
+impl Situation<'_> {
+    fn get_current_arm(&self) -> Arm {
+        Arm::from_configuration(self.configuration)
+    }
+
+    fn create_choice(&self, arm: Arm, reason: impl Into<String>) -> Choice {
+        let reason = reason.into();
+        Choice { arm, leader: self.leader, slow_leader: None, reason, scores: Vec::new() }
+    }
+
+    fn keep_without_reports(&self) -> Choice {
+        self.create_choice(self.get_current_arm(), "fewer than a quorum of reports")
+    }
+}
+
+pub(crate) struct Choice {
+    pub arm: Arm,
+    pub leader: ReplicaId,
+    /// A leader that the reports show to be slow, although no alarm named it.
+    pub slow_leader: Option<ReplicaId>,
+    pub reason: String,
+    pub scores: Vec<CandidateScore>,
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) enum PolicyState {
+    Fixed(Arm),
+    Rotate,
+    Forest(ForestPolicy),
+    Learned(LearnedPolicy),
+}
+
+fn get_rotation_arm(epoch: Epoch) -> Arm {
+    Arm::from_protocol(ProtocolKind::ALL[ROTATION[(epoch % ROTATION.len() as u64) as usize]])
+}
+
+impl PolicyState {
+    pub fn new(genesis: &Genesis) -> Self {
+        match genesis.parameters.policy {
+            Policy::Fixed(protocol) => Self::Fixed(Arm::from_protocol(protocol)),
+            Policy::WaitingZyzzyva => Self::Fixed(Arm {
+                waits_for_fast_path: true,
+                ..Arm::from_protocol(ProtocolKind::Zyzzyva)
+            }),
+            Policy::Rotate => Self::Rotate,
+            Policy::Forest => Self::Forest(ForestPolicy::new(genesis.compute_cluster_id())),
+            Policy::Learned => Self::Learned(LearnedPolicy::default()),
+        }
+    }
+
+    pub fn get_initial_arm(&self) -> Arm {
+        match self {
+            Self::Fixed(arm) => *arm,
+            Self::Rotate => get_rotation_arm(0),
+            Self::Forest(_) => Arm::from_protocol(ProtocolKind::Pbft),
+            Self::Learned(_) => Arm::from_protocol(ProtocolKind::Zyzzyva),
+        }
+    }
+
+    pub fn choose_action(&mut self, situation: &Situation) -> Choice {
+        match self {
+            Self::Fixed(arm) => situation.create_choice(*arm, "fixed policy"),
+            Self::Rotate => {
+                let arm = get_rotation_arm(situation.input.epoch.saturating_add(1));
+                situation.create_choice(arm, "next in the rotation")
+            }
+            Self::Forest(policy) => policy.choose_action(situation),
+            Self::Learned(policy) => policy.choose_action(situation),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The `learned` policy's view of leaders: who would be better, and whether the incumbent is slow.
+
+use wulan_types::{ReplicaId, get_fault_bound, get_quorum};
+
+use super::Situation;
+use crate::arm::Arm;
+use crate::model::Model;
+use crate::standings::Standing;
+use crate::statistics::{compute_median, select_rank};
+
+/// How many of the most central members the model evaluates in each decision.
+const NOMINEE_COUNT: usize = 3;
+
+/// Returns the best other leader for `arm`, with its predicted latency.
+pub(super) fn nominate_leader(
+    situation: &Situation,
+    model: &Model,
+    arm: Arm,
+) -> Option<(u32, ReplicaId)> {
+    let (conditions, ranking) = (model.conditions, situation.ranking);
+    let round_trips = &conditions.quorum_round_trips_us;
+    // Faulty members that pose as distant banks cannot pull the leader farther from a quorum than
+    // some correct member is.
+    let round_trip_limit =
+        select_rank(&mut round_trips.clone(), get_quorum(round_trips.len())) * 9 / 8;
+    let mut members: Vec<_> = (0..round_trips.len())
+        .filter(|&member| {
+            member != usize::from(situation.leader)
+                && ranking.standings[member] == Standing::Good
+                && !conditions.links.is_contradicted[member]
+                && round_trips[member] <= round_trip_limit
+        })
+        .collect();
+    members.sort_by_cached_key(|&member| {
+        let delays = model.delays.get_row(member).iter().zip(&conditions.is_live);
+        let farthest_delay = delays.filter(|(_, is_live)| **is_live).map(|(delay, _)| *delay).max();
+        let distance = round_trips[member] + 2 * farthest_delay.unwrap_or(0);
+        (ranking.records.get_failure_count(member), distance)
+    });
+    // One more nominee in turn, so that the estimate above excludes nobody for good.
+    let turn = situation.input.epoch.checked_rem(members.len() as u64)?;
+    (members.iter().take(NOMINEE_COUNT).chain(members.get(turn as usize)))
+        .map(|&member| {
+            let round =
+                model.predict_first_round(&ranking.create_leader_order(member as ReplicaId));
+            (model.predict_worst_latency(arm, &round), member as ReplicaId)
+        })
+        .min()
+}
+
+/// Returns, for each lane, how much longer than the links explain it waits for a proposal: the
+/// median over reporters. Values below `floor_us` may be returned as zero.
+pub(super) fn compute_lane_excesses(
+    situation: &Situation,
+    model: &Model,
+    floor_us: u32,
+) -> Vec<u32> {
+    let configuration = situation.configuration;
+    let leader = usize::from(configuration.leader_order[0]);
+    let replica_count = configuration.leader_order.len();
+    let reports: Vec<_> = (situation.reports.iterate_reports())
+        .filter(|(_, report)| report.epoch == configuration.epoch)
+        .filter(|(_, report)| !report.lane_delay_us.is_empty())
+        .collect();
+    if reports.len() < get_quorum(replica_count) || !situation.get_current_arm().has_stable_leader()
+    {
+        return vec![0; replica_count];
+    }
+    let pacing_us = configuration.block_interval_us as u32 + model.conditions.sync_us;
+    let compute_excess = |lane: usize| {
+        let delay = compute_median(reports.iter().map(|(_, report)| report.lane_delay_us[lane]));
+        if delay < pacing_us + floor_us
+            || configuration.delayed_lanes.contains(&(lane as ReplicaId))
+        {
+            return 0;
+        }
+        let proposed_at = model.predict_availability(configuration.tip_mode, lane, leader);
+        compute_median(reports.iter().map(|&(reporter, report)| {
+            let explained_delay = (proposed_at + model.delays.get_row(leader)[reporter])
+                .saturating_sub(model.predict_certification(lane, reporter));
+            report.lane_delay_us[lane].saturating_sub(explained_delay + pacing_us)
+        }))
+    };
+    (0..replica_count).map(compute_excess).collect()
+}
+
+/// Returns the excess that f + 1 lanes reach. Faulty lanes alone cannot raise it.
+pub(super) fn compute_leader_excess(lane_excesses_us: &[u32]) -> u32 {
+    let replica_count = lane_excesses_us.len();
+    select_rank(&mut lane_excesses_us.to_vec(), replica_count - get_fault_bound(replica_count))
+}

@@ -1,0 +1,81 @@
+//! Each member's newest report, with every field clipped.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{DecisionInput, Epoch, Report};
+
+/// The clip for every reported duration. It also stands for "unreachable" and "missing".
+pub(crate) const MAX_DELAY_US: u32 = 8_000_000;
+/// The most epochs by which a report in use lags the decision.
+pub(crate) const MAX_REPORT_AGE: Epoch = 4;
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReportTable {
+    /// By member. Each vector in a report is empty or has one element for each member.
+    pub reports: Vec<Option<Report>>,
+}
+
+impl ReportTable {
+    pub fn new(replica_count: usize) -> Self {
+        Self { reports: vec![None; replica_count] }
+    }
+
+    /// Takes one report for each member, whatever their epochs.
+    pub fn from_reports(reports: &[Report]) -> Self {
+        let clipped = reports.iter().map(|report| Some(clip_report(report, reports.len())));
+        Self { reports: clipped.collect() }
+    }
+
+    /// Stores the reports of `input`, and returns the members whose report is new.
+    pub fn add_reports(&mut self, input: &DecisionInput) -> Vec<usize> {
+        let replica_count = self.reports.len();
+        let epochs = input.epoch.saturating_sub(MAX_REPORT_AGE)..=input.epoch;
+        for slot in &mut self.reports {
+            slot.take_if(|report| !epochs.contains(&report.epoch));
+        }
+        let mut members = Vec::new();
+        for signed in input.reports.iter().filter(|signed| epochs.contains(&signed.value.epoch)) {
+            let member = usize::from(signed.signer);
+            if let Some(slot) = self.reports.get_mut(member)
+                && slot.as_ref().is_none_or(|report| report.epoch < signed.value.epoch)
+                && !members.contains(&member)
+            {
+                *slot = Some(clip_report(&signed.value, replica_count));
+                members.push(member);
+            }
+        }
+        members
+    }
+
+    pub fn get_report(&self, member: usize) -> Option<&Report> {
+        self.reports.get(member)?.as_ref()
+    }
+
+    pub fn iterate_reports(&self) -> impl Iterator<Item = (usize, &Report)> {
+        (self.reports.iter().enumerate())
+            .filter_map(|(member, report)| Some((member, report.as_ref()?)))
+    }
+}
+
+fn clip_vector<T: Ord + Copy>(values: &[T], replica_count: usize, limit: T) -> Vec<T> {
+    if values.len() != replica_count {
+        return Vec::new();
+    }
+    values.iter().map(|&value| value.min(limit)).collect()
+}
+
+fn clip_report(report: &Report, replica_count: usize) -> Report {
+    Report {
+        round_trip_us: clip_vector(&report.round_trip_us, replica_count, MAX_DELAY_US),
+        loss_ppm: clip_vector(&report.loss_ppm, replica_count, 1_000_000),
+        vote_lag_us: clip_vector(&report.vote_lag_us, replica_count, MAX_DELAY_US),
+        lane_delay_us: clip_vector(&report.lane_delay_us, replica_count, MAX_DELAY_US),
+        lane_fetch_counts: clip_vector(&report.lane_fetch_counts, replica_count, u16::MAX),
+        cpu_permille: report.cpu_permille.min(1_000),
+        sync_us: report.sync_us.min(MAX_DELAY_US),
+        median_latency_us: report.median_latency_us.min(MAX_DELAY_US),
+        tail_latency_us: report.tail_latency_us.min(MAX_DELAY_US),
+        fast_commit_permille: report.fast_commit_permille.min(1_000),
+        proposal_gap_us: report.proposal_gap_us.min(MAX_DELAY_US),
+        ..*report
+    }
+}

@@ -1,0 +1,192 @@
+//! Each member's record as a leader and a voter, and the leader order that follows from it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{
+    Alarm, DecisionInput, Epoch, EpochConfiguration, ProtocolKind, ReplicaId, get_quorum,
+};
+
+use crate::arm::Arm;
+use crate::conditions::Conditions;
+use crate::model::Model;
+use crate::reports::{MAX_DELAY_US, ReportTable};
+use crate::statistics::compute_median;
+
+/// The bar after a first failure. Each further failure doubles it.
+const BAR_EPOCHS: Epoch = 64;
+const MAX_FAILURE_COUNT: u8 = 8;
+/// Every member's failure count drops by one this often.
+const FAILURE_DECAY_EPOCHS: Epoch = 8_192;
+
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct LeaderRecord {
+    failure_count: u8,
+    barred_until: Epoch,
+}
+
+/// Why a member is at the back of the leader order, from best to worst.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    Good,
+    FailedLeader { barred_until: Epoch },
+    SlowVoter,
+    Silent,
+    Barred,
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Standings {
+    records: Vec<LeaderRecord>,
+    /// How much later than its links explain each member votes.
+    pub voter_delays_us: Vec<u32>,
+}
+
+impl Standings {
+    pub fn new(replica_count: usize) -> Self {
+        Self {
+            records: vec![LeaderRecord::default(); replica_count],
+            voter_delays_us: vec![0; replica_count],
+        }
+    }
+
+    pub fn bar_leader(&mut self, leader: ReplicaId, epoch: Epoch) {
+        if let Some(record) = self.records.get_mut(usize::from(leader)) {
+            record.barred_until = epoch.saturating_add(BAR_EPOCHS << record.failure_count);
+            record.failure_count = (record.failure_count + 1).min(MAX_FAILURE_COUNT);
+        }
+    }
+
+    /// Bars the leaders that the log shows to have failed, and describes each failure.
+    pub fn record_failures(
+        &mut self,
+        configuration: &EpochConfiguration,
+        input: &DecisionInput,
+    ) -> Vec<String> {
+        if input.epoch.is_multiple_of(FAILURE_DECAY_EPOCHS) {
+            for record in &mut self.records {
+                record.failure_count = record.failure_count.saturating_sub(1);
+            }
+        }
+        let mut failures: Vec<_> = (input.alarms.iter())
+            .map(|alarm| match *alarm {
+                Alarm::SlowLeader(leader) => (leader, "was slow for a majority"),
+                Alarm::Equivocation(leader) => (leader, "equivocated"),
+            })
+            .collect();
+        if Arm::from_configuration(configuration).has_stable_leader() {
+            let order = &configuration.leader_order;
+            let view = order.iter().position(|&member| Some(member) == input.last_proposer);
+            let replaced_leaders = order.iter().take(view.unwrap_or(0));
+            failures.extend(replaced_leaders.map(|&leader| (leader, "lost a view change")));
+        }
+        failures.sort_by_key(|&(leader, _)| leader);
+        failures.dedup_by_key(|&mut (leader, _)| leader);
+        for &(leader, _) in &failures {
+            self.bar_leader(leader, input.epoch);
+        }
+        failures.iter().map(|(leader, cause)| format!("leader {leader} {cause}")).collect()
+    }
+
+    /// Takes from each reported vote lag the part that the links explain. `model` has no voter delays.
+    pub fn update_voter_delays(
+        &mut self,
+        model: &Model,
+        table: &ReportTable,
+        configuration: &EpochConfiguration,
+    ) {
+        let replica_count = self.records.len();
+        let quorum = get_quorum(replica_count);
+        let reports: Vec<_> = (table.iterate_reports())
+            .filter(|(_, report)| !report.vote_lag_us.is_empty())
+            .filter(|(_, report)| report.epoch + 1 >= configuration.epoch)
+            .collect();
+        if reports.len() < quorum {
+            return;
+        }
+        let round = model.predict_first_round(&configuration.leader_order);
+        for (index, &voter) in configuration.leader_order.iter().enumerate() {
+            let voter = usize::from(voter);
+            let delay = compute_median(reports.iter().map(|&(reporter, report)| {
+                let arrival = round.voted_at[voter] + model.delays.get_row(voter)[reporter];
+                let explained_lag = arrival.saturating_sub(round.prepared_at[reporter]);
+                match report.vote_lag_us[voter] {
+                    MAX_DELAY_US => MAX_DELAY_US,
+                    lag => lag.saturating_sub(explained_lag),
+                }
+            }));
+            let is_passive = configuration.protocol == ProtocolKind::CheapBft && index >= quorum;
+            if !is_passive || delay < MAX_DELAY_US {
+                self.voter_delays_us[voter] = delay;
+            }
+        }
+    }
+
+    pub fn get_failure_count(&self, member: usize) -> u8 {
+        self.records[member].failure_count
+    }
+
+    pub fn list_standings(
+        &self,
+        input: &DecisionInput,
+        conditions: Option<&Conditions>,
+    ) -> Vec<Standing> {
+        let typical_delay = compute_median(self.voter_delays_us.iter().copied());
+        let round_trip_us = conditions.map_or(0, |conditions| conditions.round_trip_us);
+        let delay_limit = 2 * typical_delay + round_trip_us / 4 + 5_000;
+        let get_standing = |(member, record): (usize, &LeaderRecord)| {
+            if input.barred_leaders.contains(&(member as ReplicaId)) {
+                Standing::Barred
+            } else if conditions.is_some_and(|conditions| !conditions.is_live[member]) {
+                Standing::Silent
+            } else if record.barred_until > input.epoch {
+                Standing::FailedLeader { barred_until: record.barred_until }
+            } else if self.voter_delays_us[member] > delay_limit {
+                Standing::SlowVoter
+            } else {
+                Standing::Good
+            }
+        };
+        self.records.iter().enumerate().map(get_standing).collect()
+    }
+}
+
+/// Orders the members for one decision.
+pub(crate) struct Ranking<'a> {
+    pub standings: Vec<Standing>,
+    pub records: &'a Standings,
+    pub conditions: Option<&'a Conditions>,
+    pub previous_order: &'a [ReplicaId],
+}
+
+impl Ranking<'_> {
+    /// Keeps `incumbent` until it fails. Its successor has the fewest failures, then the nearest quorum.
+    pub fn choose_leader(&self, incumbent: ReplicaId) -> ReplicaId {
+        if self.standings[usize::from(incumbent)] == Standing::Good {
+            return incumbent;
+        }
+        let successor = self.previous_order.iter().copied().min_by_key(|&member| {
+            let member = usize::from(member);
+            let distance = self.conditions.map(|conditions| {
+                (conditions.links.is_contradicted[member], conditions.quorum_round_trips_us[member])
+            });
+            (self.standings[member], self.records.get_failure_count(member), distance)
+        });
+        successor.unwrap_or(incumbent)
+    }
+
+    /// Puts the members nearest to `leader` first, since collectors and active voters come from the front.
+    pub fn create_leader_order(&self, leader: ReplicaId) -> Vec<ReplicaId> {
+        let mut order = self.previous_order.to_vec();
+        order.sort_by_key(|&member| {
+            let distance = self.conditions.map(|conditions| {
+                conditions.links.upper.get_row(leader.into())[usize::from(member)]
+            });
+            (member != leader, self.standings[usize::from(member)], distance)
+        });
+        order
+    }
+
+    pub fn count_trusted_members(&self) -> u16 {
+        let good_count = self.standings.iter().filter(|&&standing| standing == Standing::Good);
+        good_count.count().max(get_quorum(self.standings.len())) as u16
+    }
+}

@@ -1,0 +1,124 @@
+//! The intervals, timeouts and epoch lengths that every policy shares.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{
+    Epoch, EpochConfiguration, MILLISECOND, Micros, ProtocolKind, ReplicaId, SECOND, get_quorum,
+};
+
+use crate::arm::Arm;
+use crate::conditions::Conditions;
+use crate::model::Model;
+use crate::statistics::compute_median;
+
+/// Epoch 0 assumes this round trip, so that its timeouts hold on any usual network.
+const INITIAL_ROUND_TRIP_US: Micros = 200 * MILLISECOND;
+const MAX_INTERVAL_US: Micros = 50 * MILLISECOND;
+/// Intervals grow above this CPU utilisation, and shrink below the next.
+const HIGH_CPU_PERMILLE: u32 = 850;
+const LOW_CPU_PERMILLE: u32 = 700;
+/// The overlap and the view timeout cover a commit after a jump to a 200 ms round trip.
+const MIN_COMMIT_ALLOWANCE_US: Micros = 600 * MILLISECOND;
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Tuning {
+    replica_count: u64,
+    min_epoch_duration_us: Micros,
+    round_trip_us: Micros,
+    /// The interval that CPU pressure demands.
+    cpu_interval_us: Micros,
+    sync_us: Micros,
+    /// How long after a quorum of votes the last vote arrives.
+    last_vote_lag_us: Micros,
+    delayed_lanes: Vec<ReplicaId>,
+    has_measurements: bool,
+}
+
+impl Tuning {
+    pub fn new(replica_count: usize, min_epoch_duration_us: Micros) -> Self {
+        Self {
+            replica_count: replica_count as u64,
+            min_epoch_duration_us,
+            round_trip_us: INITIAL_ROUND_TRIP_US,
+            cpu_interval_us: 0,
+            sync_us: 0,
+            last_vote_lag_us: 0,
+            delayed_lanes: Vec::new(),
+            has_measurements: false,
+        }
+    }
+
+    pub fn update_from_conditions(&mut self, conditions: &Conditions) {
+        self.cpu_interval_us = match conditions.cpu_permille {
+            HIGH_CPU_PERMILLE.. => (self.get_interval() * 3 / 2).min(MAX_INTERVAL_US),
+            LOW_CPU_PERMILLE.. => self.cpu_interval_us,
+            _ => self.cpu_interval_us * 3 / 4,
+        };
+        self.round_trip_us = conditions.round_trip_us.into();
+        self.sync_us = conditions.sync_us.into();
+        self.delayed_lanes.clone_from(&conditions.fetched_lanes);
+        self.has_measurements = true;
+    }
+
+    /// Predicts the wait for the last vote at the typical member, under `leader_order`.
+    pub fn update_vote_lag(&mut self, model: &Model, leader_order: &[ReplicaId]) {
+        let round = model.predict_first_round(leader_order);
+        let receivers = leader_order.iter().take(get_quorum(leader_order.len()));
+        let lag = compute_median(receivers.map(|&receiver| {
+            let delays = model.delays.get_row(receiver.into());
+            let arrivals = round.voted_at.iter().zip(delays).map(|(sent, delay)| sent + delay);
+            arrivals.max().unwrap_or(0) - round.prepared_at[usize::from(receiver)]
+        }));
+        self.last_vote_lag_us = lag.into();
+    }
+
+    /// Returns the block and batch interval. It adds latency, but each block costs CPU in
+    /// proportion to the member count, so it is a small share of the round trip.
+    pub fn get_interval(&self) -> Micros {
+        let floor = (150 * self.replica_count).max(2 * MILLISECOND);
+        (floor + (self.round_trip_us / 20).min(10 * MILLISECOND)).max(self.cpu_interval_us)
+    }
+
+    /// Returns the wait that covers the last vote, up to the cost of the second round.
+    pub fn get_fast_path_wait(&self) -> Micros {
+        (self.last_vote_lag_us * 5 / 4 + MILLISECOND).min(self.get_fast_path_limit())
+    }
+
+    fn get_fast_path_limit(&self) -> Micros {
+        self.round_trip_us / 2 + self.sync_us + self.get_interval()
+    }
+
+    pub fn create_configuration(
+        &self,
+        epoch: Epoch,
+        arm: Arm,
+        leader_order: Vec<ReplicaId>,
+        trusted_count: u16,
+    ) -> EpochConfiguration {
+        let interval = self.get_interval();
+        let latency = 3 * self.round_trip_us + 6 * self.sync_us + 2 * interval;
+        // Reports lose one latency at each end of the epoch, and should still sample a third of it.
+        let stretched_duration = if self.has_measurements { 3 * latency } else { 0 };
+        let max_duration_us =
+            stretched_duration.clamp(self.min_epoch_duration_us, 4 * self.min_epoch_duration_us);
+        let overlap = (3 * latency).max(MIN_COMMIT_ALLOWANCE_US).div_ceil(interval);
+        let is_fast_path_in_reach = self.last_vote_lag_us < self.get_fast_path_limit();
+        let waits_for_fast_path = arm.waits_for_fast_path
+            || (arm.protocol == ProtocolKind::Sbft && is_fast_path_in_reach);
+        EpochConfiguration {
+            epoch,
+            protocol: arm.protocol,
+            leader_order,
+            trusted_count,
+            // Ledger time normally ends the epoch. The count ends it if ledger time stalls.
+            block_count: 2 * max_duration_us.div_ceil(interval) + overlap,
+            overlap,
+            max_duration_us,
+            block_interval_us: interval,
+            batch_interval_us: interval,
+            tip_mode: arm.tip_mode,
+            fast_path_wait_us: if waits_for_fast_path { self.get_fast_path_wait() } else { 0 },
+            view_timeout_us: (2 * latency).clamp(MIN_COMMIT_ALLOWANCE_US, 10 * SECOND),
+            delayed_lanes: self.delayed_lanes.clone(),
+        }
+    }
+}
