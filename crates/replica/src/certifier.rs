@@ -1,0 +1,185 @@
+//! Collects header signatures into block certificates, in order of height.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use wulan_types::{
+    BlockCertificate, CertifiedBlock, Committee, Digest, Height, MILLISECOND, Micros, Recipients,
+    Refusal, ReplicaId, SignatureSet,
+};
+
+use crate::context::Context;
+use crate::executor::ExecutedBlock;
+use crate::{HeightSignature, PeerMessage};
+
+/// How far above the executed height signatures are kept.
+const EARLY_HEIGHT_COUNT: u64 = 256;
+/// The most signatures in one retransmission.
+const RESEND_COUNT: usize = 64;
+
+/// The members' signatures at one height. Each member has one try.
+#[derive(Default)]
+pub(crate) struct SignatureCollector {
+    /// `None` marks a member whose signature was invalid.
+    signatures: BTreeMap<ReplicaId, Option<HeightSignature>>,
+}
+
+impl SignatureCollector {
+    pub fn add_signature(&mut self, signer: ReplicaId, signature: HeightSignature) {
+        self.signatures.entry(signer).or_insert(Some(signature));
+    }
+
+    /// Returns f + 1 valid signatures on `digest`. None is verified until that many are present.
+    pub fn create_set(&mut self, committee: &Committee, digest: Digest) -> Option<SignatureSet> {
+        let threshold = committee.get_weak_quorum();
+        while self.signatures.len() >= threshold {
+            let matching = self.signatures.iter().filter_map(|(&signer, signature)| {
+                signature
+                    .filter(|signature| signature.digest == digest)
+                    .map(|signature| (signer, signature.signature))
+            });
+            let set: SignatureSet = matching.take(threshold).collect();
+            let verdicts = committee
+                .scheme
+                .verify_each(&committee.create_set_checks(digest, &set, threshold)?);
+            if !verdicts.contains(&false) {
+                return Some(set);
+            }
+            let invalid = set.iter().zip(verdicts).filter(|(_, is_valid)| !is_valid);
+            self.signatures.extend(invalid.map(|((signer, _), _)| (*signer, None)));
+        }
+        None
+    }
+}
+
+struct UncertifiedBlock {
+    executed: ExecutedBlock,
+    own_signature: Option<HeightSignature>,
+    certificate: Option<BlockCertificate>,
+}
+
+pub(crate) struct Certifier {
+    pub certified_height: Height,
+    pub certified_at: Micros,
+    /// The executed blocks above `certified_height`.
+    blocks: VecDeque<UncertifiedBlock>,
+    /// Header digests to sign, each with the record count at which its block is durable. A block
+    /// that is certified first is still signed, since faulty members may have signed only for
+    /// this replica.
+    unsigned: BTreeMap<Height, (u64, Digest)>,
+    collectors: BTreeMap<Height, SignatureCollector>,
+    /// When signatures were last sent for the oldest block.
+    sent_at: Micros,
+}
+
+impl Certifier {
+    pub fn new(certified_height: Height, now: Micros) -> Self {
+        Self {
+            certified_height,
+            certified_at: now,
+            blocks: VecDeque::new(),
+            unsigned: BTreeMap::new(),
+            collectors: BTreeMap::new(),
+            sent_at: now,
+        }
+    }
+
+    pub fn add_block(&mut self, now: Micros, executed: ExecutedBlock, record_count: u64) {
+        if self.blocks.is_empty() {
+            self.sent_at = now;
+        }
+        self.unsigned.insert(executed.block.header.height, (record_count, executed.header_digest));
+        self.blocks.push_back(UncertifiedBlock {
+            executed,
+            own_signature: None,
+            certificate: None,
+        });
+    }
+
+    pub fn add_signature(&mut self, from: ReplicaId, signature: HeightSignature) {
+        let highest = self.certified_height + self.blocks.len() as u64 + EARLY_HEIGHT_COUNT;
+        if (self.certified_height + 1..=highest).contains(&signature.height) {
+            self.collectors.entry(signature.height).or_default().add_signature(from, signature);
+        }
+    }
+
+    /// Accepts the verified certificate of an executed block.
+    ///
+    /// # Panics
+    ///
+    /// If the cluster certified another header. That takes more than f faults or a bug in
+    /// execution, and the replica's state can then no longer be trusted.
+    pub fn add_certificate(&mut self, certificate: BlockCertificate) {
+        self.unsigned.remove(&certificate.header.height);
+        if let Some(block) = self.get_block_mut(certificate.header.height) {
+            assert_eq!(
+                block.executed.block.header, certificate.header,
+                "the executed header differs from the certified header"
+            );
+            block.certificate = Some(certificate);
+        }
+    }
+
+    fn get_block_mut(&mut self, height: Height) -> Option<&mut UncertifiedBlock> {
+        self.blocks.get_mut(height.checked_sub(self.certified_height + 1)? as usize)
+    }
+
+    /// Signs the blocks that have become durable, and retransmits during a stall.
+    pub fn sign_headers(&mut self, context: &mut Context) {
+        while let Some(oldest) =
+            self.unsigned.first_entry().filter(|oldest| context.is_synced(oldest.get().0))
+        {
+            let (height, (_, digest)) = oldest.remove_entry();
+            let signature = HeightSignature {
+                height,
+                digest,
+                signature: context.keyring.signer.sign_digest(&digest),
+            };
+            if let Some(block) = self.get_block_mut(height) {
+                block.own_signature = Some(signature);
+            }
+            self.add_signature(context.keyring.own_id, signature);
+            context.send_message(Recipients::AllPeers, PeerMessage::HeaderSignature(signature));
+        }
+        if !self.blocks.is_empty()
+            && context.now
+                >= self.sent_at
+                    + 250 * MILLISECOND
+                    + 2 * context.environment.get_quorum_round_trip()
+        {
+            self.sent_at = context.now;
+            self.resend_signatures(context, &Recipients::AllPeers);
+        }
+    }
+
+    pub fn resend_signatures(&self, context: &mut Context, to: &Recipients) {
+        for signature in
+            self.blocks.iter().filter_map(|block| block.own_signature).take(RESEND_COUNT)
+        {
+            context.send_message(to.clone(), PeerMessage::HeaderSignature(signature));
+        }
+    }
+
+    /// Returns the next block if it has a certificate, with the requests that it refused.
+    pub fn take_certified_block(
+        &mut self,
+        context: &Context,
+    ) -> Option<(CertifiedBlock, Vec<(Digest, Refusal)>)> {
+        let height = self.certified_height + 1;
+        let oldest = self.blocks.front_mut()?;
+        let certificate = match oldest.certificate.take() {
+            Some(certificate) => certificate,
+            None => BlockCertificate {
+                signatures: self
+                    .collectors
+                    .get_mut(&height)?
+                    .create_set(context.get_committee(), oldest.executed.header_digest)?,
+                header: oldest.executed.block.header.clone(),
+            },
+        };
+        let ExecutedBlock { block, tree, refusals, .. } = self.blocks.pop_front()?.executed;
+        self.collectors.remove(&height);
+        self.certified_height = height;
+        (self.certified_at, self.sent_at) = (context.now, context.now);
+        Some((CertifiedBlock { block, tree, certificate }, refusals))
+    }
+}

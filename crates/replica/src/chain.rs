@@ -1,0 +1,209 @@
+//! The replicated state outside the ledger, and the rules that end an epoch.
+//!
+//! Everything here is a function of the committed prefix. No local timer or setting enters it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_learner::Learner;
+use wulan_mempool::LaneProgress;
+use wulan_types::{
+    Batch, Cut, DecisionInput, DecisionRecord, Digest, Epoch, EpochConfiguration, Genesis, Height,
+    Micros, Parameters, ProtocolRules, ReplicaId, Slot, Tip,
+};
+
+/// The bits of a lane position that count batches. The bits above count incarnations.
+const SEQUENCE_BITS: u32 = 40;
+
+pub(crate) fn get_incarnation(position: u64) -> u64 {
+    position >> SEQUENCE_BITS
+}
+
+/// Returns whether `position` starts an incarnation, so that no batch has it.
+pub(crate) fn is_incarnation_start(position: u64) -> bool {
+    position.trailing_zeros() >= SEQUENCE_BITS
+}
+
+/// The replicated state of one member and its lane.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct MemberState {
+    pub executed: Tip,
+    /// The timestamp of the newest executed batch.
+    pub timestamp: Micros,
+    /// Ledger times until which the lane is closed, and the member may not lead.
+    pub closed_until: Micros,
+    pub barred_until: Micros,
+    /// Conflicting votes of earlier epochs are already punished.
+    pub first_unpunished_epoch: Epoch,
+    pub offence_count: u32,
+    pub first_voting_epoch: Epoch,
+    pub rejoin_nonce: Digest,
+    /// Reports verified since the previous decision.
+    pub report_count: u8,
+}
+
+impl MemberState {
+    /// Moves the executed position past every batch of the current incarnation.
+    pub fn start_incarnation(&mut self) {
+        let position =
+            (get_incarnation(self.executed.position) + 1).saturating_mul(1 << SEQUENCE_BITS);
+        self.executed = Tip { position, digest: Digest::default() };
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ChainState {
+    pub height: Height,
+    pub header_digest: Digest,
+    pub ledger_time: Micros,
+    /// The epoch of the next block.
+    pub configuration: Arc<EpochConfiguration>,
+    /// The newest executed slot of that epoch.
+    pub slot: Slot,
+    pub decision_slot: Option<Slot>,
+    pub members: Vec<MemberState>,
+    pub learner: Learner,
+    /// The next decision's input, as far as it is known.
+    pub input: DecisionInput,
+    /// The complainants against each epoch and leader.
+    pub complaints: BTreeMap<(Epoch, ReplicaId), BTreeSet<ReplicaId>>,
+    decided_at: Micros,
+    snapshot_at: Micros,
+}
+
+fn create_empty_input(replica_count: usize) -> DecisionInput {
+    DecisionInput {
+        lane_batch_counts: vec![0; replica_count],
+        proposal_counts: vec![0; replica_count],
+        ..DecisionInput::default()
+    }
+}
+
+impl ChainState {
+    pub fn new(genesis: &Genesis, cluster_id: Digest) -> Self {
+        let learner = Learner::new(genesis);
+        Self {
+            height: 0,
+            header_digest: cluster_id,
+            ledger_time: 0,
+            configuration: Arc::new(learner.get_configuration().clone()),
+            slot: 0,
+            decision_slot: None,
+            members: vec![MemberState::default(); genesis.members.len()],
+            learner,
+            input: create_empty_input(genesis.members.len()),
+            complaints: BTreeMap::new(),
+            decided_at: 0,
+            snapshot_at: 0,
+        }
+    }
+
+    pub fn get_member(&self, id: ReplicaId) -> &MemberState {
+        &self.members[usize::from(id)]
+    }
+
+    pub fn get_newest_epoch(&self) -> Epoch {
+        self.learner.get_configuration().epoch
+    }
+
+    pub fn get_executed_tips(&self) -> Vec<Tip> {
+        self.members.iter().map(|member| member.executed).collect()
+    }
+
+    pub fn get_lane_progress(&self) -> Vec<LaneProgress> {
+        let convert = |member: &MemberState| LaneProgress {
+            executed: member.executed,
+            is_closed: member.closed_until > self.ledger_time,
+        };
+        self.members.iter().map(convert).collect()
+    }
+
+    /// Returns the highest slot that the current epoch can reach.
+    pub fn get_last_slot(&self) -> Slot {
+        let block_count = self.configuration.block_count;
+        self.decision_slot
+            .map_or(block_count, |slot| block_count.min(slot + self.configuration.overlap))
+    }
+
+    /// Moves to the next slot, and counts its cut and batches.
+    pub fn begin_block(&mut self, cut: &Cut, batches: &[Arc<Batch>], ledger_time: Micros) {
+        self.height += 1;
+        self.slot += 1;
+        if self.ledger_time == 0 {
+            (self.decided_at, self.snapshot_at) = (ledger_time, ledger_time);
+        }
+        self.ledger_time = ledger_time;
+        if !cut.tips.is_empty()
+            && let Some(count) = self.input.proposal_counts.get_mut(usize::from(cut.proposer))
+        {
+            *count += 1;
+            self.input.last_proposer = Some(cut.proposer);
+        }
+        for batch in batches {
+            let lane = usize::from(batch.id.lane);
+            self.members[lane].executed = batch.id.get_tip();
+            self.members[lane].timestamp = batch.header.value.timestamp;
+            self.input.lane_batch_counts[lane] =
+                self.input.lane_batch_counts[lane].saturating_add(1);
+            self.input.request_count += batch.requests.len() as u64;
+            self.input.request_bytes += batch.get_bytes().len() as u64;
+        }
+    }
+
+    /// Runs the learning step if this is the decision block. Also returns whether the epoch ends.
+    pub fn finish_block(
+        &mut self,
+        cut: &Cut,
+        protocol_rules: ProtocolRules,
+    ) -> (Option<DecisionRecord>, bool) {
+        let configuration = &self.configuration;
+        let has_alarm = !self.input.alarms.is_empty();
+        let is_closed = self.decision_slot.is_some() && cut.closes_epoch;
+        let is_decision_due = has_alarm
+            || self.slot >= configuration.block_count.saturating_sub(configuration.overlap)
+            || self.ledger_time - self.decided_at >= configuration.max_duration_us;
+        let decision = (self.decision_slot.is_none() && is_decision_due)
+            .then(|| self.decide_configuration(protocol_rules));
+        (decision, has_alarm || is_closed || self.slot >= self.get_last_slot())
+    }
+
+    fn decide_configuration(&mut self, protocol_rules: ProtocolRules) -> DecisionRecord {
+        let epoch = self.configuration.epoch;
+        let is_barred = |member: &MemberState| {
+            member.barred_until > self.ledger_time || member.first_voting_epoch > epoch
+        };
+        let input = DecisionInput {
+            epoch,
+            ledger_time: self.ledger_time,
+            duration_us: self.ledger_time - self.decided_at,
+            barred_leaders: (0..)
+                .zip(&self.members)
+                .filter(|(_, member)| is_barred(member))
+                .map(|(id, _)| id)
+                .collect(),
+            protocol_rules,
+            ..std::mem::replace(&mut self.input, create_empty_input(self.members.len()))
+        };
+        self.decision_slot = Some(self.slot);
+        self.decided_at = self.ledger_time;
+        self.members.iter_mut().for_each(|member| member.report_count = 0);
+        self.complaints.retain(|&(complaint_epoch, _), _| complaint_epoch >= epoch);
+        DecisionRecord { decision: self.learner.decide(&input), input }
+    }
+
+    /// Enters the decided epoch. Returns whether a snapshot is due at this boundary.
+    pub fn enter_next_epoch(&mut self, parameters: &Parameters) -> bool {
+        self.configuration = Arc::new(self.learner.get_configuration().clone());
+        self.slot = 0;
+        self.decision_slot = None;
+        self.input.proposal_counts.fill(0);
+        self.input.last_proposer = None;
+        let is_snapshot_due =
+            self.ledger_time - self.snapshot_at >= parameters.snapshot_interval_us;
+        if is_snapshot_due {
+            self.snapshot_at = self.ledger_time;
+        }
+        is_snapshot_due
+    }
+}

@@ -1,0 +1,115 @@
+//! What all parts of a replica share, and the rule that a promise waits for its record's sync.
+
+use std::sync::Arc;
+
+use wulan_types::{
+    Committee, Digest, Environment, Genesis, Keyring, Micros, Recipients, Record, Refusal,
+    ReplicaId, ServerMessage,
+};
+
+use crate::job::Task;
+use crate::peers::Peers;
+use crate::{Action, ConnectionId, Job, PeerMessage, ReplicaConfig, Setup};
+
+pub(crate) struct Context {
+    pub now: Micros,
+    pub genesis: Arc<Genesis>,
+    pub keyring: Keyring,
+    pub config: ReplicaConfig,
+    pub environment: Environment,
+    pub peers: Peers,
+    pub actions: Vec<Action>,
+    appended_count: u64,
+    synced_count: u64,
+    /// Messages with the record count that must be durable before they leave.
+    held_messages: Vec<(u64, Recipients, PeerMessage)>,
+    next_request_id: u64,
+}
+
+impl Context {
+    pub fn new(setup: Setup) -> Self {
+        let replica_count = setup.keyring.committee.get_size();
+        Self {
+            now: 0,
+            genesis: setup.genesis,
+            keyring: setup.keyring,
+            config: setup.config,
+            environment: Environment {
+                links: vec![Default::default(); replica_count],
+                ..Environment::default()
+            },
+            peers: Peers::new(replica_count),
+            actions: Vec::new(),
+            appended_count: 0,
+            synced_count: 0,
+            held_messages: Vec::new(),
+            next_request_id: 0,
+        }
+    }
+
+    pub fn get_committee(&self) -> &Committee {
+        &self.keyring.committee
+    }
+
+    pub fn get_unix_time(&self) -> Micros {
+        self.environment.get_unix_time(self.now)
+    }
+
+    /// Appends `record` and returns the record count at which it is durable.
+    pub fn append_record(&mut self, record: Record) -> u64 {
+        self.actions.push(Action::Append(record));
+        self.appended_count += 1;
+        self.appended_count
+    }
+
+    pub fn is_synced(&self, record_count: u64) -> bool {
+        record_count <= self.synced_count
+    }
+
+    pub fn get_unsynced_count(&self) -> u64 {
+        self.appended_count.saturating_sub(self.synced_count)
+    }
+
+    pub fn handle_synced(&mut self, record_count: u64) {
+        self.synced_count = self.synced_count.max(record_count);
+        let released = self
+            .held_messages
+            .extract_if(.., |(required_count, ..)| *required_count <= record_count);
+        self.actions.extend(released.map(|(_, to, message)| Action::Send { to, message }));
+    }
+
+    /// Sends a message that promises nothing.
+    pub fn send_message(&mut self, to: Recipients, message: PeerMessage) {
+        self.actions.push(Action::Send { to, message });
+    }
+
+    pub fn send_to_peer(&mut self, peer: ReplicaId, message: PeerMessage) {
+        self.send_message(Recipients::One(peer), message);
+    }
+
+    /// Sends a message once the first `record_count` records are durable.
+    pub fn send_after_sync(&mut self, record_count: u64, to: Recipients, message: PeerMessage) {
+        if self.is_synced(record_count) {
+            self.send_message(to, message);
+        } else {
+            self.held_messages.push((record_count, to, message));
+        }
+    }
+
+    pub fn send_reply(&mut self, connection: ConnectionId, message: ServerMessage) {
+        self.actions.push(Action::Reply { connection, message });
+    }
+
+    pub fn send_refusal(&mut self, connection: ConnectionId, digest: Digest, reason: Refusal) {
+        self.send_reply(connection, ServerMessage::Refusal { digest, reason });
+    }
+
+    pub fn run_task(&mut self, task: Task) {
+        self.actions.push(Action::Run(Job(task)));
+    }
+
+    pub fn allocate_request_id(&mut self) -> u64 {
+        self.next_request_id += 1;
+        self.next_request_id
+    }
+}

@@ -1,0 +1,399 @@
+//! The protocol instances that are alive: from an epoch's decision to its last block's certificate.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use wulan_consensus::{Host, Message, Output, Protocol, create_protocol};
+use wulan_mempool::Mempool;
+use wulan_types::{
+    BlockCertificate, BlockHeader, Cut, Epoch, EpochConfiguration, Evidence, Micros, Observation,
+    Record, ReplicaId, Signed, Slot, View, Vote,
+};
+
+use crate::chain::ChainState;
+use crate::context::Context;
+use crate::host::{InstanceHost, Pacer};
+use crate::interface::NoHooks;
+use crate::{Hooks, PeerMessage};
+
+/// The bytes kept of one sender's messages for undecided epochs. The oldest go first.
+const EARLY_BYTE_LIMIT: usize = 2 * 1024 * 1024;
+/// What a buffered message costs besides its encoding.
+const EARLY_MESSAGE_OVERHEAD: usize = 1_024;
+
+struct Instance {
+    configuration: Arc<EpochConfiguration>,
+    /// `None` until the replica may vote in this epoch.
+    protocol: Option<Box<dyn Protocol>>,
+    started_at: Micros,
+    /// Replayed records, until the protocol starts.
+    records: Vec<Vec<u8>>,
+    /// The record count that makes all of the protocol's writes durable.
+    record_count: u64,
+    checkpoint: Option<BlockCertificate>,
+    executed_slot: Slot,
+    last_slot: Slot,
+    pacer: Pacer,
+    /// Cuts above `executed_slot`.
+    proposed: BTreeMap<Slot, Arc<Cut>>,
+    speculative: BTreeMap<Slot, Arc<Cut>>,
+    committed: BTreeMap<Slot, Arc<Cut>>,
+}
+
+impl Instance {
+    fn create_protocol(&self, context: &Context, timeout_level: u32) -> Box<dyn Protocol> {
+        let mut protocol = create_protocol(wulan_consensus::Setup {
+            keyring: context.keyring.clone(),
+            configuration: self.configuration.clone(),
+            now: context.now,
+            timeout_level,
+            records: self.records.clone(),
+            checkpoint: self.checkpoint.clone(),
+            executed_slot: self.executed_slot,
+        });
+        protocol.set_last_slot(self.last_slot);
+        protocol
+    }
+
+    fn is_slot_open(&self, slot: Slot) -> bool {
+        slot > self.executed_slot && slot <= self.last_slot
+    }
+}
+
+#[derive(Default)]
+struct EarlyMessages {
+    messages: VecDeque<(Epoch, Message, usize)>,
+    byte_count: usize,
+}
+
+pub(crate) struct Epochs {
+    pub hooks: Box<dyn Hooks>,
+    /// Outputs for other parts of the replica.
+    pub observations: Vec<Observation>,
+    pub evidence: Vec<Evidence>,
+    instances: BTreeMap<Epoch, Instance>,
+    newest_epoch: Epoch,
+    timeout_level: u32,
+    early_messages: BTreeMap<ReplicaId, EarlyMessages>,
+}
+
+impl Epochs {
+    /// Starts at an epoch boundary.
+    pub fn new(state: &ChainState) -> Self {
+        let mut epochs = Self {
+            hooks: Box::new(NoHooks),
+            observations: Vec::new(),
+            evidence: Vec::new(),
+            instances: BTreeMap::new(),
+            newest_epoch: 0,
+            timeout_level: 0,
+            early_messages: BTreeMap::new(),
+        };
+        epochs.skip_to_boundary(0, state);
+        epochs
+    }
+
+    /// Drops the epochs that a snapshot covers. `state` is the snapshot's.
+    pub fn skip_to_boundary(&mut self, now: Micros, state: &ChainState) {
+        self.instances.retain(|&epoch, _| epoch >= state.configuration.epoch);
+        self.add_instance(now, &state.configuration);
+    }
+
+    fn add_instance(&mut self, now: Micros, configuration: &EpochConfiguration) {
+        self.newest_epoch = configuration.epoch;
+        self.instances.entry(configuration.epoch).or_insert_with(|| Instance {
+            configuration: Arc::new(configuration.clone()),
+            protocol: None,
+            started_at: now,
+            records: Vec::new(),
+            record_count: 0,
+            checkpoint: None,
+            executed_slot: 0,
+            last_slot: configuration.block_count,
+            pacer: Pacer::default(),
+            proposed: BTreeMap::new(),
+            speculative: BTreeMap::new(),
+            committed: BTreeMap::new(),
+        });
+    }
+
+    pub fn restore_record(&mut self, epoch: Epoch, payload: Vec<u8>) {
+        if let Some(instance) = self.instances.get_mut(&epoch) {
+            instance.records.push(payload);
+        }
+    }
+
+    /// Returns whether the replayed log accounts for this own vote.
+    pub fn has_signed(&self, context: &Context, vote: &Vote) -> bool {
+        match self.instances.get(&vote.epoch) {
+            Some(instance) => instance.create_protocol(context, 0).has_signed(vote),
+            None => vote.epoch < self.newest_epoch,
+        }
+    }
+
+    pub fn get_newest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
+        self.instances
+            .values()
+            .rev()
+            .find_map(|instance| instance.protocol.as_ref()?.get_newest_vote(signer))
+    }
+
+    /// Starts a protocol for each epoch from `first_voting_epoch` on that has none.
+    pub fn start_protocols(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        first_voting_epoch: Epoch,
+    ) {
+        let mut has_started = false;
+        for (&epoch, instance) in &mut self.instances {
+            match &instance.protocol {
+                Some(protocol) => self.timeout_level = protocol.get_timeout_level(),
+                None if epoch >= first_voting_epoch => {
+                    instance.protocol = Some(instance.create_protocol(context, self.timeout_level));
+                    instance.records = Vec::new();
+                    instance.started_at = context.now;
+                    has_started = true;
+                }
+                None => {}
+            }
+        }
+        if has_started {
+            for (from, early) in std::mem::take(&mut self.early_messages) {
+                for (epoch, message, _) in early.messages {
+                    self.handle_message(context, mempool, from, epoch, message);
+                }
+            }
+        }
+    }
+
+    pub fn stop_protocols(&mut self) {
+        self.instances.values_mut().for_each(|instance| instance.protocol = None);
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.instances.values().all(|instance| instance.protocol.is_some())
+    }
+
+    /// Returns the newest epoch's view, leader, start time and executed slot.
+    pub fn get_newest_progress(&self) -> (View, ReplicaId, Micros, Slot) {
+        let instance = &self.instances[&self.newest_epoch];
+        let (view, leader) = match &instance.protocol {
+            Some(protocol) => (protocol.get_view(), protocol.get_leader()),
+            None => (0, instance.configuration.leader_order[0]),
+        };
+        (view, leader, instance.started_at, instance.executed_slot)
+    }
+
+    pub fn get_committed_cut(&self, epoch: Epoch, slot: Slot) -> Option<Arc<Cut>> {
+        self.instances.get(&epoch)?.committed.get(&slot).cloned()
+    }
+
+    pub fn get_speculative_cut(&self, epoch: Epoch, slot: Slot) -> Option<Arc<Cut>> {
+        self.instances
+            .get(&epoch)
+            .filter(|instance| instance.is_slot_open(slot))?
+            .speculative
+            .get(&slot)
+            .cloned()
+    }
+
+    pub fn get_deadline(&self) -> Option<Micros> {
+        let deadlines = self.instances.values().filter_map(|instance| {
+            Some([instance.protocol.as_ref()?.get_deadline(), instance.pacer.wake_at])
+        });
+        deadlines.flatten().flatten().min()
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        from: ReplicaId,
+        epoch: Epoch,
+        message: Message,
+    ) {
+        let is_started =
+            self.instances.get(&epoch).is_some_and(|instance| instance.protocol.is_some());
+        if is_started {
+            self.call_protocol(context, mempool, epoch, |protocol, host| {
+                protocol.handle_message(host, from, message)
+            });
+        } else if epoch >= self.newest_epoch {
+            let early = self.early_messages.entry(from).or_default();
+            let byte_count = borsh::object_length(&message).unwrap_or(0) + EARLY_MESSAGE_OVERHEAD;
+            early.messages.push_back((epoch, message, byte_count));
+            early.byte_count += byte_count;
+            while early.byte_count > EARLY_BYTE_LIMIT
+                && let Some((.., byte_count)) = early.messages.pop_front()
+            {
+                early.byte_count -= byte_count;
+            }
+        }
+    }
+
+    pub fn handle_connected(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        peer: ReplicaId,
+    ) {
+        for epoch in self.get_live_epochs() {
+            self.call_protocol(context, mempool, epoch, |protocol, host| {
+                protocol.handle_connected(host, peer)
+            });
+        }
+    }
+
+    pub fn poll_protocols(&mut self, context: &mut Context, mempool: &mut Mempool) {
+        self.instances.values_mut().for_each(|instance| instance.pacer.wake_at = None);
+        for epoch in self.get_live_epochs() {
+            self.call_protocol(context, mempool, epoch, |protocol, host| protocol.poll(host));
+        }
+    }
+
+    fn get_live_epochs(&self) -> std::ops::RangeInclusive<Epoch> {
+        self.instances.keys().next().copied().unwrap_or(self.newest_epoch)..=self.newest_epoch
+    }
+
+    /// Follows an executed block. `state` is the state after it.
+    pub fn handle_executed(
+        &mut self,
+        now: Micros,
+        mempool: &mut Mempool,
+        header: &BlockHeader,
+        state: &ChainState,
+    ) {
+        if let Some(instance) = self.instances.get_mut(&header.epoch) {
+            instance.executed_slot = header.slot;
+            let last_slot = if header.ends_epoch { header.slot } else { state.get_last_slot() };
+            if std::mem::replace(&mut instance.last_slot, last_slot) != last_slot
+                && let Some(protocol) = &mut instance.protocol
+            {
+                protocol.set_last_slot(last_slot);
+            }
+            for cuts in [&mut instance.proposed, &mut instance.speculative, &mut instance.committed]
+            {
+                cuts.retain(|&slot, _| slot > header.slot && slot <= last_slot);
+            }
+        }
+        if header.decision_digest.is_some() {
+            self.add_instance(now, state.learner.get_configuration());
+            mempool.set_configuration(state.learner.get_configuration());
+        }
+        if header.ends_epoch {
+            self.note_live_cuts(now, mempool);
+        }
+    }
+
+    pub fn handle_certified(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        certificate: &BlockCertificate,
+    ) {
+        let epoch = certificate.header.epoch;
+        if certificate.header.ends_epoch {
+            self.instances.remove(&epoch);
+        } else if let Some(instance) = self.instances.get_mut(&epoch) {
+            instance.checkpoint = Some(certificate.clone());
+            self.call_protocol(context, mempool, epoch, |protocol, host| {
+                protocol.advance_checkpoint(host, certificate)
+            });
+        }
+    }
+
+    /// Makes the mempool forget the cuts that can no longer execute.
+    fn note_live_cuts(&self, now: Micros, mempool: &mut Mempool) {
+        mempool.forget_unexecuted_cuts(now);
+        for instance in self.instances.values() {
+            instance
+                .proposed
+                .values()
+                .chain(instance.committed.values())
+                .for_each(|cut| mempool.note_proposed(now, cut));
+            instance.committed.values().for_each(|cut| mempool.note_committed(cut));
+        }
+    }
+
+    fn call_protocol(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        epoch: Epoch,
+        call: impl FnOnce(&mut dyn Protocol, &mut dyn Host),
+    ) {
+        let Some(Instance { protocol: Some(protocol), configuration, pacer, .. }) =
+            self.instances.get_mut(&epoch)
+        else {
+            return;
+        };
+        let is_closing = epoch < self.newest_epoch;
+        let mut host = InstanceHost {
+            context,
+            mempool,
+            hooks: &mut *self.hooks,
+            configuration,
+            pacer,
+            is_closing,
+            outputs: Vec::new(),
+        };
+        call(&mut **protocol, &mut host);
+        for output in host.outputs {
+            self.handle_output(context, mempool, epoch, output);
+        }
+    }
+
+    fn handle_output(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        epoch: Epoch,
+        output: Output,
+    ) {
+        let Some(instance) = self.instances.get_mut(&epoch) else { return };
+        match output {
+            Output::Persist(payload) => {
+                instance.record_count = context.append_record(Record::Consensus { epoch, payload })
+            }
+            Output::Send { to, message } => context.send_after_sync(
+                instance.record_count,
+                to,
+                PeerMessage::Consensus { epoch, message },
+            ),
+            Output::SendAtOnce { to, message } => {
+                context.send_message(to, PeerMessage::Consensus { epoch, message })
+            }
+            Output::Proposed { slot, cut } if instance.is_slot_open(slot) => {
+                instance.pacer.record_proposal(
+                    context.now,
+                    instance.configuration.protocol,
+                    mempool.has_unproposed_payload(&cut.tips),
+                );
+                mempool.note_proposed(context.now, &cut);
+                instance.proposed.insert(slot, cut);
+            }
+            Output::Speculate { slot, cut } if instance.is_slot_open(slot) => {
+                instance.speculative.insert(slot, cut);
+            }
+            Output::Committed { slot, cut } if instance.is_slot_open(slot) => {
+                mempool.note_committed(&cut);
+                instance.committed.insert(slot, cut);
+            }
+            // The slot is executed or void.
+            Output::Proposed { .. } | Output::Speculate { .. } | Output::Committed { .. } => {}
+            Output::Behind { peer, height } => {
+                let peer = context.peers.get_peer_mut(peer);
+                peer.overdue_height = peer.overdue_height.max(height);
+            }
+            Output::Evidence(evidence) => self.evidence.push(evidence),
+            Output::Observation(observation) => {
+                if matches!(observation, Observation::ViewChange { .. }) {
+                    instance.proposed.clear();
+                    self.note_live_cuts(context.now, mempool);
+                }
+                self.observations.push(observation);
+            }
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Turns cuts into blocks.
+//!
+//! Execution has two steps. The first runs the requests and can be undone, so it may precede the
+//! commit. The second runs the control records and the learner, and is final.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use wulan_ledger::{BlockExecution, Ledger};
+use wulan_types::{
+    Batch, Block, BlockHeader, Committee, Cut, DecisionRecord, Digest, Genesis, MerkleTree, Micros,
+    Parameters, Refusal, Signable, Slot, Tip, compute_summary_digest,
+};
+
+use crate::chain::ChainState;
+
+/// A block whose requests have run but that may still be undone.
+struct TentativeBlock {
+    cut: Arc<Cut>,
+    batches: Vec<Arc<Batch>>,
+    frontier: Frontier,
+    execution: BlockExecution,
+    tree: MerkleTree,
+}
+
+/// What the next block's requests depend on besides the ledger.
+#[derive(Clone)]
+struct Frontier {
+    tips: Vec<Tip>,
+    timestamps: Vec<Micros>,
+    ledger_time: Micros,
+}
+
+impl Frontier {
+    fn add_batches(&mut self, batches: &[Arc<Batch>]) {
+        for batch in batches {
+            self.tips[usize::from(batch.id.lane)] = batch.id.get_tip();
+            self.timestamps[usize::from(batch.id.lane)] = batch.header.value.timestamp;
+        }
+        let mut timestamps = self.timestamps.clone();
+        let (_, &mut median, _) = timestamps.select_nth_unstable((self.timestamps.len() - 1) / 2);
+        self.ledger_time = self.ledger_time.max(median);
+    }
+}
+
+/// A committed and executed block.
+pub(crate) struct ExecutedBlock {
+    pub block: Arc<Block>,
+    pub header_digest: Digest,
+    pub tree: MerkleTree,
+    pub refusals: Vec<(Digest, Refusal)>,
+    pub is_snapshot_due: bool,
+}
+
+pub(crate) struct Executor {
+    pub ledger: Ledger,
+    pub state: ChainState,
+    pub rollback_count: u64,
+    tentative_blocks: VecDeque<TentativeBlock>,
+}
+
+impl Executor {
+    pub fn new(ledger: Ledger, state: ChainState) -> Self {
+        Self { ledger, state, rollback_count: 0, tentative_blocks: VecDeque::new() }
+    }
+
+    pub fn from_genesis(genesis: &Genesis, cluster_id: Digest) -> Self {
+        Self::new(Ledger::from_genesis(genesis), ChainState::new(genesis, cluster_id))
+    }
+
+    /// Returns the slot of the next tentative block, in the current epoch.
+    pub fn get_tentative_slot(&self) -> Slot {
+        self.state.slot + self.tentative_blocks.len() as Slot + 1
+    }
+
+    /// Returns the executed tips after all tentative blocks.
+    pub fn get_tentative_tips(&self) -> Vec<Tip> {
+        self.tentative_blocks
+            .back()
+            .map_or_else(|| self.state.get_executed_tips(), |block| block.frontier.tips.clone())
+    }
+
+    /// Keeps the tentative blocks only if the first has `cut`, and returns whether it has.
+    pub fn retain_speculation(&mut self, cut: &Cut) -> bool {
+        let is_match = self.tentative_blocks.front().is_some_and(|block| *block.cut == *cut);
+        if !is_match {
+            self.roll_back();
+        }
+        is_match
+    }
+
+    fn roll_back(&mut self) {
+        if !self.tentative_blocks.is_empty() {
+            self.rollback_count += self.tentative_blocks.len() as u64;
+            self.tentative_blocks.clear();
+            self.ledger.roll_back();
+        }
+    }
+
+    /// Runs the requests of `batches`, which `cut` adds to [`Self::get_tentative_tips`].
+    pub fn execute_tentatively(&mut self, cut: Arc<Cut>, batches: Vec<Arc<Batch>>) {
+        let mut frontier = match self.tentative_blocks.back() {
+            Some(block) => block.frontier.clone(),
+            None => Frontier {
+                tips: self.state.get_executed_tips(),
+                timestamps: self.state.members.iter().map(|member| member.timestamp).collect(),
+                ledger_time: self.state.ledger_time,
+            },
+        };
+        frontier.add_batches(&batches);
+        let height = self.state.height + self.tentative_blocks.len() as u64 + 1;
+        let requests = batches.iter().flat_map(|batch| &batch.requests);
+        let execution = self.ledger.execute_block(height, frontier.ledger_time, requests);
+        let tree = MerkleTree::new(&execution.entries);
+        self.tentative_blocks.push_back(TentativeBlock { cut, batches, frontier, execution, tree });
+    }
+
+    /// Makes the oldest tentative block final.
+    pub fn commit_block(
+        &mut self,
+        committee: &Committee,
+        parameters: &Parameters,
+    ) -> Option<ExecutedBlock> {
+        let TentativeBlock { cut, batches, frontier, execution, tree } =
+            self.tentative_blocks.pop_front()?;
+        self.ledger.commit_block();
+        let state = &mut self.state;
+        state.begin_block(&cut, &batches, frontier.ledger_time);
+        for batch in &batches {
+            batch.controls.iter().for_each(|control| {
+                state.apply_control(committee, parameters, batch.id.lane, control)
+            });
+        }
+        let (decision, ends_epoch) = state.finish_block(&cut, execution.protocol_rules);
+
+        let batch_ids: Vec<_> = batches.iter().map(|batch| batch.id).collect();
+        let header = BlockHeader {
+            height: state.height,
+            epoch: state.configuration.epoch,
+            slot: state.slot,
+            protocol: state.configuration.protocol,
+            parent: state.header_digest,
+            cut_digest: cut.compute_digest(),
+            ledger_time: state.ledger_time,
+            entry_count: execution.entries.len() as u32,
+            entries_root: tree.get_root(),
+            summary_digest: compute_summary_digest(&batch_ids, &execution.net_positions),
+            decision_digest: decision.as_ref().map(DecisionRecord::compute_digest),
+            ends_epoch,
+        };
+        let header_digest = header.compute_digest(&committee.cluster_id);
+        state.header_digest = header_digest;
+        let is_snapshot_due = ends_epoch && state.enter_next_epoch(parameters);
+        // Later speculation assumed that the epoch goes on and that no lane starts an incarnation.
+        if ends_epoch || state.get_executed_tips() != frontier.tips {
+            self.roll_back();
+        }
+        let block = Block {
+            header,
+            cut: Arc::unwrap_or_clone(cut),
+            batches: batch_ids,
+            entries: execution.entries,
+            net_positions: execution.net_positions,
+            decision,
+        };
+        Some(ExecutedBlock {
+            block: Arc::new(block),
+            header_digest,
+            tree,
+            refusals: execution.refusals,
+            is_snapshot_due,
+        })
+    }
+}

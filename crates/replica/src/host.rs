@@ -1,0 +1,109 @@
+//! What a protocol instance sees of its replica, including the pacing of proposals.
+
+use wulan_consensus::{Host, IDLE_INTERVAL, Output};
+use wulan_mempool::Mempool;
+use wulan_types::{
+    Cut, Environment, EpochConfiguration, MILLISECOND, Micros, ProtocolKind, ReplicaId,
+};
+
+use crate::Hooks;
+use crate::context::Context;
+
+/// The successors that a chained protocol needs to commit a block.
+const CHAIN_LENGTH: u32 = 2;
+
+/// When an instance last saw a proposal, and when its leader may make the next.
+#[derive(Default)]
+pub(crate) struct Pacer {
+    proposed_at: Option<Micros>,
+    /// Proposals that a chained protocol still needs to commit its newest payload.
+    missing_successor_count: u32,
+    pub wake_at: Option<Micros>,
+}
+
+impl Pacer {
+    pub fn record_proposal(&mut self, now: Micros, protocol: ProtocolKind, has_payload: bool) {
+        self.proposed_at = Some(now);
+        self.missing_successor_count = match protocol {
+            ProtocolKind::HotStuff2 if has_payload => CHAIN_LENGTH,
+            _ => self.missing_successor_count.saturating_sub(1),
+        };
+    }
+
+    /// Returns whether `interval` has passed since the last proposal, and otherwise sets the timer.
+    fn wait_for_interval(&mut self, now: Micros, interval: Micros) -> bool {
+        self.wake_at = self
+            .proposed_at
+            .map(|proposed_at| proposed_at + interval)
+            .filter(|&due_at| due_at > now);
+        self.wake_at.is_none()
+    }
+}
+
+pub(crate) struct InstanceHost<'a> {
+    pub context: &'a Context,
+    pub mempool: &'a mut Mempool,
+    pub hooks: &'a mut dyn Hooks,
+    pub configuration: &'a EpochConfiguration,
+    pub pacer: &'a mut Pacer,
+    /// Whether the next epoch is decided, so that this instance only has to end.
+    pub is_closing: bool,
+    pub outputs: Vec<Output>,
+}
+
+impl Host for InstanceHost<'_> {
+    fn get_time(&self) -> Micros {
+        self.context.now
+    }
+
+    fn get_environment(&self) -> &Environment {
+        &self.context.environment
+    }
+
+    fn get_silence(&self, peer: ReplicaId) -> Micros {
+        if peer == self.context.keyring.own_id {
+            return 0;
+        }
+        self.context.now.saturating_sub(self.context.peers.get_peer(peer).heard_at)
+    }
+
+    fn create_cut(&mut self) -> Option<Cut> {
+        let now = self.context.now;
+        // The next epoch's blocks wait for the closing cut, so it is not paced.
+        let interval = if self.is_closing { 0 } else { self.configuration.block_interval_us };
+        if !self.pacer.wait_for_interval(now, interval) {
+            return None;
+        }
+        let tips = self.mempool.get_proposal_tips(now, self.configuration.tip_mode);
+        let is_needed = self.is_closing
+            || self.pacer.missing_successor_count > 0
+            || self.mempool.has_unproposed_payload(&tips);
+        if !is_needed && !self.pacer.wait_for_interval(now, IDLE_INTERVAL) {
+            return None;
+        }
+        let cut =
+            Cut { proposer: self.context.keyring.own_id, tips, closes_epoch: self.is_closing };
+        let cut = self.hooks.adjust_cut(now, cut);
+        match cut {
+            Some(_) => self.pacer.proposed_at = Some(now),
+            None => self.pacer.wake_at = Some(now + 2 * MILLISECOND),
+        }
+        cut
+    }
+
+    fn check_cut(&mut self, cut: &Cut) -> bool {
+        self.mempool.check_cut(self.context.now, cut)
+    }
+
+    fn get_oldest_uncommitted_at(&self) -> Option<Micros> {
+        self.mempool.get_oldest_uncommitted_at().filter(|_| !self.is_closing)
+    }
+
+    fn get_oldest_unproposed_at(&self) -> Option<Micros> {
+        self.mempool.get_oldest_unproposed_at().filter(|_| !self.is_closing)
+    }
+
+    fn emit(&mut self, output: Output) {
+        self.outputs.push(output);
+    }
+}

@@ -1,0 +1,122 @@
+//! What a driver and a replica exchange.
+
+use std::sync::Arc;
+
+use wulan_learner::Learner;
+use wulan_types::{
+    Batch, BatchId, CertifiedBlock, Cut, Digest, Environment, Genesis, Keyring, Micros, Query,
+    Recipients, Record, ReplicaId, Report, Request, ServerMessage,
+};
+
+use crate::{Job, JobResult, PeerMessage, ReplicaConfig, ReplicaStatus};
+
+/// The driver's name for a terminal's connection.
+pub type ConnectionId = u64;
+
+/// What a replica needs besides its disk.
+pub struct Setup {
+    pub genesis: Arc<Genesis>,
+    pub keyring: Keyring,
+    pub config: ReplicaConfig,
+    /// Fresh randomness for this start.
+    pub nonce: Digest,
+}
+
+/// An input.
+pub enum Event {
+    Peer {
+        from: ReplicaId,
+        message: PeerMessage,
+    },
+    /// The link to this peer is new, or has dropped messages.
+    Connected(ReplicaId),
+    /// Due before the first poll, and then about every 50 ms.
+    Environment(Environment),
+    /// The driver has verified the request's signatures.
+    Request {
+        connection: ConnectionId,
+        request: Request,
+    },
+    /// The driver has verified the query's signature, which covers `digest`.
+    Query {
+        connection: ConnectionId,
+        digest: Digest,
+        query: Query,
+    },
+    /// The first `record_count` records appended since this start are durable.
+    Synced {
+        record_count: u64,
+    },
+    BatchVerified {
+        id: BatchId,
+        is_valid: bool,
+    },
+    /// The valid requests of an [`Action::VerifyForward`].
+    ForwardVerified {
+        from: ReplicaId,
+        requests: Vec<Request>,
+    },
+    JobFinished(JobResult),
+}
+
+/// An output.
+pub enum Action {
+    Send {
+        to: Recipients,
+        message: PeerMessage,
+    },
+    Append(Record),
+    VerifyBatch(Arc<Batch>),
+    VerifyForward {
+        from: ReplicaId,
+        requests: Vec<Request>,
+    },
+    Reply {
+        connection: ConnectionId,
+        message: ServerMessage,
+    },
+    /// Each connection gets the receipt of one entry index. The driver builds them.
+    Receipts {
+        block: Arc<CertifiedBlock>,
+        recipients: Vec<(ConnectionId, u32)>,
+    },
+    /// Every block in order of height. A fetched snapshot leaves a gap, and the newest blocks
+    /// repeat after a restart.
+    Certified(Arc<CertifiedBlock>),
+    /// Work for a background thread.
+    Run(Job),
+}
+
+/// A replica as its driver sees it. `now` is monotonic.
+pub trait Core: Send {
+    fn handle_event(&mut self, now: Micros, event: Event);
+
+    /// Ends a turn. Due after any number of events, and at the deadline.
+    fn poll(&mut self, now: Micros) -> Vec<Action>;
+
+    /// Returns when to poll if no event arrives.
+    fn get_deadline(&self) -> Micros;
+
+    fn get_status(&self, now: Micros) -> ReplicaStatus;
+}
+
+/// Lets the lab alter what a replica is about to sign. `None` withholds it.
+pub trait Hooks: Send {
+    fn adjust_cut(&mut self, _now: Micros, cut: Cut) -> Option<Cut> {
+        Some(cut)
+    }
+
+    fn adjust_report(
+        &mut self,
+        _now: Micros,
+        _learner: &Learner,
+        report: Report,
+    ) -> Option<Report> {
+        Some(report)
+    }
+}
+
+/// The hooks of a correct replica.
+pub(crate) struct NoHooks;
+
+impl Hooks for NoHooks {}

@@ -1,0 +1,109 @@
+//! Work that may block on the disk or take long, and so runs off the core thread.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use wulan_types::{
+    Digest, Genesis, Height, Keyring, ReplicaId, ServerMessage, SnapshotCertificate,
+    SnapshotManifest, Store, hash_chunk,
+};
+
+use crate::executor::Executor;
+use crate::queries::Read;
+use crate::snapshots::{SnapshotDraft, load_snapshot};
+use crate::transfer::{DownloadedBlock, read_response, store_block};
+use crate::{ConnectionId, TransferRequest, TransferResponse};
+
+/// Background work. The driver returns its result as `Event::JobFinished`.
+pub struct Job(pub(crate) Task);
+
+/// What a job yields for the replica.
+pub struct JobResult(pub(crate) TaskResult);
+
+pub(crate) enum Task {
+    Read(Box<Read>, Keyring),
+    Serve { peer: ReplicaId, id: u64, request: TransferRequest },
+    WriteSnapshot(Box<SnapshotDraft>),
+    CommitSnapshot(Arc<SnapshotCertificate>),
+    StoreChunk { peer: ReplicaId, height: Height, index: u32, digest: Digest, chunk: Vec<u8> },
+    InstallSnapshot(Arc<SnapshotCertificate>, Arc<Genesis>),
+    FindMissingHeights,
+    FillHistory(Box<DownloadedBlock>),
+}
+
+pub(crate) enum TaskResult {
+    Read {
+        connection: ConnectionId,
+        message: ServerMessage,
+    },
+    Served {
+        peer: ReplicaId,
+        id: u64,
+        response: TransferResponse,
+        byte_count: usize,
+    },
+    SnapshotWritten(SnapshotManifest),
+    SnapshotCommitted(Arc<SnapshotCertificate>),
+    ChunkStored {
+        peer: ReplicaId,
+        height: Height,
+        index: u32,
+        is_valid: bool,
+    },
+    /// The executor is `None` if a chunk could not be read back.
+    SnapshotInstalled(Arc<SnapshotCertificate>, Option<Box<Executor>>),
+    MissingHeights(Option<RangeInclusive<Height>>),
+    HistoryFilled {
+        peer: ReplicaId,
+        is_valid: bool,
+    },
+}
+
+impl Job {
+    /// Returns whether the job may take seconds, so that short jobs must not queue behind it.
+    pub fn is_long(&self) -> bool {
+        matches!(
+            self.0,
+            Task::WriteSnapshot(_) | Task::CommitSnapshot(_) | Task::InstallSnapshot(..)
+        )
+    }
+
+    /// Does the work. An error is a failed write, after which the replica must stop.
+    pub fn run(self, store: &dyn Store) -> io::Result<JobResult> {
+        Ok(JobResult(match self.0 {
+            Task::Read(read, keyring) => TaskResult::Read {
+                connection: read.connection,
+                message: read.create_reply(store, &keyring),
+            },
+            Task::Serve { peer, id, request } => {
+                let (response, byte_count) = read_response(store, request);
+                TaskResult::Served { peer, id, response, byte_count }
+            }
+            Task::WriteSnapshot(draft) => TaskResult::SnapshotWritten(draft.write_chunks(store)?),
+            Task::CommitSnapshot(certificate) => {
+                store.commit_snapshot(&certificate)?;
+                TaskResult::SnapshotCommitted(certificate)
+            }
+            Task::StoreChunk { peer, height, index, digest, chunk } => {
+                let is_valid = hash_chunk(&chunk) == digest;
+                if is_valid {
+                    store.write_chunk(height, index, &chunk)?;
+                }
+                TaskResult::ChunkStored { peer, height, index, is_valid }
+            }
+            Task::InstallSnapshot(certificate, genesis) => {
+                let executor = load_snapshot(store, &genesis, &certificate.manifest).map(Box::new);
+                if executor.is_some() {
+                    store.commit_snapshot(&certificate)?;
+                }
+                TaskResult::SnapshotInstalled(certificate, executor)
+            }
+            Task::FindMissingHeights => TaskResult::MissingHeights(store.find_missing_heights()),
+            Task::FillHistory(block) => TaskResult::HistoryFilled {
+                peer: block.source,
+                is_valid: store_block(store, *block)?,
+            },
+        }))
+    }
+}

@@ -1,0 +1,36 @@
+//! One replica as a state machine without I/O.
+//!
+//! A driver passes [`Event`]s and the time to a [`Core`] and performs the [`Action`]s that it
+//! returns. The replica itself holds back each promise until the log record behind it is synced,
+//! so a driver only has to append records in order and report how many are durable.
+
+mod certifier;
+mod chain;
+mod config;
+mod context;
+mod controls;
+mod epochs;
+mod executor;
+mod gateway;
+mod host;
+mod interface;
+mod job;
+mod membership;
+mod message;
+mod peers;
+mod pipeline;
+mod queries;
+mod rate_limit;
+mod recovery;
+mod replica;
+mod snapshots;
+mod status;
+mod transfer;
+
+pub use config::ReplicaConfig;
+pub use interface::{Action, ConnectionId, Core, Event, Hooks, Setup};
+pub use job::{Job, JobResult};
+pub use message::*;
+pub use recovery::Recovery;
+pub use replica::Replica;
+pub use status::{MemberStatus, ReplicaStatus, Standing};

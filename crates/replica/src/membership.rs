@@ -1,0 +1,179 @@
+//! The start-up handshake, and rejoining after the loss of a disk.
+//!
+//! A replica that forgets what it signed would equivocate. So at every start it asks its peers for
+//! its newest statements. If they prove one that its disk lacks, it signs no batch and no vote until
+//! a `Rejoin` record with a fresh nonce has been ordered.
+
+use std::collections::BTreeSet;
+
+use wulan_mempool::Mempool;
+use wulan_types::{
+    Digest, Epoch, MILLISECOND, Micros, Recipients, Record, Rejoin, ReplicaId, hash_value,
+};
+
+use crate::chain::{ChainState, get_incarnation, is_incarnation_start};
+use crate::context::Context;
+use crate::epochs::Epochs;
+use crate::{HandshakeAnswer, PeerMessage};
+
+const HANDSHAKE_INTERVAL: Micros = 100 * MILLISECOND;
+
+pub(crate) struct Membership {
+    nonce: Digest,
+    /// The peers that have answered, until the handshake ends.
+    answered_peers: Option<BTreeSet<ReplicaId>>,
+    is_rejoining: bool,
+    /// The newest position that this replica knows it has signed.
+    pub signed_position: u64,
+    send_at: Micros,
+    attempt_count: usize,
+}
+
+impl Membership {
+    pub fn new(nonce: Digest) -> Self {
+        Self {
+            nonce,
+            answered_peers: Some(BTreeSet::new()),
+            is_rejoining: false,
+            signed_position: 0,
+            send_at: 0,
+            attempt_count: 0,
+        }
+    }
+
+    pub fn is_starting(&self) -> bool {
+        self.answered_peers.is_some()
+    }
+
+    /// Returns whether the replica may sign batches.
+    pub fn is_admitted(&self) -> bool {
+        !self.is_starting() && !self.is_rejoining
+    }
+
+    pub fn get_first_voting_epoch(&self, context: &Context, state: &ChainState) -> Epoch {
+        if self.is_admitted() {
+            state.get_member(context.keyring.own_id).first_voting_epoch
+        } else {
+            Epoch::MAX
+        }
+    }
+
+    pub fn restore_standing(&mut self, is_rejoining: bool) {
+        self.is_rejoining = is_rejoining;
+    }
+
+    /// Records that the disk is incomplete. The record precedes all fetched data, which would
+    /// otherwise make the disk look complete at the next start.
+    pub fn begin_rejoin(&mut self, context: &mut Context, cause: &str) {
+        if !std::mem::replace(&mut self.is_rejoining, true) {
+            tracing::warn!(cause, "the disk lacks signed statements; rejoining");
+            context.append_record(Record::Standing { is_rejoining: true });
+        }
+    }
+
+    /// Counts an answer. Returns whether it ends the handshake.
+    pub fn handle_answer(
+        &mut self,
+        context: &mut Context,
+        epochs: &Epochs,
+        from: ReplicaId,
+        answer: &HandshakeAnswer,
+    ) -> bool {
+        let Some(answered_peers) =
+            self.answered_peers.as_mut().filter(|_| answer.nonce == self.nonce)
+        else {
+            return false;
+        };
+        if !answered_peers.insert(from) {
+            return false;
+        }
+        let (committee, own_id) = (context.get_committee(), context.keyring.own_id);
+        let is_complete =
+            answered_peers.len() >= committee.get_size() - committee.get_fault_bound() - 1;
+        let has_lost_batch = answer.batch.as_ref().is_some_and(|batch| {
+            batch.signer == own_id
+                && batch.value.position > self.signed_position
+                && committee.verify_signed(batch)
+        });
+        let has_lost_vote = answer.vote.as_ref().is_some_and(|vote| {
+            vote.signer == own_id
+                && committee.verify_signed(vote)
+                && !epochs.has_signed(context, &vote.value)
+        });
+        if has_lost_batch || has_lost_vote {
+            self.begin_rejoin(
+                context,
+                if has_lost_batch {
+                    "a peer holds a newer batch"
+                } else {
+                    "a peer holds a newer vote"
+                },
+            );
+        }
+        if is_complete {
+            self.answered_peers = None;
+            self.send_at = 0;
+        }
+        is_complete
+    }
+
+    /// Follows the own lane in `state`, before the mempool does.
+    pub fn observe_state(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        epochs: &mut Epochs,
+        state: &ChainState,
+    ) {
+        let member = state.get_member(context.keyring.own_id);
+        let position = member.executed.position;
+        if self.is_rejoining && member.rejoin_nonce == self.nonce {
+            tracing::info!(first_voting_epoch = member.first_voting_epoch, "rejoined");
+            context.append_record(Record::Standing { is_rejoining: false });
+            self.is_rejoining = false;
+            self.signed_position = position;
+            self.nonce = hash_value("nonce", &self.nonce);
+        } else if self.is_admitted()
+            && position > self.signed_position
+            && !is_incarnation_start(position)
+        {
+            self.begin_rejoin(context, "the cluster executed a newer batch");
+            mempool.set_producing(context.now, false);
+            epochs.stop_protocols();
+        }
+    }
+
+    /// Repeats the handshake request or the `Rejoin` record.
+    pub fn send_requests(&mut self, context: &mut Context, state: &ChainState) {
+        if self.is_admitted() || context.now < self.send_at {
+            return;
+        }
+        let peers = context.keyring.get_peers();
+        if let Some(answered_peers) = &self.answered_peers {
+            self.send_at = context.now + HANDSHAKE_INTERVAL;
+            let silent_peers = peers.filter(|peer| !answered_peers.contains(peer)).collect();
+            context.send_message(
+                Recipients::Many(silent_peers),
+                PeerMessage::HandshakeRequest { nonce: self.nonce },
+            );
+            return;
+        }
+        self.send_at =
+            context.now + 300 * MILLISECOND + 2 * context.environment.get_quorum_round_trip();
+        let incarnation =
+            get_incarnation(state.get_member(context.keyring.own_id).executed.position);
+        let rejoin = context.keyring.sign_value(Rejoin { incarnation, nonce: self.nonce });
+        // f + 1 carriers include a correct one.
+        let peers: Vec<_> = peers.collect();
+        let carrier_count = context.get_committee().get_weak_quorum();
+        let carriers = peers
+            .iter()
+            .cycle()
+            .skip(self.attempt_count * carrier_count % peers.len())
+            .take(carrier_count)
+            .copied()
+            .collect();
+        self.attempt_count += 1;
+        context.send_message(Recipients::Many(carriers), PeerMessage::Rejoin(rejoin));
+    }
+}

@@ -1,0 +1,141 @@
+//! Messages between replicas.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use wulan_types::{
+    Batch, BatchHeader, BatchId, BlockCertificate, Cut, DecisionRecord, DecodeError, Digest, Epoch,
+    Height, Outcome, Rejoin, Signature, Signed, SnapshotCertificate, Vote, decode,
+    get_leading_variant,
+};
+
+/// A message on an authenticated link. Messages may be lost, repeated and reordered.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum PeerMessage {
+    /// Stays the first variant, which [`PeerMessage::decode`] parses without a copy.
+    Batch(Arc<Batch>),
+    Mempool(wulan_mempool::Message),
+    Consensus {
+        epoch: Epoch,
+        message: wulan_consensus::Message,
+    },
+    HeaderSignature(HeightSignature),
+    SnapshotSignature(HeightSignature),
+    /// Sent at least every 50 ms. It also answers traffic of finished epochs.
+    Progress(Progress),
+    /// A starting replica asks for the newest statements that it has signed.
+    HandshakeRequest {
+        nonce: Digest,
+    },
+    HandshakeAnswer(Box<HandshakeAnswer>),
+    /// The sender has finished its handshake, during which it dropped other messages.
+    Resume,
+    /// The receiver is asked to order this record in its own lane.
+    Rejoin(Signed<Rejoin>),
+    TransferRequest {
+        id: u64,
+        request: TransferRequest,
+    },
+    TransferResponse {
+        id: u64,
+        response: TransferResponse,
+    },
+}
+
+/// The order in which a link sends messages.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    Control,
+    Batch,
+    Bulk,
+}
+
+impl PeerMessage {
+    /// Decodes a message. This hashes payloads, so it belongs off the core thread.
+    pub fn decode(frame: Bytes) -> Result<Self, DecodeError> {
+        match get_leading_variant(&frame) {
+            Some(batch) => Ok(Self::Batch(Arc::new(Batch::decode(batch)?))),
+            None => decode(&frame),
+        }
+    }
+
+    /// Returns the message's priority on a link.
+    pub fn get_urgency(&self) -> Urgency {
+        match self {
+            Self::Batch(_) => Urgency::Batch,
+            Self::Mempool(message) if message.is_bulky() => Urgency::Batch,
+            Self::TransferResponse { .. } => Urgency::Bulk,
+            _ => Urgency::Control,
+        }
+    }
+}
+
+/// The sender's signature on the header, or on the snapshot manifest, at `height`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeightSignature {
+    pub height: Height,
+    pub digest: Digest,
+    pub signature: Signature,
+}
+
+/// What the sender claims to hold. Claims only select whom to ask; certificates prove the answers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    pub certified_height: Height,
+    pub snapshot_height: Height,
+}
+
+/// The newest statements of the asking replica that the sender holds.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct HandshakeAnswer {
+    pub nonce: Digest,
+    pub batch: Option<Signed<BatchHeader>>,
+    pub vote: Option<Signed<Vote>>,
+}
+
+/// A request for stored data. It gets exactly one response.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum TransferRequest {
+    Outlines {
+        first_height: Height,
+        count: u32,
+        with_results: bool,
+    },
+    /// Each batch with the height that executed it.
+    Batches(Vec<(Height, BatchId)>),
+    SnapshotCertificate,
+    Chunk {
+        height: Height,
+        index: u32,
+    },
+}
+
+/// Stored data. A list may be only a prefix of what was requested.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum TransferResponse {
+    Outlines(Vec<BlockOutline>),
+    Batches(Vec<Arc<Batch>>),
+    SnapshotCertificate(Box<SnapshotCertificate>),
+    Chunk(Vec<u8>),
+    Unavailable,
+}
+
+/// A certified block without its entries and payloads, which may exceed any message size.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct BlockOutline {
+    pub certificate: BlockCertificate,
+    pub cut: Cut,
+    pub batches: Vec<BatchId>,
+    pub net_positions: Vec<i128>,
+    /// For a replica that stores the block without executing it.
+    pub results: Option<BlockResults>,
+}
+
+/// What execution adds to a block's batches.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct BlockResults {
+    /// For each entry, the start of its request's digest and its outcome.
+    pub outcomes: Vec<([u8; 16], Outcome)>,
+    pub decision: Option<DecisionRecord>,
+}

@@ -1,0 +1,61 @@
+//! When each peer was last heard, and what it claims to hold.
+
+use wulan_types::{Height, Micros, ReplicaId};
+
+use crate::Progress;
+use crate::rate_limit::IntervalLimit;
+
+#[derive(Clone, Default)]
+pub(crate) struct Peer {
+    pub heard_at: Micros,
+    pub progress: Progress,
+    /// A claimed height that is old enough for consensus to have delivered it here too.
+    pub overdue_height: Height,
+    pub resume_limit: IntervalLimit,
+    pub rejoin_limit: IntervalLimit,
+    pub evidence_limit: IntervalLimit,
+    /// The claim that becomes overdue next, with its arrival time.
+    aging_claim: (Height, Micros),
+}
+
+pub(crate) struct Peers(Vec<Peer>);
+
+impl Peers {
+    pub fn new(replica_count: usize) -> Self {
+        Self(vec![Peer::default(); replica_count])
+    }
+
+    pub fn get_peer(&self, id: ReplicaId) -> &Peer {
+        &self.0[usize::from(id)]
+    }
+
+    pub fn get_peer_mut(&mut self, id: ReplicaId) -> &mut Peer {
+        &mut self.0[usize::from(id)]
+    }
+
+    /// Restarts every silence, so that no peer is suspected for this replica's own downtime.
+    pub fn reset_silence(&mut self, now: Micros) {
+        self.0.iter_mut().for_each(|peer| peer.heard_at = now);
+    }
+
+    /// Records a claim. It becomes overdue between one and two `delay`s later.
+    pub fn record_progress(
+        &mut self,
+        now: Micros,
+        id: ReplicaId,
+        progress: Progress,
+        delay: Micros,
+    ) {
+        let peer = self.get_peer_mut(id);
+        peer.progress = progress;
+        let (height, claimed_at) = peer.aging_claim;
+        if now >= claimed_at + delay {
+            peer.overdue_height = height.min(progress.certified_height);
+            peer.aging_claim = (progress.certified_height, now);
+        }
+    }
+
+    pub fn count_claims_above(&self, height: Height) -> usize {
+        self.0.iter().filter(|peer| peer.progress.certified_height > height).count()
+    }
+}

@@ -1,0 +1,221 @@
+//! The path of a block through a replica: from a committed or downloaded cut to its receipts.
+
+use std::sync::Arc;
+
+use wulan_types::{Block, Cut, Height, Observation, Record, SnapshotCertificate};
+
+use crate::certifier::Certifier;
+use crate::executor::{ExecutedBlock, Executor};
+use crate::{Action, Replica};
+
+/// The most blocks executed in one turn, so that a backlog does not starve other events.
+const BLOCKS_PER_TURN: usize = 8;
+/// Downloads can outrun the disk, so they pause while this many records are not durable.
+const MAX_UNSYNCED_RECORDS: u64 = 1_024;
+
+impl Replica {
+    /// Orders, executes and certifies as far as the events of this turn allow.
+    pub(crate) fn advance_pipeline(&mut self) {
+        self.poll_protocols();
+        let certified_height = self.certifier.certified_height;
+        let has_executed = self.execute_blocks();
+        self.certify_blocks(false);
+        // A decision starts an instance and a checkpoint opens slots, so a leader may propose now.
+        if has_executed || self.certifier.certified_height > certified_height {
+            self.poll_protocols();
+        }
+        // Speculation waits for a turn without output, so that it does not hold back a vote's record.
+        let is_speculation_due = self.context.actions.is_empty();
+        let state = &self.executor.state;
+        let has_commit = has_executed
+            && self.epochs.get_committed_cut(state.configuration.epoch, state.slot + 1).is_some();
+        self.has_backlog |= has_commit || (is_speculation_due && self.execute_speculatively());
+    }
+
+    /// Executes the committed blocks whose batches are here. Returns whether any ran.
+    fn execute_blocks(&mut self) -> bool {
+        let mut block_count = 0;
+        while block_count < BLOCKS_PER_TURN
+            && let Some(executed) = self.execute_next_block()
+        {
+            block_count += 1;
+            // The records of the batches must precede the block's.
+            self.route_outputs();
+            let record_count = self.context.append_record(Record::Block(executed.block.clone()));
+            self.follow_state();
+            if executed.is_snapshot_due && !self.is_behind && !self.snapshot_fetch.is_active() {
+                self.snapshots.start_snapshot(&mut self.context, &self.executor);
+            }
+            self.add_executed_block(executed, record_count);
+        }
+        self.has_backlog = block_count == BLOCKS_PER_TURN;
+        block_count > 0
+    }
+
+    fn execute_next_block(&mut self) -> Option<ExecutedBlock> {
+        let state = &self.executor.state;
+        let height = state.height + 1;
+        if let Some(cut) = self.epochs.get_committed_cut(state.configuration.epoch, state.slot + 1)
+            && let Some(executed) = self.execute_cut(cut)
+        {
+            return Some(executed);
+        }
+        let is_disk_ready = self.context.get_unsynced_count() < MAX_UNSYNCED_RECORDS;
+        let downloaded = self
+            .downloader
+            .get_block_mut(height)
+            .filter(|block| is_disk_ready && block.is_complete())?;
+        downloaded
+            .list_batches()
+            .for_each(|batch| self.mempool.insert_certified_batch(batch.clone()));
+        let cut = Arc::new(downloaded.outline.cut.clone());
+        let executed = self.execute_cut(cut);
+        if executed.is_none() {
+            self.downloader.get_block_mut(height)?.require_all_batches();
+        }
+        executed
+    }
+
+    /// Executes the committed cut of the next slot, unless a batch is missing.
+    pub(crate) fn execute_cut(&mut self, cut: Arc<Cut>) -> Option<ExecutedBlock> {
+        if !self.executor.retain_speculation(&cut) {
+            let batches = self.mempool.collect_batches(
+                self.context.now,
+                &cut,
+                &self.executor.get_tentative_tips(),
+                true,
+            )?;
+            self.executor.execute_tentatively(cut, batches);
+        }
+        self.executor.commit_block(self.context.get_committee(), &self.context.genesis.parameters)
+    }
+
+    /// Runs the requests of one proposal that is not committed yet, while its votes travel.
+    fn execute_speculatively(&mut self) -> bool {
+        let Some(cut) = self.epochs.get_speculative_cut(
+            self.executor.state.configuration.epoch,
+            self.executor.get_tentative_slot(),
+        ) else {
+            return false;
+        };
+        let Some(batches) = self.mempool.collect_batches(
+            self.context.now,
+            &cut,
+            &self.executor.get_tentative_tips(),
+            false,
+        ) else {
+            return false;
+        };
+        self.executor.execute_tentatively(cut, batches);
+        true
+    }
+
+    pub(crate) fn add_executed_block(&mut self, executed: ExecutedBlock, record_count: u64) {
+        let now = self.context.now;
+        self.epochs.handle_executed(
+            now,
+            &mut self.mempool,
+            &executed.block.header,
+            &self.executor.state,
+        );
+        self.certifier.add_block(now, executed, record_count);
+    }
+
+    /// Moves the lanes to the executed state, and starts or stops the own lane as that requires.
+    fn follow_state(&mut self) {
+        let (state, was_admitted) = (&self.executor.state, self.membership.is_admitted());
+        self.membership.observe_state(
+            &mut self.context,
+            &mut self.mempool,
+            &mut self.epochs,
+            state,
+        );
+        self.mempool.advance_lanes(self.context.now, &state.get_lane_progress());
+        if self.membership.is_admitted() && !was_admitted {
+            self.mempool.set_producing(self.context.now, true);
+        }
+    }
+
+    /// Answers the requests of the blocks that have a certificate. `is_replay` means that the log
+    /// has their certificates already.
+    pub(crate) fn certify_blocks(&mut self, is_replay: bool) {
+        while let Some(downloaded) = self.downloader.take_block_up_to(self.executor.state.height) {
+            self.certifier.add_certificate(downloaded.outline.certificate);
+        }
+        if !is_replay {
+            self.certifier.sign_headers(&mut self.context);
+        }
+        while let Some((block, refusals)) = self.certifier.take_certified_block(&self.context) {
+            let block = Arc::new(block);
+            self.gateway.handle_certified(&mut self.context, &block, &refusals);
+            self.epochs.handle_certified(&mut self.context, &mut self.mempool, &block.certificate);
+            if !is_replay {
+                self.context.append_record(Record::Certificate(block.certificate.clone()));
+                self.snapshots.handle_certified(&mut self.context, &block.certificate);
+                self.measure_own_batches(&block.block);
+                self.context.actions.push(Action::Certified(block));
+            }
+        }
+    }
+
+    fn measure_own_batches(&mut self, block: &Block) {
+        let now = self.context.now;
+        for id in block.batches.iter().filter(|id| id.lane == self.context.keyring.own_id) {
+            while let Some(sealed) =
+                self.sealed_batches.pop_front_if(|sealed| sealed.position <= id.position)
+            {
+                if sealed.position == id.position {
+                    let (epoch, latency_us) = (block.header.epoch, now - sealed.sealed_at);
+                    self.monitor.record_observation(
+                        now,
+                        Observation::BatchLatency {
+                            epoch,
+                            latency_us,
+                            request_count: sealed.request_count,
+                        },
+                    );
+                }
+            }
+        }
+    }
+
+    /// Fetches the blocks, or the snapshot, that consensus has not delivered in time.
+    pub(crate) fn catch_up(&mut self) {
+        let context = &mut self.context;
+        self.snapshot_fetch.advance_fetch(
+            context,
+            self.executor.state.height,
+            !self.snapshots.is_job_running(),
+        );
+        if self.snapshot_fetch.is_active() {
+            return self.snapshots.abandon_snapshot();
+        }
+        let needs_newest = self.is_behind || !self.epochs.is_voting();
+        let heights = self.certifier.certified_height + 1..=Height::MAX;
+        self.downloader.send_requests(context, heights, |peer| {
+            if needs_newest { peer.progress.certified_height } else { peer.overdue_height }
+        });
+        if !self.is_behind {
+            self.history_fill.advance_fill(context);
+        }
+    }
+
+    /// Replaces the state with that of a fetched snapshot, which is already durable.
+    pub(crate) fn install_snapshot(
+        &mut self,
+        certificate: Arc<SnapshotCertificate>,
+        executor: Executor,
+    ) {
+        self.snapshots.handle_committed(certificate);
+        if executor.state.height <= self.executor.state.height {
+            return;
+        }
+        tracing::info!(height = executor.state.height, "installed a snapshot");
+        let now = self.context.now;
+        self.certifier = Certifier::new(executor.state.height, now);
+        self.epochs.skip_to_boundary(now, &executor.state);
+        self.mempool.set_configuration(&executor.state.configuration);
+        self.executor = executor;
+        self.follow_state();
+    }
+}

@@ -1,0 +1,185 @@
+//! Reads of history for terminals.
+
+use std::ops::RangeInclusive;
+
+use wulan_types::{
+    Absence, Block, CertifiedBlock, Digest, EntryPosition, Height, Keyring, MAX_PAGE_ROWS, Micros,
+    PageScope, Query, QueryAnswer, QueryKind, Receipt, Refusal, RequestId, RequestSearch, SECOND,
+    ServerMessage, Store,
+};
+
+use crate::ConnectionId;
+use crate::context::Context;
+use crate::gateway::{Gateway, GatewayInputs};
+
+/// How far a query's creation time may be from the replica's clock.
+const QUERY_VALIDITY: Micros = 60 * SECOND;
+
+/// An authorised read that needs the disk.
+pub(crate) struct Read {
+    pub connection: ConnectionId,
+    /// Names the request or query in the reply.
+    pub digest: Digest,
+    pub kind: ReadKind,
+}
+
+pub(crate) enum ReadKind {
+    Receipt { height: Height, id: RequestId, is_query: bool },
+    Search { id: RequestId, window: RangeInclusive<Micros> },
+    Page { scope: PageScope, start: EntryPosition, row_limit: u32 },
+    NetPositions { height: Height },
+}
+
+pub(crate) fn find_execution_index(block: &Block, id: &RequestId) -> Option<u32> {
+    let index = block.entries.iter().position(|entry| {
+        entry.id.created_at == id.created_at && entry.id == *id && entry.is_execution()
+    })?;
+    Some(index as u32)
+}
+
+fn find_receipt(block: &CertifiedBlock, id: &RequestId) -> Option<Box<Receipt>> {
+    block.create_receipt(find_execution_index(&block.block, id)?).map(Box::new)
+}
+
+impl Read {
+    /// Returns the reply to the terminal.
+    pub fn create_reply(self, store: &dyn Store, keyring: &Keyring) -> ServerMessage {
+        let digest = self.digest;
+        let create_answer = |answer| ServerMessage::Answer { digest, answer };
+        let read_receipt = |height, id| {
+            store.read_block(height).and_then(|(block, certificate)| {
+                find_receipt(&CertifiedBlock::new(block, certificate), &id)
+            })
+        };
+        let reply = match self.kind {
+            ReadKind::Receipt { height, id, is_query: false } => {
+                read_receipt(height, id).map(ServerMessage::Receipt)
+            }
+            ReadKind::Receipt { height, id, is_query: true } => {
+                read_receipt(height, id).map(QueryAnswer::Receipt).map(create_answer)
+            }
+            ReadKind::Search { id, window } => match store.find_request(&id, window) {
+                RequestSearch::Executed(position) => {
+                    read_receipt(position.height, id).map(QueryAnswer::Receipt)
+                }
+                RequestSearch::Absent => {
+                    Some(QueryAnswer::Absence(keyring.sign_value(Absence { id })))
+                }
+                RequestSearch::NotCovered => None,
+            }
+            .map(create_answer),
+            ReadKind::Page { scope, start, row_limit } => {
+                store.read_page(scope, start, row_limit).map(QueryAnswer::Page).map(create_answer)
+            }
+            ReadKind::NetPositions { height } => store.read_block(height).map(|(block, _)| {
+                create_answer(QueryAnswer::NetPositions {
+                    height,
+                    positions: block.net_positions.clone(),
+                })
+            }),
+        };
+        reply.unwrap_or(ServerMessage::Refusal { digest, reason: Refusal::TooOld })
+    }
+}
+
+impl Gateway {
+    /// Answers a verified query from memory, or starts its read.
+    pub fn handle_query(
+        &mut self,
+        context: &mut Context,
+        inputs: &GatewayInputs,
+        connection: ConnectionId,
+        digest: Digest,
+        query: &Query,
+    ) {
+        let result = self.plan_read(context, inputs, query).and_then(|kind| {
+            match self.answer_from_memory(&kind) {
+                Some(answer) => {
+                    context.send_reply(connection, ServerMessage::Answer { digest, answer });
+                    Ok(())
+                }
+                None => self.start_read(context, Read { connection, digest, kind }),
+            }
+        });
+        if let Err(reason) = result {
+            context.send_refusal(connection, digest, reason);
+        }
+    }
+
+    fn answer_from_memory(&self, kind: &ReadKind) -> Option<QueryAnswer> {
+        match *kind {
+            ReadKind::Receipt { height, id, .. } => {
+                find_receipt(self.find_recent_block(height)?, &id).map(QueryAnswer::Receipt)
+            }
+            ReadKind::NetPositions { height } => Some(QueryAnswer::NetPositions {
+                height,
+                positions: self.find_recent_block(height)?.block.net_positions.clone(),
+            }),
+            ReadKind::Search { .. } | ReadKind::Page { .. } => None,
+        }
+    }
+
+    fn plan_read(
+        &mut self,
+        context: &Context,
+        inputs: &GatewayInputs,
+        query: &Query,
+    ) -> Result<ReadKind, Refusal> {
+        if !inputs.is_serving {
+            return Err(Refusal::NotReady);
+        }
+        let bank = inputs.ledger.get_bank(&query.terminal).ok_or(Refusal::UnknownTerminal)?;
+        let unix_time = context.get_unix_time();
+        if query.created_at.abs_diff(unix_time) > QUERY_VALIDITY {
+            return Err(if query.created_at > unix_time {
+                Refusal::TooEarly
+            } else {
+                Refusal::TooOld
+            });
+        }
+        self.charge_terminal(context, inputs.ledger, &query.terminal)?;
+        let plan_page = |scope, start, row_limit: u32| {
+            Ok(ReadKind::Page { scope, start, row_limit: row_limit.clamp(1, MAX_PAGE_ROWS) })
+        };
+        match query.kind {
+            QueryKind::Lookup { id } if inputs.ledger.get_owner(&id.terminal) == Some(bank) => {
+                self.plan_lookup(context, inputs, id)
+            }
+            QueryKind::Statement { account, start, row_limit } if account.bank == bank => {
+                plan_page(PageScope::Account(account), start, row_limit)
+            }
+            QueryKind::Feed { bank: feed_bank, start, row_limit } if feed_bank == bank => {
+                plan_page(PageScope::Bank(bank), start, row_limit)
+            }
+            QueryKind::NetPositions { height: Some(height) }
+                if height > inputs.certified_height =>
+            {
+                Err(Refusal::TooEarly)
+            }
+            QueryKind::NetPositions { height } => {
+                Ok(ReadKind::NetPositions { height: height.unwrap_or(inputs.certified_height) })
+            }
+            QueryKind::Lookup { .. } | QueryKind::Statement { .. } | QueryKind::Feed { .. } => {
+                Err(Refusal::NotAuthorized)
+            }
+        }
+    }
+
+    fn plan_lookup(
+        &self,
+        context: &Context,
+        inputs: &GatewayInputs,
+        id: RequestId,
+    ) -> Result<ReadKind, Refusal> {
+        let window = context.genesis.parameters.get_validity_window(id.created_at);
+        let certified_time =
+            self.get_recent_blocks().back().map_or(0, |block| block.certificate.header.ledger_time);
+        match inputs.ledger.find_execution(&id) {
+            Some(height) if height <= inputs.certified_height => {
+                Ok(ReadKind::Receipt { height, id, is_query: true })
+            }
+            None if certified_time > *window.end() => Ok(ReadKind::Search { id, window }),
+            _ => Err(Refusal::Undecided),
+        }
+    }
+}

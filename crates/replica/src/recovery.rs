@@ -1,0 +1,99 @@
+//! Rebuilds a replica from its snapshot and its log.
+
+use std::sync::Arc;
+
+use wulan_types::{Block, Micros, Record, SnapshotCertificate, Store};
+
+use crate::executor::Executor;
+use crate::snapshots::load_snapshot;
+use crate::{Action, Replica, Setup};
+
+/// A replica that is replaying its log. It sends and writes nothing.
+pub struct Recovery {
+    replica: Replica,
+    /// Whether the snapshot is unreadable, or a logged block cannot be executed again.
+    is_damaged: bool,
+}
+
+impl Recovery {
+    /// Starts from `snapshot`, or from the genesis if there is none or its chunks are damaged.
+    pub fn new(setup: Setup, snapshot: Option<SnapshotCertificate>, store: &dyn Store) -> Self {
+        let loaded = snapshot
+            .as_ref()
+            .and_then(|snapshot| load_snapshot(store, &setup.genesis, &snapshot.manifest));
+        let is_damaged = snapshot.is_some() && loaded.is_none();
+        let executor = loaded.unwrap_or_else(|| {
+            Executor::from_genesis(&setup.genesis, setup.keyring.committee.cluster_id)
+        });
+        let mut replica = Replica::new(setup, executor);
+        replica.snapshots.committed = snapshot.filter(|_| !is_damaged).map(Arc::new);
+        Self { replica, is_damaged }
+    }
+
+    /// Applies the next record of the log. Records that the state already covers are ignored.
+    ///
+    /// # Panics
+    ///
+    /// If execution yields another header than the log holds, which means that it is not deterministic.
+    pub fn replay_record(&mut self, record: Record) {
+        let replica = &mut self.replica;
+        match record {
+            Record::Batch(batch) => {
+                let member = replica.executor.state.members.get(usize::from(batch.id.lane));
+                // After a gap, the batches of all later blocks would pile up in memory.
+                if !self.is_damaged
+                    && member.is_some_and(|member| batch.id.position > member.executed.position)
+                {
+                    replica.mempool.restore_batch(batch);
+                }
+            }
+            Record::Block(block)
+                if block.header.height > replica.executor.state.height && !self.is_damaged =>
+            {
+                self.is_damaged = self.replay_block(&block).is_none();
+            }
+            Record::Block(_) => {}
+            Record::Certificate(certificate) => {
+                replica.certifier.add_certificate(certificate);
+                replica.certify_blocks(true);
+            }
+            Record::Consensus { epoch, payload } => replica.epochs.restore_record(epoch, payload),
+            Record::Standing { is_rejoining } => replica.membership.restore_standing(is_rejoining),
+        }
+    }
+
+    fn replay_block(&mut self, block: &Block) -> Option<()> {
+        let replica = &mut self.replica;
+        if block.header.height != replica.executor.state.height + 1 {
+            return None;
+        }
+        let executed = replica.execute_cut(Arc::new(block.cut.clone()))?;
+        assert_eq!(
+            executed.block.header, block.header,
+            "the replayed header differs from the logged header"
+        );
+        replica.mempool.advance_lanes(0, &replica.executor.state.get_lane_progress());
+        replica.add_executed_block(executed, 0);
+        Some(())
+    }
+
+    /// Returns the replica, which begins with its handshake. `is_damaged` tells that the log has
+    /// lost synced records.
+    pub fn finish(self, now: Micros, is_damaged: bool) -> Replica {
+        let mut replica = self.replica;
+        replica.context.now = now;
+        replica.certifier.certified_at = now;
+        replica.membership.signed_position = replica.mempool.get_own_tip().position;
+        if is_damaged || self.is_damaged {
+            replica
+                .membership
+                .begin_rejoin(&mut replica.context, "the log or the snapshot is damaged");
+        }
+        // The driver may have stopped before it exported these.
+        replica
+            .context
+            .actions
+            .extend(replica.gateway.get_recent_blocks().iter().cloned().map(Action::Certified));
+        replica
+    }
+}

@@ -1,0 +1,190 @@
+//! Makes, certifies and loads snapshots. Chunk 0 is the chain state; the ledger's chunks follow.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use wulan_ledger::{Ledger, LedgerSnapshot};
+use wulan_types::{
+    BlockCertificate, Digest, Genesis, Height, Recipients, ReplicaId, Signable,
+    SnapshotCertificate, SnapshotManifest, Store, decode, encode, hash_chunk,
+};
+
+use crate::certifier::SignatureCollector;
+use crate::chain::ChainState;
+use crate::context::Context;
+use crate::executor::Executor;
+use crate::job::Task;
+use crate::{HeightSignature, PeerMessage};
+
+/// A copy of the state at an epoch boundary.
+pub(crate) struct SnapshotDraft {
+    state: ChainState,
+    ledger: LedgerSnapshot,
+}
+
+impl SnapshotDraft {
+    pub fn write_chunks(self, store: &dyn Store) -> io::Result<SnapshotManifest> {
+        let state = &self.state;
+        let mut chunk_digests = Vec::new();
+        for (index, chunk) in
+            (0..).zip(std::iter::once(encode(state)).chain(self.ledger.encode_chunks()))
+        {
+            store.write_chunk(state.height, index, &chunk)?;
+            chunk_digests.push(hash_chunk(&chunk));
+        }
+        Ok(SnapshotManifest {
+            height: state.height,
+            header_digest: state.header_digest,
+            next_epoch: state.configuration.epoch,
+            lane_positions: state.members.iter().map(|member| member.executed.position).collect(),
+            chunk_digests,
+        })
+    }
+}
+
+/// Restores the state that `manifest` describes. Returns `None` if a chunk is missing or damaged.
+pub(crate) fn load_snapshot(
+    store: &dyn Store,
+    genesis: &Genesis,
+    manifest: &SnapshotManifest,
+) -> Option<Executor> {
+    let mut valid_count = 0;
+    let mut chunks = (0..).zip(&manifest.chunk_digests).map_while(|(index, digest)| {
+        store
+            .read_chunk(manifest.height, index)
+            .filter(|chunk| hash_chunk(chunk) == *digest)
+            .inspect(|_| valid_count += 1)
+    });
+    let state = decode(&chunks.next()?).ok()?;
+    let ledger = Ledger::restore(genesis, chunks).ok()?;
+    (valid_count == manifest.chunk_digests.len()).then(|| Executor::new(ledger, state))
+}
+
+/// An own snapshot that is not certified yet.
+struct PendingSnapshot {
+    height: Height,
+    /// The manifest and its digest, once the chunks are written.
+    manifest: Option<(SnapshotManifest, Digest)>,
+    block: Option<BlockCertificate>,
+    collector: SignatureCollector,
+}
+
+#[derive(Default)]
+pub(crate) struct Snapshots {
+    /// The snapshot from which recovery starts.
+    pub committed: Option<Arc<SnapshotCertificate>>,
+    pending: Option<PendingSnapshot>,
+    /// Each peer's newest signature, which may precede the own snapshot.
+    newest_signatures: BTreeMap<ReplicaId, HeightSignature>,
+    /// One job at a time bounds memory, and keeps a commit from deleting chunks in use.
+    is_job_running: bool,
+}
+
+impl Snapshots {
+    pub fn get_height(&self) -> Height {
+        self.committed.as_ref().map_or(0, |certificate| certificate.manifest.height)
+    }
+
+    /// Starts a snapshot of `executor`, which is at an epoch boundary.
+    pub fn start_snapshot(&mut self, context: &mut Context, executor: &Executor) {
+        if self.is_job_running {
+            return;
+        }
+        let height = executor.state.height;
+        let mut collector = SignatureCollector::default();
+        for (&signer, &signature) in
+            self.newest_signatures.iter().filter(|(_, signature)| signature.height == height)
+        {
+            collector.add_signature(signer, signature);
+        }
+        self.pending = Some(PendingSnapshot { height, manifest: None, block: None, collector });
+        self.is_job_running = true;
+        let draft = SnapshotDraft {
+            state: executor.state.clone(),
+            ledger: executor.ledger.create_snapshot(),
+        };
+        context.run_task(Task::WriteSnapshot(Box::new(draft)));
+    }
+
+    /// Forgets the own snapshot, whose chunks a fetched snapshot is about to supersede.
+    pub fn abandon_snapshot(&mut self) {
+        self.pending = None;
+    }
+
+    pub fn is_job_running(&self) -> bool {
+        self.is_job_running
+    }
+
+    pub fn handle_written(&mut self, context: &mut Context, manifest: SnapshotManifest) {
+        self.is_job_running = false;
+        let Some(pending) = &mut self.pending else { return };
+        let digest = manifest.compute_digest(&context.get_committee().cluster_id);
+        let signature = HeightSignature {
+            height: manifest.height,
+            digest,
+            signature: context.keyring.signer.sign_digest(&digest),
+        };
+        pending.manifest = Some((manifest, digest));
+        context.send_message(Recipients::AllPeers, PeerMessage::SnapshotSignature(signature));
+        self.add_signature(context, context.keyring.own_id, signature);
+    }
+
+    pub fn add_signature(
+        &mut self,
+        context: &mut Context,
+        signer: ReplicaId,
+        signature: HeightSignature,
+    ) {
+        self.newest_signatures.insert(signer, signature);
+        if let Some(pending) =
+            self.pending.as_mut().filter(|pending| pending.height == signature.height)
+        {
+            pending.collector.add_signature(signer, signature);
+            self.try_commit(context);
+        }
+    }
+
+    pub fn handle_certified(&mut self, context: &mut Context, certificate: &BlockCertificate) {
+        if let Some(pending) =
+            self.pending.as_mut().filter(|pending| pending.height == certificate.header.height)
+        {
+            pending.block = Some(certificate.clone());
+            self.try_commit(context);
+        }
+    }
+
+    /// Sends the newest own signature again, to a peer that may have missed it.
+    pub fn resend_signature(&self, context: &mut Context, peer: ReplicaId) {
+        if let Some(&signature) = self.newest_signatures.get(&context.keyring.own_id) {
+            context.send_to_peer(peer, PeerMessage::SnapshotSignature(signature));
+        }
+    }
+
+    fn try_commit(&mut self, context: &mut Context) {
+        let Some(PendingSnapshot {
+            manifest: Some((manifest, digest)),
+            block: Some(block),
+            collector,
+            ..
+        }) = &mut self.pending
+        else {
+            return;
+        };
+        let Some(signatures) = collector.create_set(context.get_committee(), *digest) else {
+            return;
+        };
+        let certificate =
+            SnapshotCertificate { manifest: manifest.clone(), signatures, block: block.clone() };
+        self.pending = None;
+        self.is_job_running = true;
+        context.run_task(Task::CommitSnapshot(Arc::new(certificate)));
+    }
+
+    pub fn handle_committed(&mut self, certificate: Arc<SnapshotCertificate>) {
+        self.is_job_running = false;
+        if certificate.manifest.height > self.get_height() {
+            self.committed = Some(certificate);
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Downloads certified blocks: first their outlines, then the missing batches from several peers.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use wulan_types::{Batch, BatchId, Committee, Height, ReplicaId, compute_summary_digest};
+
+use super::MAX_ITEM_COUNT;
+use super::requests::Requests;
+use crate::context::Context;
+use crate::peers::Peer;
+use crate::{BlockOutline, TransferRequest, TransferResponse};
+
+/// The most outlines held, and the batch bytes above which only the oldest block is fetched.
+const MAX_BLOCK_COUNT: usize = 512;
+const MAX_BUFFERED_BYTES: usize = 128 * 1024 * 1024;
+
+#[derive(Clone)]
+enum BatchState {
+    /// The mempool seems to hold it.
+    Skipped,
+    Missing,
+    Requested,
+    Received(Arc<Batch>),
+}
+
+/// A verified outline, with the batches that have arrived.
+pub(crate) struct DownloadedBlock {
+    pub outline: BlockOutline,
+    pub source: ReplicaId,
+    /// One for each of the outline's batches.
+    states: Vec<BatchState>,
+}
+
+impl DownloadedBlock {
+    pub fn is_complete(&self) -> bool {
+        self.states
+            .iter()
+            .all(|state| matches!(state, BatchState::Skipped | BatchState::Received(_)))
+    }
+
+    pub fn list_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
+        self.states.iter().filter_map(|state| {
+            if let BatchState::Received(batch) = state { Some(batch) } else { None }
+        })
+    }
+
+    /// Fetches the skipped batches too: the mempool held another fork, or has dropped them.
+    pub fn require_all_batches(&mut self) {
+        self.states
+            .iter_mut()
+            .filter(|state| matches!(state, BatchState::Skipped))
+            .for_each(|state| *state = BatchState::Missing);
+    }
+}
+
+enum Tag {
+    Outlines {
+        first_height: Height,
+        count: usize,
+    },
+    /// Heights, with indexes into their outlines' batches.
+    Batches(Vec<(Height, usize)>),
+}
+
+pub(crate) struct Downloader {
+    with_results: bool,
+    max_request_count: usize,
+    blocks: BTreeMap<Height, DownloadedBlock>,
+    buffered_bytes: usize,
+    requests: Requests<Tag>,
+}
+
+fn verify_outline(committee: &Committee, outline: &BlockOutline) -> bool {
+    let header = &outline.certificate.header;
+    header.cut_digest == outline.cut.compute_digest()
+        && header.summary_digest == compute_summary_digest(&outline.batches, &outline.net_positions)
+        && outline.certificate.verify_signatures(committee)
+}
+
+impl Downloader {
+    pub fn new(with_results: bool, max_request_count: usize) -> Self {
+        Self {
+            with_results,
+            max_request_count,
+            blocks: BTreeMap::new(),
+            buffered_bytes: 0,
+            requests: Requests::default(),
+        }
+    }
+
+    pub fn get_block_mut(&mut self, height: Height) -> Option<&mut DownloadedBlock> {
+        self.blocks.get_mut(&height)
+    }
+
+    pub fn take_block(&mut self, height: Height) -> Option<DownloadedBlock> {
+        let block = self.blocks.remove(&height)?;
+        self.buffered_bytes -=
+            block.list_batches().map(|batch| batch.get_bytes().len()).sum::<usize>();
+        Some(block)
+    }
+
+    /// Removes and returns the oldest block if it is at or below `height`.
+    pub fn take_block_up_to(&mut self, height: Height) -> Option<DownloadedBlock> {
+        self.take_block(*self.blocks.keys().next().filter(|&&oldest| oldest <= height)?)
+    }
+
+    pub fn penalize_peer(&mut self, context: &Context, peer: ReplicaId) {
+        self.requests.record_result(context.now, peer, false);
+    }
+
+    pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
+        self.requests.has_request(from, id)
+    }
+
+    /// Requests what is missing of `heights`, from peers whose `get_height` covers it.
+    pub fn send_requests(
+        &mut self,
+        context: &mut Context,
+        heights: RangeInclusive<Height>,
+        get_height: impl Fn(&Peer) -> Height,
+    ) {
+        for tag in self.requests.take_expired(context.now) {
+            self.reset_batches(&tag);
+        }
+        let first_height = heights.clone().find(|height| !self.blocks.contains_key(height));
+        if let Some(first_height) =
+            first_height.filter(|height| height - heights.start() < MAX_BLOCK_COUNT as u64)
+            && !self.requests.list_in_flight().any(|tag| matches!(tag, Tag::Outlines { .. }))
+            && let Some(peer) =
+                self.requests.choose_peer(context, |peer| get_height(peer) >= first_height)
+        {
+            let count = (heights.end() - first_height).min(MAX_ITEM_COUNT as u64 - 1) as usize + 1;
+            let request = TransferRequest::Outlines {
+                first_height,
+                count: count as u32,
+                with_results: self.with_results,
+            };
+            self.requests.send_request(
+                context,
+                peer,
+                request,
+                Tag::Outlines { first_height, count },
+            );
+        }
+        while self.requests.list_in_flight().len() < self.max_request_count
+            && self.request_batches(context).is_some()
+        {}
+    }
+
+    fn request_batches(&mut self, context: &mut Context) -> Option<()> {
+        let block_count = if self.buffered_bytes < MAX_BUFFERED_BYTES { usize::MAX } else { 1 };
+        let missing = self.blocks.iter().take(block_count).flat_map(|(&height, block)| {
+            block
+                .states
+                .iter()
+                .enumerate()
+                .filter(|(_, state)| matches!(state, BatchState::Missing))
+                .map(move |(index, _)| (height, index))
+        });
+        let items: Vec<_> = missing.take(MAX_ITEM_COUNT).collect();
+        let (first_height, _) = *items.first()?;
+        let peer = self
+            .requests
+            .choose_peer(context, |peer| peer.progress.certified_height >= first_height)?;
+        let mut ids: Vec<(Height, BatchId)> = Vec::with_capacity(items.len());
+        for &(height, index) in &items {
+            let block = self.blocks.get_mut(&height)?;
+            block.states[index] = BatchState::Requested;
+            ids.push((height, block.outline.batches[index]));
+        }
+        self.requests.send_request(
+            context,
+            peer,
+            TransferRequest::Batches(ids),
+            Tag::Batches(items),
+        );
+        Some(())
+    }
+
+    /// Handles the response to request `id`. Batches at or below `held_positions` are not fetched.
+    /// Returns the bytes of the batches that it added.
+    pub fn handle_response(
+        &mut self,
+        context: &Context,
+        from: ReplicaId,
+        id: u64,
+        response: TransferResponse,
+        held_positions: &[u64],
+    ) -> usize {
+        let Some(tag) = self.requests.take_request(id) else { return 0 };
+        let bytes_before = self.buffered_bytes;
+        let is_useful = match (&tag, response) {
+            (&Tag::Outlines { first_height, count }, TransferResponse::Outlines(outlines)) => {
+                let valid =
+                    (first_height..).zip(outlines).take(count).take_while(|(height, outline)| {
+                        outline.certificate.header.height == *height
+                            && outline.results.is_some() == self.with_results
+                            && verify_outline(context.get_committee(), outline)
+                    });
+                let valid: Vec<_> = valid.collect();
+                let is_useful = !valid.is_empty();
+                valid.into_iter().for_each(|(height, outline)| {
+                    self.add_outline(from, height, outline, held_positions)
+                });
+                is_useful
+            }
+            (Tag::Batches(items), TransferResponse::Batches(batches)) => {
+                items
+                    .iter()
+                    .zip(batches)
+                    .map(|(&(height, index), batch)| self.add_batch(height, index, batch))
+                    .take_while(|&is_valid| is_valid)
+                    .count()
+                    > 0
+            }
+            _ => false,
+        };
+        self.reset_batches(&tag);
+        self.requests.record_result(context.now, from, is_useful);
+        self.buffered_bytes - bytes_before
+    }
+
+    fn add_outline(
+        &mut self,
+        source: ReplicaId,
+        height: Height,
+        outline: BlockOutline,
+        held_positions: &[u64],
+    ) {
+        let is_held = |id: &BatchId| {
+            held_positions.get(usize::from(id.lane)).is_some_and(|&held| id.position <= held)
+        };
+        let states = outline
+            .batches
+            .iter()
+            .map(|id| if is_held(id) { BatchState::Skipped } else { BatchState::Missing })
+            .collect();
+        self.blocks.entry(height).or_insert(DownloadedBlock { outline, source, states });
+    }
+
+    /// Returns false if `batch` is not the requested one.
+    fn add_batch(&mut self, height: Height, index: usize, batch: Arc<Batch>) -> bool {
+        let Some(block) = self.blocks.get_mut(&height) else { return true };
+        let is_valid = block.outline.batches[index] == batch.id;
+        if is_valid && !matches!(block.states[index], BatchState::Received(_)) {
+            self.buffered_bytes += batch.get_bytes().len();
+            block.states[index] = BatchState::Received(batch);
+        }
+        is_valid
+    }
+
+    /// Makes the batches that a finished request did not deliver missing again.
+    fn reset_batches(&mut self, tag: &Tag) {
+        let Tag::Batches(items) = tag else { return };
+        for &(height, index) in items {
+            if let Some(state @ BatchState::Requested) =
+                self.blocks.get_mut(&height).map(|block| &mut block.states[index])
+            {
+                *state = BatchState::Missing;
+            }
+        }
+    }
+}

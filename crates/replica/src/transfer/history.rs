@@ -1,0 +1,132 @@
+//! Fills history that a snapshot skipped or that the disk damaged, newest first, in the background.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use wulan_types::{Block, Entry, Height, Micros, ReplicaId, SECOND, Store};
+
+use super::{DownloadedBlock, Downloader, MAX_ITEM_COUNT, get_digest_prefix};
+use crate::TransferResponse;
+use crate::context::Context;
+use crate::job::Task;
+use crate::rate_limit::RateLimit;
+
+/// How often the store is asked for gaps, and how long one range may go without progress.
+const SEARCH_INTERVAL: Micros = 2 * SECOND;
+const STALL_TIMEOUT: Micros = 10 * SECOND;
+
+pub(crate) struct HistoryFill {
+    pub downloader: Downloader,
+    /// The heights being fetched. They are stored from the top, so the gap stays contiguous.
+    heights: Option<RangeInclusive<Height>>,
+    search_at: Micros,
+    is_job_running: bool,
+    bytes: RateLimit,
+}
+
+impl HistoryFill {
+    pub fn new() -> Self {
+        Self {
+            downloader: Downloader::new(true, 3),
+            heights: None,
+            search_at: 0,
+            is_job_running: false,
+            bytes: RateLimit::default(),
+        }
+    }
+
+    pub fn advance_fill(&mut self, context: &mut Context) {
+        if self.is_job_running || context.environment.is_disk_full {
+            return;
+        }
+        if context.now >= self.search_at {
+            self.is_job_running = true;
+            return context.run_task(Task::FindMissingHeights);
+        }
+        let Some(heights) = self.heights.clone() else { return };
+        if self.downloader.get_block_mut(*heights.end()).is_some_and(|block| block.is_complete())
+            && let Some(block) = self.downloader.take_block(*heights.end())
+        {
+            self.is_job_running = true;
+            context.run_task(Task::FillHistory(Box::new(block)));
+        } else if self.bytes.has_capacity(context.now) {
+            self.downloader
+                .send_requests(context, heights.clone(), |peer| peer.progress.certified_height);
+        }
+    }
+
+    pub fn handle_missing_heights(&mut self, now: Micros, missing: Option<RangeInclusive<Height>>) {
+        self.is_job_running = false;
+        while self.downloader.take_block_up_to(Height::MAX).is_some() {}
+        self.search_at = now + if missing.is_some() { STALL_TIMEOUT } else { SEARCH_INTERVAL };
+        self.heights = missing.map(|missing| {
+            *missing.start().max(&missing.end().saturating_sub(MAX_ITEM_COUNT as u64 - 1))
+                ..=*missing.end()
+        });
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &Context,
+        from: ReplicaId,
+        id: u64,
+        response: TransferResponse,
+    ) {
+        let byte_count = self.downloader.handle_response(context, from, id, response, &[]);
+        self.bytes.charge_amount(
+            context.now,
+            byte_count as u64,
+            context.config.history_fill_bytes_per_s,
+        );
+        if byte_count > 0 {
+            self.search_at = context.now + STALL_TIMEOUT;
+        }
+    }
+
+    pub fn handle_filled(&mut self, context: &Context, peer: ReplicaId, is_valid: bool) {
+        self.is_job_running = false;
+        match self.heights.take() {
+            Some(heights) if is_valid && heights.start() < heights.end() => {
+                self.heights = Some(*heights.start()..=heights.end() - 1);
+                self.search_at = context.now + STALL_TIMEOUT;
+            }
+            _ => self.search_at = context.now,
+        }
+        if !is_valid {
+            self.downloader.penalize_peer(context, peer);
+        }
+    }
+}
+
+/// Rebuilds a block's entries from its batches and stores it. Returns false if the outline's
+/// results do not match the header.
+pub(crate) fn store_block(store: &dyn Store, downloaded: DownloadedBlock) -> io::Result<bool> {
+    let batches: Vec<_> = downloaded.list_batches().cloned().collect();
+    let outline = downloaded.outline;
+    let Some(results) = outline.results else { return Ok(false) };
+    // The entries are a subsequence of the requests.
+    let mut requests = batches.iter().flat_map(|batch| &batch.requests);
+    let entries = results.outcomes.into_iter().map_while(|(prefix, outcome)| {
+        let request = requests.find(|request| get_digest_prefix(&request.digest) == prefix)?;
+        Some(Entry {
+            id: request.id,
+            request_digest: request.digest,
+            operation: request.operation.clone(),
+            outcome,
+        })
+    });
+    let block = Block {
+        header: outline.certificate.header.clone(),
+        cut: outline.cut,
+        batches: outline.batches,
+        entries: entries.collect(),
+        net_positions: outline.net_positions,
+        decision: results.decision,
+    };
+    let is_valid = block.verify_contents();
+    if is_valid {
+        store.fill_history(Arc::new(block), outline.certificate, batches)?;
+    }
+    Ok(is_valid)
+}

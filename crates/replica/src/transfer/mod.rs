@@ -1,0 +1,20 @@
+//! State transfer: serving and fetching certified blocks and snapshots.
+
+mod download;
+mod history;
+mod requests;
+mod server;
+mod snapshot;
+
+pub(crate) use download::{DownloadedBlock, Downloader};
+pub(crate) use history::{HistoryFill, store_block};
+pub(crate) use server::{TransferServer, read_response};
+pub(crate) use snapshot::SnapshotFetch;
+
+/// The most outlines, and batches, in one request.
+const MAX_ITEM_COUNT: usize = 64;
+
+/// Returns the part of a request's digest that [`crate::BlockResults`] lists.
+fn get_digest_prefix(digest: &wulan_types::Digest) -> [u8; 16] {
+    std::array::from_fn(|index| digest.0[index])
+}

@@ -1,0 +1,152 @@
+//! Serves stored blocks and snapshots to peers, within a quota for each.
+
+use std::collections::BTreeMap;
+
+use wulan_types::{Block, BlockCertificate, ReplicaId, SnapshotCertificate, Store};
+
+use super::{MAX_ITEM_COUNT, get_digest_prefix};
+use crate::context::Context;
+use crate::job::Task;
+use crate::rate_limit::RateLimit;
+use crate::{BlockOutline, BlockResults, PeerMessage, TransferRequest, TransferResponse};
+
+/// The most reads at a time for one peer.
+const MAX_JOB_COUNT: usize = 4;
+/// A response ends once this many bytes have been read for it.
+const READ_BYTE_LIMIT: usize = 3 * 1024 * 1024;
+/// What a request costs its quota besides the bytes read.
+const REQUEST_COST_BYTES: usize = 32 * 1024;
+/// The approximate stored size of an entry, and of the rest of a block.
+const ENTRY_BYTES: usize = 100;
+const OUTLINE_BYTES: usize = 4 * 1024;
+
+#[derive(Default)]
+struct Quota {
+    job_count: usize,
+    bytes: RateLimit,
+}
+
+#[derive(Default)]
+pub(crate) struct TransferServer {
+    quotas: BTreeMap<ReplicaId, Quota>,
+}
+
+impl TransferServer {
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        snapshot: Option<&SnapshotCertificate>,
+        peer: ReplicaId,
+        id: u64,
+        request: TransferRequest,
+    ) {
+        let quota = self.quotas.entry(peer).or_default();
+        let response = if quota.job_count >= MAX_JOB_COUNT || !quota.bytes.has_capacity(context.now)
+        {
+            TransferResponse::Unavailable
+        } else if matches!(request, TransferRequest::SnapshotCertificate) {
+            quota.bytes.charge_amount(
+                context.now,
+                REQUEST_COST_BYTES as u64,
+                context.config.served_bytes_per_s,
+            );
+            snapshot.map_or(TransferResponse::Unavailable, |snapshot| {
+                TransferResponse::SnapshotCertificate(Box::new(snapshot.clone()))
+            })
+        } else {
+            quota.job_count += 1;
+            return context.run_task(Task::Serve { peer, id, request });
+        };
+        context.send_to_peer(peer, PeerMessage::TransferResponse { id, response });
+    }
+
+    pub fn handle_served(
+        &mut self,
+        context: &mut Context,
+        peer: ReplicaId,
+        id: u64,
+        response: TransferResponse,
+        byte_count: usize,
+    ) {
+        let quota = self.quotas.entry(peer).or_default();
+        quota.job_count = quota.job_count.saturating_sub(1);
+        quota.bytes.charge_amount(
+            context.now,
+            (REQUEST_COST_BYTES + byte_count) as u64,
+            context.config.served_bytes_per_s,
+        );
+        context.send_to_peer(peer, PeerMessage::TransferResponse { id, response });
+    }
+}
+
+fn create_outline(
+    block: &Block,
+    certificate: BlockCertificate,
+    with_results: bool,
+) -> BlockOutline {
+    let results = with_results.then(|| BlockResults {
+        outcomes: block
+            .entries
+            .iter()
+            .map(|entry| (get_digest_prefix(&entry.request_digest), entry.outcome))
+            .collect(),
+        decision: block.decision.clone(),
+    });
+    BlockOutline {
+        certificate,
+        cut: block.cut.clone(),
+        batches: block.batches.clone(),
+        net_positions: block.net_positions.clone(),
+        results,
+    }
+}
+
+/// Reads items, each with its size, until one is unavailable or a limit is reached.
+fn read_prefix<K, T>(
+    keys: impl Iterator<Item = K>,
+    read_item: impl Fn(K) -> Option<(T, usize)>,
+) -> (Vec<T>, usize) {
+    let (mut items, mut byte_count) = (Vec::new(), 0);
+    for (item, size) in keys.take(MAX_ITEM_COUNT).map_while(read_item) {
+        items.push(item);
+        byte_count += size;
+        if byte_count >= READ_BYTE_LIMIT {
+            break;
+        }
+    }
+    (items, byte_count)
+}
+
+/// Returns the response to `request`, and the bytes read for it.
+pub(crate) fn read_response(
+    store: &dyn Store,
+    request: TransferRequest,
+) -> (TransferResponse, usize) {
+    match request {
+        TransferRequest::Outlines { first_height, count, with_results } => {
+            let (outlines, byte_count) =
+                read_prefix(first_height..first_height.saturating_add(count.into()), |height| {
+                    let (block, certificate) = store.read_block(height)?;
+                    Some((
+                        create_outline(&block, certificate, with_results),
+                        OUTLINE_BYTES + ENTRY_BYTES * block.entries.len(),
+                    ))
+                });
+            (TransferResponse::Outlines(outlines), byte_count)
+        }
+        TransferRequest::Batches(ids) => {
+            let (batches, byte_count) = read_prefix(ids.into_iter(), |(height, id)| {
+                let batch = store.read_batch(height, &id)?;
+                let size = batch.get_bytes().len();
+                Some((batch, size))
+            });
+            (TransferResponse::Batches(batches), byte_count)
+        }
+        TransferRequest::Chunk { height, index } => {
+            store.read_chunk(height, index).map_or((TransferResponse::Unavailable, 0), |chunk| {
+                (TransferResponse::Chunk(chunk.to_vec()), chunk.len())
+            })
+        }
+        TransferRequest::SnapshotCertificate => (TransferResponse::Unavailable, 0),
+    }
+}

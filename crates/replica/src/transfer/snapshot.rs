@@ -1,0 +1,186 @@
+//! Fetches a certified snapshot in verified chunks, from several peers at once.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use wulan_types::{Height, MILLISECOND, Micros, ReplicaId, SECOND, SnapshotCertificate};
+
+use super::requests::Requests;
+use crate::chain::ChainState;
+use crate::context::Context;
+use crate::job::Task;
+use crate::{TransferRequest, TransferResponse};
+
+const MAX_REQUEST_COUNT: usize = 8;
+const INQUIRY_INTERVAL: Micros = 200 * MILLISECOND;
+/// Without progress for this long, peers have probably pruned the blocks or the chunks.
+const STALL_TIMEOUT: Micros = 3 * SECOND;
+
+enum Tag {
+    Certificate,
+    Chunk(Height, u32),
+}
+
+struct Fetch {
+    certificate: Arc<SnapshotCertificate>,
+    /// Chunks that are neither stored nor on their way.
+    missing: BTreeSet<u32>,
+    stored: BTreeSet<u32>,
+    progressed_at: Micros,
+    is_installing: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct SnapshotFetch {
+    fetch: Option<Fetch>,
+    requests: Requests<Tag>,
+    inquire_at: Micros,
+}
+
+impl SnapshotFetch {
+    pub fn is_active(&self) -> bool {
+        self.fetch.is_some()
+    }
+
+    pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
+        self.requests.has_request(from, id)
+    }
+
+    /// Asks for a snapshot above `executed_height`, or for its chunks, or installs it.
+    pub fn advance_fetch(
+        &mut self,
+        context: &mut Context,
+        executed_height: Height,
+        may_install: bool,
+    ) {
+        let now = context.now;
+        for tag in self.requests.take_expired(now) {
+            self.reset_chunk(&tag);
+        }
+        self.fetch.take_if(|fetch| {
+            !fetch.is_installing
+                && (fetch.certificate.manifest.height <= executed_height
+                    || now >= fetch.progressed_at + 2 * STALL_TIMEOUT)
+        });
+        let Some(fetch) = &mut self.fetch else {
+            if now >= self.inquire_at
+                && let Some(peer) = self
+                    .requests
+                    .choose_peer(context, |peer| peer.progress.snapshot_height > executed_height)
+            {
+                self.inquire_at = now + INQUIRY_INTERVAL;
+                self.requests.send_request(
+                    context,
+                    peer,
+                    TransferRequest::SnapshotCertificate,
+                    Tag::Certificate,
+                );
+            }
+            return;
+        };
+        let manifest = &fetch.certificate.manifest;
+        while manifest.chunk_digests.len() - fetch.missing.len() - fetch.stored.len()
+            < MAX_REQUEST_COUNT
+            && let Some(peer) = self
+                .requests
+                .choose_peer(context, |peer| peer.progress.snapshot_height >= manifest.height)
+            && let Some(index) = fetch.missing.pop_first()
+        {
+            let height = manifest.height;
+            self.requests.send_request(
+                context,
+                peer,
+                TransferRequest::Chunk { height, index },
+                Tag::Chunk(height, index),
+            );
+        }
+        if fetch.stored.len() == manifest.chunk_digests.len()
+            && may_install
+            && !std::mem::replace(&mut fetch.is_installing, true)
+        {
+            context.run_task(Task::InstallSnapshot(
+                fetch.certificate.clone(),
+                context.genesis.clone(),
+            ));
+        }
+    }
+
+    /// Handles the response to request `id`. `certified_at` is when the replica last made progress.
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        state: &ChainState,
+        certified_at: Micros,
+        from: ReplicaId,
+        id: u64,
+        response: TransferResponse,
+    ) {
+        match (self.requests.take_request(id), response) {
+            (Some(Tag::Certificate), TransferResponse::SnapshotCertificate(certificate))
+                if certificate.manifest.height > state.height
+                    && certificate.verify_signatures(context.get_committee()) =>
+            {
+                // A short gap is cheaper to execute, and leaves no history to fill.
+                let gain = certificate.block.header.ledger_time.saturating_sub(state.ledger_time);
+                let is_worthwhile = gain > context.genesis.parameters.snapshot_interval_us / 2
+                    || context.now >= certified_at + STALL_TIMEOUT;
+                if is_worthwhile && self.fetch.is_none() {
+                    tracing::info!(height = certificate.manifest.height, "fetching a snapshot");
+                    self.fetch = Some(Fetch {
+                        missing: (0..certificate.manifest.chunk_digests.len() as u32).collect(),
+                        stored: BTreeSet::new(),
+                        certificate: Arc::from(certificate),
+                        progressed_at: context.now,
+                        is_installing: false,
+                    });
+                }
+            }
+            (Some(Tag::Chunk(height, index)), TransferResponse::Chunk(chunk)) => {
+                if let Some(fetch) = self.get_fetch_at(height) {
+                    let digest = fetch.certificate.manifest.chunk_digests[index as usize];
+                    context.run_task(Task::StoreChunk { peer: from, height, index, digest, chunk });
+                }
+            }
+            (Some(tag), _) => {
+                self.reset_chunk(&tag);
+                self.requests.record_result(context.now, from, false);
+            }
+            (None, _) => {}
+        }
+    }
+
+    pub fn handle_chunk_stored(
+        &mut self,
+        now: Micros,
+        peer: ReplicaId,
+        height: Height,
+        index: u32,
+        is_valid: bool,
+    ) {
+        self.requests.record_result(now, peer, is_valid);
+        if !is_valid {
+            self.reset_chunk(&Tag::Chunk(height, index));
+        } else if let Some(fetch) = self.get_fetch_at(height) {
+            fetch.missing.remove(&index);
+            fetch.stored.insert(index);
+            fetch.progressed_at = now;
+        }
+    }
+
+    pub fn finish_fetch(&mut self) {
+        self.fetch = None;
+    }
+
+    fn get_fetch_at(&mut self, height: Height) -> Option<&mut Fetch> {
+        self.fetch.as_mut().filter(|fetch| fetch.certificate.manifest.height == height)
+    }
+
+    fn reset_chunk(&mut self, tag: &Tag) {
+        if let Tag::Chunk(height, index) = *tag
+            && let Some(fetch) = self.get_fetch_at(height)
+            && !fetch.stored.contains(&index)
+        {
+            fetch.missing.insert(index);
+        }
+    }
+}
