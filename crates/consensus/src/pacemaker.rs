@@ -164,7 +164,7 @@ impl Pacemaker {
                 self.resent_at + IDLE_INTERVAL + context.configuration.block_interval_us.min(SECOND)
             }
         };
-        if now < started_at + timeout + self.resend_back_off {
+        if now.saturating_sub(started_at) < timeout + self.resend_back_off {
             return false;
         }
         self.resent_at = now;

@@ -27,6 +27,7 @@ pub struct Timeouts {
     sync_duration: Micros,
     slot_timeout: Micros,
     progress_timeout: Micros,
+    proposal_timeout: Micros,
     silent_peers: Vec<ReplicaId>,
 }
 
@@ -56,6 +57,8 @@ impl Timeouts {
         let configured_timeout = configuration.view_timeout_us.min(MAX_INPUT);
         self.progress_timeout =
             measured_timeout.max(configured_timeout).max(MIN_PROGRESS_TIMEOUT) + IDLE_INTERVAL;
+        self.proposal_timeout = configured_timeout
+            .max(self.slot_timeout + configuration.block_interval_us.min(MAX_INPUT));
         self.silent_peers = self.find_silent_peers(host, keyring);
     }
 
@@ -116,6 +119,11 @@ impl Timeouts {
     /// Returns the time without progress after which the leader is suspected.
     pub fn get_progress_timeout(&self) -> Micros {
         self.apply_level(self.progress_timeout)
+    }
+
+    /// Returns the time that a rotating leader gets for a proposal that it must not delay.
+    pub fn get_proposal_timeout(&self) -> Micros {
+        self.apply_level(self.proposal_timeout)
     }
 
     /// Returns the age of an uncommitted tip at which the leader is suspected. It allows for

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{Digest, Slot, View};
+use wulan_types::{Digest, Micros, Slot, View};
 
 use super::get_parent_view;
 use crate::context::Context;
@@ -18,8 +18,8 @@ pub struct Chain {
     highest_certificate: Option<Certificate>,
     /// The certified block that is being fetched.
     missing_ballot: Option<Ballot>,
-    /// The view of the newest block that the commit rule has selected.
-    committed_view: View,
+    fetched_at: Micros,
+
     has_changed: bool,
 }
 
@@ -42,10 +42,6 @@ impl Chain {
 
     pub fn get_certified_view(&self) -> Option<View> {
         self.highest_certificate.as_ref().map(|certificate| certificate.ballot.view)
-    }
-
-    pub fn get_committed_view(&self) -> View {
-        self.committed_view
     }
 
     pub fn is_missing(&self, ballot: &Ballot) -> bool {
@@ -75,9 +71,10 @@ impl Chain {
         self.has_changed = true;
     }
 
-    /// Makes the next [`Self::deliver_commits`] repeat its fetch.
-    pub fn retry_fetch(&mut self) {
-        self.has_changed |= self.missing_ballot.take().is_some();
+    /// Makes the next [`Self::deliver_commits`] repeat a fetch that is older than `timeout`.
+    pub fn expire_fetch(&mut self, now: Micros, timeout: Micros) {
+        self.has_changed |=
+            self.missing_ballot.take_if(|_| now > self.fetched_at + timeout).is_some();
     }
 
     /// Lists the certificates from the highest one down its ancestors, each with its block if held.
@@ -99,13 +96,15 @@ impl Chain {
             .take_while(|(depth, (certificate, _))| {
                 *depth < 2 || certificate.ballot.slot > context.committed_slot
             })
-            .any(|(_, (_, block))| block.is_some_and(|block| !block.cut.tips.is_empty()))
+            .filter_map(|(_, (_, block))| block)
+            .any(|block| block.vote.value.slot <= context.last_slot && !block.cut.tips.is_empty())
     }
 
     /// Delivers the ancestors of the highest certified block whose parent is from the previous view.
-    pub fn deliver_commits(&mut self, context: &mut Context, host: &mut dyn Host) {
+    /// Returns the view of that parent.
+    pub fn deliver_commits(&mut self, context: &mut Context, host: &mut dyn Host) -> Option<View> {
         if !std::mem::take(&mut self.has_changed) {
-            return;
+            return None;
         }
         let (mut cuts, mut committed_view, mut missing_ballot) = (Vec::new(), None, None);
         let uncommitted = self
@@ -131,12 +130,15 @@ impl Chain {
                 cuts.push(block.cut.clone());
             }
         }
-        self.missing_ballot = missing_ballot;
-        self.committed_view = self.committed_view.max(committed_view.unwrap_or(0));
+        if self.missing_ballot != missing_ballot {
+            (self.missing_ballot, self.fetched_at) = (missing_ballot, host.get_time());
+        }
+
         for cut in cuts.into_iter().rev() {
             // Each view has its own timer, so every commit shows that the timeout suffices.
             context.timeouts.note_commit(0);
             context.deliver_cut(host, cut, false);
         }
+        committed_view
     }
 }

@@ -7,12 +7,13 @@
 //! - The pacemaker is all-to-all on every failed view, not once in f + 1 views. Its messages carry
 //!   each sender's newest votes, so a failed leader does not cost its predecessor's block.
 //! - After a failed view the leader waits for the other replicas' locks, as in the paper, but no
-//!   longer than until every live member has sent its state.
+//!   longer than until every unsuspected member has sent its state.
 //! - Reputation: only the trusted members of the epoch lead. Within the epoch, replicas skip a
 //!   leader that is silent, has equivocated or has recently timed out.
 //! - A leader without a cut proposes an empty one while an ancestor with tips is uncommitted.
 
 mod chain;
+mod reputation;
 mod synchronization;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,6 +25,7 @@ use wulan_types::{
 };
 
 use self::chain::Chain;
+use self::reputation::Reputation;
 use crate::context::{Context, get_trusted_count, persist_record, send_after_sync};
 use crate::pacemaker::Pacemaker;
 use crate::tally::Tally;
@@ -52,8 +54,7 @@ pub struct HotStuff2 {
     voted_at: Micros,
     /// When this leader's wait for its turn to propose ends.
     proposal_deadline: Option<Micros>,
-    /// The at most f leaders that most recently timed out.
-    failed_leaders: VecDeque<ReplicaId>,
+    reputation: Reputation,
 }
 
 fn get_parent_view(block: &ChainBlock) -> Option<View> {
@@ -72,7 +73,7 @@ impl HotStuff2 {
             locked_view: None,
             voted_at: setup.now,
             proposal_deadline: None,
-            failed_leaders: VecDeque::new(),
+            reputation: Reputation::default(),
         };
         // Each record is a block that this replica has proposed or voted for.
         for bytes in &setup.records {
@@ -256,7 +257,8 @@ impl HotStuff2 {
     fn get_synchronized_time(&self) -> Micros {
         let (view, certified_view) = (self.get_view(), self.chain.get_certified_view());
         let has_reported = |peer| {
-            self.pacemaker.get_request(peer) >= view || self.context.timeouts.is_silent(peer)
+            self.pacemaker.get_request(peer) >= view
+                || self.reputation.is_suspected(&self.context, view, peer)
         };
         let is_synchronized = certified_view == view.checked_sub(1)
             || (certified_view >= self.get_voted_view()
@@ -278,9 +280,8 @@ impl HotStuff2 {
     fn choose_cut(&mut self, host: &mut dyn Host, slot: Slot) -> Option<Cut> {
         let now = host.get_time();
         let paced_at = self.voted_at.saturating_add(self.context.configuration.block_interval_us);
-        let is_first_block = self.own_votes.is_empty() || slot > self.context.last_slot;
-        let earliest_at =
-            self.get_synchronized_time().max(if is_first_block { 0 } else { paced_at });
+        let is_unpaced = self.own_votes.is_empty() || slot > self.context.last_slot;
+        let earliest_at = self.get_synchronized_time().max(if is_unpaced { 0 } else { paced_at });
         if !self.wait_until(now, earliest_at) {
             return None;
         }
@@ -358,7 +359,9 @@ impl Protocol for HotStuff2 {
         self.synchronize_view(host, is_tick);
         self.vote_on_proposal(host);
         self.propose_block(host);
-        self.chain.deliver_commits(&mut self.context, host);
+        if let Some(view) = self.chain.deliver_commits(&mut self.context, host) {
+            self.reputation.note_commit(view);
+        }
     }
 
     fn get_deadline(&self) -> Option<Micros> {

@@ -57,22 +57,20 @@ impl HotStuff2 {
     /// Requests a later view if the awaited leader has timed out or is suspected. Returns whether
     /// that raised the own request.
     fn check_leader(&mut self, host: &dyn Host) -> bool {
-        let (context, view) = (&self.context, self.pacemaker.get_view());
-        // A commit needs two consecutive views, which a wrong reputation could prevent for good.
-        let uses_reputation =
-            view.saturating_sub(self.chain.get_committed_view()) < context.get_quorum() as View + 2;
-        let should_skip = |leader| {
-            context.timeouts.is_silent(leader)
-                || context.is_offender(leader)
-                || (uses_reputation && self.failed_leaders.contains(&leader))
-        };
+        let (context, view, reputation) =
+            (&self.context, self.pacemaker.get_view(), &self.reputation);
+        let should_skip = |leader| reputation.is_suspected(context, view, leader);
         let has_voted = self.own_votes.back().is_some_and(|vote| vote.value.view == view);
         let awaited_view = view.saturating_add(View::from(has_voted));
         let waiting_time = self.pacemaker.get_time_without_progress(host.get_time());
+        // A leader may wait for a cut only if no ancestor with tips needs its block.
+        let is_proposal_overdue = waiting_time > context.timeouts.get_proposal_timeout()
+            && self.chain.get_proposal(view).is_none()
+            && self.chain.has_recent_tips(context);
         if should_skip(context.get_leader(awaited_view)) {
             self.pacemaker.request_successor(context, awaited_view, should_skip)
         } else {
-            waiting_time > context.timeouts.get_progress_timeout()
+            (is_proposal_overdue || waiting_time > context.timeouts.get_progress_timeout())
                 && self.pacemaker.request_successor(context, view, should_skip)
         }
     }
@@ -81,13 +79,11 @@ impl HotStuff2 {
     fn enter_requested_view(&mut self, host: &mut dyn Host, view: View) {
         let (now, leader) = (host.get_time(), self.get_leader());
         if self.pacemaker.get_time_without_progress(now)
-            > self.context.timeouts.get_progress_timeout() / 2
+            > self.context.timeouts.get_proposal_timeout() / 2
         {
             self.context.timeouts.raise_level();
             self.context.observe_view_change(host, leader);
-            self.failed_leaders.retain(|&failed_leader| failed_leader != leader);
-            self.failed_leaders.push_front(leader);
-            self.failed_leaders.truncate(self.context.get_committee().get_fault_bound());
+            self.reputation.note_timeout(&self.context, leader);
         }
         self.pacemaker.enter_view(&self.context, now, view);
         self.tallies = self.tallies.split_off(&view.saturating_sub(VIEW_WINDOW));
@@ -99,11 +95,16 @@ impl HotStuff2 {
         if let Some(view) = self.pacemaker.take_agreed_view(&self.context) {
             self.enter_requested_view(host, view);
         }
+        // The next leader must extend a block with tips after the block interval.
+        let has_tips = self
+            .chain
+            .get_proposal(self.get_view())
+            .is_some_and(|block| !block.cut.tips.is_empty());
+        let extended_at = has_tips
+            .then(|| self.voted_at.saturating_add(self.context.configuration.block_interval_us));
         let is_stalled =
-            is_tick && self.pacemaker.take_resend(&self.context, host.get_time(), None);
-        if is_stalled {
-            self.chain.retry_fetch();
-        }
+            is_tick && self.pacemaker.take_resend(&self.context, host.get_time(), extended_at);
+        self.chain.expire_fetch(host.get_time(), self.context.timeouts.get_slot_timeout());
         if has_requested || has_joined || is_stalled {
             self.send_status(host, Recipients::AllPeers, is_stalled);
         }

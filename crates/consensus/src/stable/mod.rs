@@ -40,16 +40,18 @@ struct ActiveView {
     plan: ViewPlan,
     /// `None` in view 0.
     new_view: Option<Arc<NewView>>,
-    /// The highest slot with an own proposal.
+    /// The highest slot with a proposal.
     proposed_slot: Slot,
-    /// Whether this leader has proposed a fresh cut that closes the epoch.
-    is_closed: bool,
+    /// The lowest slot with a fresh cut that closes the epoch. A correct leader stops there.
+    closing_slot: Option<Slot>,
 }
 
 impl ActiveView {
-    fn note_own_proposal(&mut self, slot: Slot, cut: &Cut) {
+    fn note_proposal(&mut self, slot: Slot, cut: &Cut) {
         self.proposed_slot = self.proposed_slot.max(slot);
-        self.is_closed |= cut.closes_epoch && slot >= self.plan.get_first_free_slot();
+        if cut.closes_epoch && slot >= self.plan.get_first_free_slot() {
+            self.closing_slot = Some(slot.min(self.closing_slot.unwrap_or(slot)));
+        }
     }
 }
 
@@ -110,7 +112,7 @@ impl StableLeader {
     fn propose_cut(&mut self, host: &mut dyn Host, slot: Slot, cut: Arc<Cut>) {
         let ballot = Ballot { view: self.get_view(), slot, digest: cut.compute_digest() };
         if let Some(active_view) = &mut self.active_view {
-            active_view.note_own_proposal(slot, &cut);
+            active_view.note_proposal(slot, &cut);
         }
         let (state, context) = self.mark_slot(host.get_time(), slot);
         let proposal = Proposal { vote: context.sign_vote(VoteKind::Prepare, &ballot), cut };
@@ -123,7 +125,7 @@ impl StableLeader {
 
     fn propose_fresh_cut(&mut self, host: &mut dyn Host) {
         let Some(active_view) = &self.active_view else { return };
-        if active_view.is_closed || !self.context.is_leader(self.get_view()) {
+        if active_view.closing_slot.is_some() || !self.context.is_leader(self.get_view()) {
             return;
         }
         let slot = (active_view.proposed_slot.max(self.context.get_checkpoint_slot()) + 1)
@@ -145,6 +147,11 @@ impl StableLeader {
         let view = self.get_view();
         for slot in std::mem::take(&mut self.marked_slots) {
             let Some(state) = self.slots.get_mut(&slot) else { continue };
+            if let Some(active_view) = &mut self.active_view
+                && let Some(proposal) = state.get_proposal(&self.context, view)
+            {
+                active_view.note_proposal(slot, &proposal.cut);
+            }
             let plan = self.active_view.as_ref().map(|active_view| &active_view.plan);
             let plan = plan.filter(|plan| slot > plan.base_slot && slot <= self.context.last_slot);
             let (context, rules, wait) = (&mut self.context, &*self.rules, SlotWait::default());

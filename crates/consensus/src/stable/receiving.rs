@@ -49,8 +49,7 @@ impl StableLeader {
         {
             return self.context.ban_peer(from);
         }
-        let floods_proposal =
-            self.rules.floods_proposals() && ballot.view >= view && from == leader;
+        let floods_proposal = self.rules.floods_proposals() && ballot.view >= view;
         let (state, context) = self.mark_slot(now, ballot.slot);
         context.note_vote(&proposal.vote);
         if let Some(decision) = &mut state.decision
@@ -71,8 +70,11 @@ impl StableLeader {
                     context.observe_proposal(host, &ballot);
                 }
                 if floods_proposal {
-                    let backups =
-                        context.keyring.get_peers().filter(|&peer| peer != leader).collect();
+                    let backups = context
+                        .keyring
+                        .get_peers()
+                        .filter(|&peer| peer != leader && peer != from)
+                        .collect();
                     send_at_once(
                         host,
                         Recipients::Many(backups),

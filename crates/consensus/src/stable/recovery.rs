@@ -19,7 +19,6 @@ impl StableLeader {
                 Record::Vote(proposal) => self.restore_vote(setup.now, proposal),
                 Record::Lock(lock) => {
                     if let Some(state) = self.slots.get_mut(&lock.ballot.slot) {
-                        state.received_certificate = Some(lock.clone());
                         state.set_lock(&self.context, lock);
                     }
                 }
@@ -41,10 +40,8 @@ impl StableLeader {
 
     fn restore_vote(&mut self, now: Micros, proposal: Proposal) {
         let ballot = proposal.get_ballot();
-        if let Some(active_view) = &mut self.active_view
-            && self.context.is_leader(ballot.view)
-        {
-            active_view.note_own_proposal(ballot.slot, &proposal.cut);
+        if let Some(active_view) = &mut self.active_view {
+            active_view.note_proposal(ballot.slot, &proposal.cut);
         }
         if ballot.slot > self.context.get_checkpoint_slot() {
             let (state, context) = self.mark_slot(now, ballot.slot);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{Recipients, ReplicaId, View};
+use wulan_types::{Recipients, ReplicaId, Slot, View};
 
 use super::reports::verify_new_view;
 use super::safe_value::ViewPlan;
@@ -51,16 +51,18 @@ impl StableLeader {
 
     /// Returns whether the leader has started its view and has slots left.
     fn is_proposal_expected(&self) -> bool {
-        let newest_proposal = self
-            .slots
-            .values()
+        let Some(active_view) = &self.active_view else { return false };
+        let lacks_proposal = |slot| {
+            self.slots.get(&slot).is_none_or(|state| state.accepted_view != Some(self.get_view()))
+        };
+        // A closing cut excuses the leader once: a proposal after it shows that the cut was false.
+        let last_slot = active_view
+            .closing_slot
+            .filter(|&slot| slot >= active_view.proposed_slot)
+            .unwrap_or(Slot::MAX);
+        (self.context.committed_slot + 1..=last_slot.min(self.get_last_proposable_slot()))
             .rev()
-            .find_map(|state| state.get_proposal(&self.context, self.get_view()));
-        self.active_view.is_some()
-            && newest_proposal.is_none_or(|proposal| {
-                !proposal.cut.closes_epoch
-                    && proposal.vote.value.slot < self.get_last_proposable_slot()
-            })
+            .any(lacks_proposal)
     }
 
     /// Acts on view requests and reports. Returns whether this replica started a view as its leader.

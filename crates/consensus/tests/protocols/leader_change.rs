@@ -1,0 +1,213 @@
+//! Failed, slow and equivocating leaders, and the timers that detect them.
+
+use wulan_consensus::Message;
+use wulan_types::ProtocolKind::{self, *};
+use wulan_types::{EpochConfiguration, MILLISECOND, SECOND, encode};
+
+use crate::cluster::{Cluster, STABLE_PROTOCOLS, create_configuration};
+use crate::host::create_cut;
+
+#[test]
+fn killed_leader_costs_less_than_500_ms() {
+    for protocol in ProtocolKind::ALL {
+        for dead_count in [1, 3] {
+            let mut cluster = Cluster::with_defaults(protocol, 10);
+            cluster.sync_duration = 2 * MILLISECOND;
+            cluster.run_for(505 * MILLISECOND);
+            let (killed_at, leader) =
+                (cluster.now, usize::from(cluster.get_instance(5).get_leader()));
+            (0..dead_count).for_each(|offset| cluster.crash_node((leader + offset) % 10, true));
+            cluster.run_for(2 * SECOND);
+            let gap = cluster.measure_longest_gap(killed_at);
+            println!("{protocol}: {dead_count} dead leaders cost a gap of {gap} us");
+            assert!(gap < 500 * MILLISECOND, "{protocol}: {gap} us");
+        }
+    }
+}
+
+#[test]
+fn mute_leaders_are_replaced_and_the_back_off_recovers() {
+    for protocol in STABLE_PROTOCOLS {
+        let mut cluster = Cluster::with_defaults(protocol, 7);
+        cluster.make_scripted(0);
+        cluster.make_scripted(1);
+        cluster.assert_progress(1, 2 * SECOND);
+        assert_eq!(cluster.get_instance(3).get_view(), 2, "{protocol}");
+        assert_eq!(cluster.get_instance(3).get_timeout_level(), 2, "{protocol}");
+        cluster.assert_progress(20, SECOND);
+        assert_eq!(cluster.get_instance(3).get_timeout_level(), 0, "{protocol}");
+    }
+}
+
+#[test]
+fn latency_jump_from_5_to_200_ms_causes_no_view_change() {
+    for protocol in ProtocolKind::ALL {
+        let mut cluster = Cluster::with_defaults(protocol, 7);
+        cluster.delay = 2_500;
+        cluster.set_measured_round_trip(5 * MILLISECOND);
+        cluster.nodes.iter_mut().for_each(|node| node.host.oldest_unproposed_at = Some(0));
+        cluster.filter = Box::new(|_, _, message| {
+            assert!(!matches!(message, Message::ViewChange(_)));
+            true
+        });
+        cluster.run_for(SECOND);
+        cluster.delay = 100 * MILLISECOND;
+        cluster.run_for(500 * MILLISECOND);
+        assert_eq!(cluster.get_instance(1).get_timeout_level(), 0, "{protocol}");
+        cluster.set_measured_round_trip(200 * MILLISECOND);
+        cluster.assert_progress(10, 3 * SECOND);
+    }
+}
+
+#[test]
+fn replica_that_times_out_alone_keeps_voting() {
+    for protocol in ProtocolKind::ALL {
+        let mut cluster = Cluster::with_defaults(protocol, 4);
+        cluster.filter = Box::new(|from, to, _| from != 3 && to != 3);
+        cluster.run_for(3 * SECOND);
+        cluster.filter = Box::new(|_, _, _| true);
+        cluster.assert_progress(10, 2 * SECOND);
+        // Now every quorum needs node 3.
+        cluster.crash_node(2, true);
+        cluster.assert_progress(20, 3 * SECOND);
+        assert!(protocol == HotStuff2 || cluster.get_instance(3).get_view() == 0, "{protocol}");
+    }
+}
+
+#[test]
+fn censoring_leader_is_replaced() {
+    for protocol in STABLE_PROTOCOLS {
+        let mut cluster = Cluster::with_defaults(protocol, 4);
+        cluster.nodes.iter_mut().for_each(|node| node.host.oldest_uncommitted_at = Some(0));
+        cluster.run_for(500 * MILLISECOND);
+        assert_eq!(cluster.get_instance(2).get_view(), 0, "{protocol}");
+        // The next leader gets a whole timeout, although the tip is older.
+        cluster.run_for(600 * MILLISECOND);
+        assert_eq!(cluster.get_instance(2).get_view(), 1, "{protocol}");
+    }
+}
+
+#[test]
+fn prime_replaces_a_slow_leader_that_pbft_keeps() {
+    for (protocol, expected_view) in [(Prime, 1), (Pbft, 0)] {
+        let mut cluster = Cluster::with_defaults(protocol, 7);
+        cluster.delay = 2_500;
+        cluster.set_measured_round_trip(5 * MILLISECOND);
+        cluster.nodes.iter_mut().for_each(|node| node.host.oldest_unproposed_at = Some(0));
+        cluster.nodes[0].host.cut_interval = Some(100 * MILLISECOND);
+        cluster.run_for(200 * MILLISECOND);
+        assert_eq!(cluster.get_instance(3).get_view(), expected_view, "{protocol}");
+        cluster.run_for(2 * SECOND);
+        assert_eq!(cluster.get_instance(3).get_view(), expected_view, "{protocol}");
+    }
+}
+
+#[test]
+fn prime_keeps_a_leader_that_f_members_call_slow() {
+    let mut cluster = Cluster::with_defaults(Prime, 7);
+    cluster.filter = Box::new(|from, _, message| {
+        if let (5 | 6, Message::Turnaround(report)) = (from, message) {
+            (report.measured_us, report.acceptable_us) = (u64::MAX, 0);
+        }
+        true
+    });
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_instance(3).get_view(), 0);
+}
+
+#[test]
+fn hotstuff2_skips_a_failed_member() {
+    for (is_silent, trusted_count, min_slot) in [(true, 10, 75), (false, 10, 65), (false, 9, 77)] {
+        let mut cluster = Cluster::new(EpochConfiguration {
+            trusted_count,
+            ..create_configuration(HotStuff2, 10)
+        });
+        cluster.crash_node(9, is_silent);
+        cluster.run_for(4 * SECOND);
+        // A healthy cluster commits 78 blocks. A mute leader costs one timeout in the epoch.
+        let slot = cluster.get_executed_slot();
+        println!("silent: {is_silent}, trusted_count: {trusted_count}, blocks: {slot}");
+        assert!(slot >= min_slot, "{slot} blocks");
+    }
+}
+
+#[test]
+fn hotstuff2_commits_with_no_three_consecutive_correct_leaders() {
+    let mut cluster =
+        Cluster::new(EpochConfiguration { trusted_count: 5, ..create_configuration(HotStuff2, 7) });
+    cluster.make_scripted(0);
+    cluster.make_scripted(3);
+    cluster.assert_progress(20, 5 * SECOND);
+}
+
+#[test]
+fn equivocation_is_proven_through_the_votes_of_others() {
+    for protocol in ProtocolKind::ALL {
+        let mut cluster = Cluster::with_defaults(protocol, 4);
+        cluster.make_scripted(0);
+        for (index, position) in [(1, 1), (2, 1), (3, 2)] {
+            let cut = create_cut(4, 0, position);
+            let message = match protocol {
+                HotStuff2 => Message::Block(cluster.create_block(0, None, cut)),
+                _ => cluster.create_proposal(0, 1, &cut),
+            };
+            cluster.inject_message(0, index, message);
+        }
+        cluster.assert_progress(5, 2 * SECOND);
+        assert!(cluster.offenders.contains(&0), "{protocol}");
+    }
+}
+
+/// Failure catalog: a timeout that grows for the whole outage.
+#[test]
+fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
+    for protocol in ProtocolKind::ALL {
+        let mut cluster = Cluster::with_defaults(protocol, 4);
+        cluster.assert_progress(5, SECOND);
+        cluster.crash_node(0, true);
+        cluster.crash_node(3, true);
+        cluster.run_for(600 * SECOND);
+        assert_eq!(cluster.get_instance(1).get_timeout_level(), 0, "{protocol}");
+        cluster.restart_node(0);
+        cluster.restart_node(3);
+        cluster.assert_progress(5, SECOND);
+    }
+}
+
+/// Failure catalog: a restart in the middle of a view change.
+#[test]
+fn restart_at_any_time_during_a_view_change_resumes_it() {
+    for protocol in ProtocolKind::ALL {
+        for (restart_after, index) in
+            (0..40).flat_map(|step| [1, 2].map(|index| (step * 10 * MILLISECOND, index)))
+        {
+            let mut cluster = Cluster::with_defaults(protocol, 4);
+            cluster.sync_duration = 12 * MILLISECOND;
+            cluster.run_for(200 * MILLISECOND);
+            cluster.crash_node(0, true);
+            cluster.run_for(restart_after);
+            cluster.crash_node(index, true);
+            cluster.restart_node(index);
+            cluster.assert_progress(15, 3 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn new_view_with_30_locked_slots_at_31_replicas_is_small() {
+    let mut cluster = Cluster::with_defaults(Zyzzyva, 31);
+    cluster.certifies_blocks = false;
+    cluster.run_for(295 * MILLISECOND);
+    cluster.crash_node(0, true);
+    cluster.filter = Box::new(|from, to, message| {
+        if let (Message::NewView(new_view), 2) = (&*message, to) {
+            let byte_count = encode(message).len();
+            println!("NewView from {from}: {byte_count} bytes");
+            assert_eq!(new_view.certificates.len(), 30);
+            assert!(byte_count < 110_000);
+        }
+        true
+    });
+    cluster.assert_progress(10, SECOND);
+    assert_eq!(cluster.get_instance(2).get_view(), 1);
+}

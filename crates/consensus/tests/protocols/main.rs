@@ -1,0 +1,11 @@
+//! Runs clusters of protocol instances on virtual time.
+#![allow(clippy::unwrap_used)]
+
+mod cluster;
+mod host;
+mod leader_change;
+mod liar;
+mod normal_case;
+mod randomized;
+mod schedules;
+mod validation;

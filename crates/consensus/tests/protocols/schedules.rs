@@ -1,0 +1,306 @@
+//! Schedules that broke published protocols, at n = 4. Member 0 is faulty and leads view 0.
+
+use std::sync::Arc;
+
+use wulan_consensus::{Ballot, Certificate, Message, ViewChange};
+use wulan_types::ProtocolKind::{self, *};
+use wulan_types::{Cut, EpochConfiguration, MILLISECOND, ReplicaId, SECOND, Slot, View, VoteKind};
+
+use crate::cluster::{Cluster, STABLE_PROTOCOLS, create_configuration};
+use crate::host::create_cut;
+use crate::liar::create_ballot;
+
+const DUAL_PATH_PROTOCOLS: [ProtocolKind; 2] = [Zyzzyva, Sbft];
+
+/// The nodes that receive each kind of message in one view. All other messages are lost.
+#[derive(Clone, Copy, Default)]
+struct Receivers {
+    proposals: &'static [usize],
+    prepares: &'static [usize],
+    commits: &'static [usize],
+}
+
+const ALL: &[usize] = &[1, 2, 3];
+const ONLY_PROPOSALS: Receivers = Receivers { proposals: ALL, prepares: &[], commits: &[] };
+
+/// Returns a cluster without cuts, timeouts and checkpoints, and two cuts of member 0.
+pub fn create_scripted_cluster(protocol: ProtocolKind) -> (Cluster, Cut, Cut) {
+    let mut cluster = Cluster::new(EpochConfiguration {
+        view_timeout_us: 1000 * SECOND,
+        ..create_configuration(protocol, 4)
+    });
+    cluster.certifies_blocks = false;
+    cluster.nodes.iter_mut().for_each(|node| node.host.cut_interval = None);
+    cluster.make_scripted(0);
+    (cluster, create_cut(4, 0, 1), create_cut(4, 0, 2))
+}
+
+impl Cluster {
+    fn run_view(&mut self, view: View, reporters: &'static [usize], receivers: Receivers) {
+        self.filter = Box::new(move |from, to, message| {
+            let (message_view, allowed) = match message {
+                Message::ViewChange(_) => return reporters.contains(&from),
+                Message::NewView(_) => return true,
+                Message::Proposal(proposal) if usize::from(proposal.vote.signer) == from => {
+                    (proposal.vote.value.view, receivers.proposals)
+                }
+                Message::Vote(vote) if vote.value.kind == VoteKind::Prepare => {
+                    (vote.value.view, receivers.prepares)
+                }
+                Message::Vote(vote) => (vote.value.view, receivers.commits),
+                _ => return false,
+            };
+            message_view == view && allowed.contains(&to)
+        });
+        self.run_for(SECOND);
+    }
+
+    /// Delivers everything but the reports of other nodes than `reporters`.
+    fn run_last_view(&mut self, reporters: &'static [usize]) {
+        self.filter = Box::new(|from, _, message| {
+            !matches!(message, Message::ViewChange(_)) || reporters.contains(&from)
+        });
+        self.run_for(2 * SECOND);
+    }
+
+    /// Proposes `cuts[i]` to node i + 1 in view 0.
+    fn propose_cuts(&mut self, slot: Slot, cuts: [&Cut; 3]) {
+        for (index, cut) in (1..).zip(cuts) {
+            self.inject_message(0, index, self.create_proposal(0, slot, cut));
+        }
+    }
+
+    /// Makes all correct nodes enter the view of `report`, and gives the report to its leader.
+    fn start_view(&mut self, report: ViewChange) {
+        let view = report.report.value.view;
+        for index in 1..4 {
+            (0..4).for_each(|from| self.inject_message(from, index, Message::ViewRequest { view }));
+        }
+        self.inject_message(
+            0,
+            usize::from(self.get_view_leader(view)),
+            Message::ViewChange(Arc::new(report)),
+        );
+    }
+
+    fn send_faulty_vote(&mut self, kind: VoteKind, ballot: Ballot, receivers: &[usize]) {
+        for &index in receivers {
+            self.inject_message(0, index, Message::Vote(self.sign_vote(0, kind, ballot)));
+        }
+    }
+
+    /// Returns the certificate of view 0 that member 0 can assemble from votes that were really cast.
+    fn collect_certificate(&self, cut: &Cut) -> Certificate {
+        for signer in [1, 2] {
+            assert_eq!(
+                self.sent_votes[&(signer, VoteKind::Prepare, 0, 1)].value.digest,
+                cut.compute_digest()
+            );
+        }
+        self.create_certificate(VoteKind::Prepare, create_ballot(0, 1, cut), &[0, 1, 2])
+    }
+
+    #[track_caller]
+    fn assert_commit(&self, slot: Slot, expected: &Cut, node_count: usize) {
+        let (cut, times) = &self.commits[&slot];
+        assert_eq!(
+            (&**cut, times.len()),
+            (expected, node_count),
+            "{}",
+            self.configuration.protocol
+        );
+    }
+}
+
+/// T1, and the failure catalog's Zyzzyva entry.
+#[test]
+fn old_certificate_loses_to_a_newer_fast_commit() {
+    for protocol in DUAL_PATH_PROTOCOLS {
+        let (mut cluster, a, b) = create_scripted_cluster(protocol);
+        cluster.propose_cuts(1, [&a, &a, &b]);
+        cluster.run_view(0, &[], Receivers::default());
+        let hidden_certificate = cluster.collect_certificate(&a);
+
+        cluster.start_view(cluster.create_report(0, 1, &[create_ballot(0, 1, &b)], &[], &[&b]));
+        cluster.send_faulty_vote(VoteKind::Prepare, create_ballot(1, 1, &b), &[1]);
+        cluster.run_view(1, &[3], Receivers { prepares: &[1], ..ONLY_PROPOSALS });
+        cluster.assert_commit(1, &b, 1);
+
+        cluster.start_view(cluster.create_report(0, 2, &[], &[hidden_certificate], &[&a]));
+        cluster.run_last_view(&[3]);
+        cluster.assert_commit(1, &b, 3);
+    }
+}
+
+/// T2, and the failure catalog's locks that never release: node 2 is locked on a, and must vote for b.
+#[test]
+fn longer_certified_log_loses_to_a_newer_certificate() {
+    for protocol in STABLE_PROTOCOLS {
+        let (mut cluster, a, b) = create_scripted_cluster(protocol);
+        cluster.propose_cuts(1, [&a, &a, &b]);
+        cluster.propose_cuts(2, [&a, &a, &b]);
+        cluster.run_view(0, &[], Receivers { prepares: &[2], ..Receivers::default() });
+        assert!(cluster.sent_votes.contains_key(&(2, VoteKind::Commit, 0, 2)));
+
+        // With a fast path two votes force b. Without one, the slot is free for a fresh cut.
+        let votes = [create_ballot(0, 1, &b)];
+        let has_fast_path = DUAL_PATH_PROTOCOLS.contains(&protocol);
+        let fresh_cut = create_cut(4, 1, cluster.nodes[1].host.next_position + 1);
+        let expected = if has_fast_path { &b } else { &fresh_cut };
+        cluster.nodes[1].host.cut_interval = (!has_fast_path).then_some(1000 * SECOND);
+        cluster.start_view(cluster.create_report(0, 1, &votes, &[], &[&b]));
+        cluster.send_faulty_vote(VoteKind::Prepare, create_ballot(1, 1, expected), &[1, 3]);
+        cluster.send_faulty_vote(VoteKind::Commit, create_ballot(1, 1, expected), &[1]);
+        cluster.run_view(1, &[3], Receivers { proposals: &[3], prepares: &[1, 3], commits: &[1] });
+        cluster.assert_commit(1, expected, 1);
+
+        cluster.start_view(cluster.create_report(0, 2, &[], &[], &[]));
+        cluster.run_last_view(&[3]);
+        cluster.assert_commit(1, expected, 3);
+        cluster.assert_commit(2, &a, 3);
+    }
+}
+
+/// T3, on which FaB can propose nothing.
+#[test]
+fn certificate_wins_against_votes_of_its_view() {
+    for protocol in DUAL_PATH_PROTOCOLS {
+        let (mut cluster, a, b) = create_scripted_cluster(protocol);
+        cluster.propose_cuts(1, [&a, &a, &b]);
+        cluster.run_view(0, &[], Receivers { prepares: &[1], ..Receivers::default() });
+        cluster.start_view(cluster.create_report(0, 1, &[create_ballot(0, 1, &b)], &[], &[&b]));
+        cluster.run_last_view(&[3]);
+        cluster.assert_commit(1, &a, 3);
+    }
+}
+
+/// T4.
+#[test]
+fn votes_from_different_views_preserve_a_fast_commit() {
+    for protocol in DUAL_PATH_PROTOCOLS {
+        let (mut cluster, a, b) = create_scripted_cluster(protocol);
+        cluster.propose_cuts(1, [&a, &a, &a]);
+        cluster.run_view(0, &[], Receivers { prepares: &[1], ..Receivers::default() });
+        cluster.assert_commit(1, &a, 1);
+
+        cluster.start_view(cluster.create_report(0, 1, &[], &[], &[]));
+        cluster.run_view(1, &[3], Receivers { proposals: &[2], ..Receivers::default() });
+
+        cluster.start_view(cluster.create_report(0, 2, &[create_ballot(1, 1, &b)], &[], &[&b]));
+        cluster.run_last_view(&[3]);
+        cluster.assert_commit(1, &a, 3);
+    }
+}
+
+/// T5.
+#[test]
+fn one_vote_with_a_false_view_does_not_outrank_a_certificate() {
+    for protocol in DUAL_PATH_PROTOCOLS {
+        let (mut cluster, a, b) = create_scripted_cluster(protocol);
+        cluster.propose_cuts(1, [&a, &a, &b]);
+        cluster.send_faulty_vote(VoteKind::Commit, create_ballot(0, 1, &a), &[1]);
+        cluster.run_view(0, &[], Receivers { proposals: &[], prepares: &[1, 2], commits: &[1] });
+        cluster.assert_commit(1, &a, 1);
+
+        cluster.start_view(cluster.create_report(0, 2, &[create_ballot(1, 1, &b)], &[], &[&b]));
+        cluster.run_last_view(&[3]);
+        cluster.assert_commit(1, &a, 3);
+    }
+}
+
+#[test]
+fn free_slot_below_a_locked_one_gets_the_empty_cut() {
+    for protocol in STABLE_PROTOCOLS {
+        let (mut cluster, a, _) = create_scripted_cluster(protocol);
+        cluster.propose_cuts(2, [&a, &a, &a]);
+        cluster.run_view(0, &[], Receivers { prepares: &[3], ..Receivers::default() });
+        // Neither the forced cut nor the empty one needs its batches.
+        cluster.nodes.iter_mut().for_each(|node| node.host.batches_arrive_at = 1000 * SECOND);
+        cluster.start_view(cluster.create_report(0, 1, &[], &[], &[]));
+        cluster.run_last_view(&[3]);
+        cluster.assert_commit(1, &Cut::default(), 3);
+        cluster.assert_commit(2, &a, 3);
+    }
+}
+
+#[test]
+fn report_with_an_unproven_claim_does_not_block_the_view_change() {
+    for case in 0..4 {
+        let (mut cluster, a, b) = create_scripted_cluster(Zyzzyva);
+        cluster.propose_cuts(1, [&a, &a, &a]);
+        cluster.run_view(0, &[], Receivers::default());
+        let ballot = create_ballot(0, 1, &b);
+        let mut report = match case {
+            0 => cluster.create_report(
+                0,
+                1,
+                &[],
+                &[cluster.create_certificate(VoteKind::Prepare, ballot, &[0])],
+                &[&b],
+            ),
+            1 => cluster.create_report(0, 1, &[], &[cluster.collect_certificate(&a)], &[&b]),
+            _ => cluster.create_report(0, 1, &[], &[], &[]),
+        };
+        if case == 2 {
+            report.report.signature.0[0] ^= 1;
+        } else if case == 3 {
+            let mut checkpoint = cluster.create_checkpoint(5);
+            checkpoint.signatures.truncate(1);
+            report.report.value.checkpoint_slot = 5;
+            report.report = cluster.keys.create_keyring(0).sign_value(report.report.value);
+            report.checkpoint = Some(checkpoint);
+        }
+        cluster.start_view(report);
+        cluster.run_last_view(ALL);
+        cluster.assert_commit(1, &a, 3);
+    }
+}
+
+/// Shows node 3 a chain with blocks in `views`, and returns how many it commits.
+fn count_chain_commits(views: &[View]) -> Slot {
+    let (mut cluster, _, _) = create_scripted_cluster(HotStuff2);
+    cluster.filter = Box::new(|_, _, _| false);
+    (1..3).for_each(|index| cluster.make_scripted(index));
+    let mut parent = None;
+    for &view in views {
+        let leader: ReplicaId = cluster.get_view_leader(view);
+        let block = cluster.create_block(view, parent.as_ref(), create_cut(4, leader, view));
+        parent =
+            Some(cluster.create_certificate(VoteKind::Prepare, block.get_ballot(), &[0, 1, 2]));
+        cluster.inject_message(leader, 3, Message::Block(block));
+        cluster.run_for(MILLISECOND);
+    }
+    cluster.get_executed_slot()
+}
+
+/// Fast-HotStuff omitted this condition, and forks.
+#[test]
+fn hotstuff2_commits_only_on_consecutive_views() {
+    assert_eq!(count_chain_commits(&[0, 2, 4, 6, 8, 9]), 0);
+    assert_eq!(count_chain_commits(&[0, 2, 4, 5, 8]), 3);
+}
+
+#[test]
+fn hotstuff2_keeps_its_lock_across_a_restart() {
+    for (extends_lock, restarts) in [(true, true), (false, true), (false, false)] {
+        let (mut cluster, a, _) = create_scripted_cluster(HotStuff2);
+        (1..3).for_each(|index| cluster.make_scripted(index));
+        let first = cluster.create_block(0, None, a);
+        let lock = cluster.create_certificate(VoteKind::Prepare, first.get_ballot(), &[0, 1, 2]);
+        cluster.inject_message(
+            1,
+            3,
+            Message::Block(cluster.create_block(1, Some(&lock), create_cut(4, 1, 1))),
+        );
+        cluster.run_for(MILLISECOND);
+        if restarts {
+            cluster.crash_node(3, false);
+            cluster.restart_node(3);
+        }
+        cluster.request_chain_view(3, 2);
+        let block = cluster.create_block(2, extends_lock.then_some(&lock), create_cut(4, 2, 1));
+        cluster.inject_message(2, 3, Message::Block(block));
+        cluster.run_for(MILLISECOND);
+        assert_eq!(cluster.sent_votes.contains_key(&(3, VoteKind::Prepare, 2, 0)), extends_lock);
+    }
+}

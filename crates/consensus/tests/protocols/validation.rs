@@ -1,0 +1,177 @@
+//! Nearly valid messages, each beside the valid one that it differs from.
+
+use std::sync::Arc;
+
+use wulan_consensus::{Ballot, Certificate, Message, NewView};
+use wulan_types::ProtocolKind::{self, *};
+use wulan_types::{Cut, Digest, MILLISECOND, SECOND, Signature, VoteKind};
+
+use crate::cluster::Cluster;
+use crate::host::create_cut;
+use crate::liar::{create_ballot, mutate_message};
+use crate::schedules::create_scripted_cluster;
+
+/// Returns a cluster in which only node 3 runs, and a cut of member 0.
+fn create_single_node(protocol: ProtocolKind) -> (Cluster, Cut) {
+    let (mut cluster, cut, _) = create_scripted_cluster(protocol);
+    (1..3).for_each(|index| cluster.make_scripted(index));
+    (cluster, cut)
+}
+
+/// Returns whether node 3 commits on a certificate that `edit` has changed.
+fn accepts_certificate(protocol: ProtocolKind, edit: fn(&mut Certificate)) -> bool {
+    let (mut cluster, cut) = create_single_node(protocol);
+    if protocol == HotStuff2 {
+        let first = cluster.create_block(0, None, cut);
+        let mut certificate =
+            cluster.create_certificate(VoteKind::Prepare, first.get_ballot(), &[0, 1, 2]);
+        edit(&mut certificate);
+        cluster.inject_message(
+            1,
+            3,
+            Message::Block(cluster.create_block(1, Some(&certificate), create_cut(4, 1, 1))),
+        );
+    } else {
+        let mut certificate =
+            cluster.create_certificate(VoteKind::Commit, create_ballot(0, 1, &cut), &[0, 1, 2]);
+        edit(&mut certificate);
+        cluster.inject_message(0, 3, cluster.create_proposal(0, 1, &cut));
+        cluster.inject_message(1, 3, Message::Certificate(certificate));
+    }
+    cluster.run_for(MILLISECOND);
+    cluster.get_executed_slot() == 1 || cluster.get_instance(3).get_view() == 1
+}
+
+/// Failure catalog: one signer counted many times.
+#[test]
+fn certificate_needs_a_quorum_of_distinct_valid_signers() {
+    let edits: [fn(&mut Certificate); 6] = [
+        |certificate| certificate.signatures = vec![certificate.signatures[1]; 3],
+        |certificate| certificate.signatures.truncate(2),
+        |certificate| certificate.signatures[2].0 = 9,
+        |certificate| certificate.signatures[2].1 = Signature::default(),
+        |certificate| certificate.ballot.view += 4,
+        |certificate| certificate.kind = VoteKind::Proposal,
+    ];
+    for protocol in [Sbft, HotStuff2] {
+        assert!(accepts_certificate(protocol, |_| {}));
+        assert!(edits.iter().all(|&edit| !accepts_certificate(protocol, edit)), "{protocol}");
+    }
+}
+
+/// Failure catalog: nearly valid messages.
+#[test]
+fn vote_counts_only_for_its_exact_ballot_and_sender() {
+    for case in 0..10 {
+        let (mut cluster, cut) = create_single_node(Pbft);
+        cluster.inject_message(0, 3, cluster.create_proposal(0, 1, &cut));
+        let mut vote = cluster.sign_vote(1, VoteKind::Prepare, create_ballot(0, 1, &cut));
+        if case == 7 {
+            vote.signature = Signature::default();
+        }
+        let mut message = Message::Vote(vote);
+        if case < 7 {
+            mutate_message(&cluster.keys.create_keyring(1), &mut message, case);
+        }
+        cluster.inject_message(if case == 8 { 2 } else { 1 }, 3, message);
+        cluster.run_for(MILLISECOND);
+        assert_eq!(
+            cluster.sent_votes.contains_key(&(3, VoteKind::Commit, 0, 1)),
+            case == 9,
+            "case {case}"
+        );
+    }
+}
+
+#[test]
+fn invalid_signatures_do_not_block_a_certificate() {
+    for protocol in ProtocolKind::ALL {
+        let mut cluster = Cluster::with_defaults(protocol, 7);
+        (1..3).for_each(|index| cluster.nodes[index].is_faulty = true);
+        cluster.filter = Box::new(|from, _, message| {
+            if let (1 | 2, Message::Vote(vote)) = (from, message) {
+                vote.signature = Signature::default();
+            }
+            true
+        });
+        cluster.assert_progress(20, 4 * SECOND);
+    }
+}
+
+#[test]
+fn fresh_cut_needs_all_tips_and_the_leader_as_proposer() {
+    for protocol in [Pbft, HotStuff2] {
+        for (tip_count, proposer) in [(4, 0), (3, 0), (5, 0), (4, 1)] {
+            let (mut cluster, _) = create_single_node(protocol);
+            let cut = create_cut(tip_count, proposer, 1);
+            let message = match protocol {
+                HotStuff2 => Message::Block(cluster.create_block(0, None, cut)),
+                _ => cluster.create_proposal(0, 1, &cut),
+            };
+            cluster.inject_message(0, 3, message);
+            cluster.run_for(MILLISECOND);
+            assert_eq!(cluster.sent_votes.len(), usize::from((tip_count, proposer) == (4, 0)));
+        }
+    }
+}
+
+#[test]
+fn new_view_must_prove_its_plan_and_binds_the_proposals() {
+    for case in 0..9 {
+        let (mut cluster, cut) = create_single_node(Pbft);
+        let lock =
+            cluster.create_certificate(VoteKind::Prepare, create_ballot(0, 1, &cut), &[0, 1, 2]);
+        let certificates = vec![lock];
+        let reports =
+            (0..3).map(|signer| cluster.create_report(signer, 1, &[], &certificates, &[]).report);
+        let mut new_view =
+            NewView { view: 1, reports: reports.collect(), checkpoint: None, certificates };
+        let mut proposed_cut = cut;
+        match case {
+            1 => new_view.reports.truncate(2),
+            2 => new_view.reports[1] = new_view.reports[0].clone(),
+            3 => new_view.reports[1].value.locks.clear(),
+            4 => new_view.reports[1] = cluster.create_report(1, 2, &[], &[], &[]).report,
+            5 => new_view.certificates.clear(),
+            6 => new_view.certificates[0].signatures.truncate(2),
+            7 => proposed_cut = create_cut(4, 1, 7),
+            _ => {}
+        }
+        // The proposal overtakes its `NewView`.
+        cluster.inject_message(1, 3, cluster.create_proposal(1, 1, &proposed_cut));
+        cluster.inject_message(
+            if case == 8 { 2 } else { 1 },
+            3,
+            Message::NewView(Arc::new(new_view)),
+        );
+        cluster.run_for(MILLISECOND);
+        assert_eq!(cluster.sent_votes.len(), usize::from(case == 0), "case {case}");
+    }
+}
+
+/// Failure catalog: votes for future rounds fill memory.
+#[test]
+fn votes_for_future_views_and_slots_use_bounded_memory() {
+    for protocol in [Zyzzyva, HotStuff2] {
+        let mut cluster = Cluster::with_defaults(protocol, 4);
+        cluster.make_scripted(3);
+        let allocations = allocation_counter::measure(|| {
+            for round in 1..=50_000 {
+                for (view, slot) in
+                    [(4 * round, 1), (0, round), (u64::MAX - round, u64::MAX - round + 1)]
+                {
+                    let ballot = Ballot { view, slot, digest: Digest::default() };
+                    cluster.inject_message(
+                        3,
+                        1,
+                        Message::Vote(cluster.sign_vote(3, VoteKind::Prepare, ballot)),
+                    );
+                }
+                cluster.run_for(0);
+            }
+        });
+        // A tally for each round would take more than 20 MB.
+        assert!(allocations.bytes_max < 2_000_000, "{protocol}: {allocations:?}");
+        cluster.assert_progress(10, 3 * SECOND);
+    }
+}
