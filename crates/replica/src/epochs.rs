@@ -33,6 +33,8 @@ struct Instance {
     checkpoint: Option<BlockCertificate>,
     executed_slot: Slot,
     last_slot: Slot,
+    /// When the decision block executed here, until the last block commits.
+    closing_since: Option<Micros>,
     pacer: Pacer,
     /// Cuts above `executed_slot`.
     proposed: BTreeMap<Slot, Arc<Cut>>,
@@ -110,6 +112,7 @@ impl Epochs {
             checkpoint: None,
             executed_slot: 0,
             last_slot: configuration.block_count,
+            closing_since: None,
             pacer: Pacer::default(),
             proposed: BTreeMap::new(),
             speculative: BTreeMap::new(),
@@ -266,6 +269,9 @@ impl Epochs {
     ) {
         if let Some(instance) = self.instances.get_mut(&header.epoch) {
             instance.executed_slot = header.slot;
+            let decided_at = header.decision_digest.map(|_| now);
+            instance.closing_since =
+                decided_at.or(instance.closing_since).filter(|_| !header.ends_epoch);
             let last_slot = if header.ends_epoch { header.slot } else { state.get_last_slot() };
             if std::mem::replace(&mut instance.last_slot, last_slot) != last_slot
                 && let Some(protocol) = &mut instance.protocol
@@ -323,8 +329,9 @@ impl Epochs {
         epoch: Epoch,
         call: impl FnOnce(&mut dyn Protocol, &mut dyn Host),
     ) {
-        let Some(Instance { protocol: Some(protocol), configuration, pacer, .. }) =
-            self.instances.get_mut(&epoch)
+        let Some(Instance {
+            protocol: Some(protocol), configuration, pacer, closing_since, ..
+        }) = self.instances.get_mut(&epoch)
         else {
             return;
         };
@@ -336,6 +343,7 @@ impl Epochs {
             configuration,
             pacer,
             is_closing,
+            closing_since: *closing_since,
             outputs: Vec::new(),
         };
         call(&mut **protocol, &mut host);
@@ -377,6 +385,9 @@ impl Epochs {
                 instance.speculative.insert(slot, cut);
             }
             Output::Committed { slot, cut } if instance.is_slot_open(slot) => {
+                if cut.closes_epoch {
+                    instance.closing_since = None;
+                }
                 mempool.note_committed(&cut);
                 instance.committed.insert(slot, cut);
             }

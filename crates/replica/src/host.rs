@@ -48,6 +48,8 @@ pub(crate) struct InstanceHost<'a> {
     pub pacer: &'a mut Pacer,
     /// Whether the next epoch is decided, so that this instance only has to end.
     pub is_closing: bool,
+    /// When the next epoch was decided, until the closing cut commits.
+    pub closing_since: Option<Micros>,
     pub outputs: Vec<Output>,
 }
 
@@ -96,7 +98,8 @@ impl Host for InstanceHost<'_> {
     }
 
     fn get_oldest_uncommitted_at(&self) -> Option<Micros> {
-        self.mempool.get_oldest_uncommitted_at().filter(|_| !self.is_closing)
+        // A leader that withholds the closing cut holds up every lane.
+        if self.is_closing { self.closing_since } else { self.mempool.get_oldest_uncommitted_at() }
     }
 
     fn get_oldest_unproposed_at(&self) -> Option<Micros> {

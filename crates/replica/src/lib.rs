@@ -9,6 +9,7 @@ mod chain;
 mod config;
 mod context;
 mod controls;
+mod dispatch;
 mod epochs;
 mod executor;
 mod gateway;
@@ -26,6 +27,9 @@ mod replica;
 mod snapshots;
 mod status;
 mod transfer;
+
+#[cfg(test)]
+mod chain_tests;
 
 pub use config::ReplicaConfig;
 pub use interface::{Action, ConnectionId, Core, Event, Hooks, Setup};

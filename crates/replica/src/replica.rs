@@ -1,4 +1,4 @@
-//! Routes events to the parts of a replica, and their outputs to each other and to the driver.
+//! The parts of a replica, and the turn that passes their outputs to each other and to the driver.
 
 use std::collections::VecDeque;
 
@@ -6,33 +6,27 @@ use wulan_learner::{EpochProgress, Monitor, MonitorOutput};
 use wulan_mempool::{Mempool, Output};
 use wulan_types::{
     BatchId, Control, Evidence, Keyring, MILLISECOND, Micros, Observation, Recipients, Record,
-    ReplicaId, SECOND,
+    SECOND,
 };
 
 use crate::certifier::Certifier;
 use crate::context::Context;
 use crate::epochs::Epochs;
 use crate::executor::Executor;
-use crate::gateway::{Gateway, GatewayInputs};
-use crate::job::TaskResult;
+use crate::gateway::Gateway;
 use crate::membership::Membership;
 use crate::snapshots::Snapshots;
 use crate::transfer::{Downloader, HistoryFill, SnapshotFetch, TransferServer};
-use crate::{
-    Action, Core, Event, HandshakeAnswer, Hooks, MemberStatus, PeerMessage, Progress,
-    ReplicaStatus, Setup, Standing, TransferResponse,
-};
+use crate::{Action, Core, Event, Hooks, PeerMessage, Progress, ReplicaStatus, Setup};
 
 /// The longest interval between `Progress` messages. In its second half, one joins any other
 /// broadcast, which saves a packet to every peer.
 const PROGRESS_INTERVAL: Micros = 50 * MILLISECOND;
 const MONITOR_INTERVAL: Micros = 5 * MILLISECOND;
 /// How often a peer may cause a retransmission or an ordered record.
-const PEER_DEMAND_INTERVAL: Micros = 200 * MILLISECOND;
+pub(crate) const PEER_DEMAND_INTERVAL: Micros = 200 * MILLISECOND;
 /// A replica is behind if f + 1 peers are ahead and its ledger time is this old.
 const MAX_LEDGER_AGE: Micros = 2 * SECOND;
-/// A replica is not ready if it has certified nothing for this long.
-const STALL_TIMEOUT: Micros = 3 * SECOND;
 const DOWNLOAD_REQUEST_COUNT: usize = 12;
 
 pub(crate) struct SealedBatch {
@@ -55,17 +49,17 @@ pub struct Replica {
     pub(crate) downloader: Downloader,
     pub(crate) snapshot_fetch: SnapshotFetch,
     pub(crate) history_fill: HistoryFill,
-    transfer_server: TransferServer,
+    pub(crate) transfer_server: TransferServer,
     /// Own batches that are not certified yet.
     pub(crate) sealed_batches: VecDeque<SealedBatch>,
     /// Batches with the record count at which they are durable.
-    unsynced_batches: VecDeque<(u64, BatchId)>,
+    pub(crate) unsynced_batches: VecDeque<(u64, BatchId)>,
     pub(crate) is_behind: bool,
     /// Whether the last turn left blocks to execute.
     pub(crate) has_backlog: bool,
     progress_sent_at: Micros,
     monitored_at: Micros,
-    view_change_count: u64,
+    pub(crate) view_change_count: u64,
 }
 
 impl Replica {
@@ -109,144 +103,6 @@ impl Replica {
     /// Returns the replica's keys.
     pub fn get_keyring(&self) -> &Keyring {
         &self.context.keyring
-    }
-
-    fn handle_peer_message(&mut self, from: ReplicaId, message: PeerMessage) {
-        let context = &mut self.context;
-        let now = context.now;
-        context.peers.get_peer_mut(from).heard_at = now;
-        match message {
-            PeerMessage::HandshakeRequest { nonce } => {
-                let answer = HandshakeAnswer {
-                    nonce,
-                    batch: self.mempool.get_newest_header(from),
-                    vote: self.epochs.get_newest_vote(from),
-                };
-                context.send_to_peer(from, PeerMessage::HandshakeAnswer(Box::new(answer)));
-            }
-            PeerMessage::HandshakeAnswer(answer) => {
-                if self.membership.handle_answer(context, &self.epochs, from, &answer) {
-                    context.peers.reset_silence(now);
-                    context.send_message(Recipients::AllPeers, PeerMessage::Resume);
-                    self.mempool.set_producing(now, self.membership.is_admitted());
-                }
-            }
-            PeerMessage::Progress(progress) => {
-                let delay = 200 * MILLISECOND + 2 * context.environment.get_quorum_round_trip();
-                context.peers.record_progress(now, from, progress, delay);
-            }
-            // Nothing may reach the disk before the handshake has judged it.
-            _ if self.membership.is_starting() => {}
-            PeerMessage::Batch(batch) => self.mempool.handle_batch(now, from, batch),
-            PeerMessage::Mempool(message) => self.mempool.handle_message(now, from, message),
-            PeerMessage::Consensus { epoch, message } => {
-                self.epochs.handle_message(context, &mut self.mempool, from, epoch, message)
-            }
-            PeerMessage::HeaderSignature(signature) => {
-                self.certifier.add_signature(from, signature)
-            }
-            PeerMessage::SnapshotSignature(signature) => {
-                self.snapshots.add_signature(context, from, signature)
-            }
-            PeerMessage::Resume => {
-                if context.peers.get_peer_mut(from).resume_limit.try_pass(now, PEER_DEMAND_INTERVAL)
-                {
-                    self.handle_connected(from);
-                }
-            }
-            PeerMessage::Rejoin(rejoin) => {
-                let may_carry = rejoin.signer == from && self.membership.is_admitted();
-                if may_carry
-                    && context
-                        .peers
-                        .get_peer_mut(from)
-                        .rejoin_limit
-                        .try_pass(now, PEER_DEMAND_INTERVAL)
-                {
-                    self.mempool.submit_control(now, Control::Rejoin(rejoin));
-                }
-            }
-            PeerMessage::TransferRequest { id, request } => {
-                self.transfer_server.handle_request(
-                    context,
-                    self.snapshots.committed.as_deref(),
-                    from,
-                    id,
-                    request,
-                );
-            }
-            PeerMessage::TransferResponse { id, response } => {
-                self.handle_transfer_response(from, id, response)
-            }
-        }
-    }
-
-    fn handle_transfer_response(&mut self, from: ReplicaId, id: u64, response: TransferResponse) {
-        let context = &mut self.context;
-        if self.downloader.has_request(from, id) {
-            self.downloader.handle_response(
-                context,
-                from,
-                id,
-                response,
-                &self.mempool.get_held_positions(),
-            );
-        } else if self.history_fill.downloader.has_request(from, id) {
-            self.history_fill.handle_response(context, from, id, response);
-        } else if self.snapshot_fetch.has_request(from, id) {
-            self.snapshot_fetch.handle_response(
-                context,
-                &self.executor.state,
-                self.certifier.certified_at,
-                from,
-                id,
-                response,
-            );
-        }
-    }
-
-    fn handle_connected(&mut self, peer: ReplicaId) {
-        if self.membership.is_starting() {
-            return;
-        }
-        self.mempool.handle_connected(self.context.now, peer);
-        self.epochs.handle_connected(&mut self.context, &mut self.mempool, peer);
-        self.certifier.resend_signatures(&mut self.context, &Recipients::One(peer));
-        self.snapshots.resend_signature(&mut self.context, peer);
-    }
-
-    fn handle_task_result(&mut self, result: TaskResult) {
-        let context = &mut self.context;
-        match result {
-            TaskResult::Read { connection, message } => {
-                self.gateway.finish_read();
-                context.send_reply(connection, message);
-            }
-            TaskResult::Served { peer, id, response, byte_count } => {
-                self.transfer_server.handle_served(context, peer, id, response, byte_count)
-            }
-            TaskResult::SnapshotWritten(manifest) => {
-                self.snapshots.handle_written(context, manifest)
-            }
-            TaskResult::SnapshotCommitted(certificate) => {
-                self.snapshots.handle_committed(certificate)
-            }
-            TaskResult::ChunkStored { peer, height, index, is_valid } => {
-                self.snapshot_fetch.handle_chunk_stored(context.now, peer, height, index, is_valid)
-            }
-            TaskResult::SnapshotInstalled(certificate, executor) => {
-                self.snapshot_fetch.finish_fetch();
-                if let Some(executor) = executor {
-                    self.install_snapshot(certificate, *executor);
-                }
-            }
-            TaskResult::MissingHeights(heights) => {
-                self.history_fill.handle_missing_heights(context.now, heights)
-            }
-            TaskResult::HistoryFilled { peer, is_valid } => {
-                self.history_fill.handle_filled(context, peer, is_valid)
-            }
-        }
     }
 
     /// Passes on what the mempool and the protocols have produced.
@@ -377,7 +233,7 @@ impl Replica {
         }
     }
 
-    fn is_serving(&self) -> bool {
+    pub(crate) fn is_serving(&self) -> bool {
         let state = &self.executor.state;
         self.membership.is_admitted()
             && !self.is_behind
@@ -388,62 +244,7 @@ impl Replica {
 
 impl Core for Replica {
     fn handle_event(&mut self, now: Micros, event: Event) {
-        self.context.now = now;
-        let is_serving = self.is_serving();
-        let (certified_height, certified_at) =
-            (self.certifier.certified_height, self.certifier.certified_at);
-        let inputs = GatewayInputs {
-            ledger: &self.executor.ledger,
-            certified_height,
-            certified_at,
-            is_serving,
-        };
-        let is_peer = |id| {
-            id != self.context.keyring.own_id
-                && self.context.get_committee().get_ids().contains(&id)
-        };
-        match event {
-            Event::Peer { from, message } if is_peer(from) => {
-                self.handle_peer_message(from, message)
-            }
-            Event::Connected(peer) if is_peer(peer) => self.handle_connected(peer),
-            Event::Peer { .. } | Event::Connected(_) => {}
-            Event::Environment(environment) => {
-                self.mempool.set_environment(&environment);
-                self.monitor.set_environment(&environment);
-                self.context.environment = environment;
-            }
-            Event::Request { connection, request } => {
-                if self.gateway.handle_request(
-                    &mut self.context,
-                    &mut self.mempool,
-                    &inputs,
-                    connection,
-                    request,
-                ) {
-                    self.monitor.record_observation(now, Observation::Offered);
-                }
-            }
-            Event::Query { connection, digest, query } => {
-                self.gateway.handle_query(&mut self.context, &inputs, connection, digest, &query)
-            }
-            Event::Synced { record_count } => {
-                self.context.handle_synced(record_count);
-                while let Some((_, id)) = self
-                    .unsynced_batches
-                    .pop_front_if(|(required_count, _)| *required_count <= record_count)
-                {
-                    self.mempool.handle_batch_synced(now, id);
-                }
-            }
-            Event::BatchVerified { id, is_valid } => {
-                self.mempool.handle_batch_verified(now, id, is_valid)
-            }
-            Event::ForwardVerified { from, requests } => {
-                self.mempool.handle_forward_verified(now, from, requests)
-            }
-            Event::JobFinished(result) => self.handle_task_result(result.0),
-        }
+        self.dispatch_event(now, event);
     }
 
     fn poll(&mut self, now: Micros) -> Vec<Action> {
@@ -477,55 +278,6 @@ impl Core for Replica {
     }
 
     fn get_status(&self, now: Micros) -> ReplicaStatus {
-        let (state, context) = (&self.executor.state, &self.context);
-        let configuration = state.learner.get_configuration();
-        let (view, leader, ..) = self.epochs.get_newest_progress();
-        let own_id = context.keyring.own_id;
-        let standing = if self.membership.is_starting() {
-            Standing::Starting
-        } else if self.membership.get_first_voting_epoch(context, state) > state.configuration.epoch
-        {
-            Standing::Rejoining
-        } else if self.is_behind {
-            Standing::CatchingUp
-        } else {
-            Standing::Voting
-        };
-        let certified_height = self.certifier.certified_height;
-        let members = (0..).zip(&state.members).map(|(id, member)| {
-            let peer = context.peers.get_peer(id);
-            MemberStatus {
-                certified_height: if id == own_id {
-                    certified_height
-                } else {
-                    peer.progress.certified_height
-                },
-                silence_us: if id == own_id { 0 } else { now.saturating_sub(peer.heard_at) },
-                link: context.environment.links.get(usize::from(id)).copied().unwrap_or_default(),
-                lane_position: member.executed.position,
-                is_lane_closed: member.closed_until > state.ledger_time,
-                offence_count: member.offence_count,
-            }
-        });
-        ReplicaStatus {
-            replica_id: own_id,
-            standing,
-            is_ready: standing == Standing::Voting
-                && self.is_serving()
-                && now < self.certifier.certified_at + STALL_TIMEOUT,
-            epoch: configuration.epoch,
-            protocol: configuration.protocol,
-            view,
-            leader,
-            tip_mode: configuration.tip_mode,
-            executed_height: state.height,
-            certified_height,
-            snapshot_height: self.snapshots.get_height(),
-            ledger_time: state.ledger_time,
-            view_change_count: self.view_change_count,
-            rollback_count: self.executor.rollback_count,
-            pending_request_count: self.gateway.get_pending_count(),
-            members: members.collect(),
-        }
+        self.create_status(now)
     }
 }

@@ -1,7 +1,14 @@
 //! What a replica tells its operator.
 
 use serde::{Deserialize, Serialize};
-use wulan_types::{Epoch, Height, LinkMeasurement, Micros, ProtocolKind, ReplicaId, TipMode, View};
+use wulan_types::{
+    Epoch, Height, LinkMeasurement, Micros, ProtocolKind, ReplicaId, SECOND, TipMode, View,
+};
+
+use crate::Replica;
+
+/// A replica is not ready if it has certified nothing for this long.
+const STALL_TIMEOUT: Micros = 3 * SECOND;
 
 /// How far a replica takes part.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,4 +60,59 @@ pub struct ReplicaStatus {
     pub rollback_count: u64,
     pub pending_request_count: usize,
     pub members: Vec<MemberStatus>,
+}
+
+impl Replica {
+    pub(crate) fn create_status(&self, now: Micros) -> ReplicaStatus {
+        let (state, context) = (&self.executor.state, &self.context);
+        let configuration = state.learner.get_configuration();
+        let (view, leader, ..) = self.epochs.get_newest_progress();
+        let own_id = context.keyring.own_id;
+        let standing = if self.membership.is_starting() {
+            Standing::Starting
+        } else if self.membership.get_first_voting_epoch(context, state) > state.configuration.epoch
+        {
+            Standing::Rejoining
+        } else if self.is_behind {
+            Standing::CatchingUp
+        } else {
+            Standing::Voting
+        };
+        let certified_height = self.certifier.certified_height;
+        let members = (0..).zip(&state.members).map(|(id, member)| {
+            let peer = context.peers.get_peer(id);
+            MemberStatus {
+                certified_height: if id == own_id {
+                    certified_height
+                } else {
+                    peer.progress.certified_height
+                },
+                silence_us: if id == own_id { 0 } else { now.saturating_sub(peer.heard_at) },
+                link: context.environment.links.get(usize::from(id)).copied().unwrap_or_default(),
+                lane_position: member.executed.position,
+                is_lane_closed: member.closed_until > state.ledger_time,
+                offence_count: member.offence_count,
+            }
+        });
+        ReplicaStatus {
+            replica_id: own_id,
+            standing,
+            is_ready: standing == Standing::Voting
+                && self.is_serving()
+                && now < self.certifier.certified_at + STALL_TIMEOUT,
+            epoch: configuration.epoch,
+            protocol: configuration.protocol,
+            view,
+            leader,
+            tip_mode: configuration.tip_mode,
+            executed_height: state.height,
+            certified_height,
+            snapshot_height: self.snapshots.get_height(),
+            ledger_time: state.ledger_time,
+            view_change_count: self.view_change_count,
+            rollback_count: self.executor.rollback_count,
+            pending_request_count: self.gateway.get_pending_count(),
+            members: members.collect(),
+        }
+    }
 }

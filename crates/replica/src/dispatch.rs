@@ -1,0 +1,207 @@
+//! Passes each event to the part of the replica that handles it.
+
+use wulan_types::{Control, MILLISECOND, Micros, Observation, Recipients, ReplicaId};
+
+use crate::gateway::GatewayInputs;
+use crate::job::TaskResult;
+use crate::replica::PEER_DEMAND_INTERVAL;
+use crate::{Event, HandshakeAnswer, PeerMessage, Replica, TransferResponse};
+
+impl Replica {
+    pub(crate) fn dispatch_event(&mut self, now: Micros, event: Event) {
+        self.context.now = now;
+        let is_serving = self.is_serving();
+        let (certified_height, certified_at) =
+            (self.certifier.certified_height, self.certifier.certified_at);
+        let inputs = GatewayInputs {
+            ledger: &self.executor.ledger,
+            certified_height,
+            certified_at,
+            is_serving,
+        };
+        let is_peer = |id| {
+            id != self.context.keyring.own_id
+                && self.context.get_committee().get_ids().contains(&id)
+        };
+        match event {
+            Event::Peer { from, message } if is_peer(from) => {
+                self.handle_peer_message(from, message)
+            }
+            Event::Connected(peer) if is_peer(peer) => self.handle_connected(peer),
+            Event::Peer { .. } | Event::Connected(_) => {}
+            Event::Environment(environment) => {
+                self.mempool.set_environment(&environment);
+                self.monitor.set_environment(&environment);
+                self.context.environment = environment;
+            }
+            Event::Request { connection, request } => {
+                if self.gateway.handle_request(
+                    &mut self.context,
+                    &mut self.mempool,
+                    &inputs,
+                    connection,
+                    request,
+                ) {
+                    self.monitor.record_observation(now, Observation::Offered);
+                }
+            }
+            Event::Query { connection, digest, query } => {
+                self.gateway.handle_query(&mut self.context, &inputs, connection, digest, &query)
+            }
+            Event::Synced { record_count } => {
+                self.context.handle_synced(record_count);
+                while let Some((_, id)) = self
+                    .unsynced_batches
+                    .pop_front_if(|(required_count, _)| *required_count <= record_count)
+                {
+                    self.mempool.handle_batch_synced(now, id);
+                }
+            }
+            Event::BatchVerified { id, is_valid } => {
+                self.mempool.handle_batch_verified(now, id, is_valid)
+            }
+            Event::ForwardVerified { from, requests } => {
+                self.mempool.handle_forward_verified(now, from, requests)
+            }
+            Event::JobFinished(result) => self.handle_task_result(result.0),
+        }
+    }
+
+    fn handle_peer_message(&mut self, from: ReplicaId, message: PeerMessage) {
+        let context = &mut self.context;
+        let now = context.now;
+        context.peers.get_peer_mut(from).heard_at = now;
+        match message {
+            PeerMessage::HandshakeRequest { nonce } => {
+                let answer = HandshakeAnswer {
+                    nonce,
+                    batch: self.mempool.get_newest_header(from),
+                    vote: self.epochs.get_newest_vote(from),
+                };
+                context.send_to_peer(from, PeerMessage::HandshakeAnswer(Box::new(answer)));
+            }
+            PeerMessage::HandshakeAnswer(answer) => {
+                if self.membership.handle_answer(context, &self.epochs, from, &answer) {
+                    context.peers.reset_silence(now);
+                    context.send_message(Recipients::AllPeers, PeerMessage::Resume);
+                    self.mempool.set_producing(now, self.membership.is_admitted());
+                }
+            }
+            PeerMessage::Progress(progress) => {
+                let delay = 200 * MILLISECOND + 2 * context.environment.get_quorum_round_trip();
+                context.peers.record_progress(now, from, progress, delay);
+            }
+            // Nothing may reach the disk before the handshake has judged it.
+            _ if self.membership.is_starting() => {}
+            PeerMessage::Batch(batch) => self.mempool.handle_batch(now, from, batch),
+            PeerMessage::Mempool(message) => self.mempool.handle_message(now, from, message),
+            PeerMessage::Consensus { epoch, message } => {
+                self.epochs.handle_message(context, &mut self.mempool, from, epoch, message)
+            }
+            PeerMessage::HeaderSignature(signature) => {
+                self.certifier.add_signature(from, signature)
+            }
+            PeerMessage::SnapshotSignature(signature) => {
+                self.snapshots.add_signature(context, from, signature)
+            }
+            PeerMessage::Resume => {
+                if context.peers.get_peer_mut(from).resume_limit.try_pass(now, PEER_DEMAND_INTERVAL)
+                {
+                    self.handle_connected(from);
+                }
+            }
+            PeerMessage::Rejoin(rejoin) => {
+                let may_carry = rejoin.signer == from && self.membership.is_admitted();
+                if may_carry
+                    && context
+                        .peers
+                        .get_peer_mut(from)
+                        .rejoin_limit
+                        .try_pass(now, PEER_DEMAND_INTERVAL)
+                {
+                    self.mempool.submit_control(now, Control::Rejoin(rejoin));
+                }
+            }
+            PeerMessage::TransferRequest { id, request } => {
+                self.transfer_server.handle_request(
+                    context,
+                    self.snapshots.committed.as_deref(),
+                    from,
+                    id,
+                    request,
+                );
+            }
+            PeerMessage::TransferResponse { id, response } => {
+                self.handle_transfer_response(from, id, response)
+            }
+        }
+    }
+
+    fn handle_transfer_response(&mut self, from: ReplicaId, id: u64, response: TransferResponse) {
+        let context = &mut self.context;
+        if self.downloader.has_request(from, id) {
+            self.downloader.handle_response(
+                context,
+                from,
+                id,
+                response,
+                &self.mempool.get_held_positions(),
+            );
+        } else if self.history_fill.downloader.has_request(from, id) {
+            self.history_fill.handle_response(context, from, id, response);
+        } else if self.snapshot_fetch.has_request(from, id) {
+            self.snapshot_fetch.handle_response(
+                context,
+                &self.executor.state,
+                self.certifier.certified_at,
+                from,
+                id,
+                response,
+            );
+        }
+    }
+
+    fn handle_connected(&mut self, peer: ReplicaId) {
+        if self.membership.is_starting() {
+            return;
+        }
+        self.mempool.handle_connected(self.context.now, peer);
+        self.epochs.handle_connected(&mut self.context, &mut self.mempool, peer);
+        self.certifier.resend_signatures(&mut self.context, &Recipients::One(peer));
+        self.snapshots.resend_signature(&mut self.context, peer);
+    }
+
+    fn handle_task_result(&mut self, result: TaskResult) {
+        let context = &mut self.context;
+        match result {
+            TaskResult::Read { connection, message } => {
+                self.gateway.finish_read();
+                context.send_reply(connection, message);
+            }
+            TaskResult::Served { peer, id, response, byte_count } => {
+                self.transfer_server.handle_served(context, peer, id, response, byte_count)
+            }
+            TaskResult::SnapshotWritten(manifest) => {
+                self.snapshots.handle_written(context, manifest)
+            }
+            TaskResult::SnapshotCommitted(certificate) => {
+                self.snapshots.handle_committed(certificate)
+            }
+            TaskResult::ChunkStored { peer, height, index, is_valid } => {
+                self.snapshot_fetch.handle_chunk_stored(context.now, peer, height, index, is_valid)
+            }
+            TaskResult::SnapshotInstalled(certificate, executor) => {
+                self.snapshot_fetch.finish_fetch();
+                if let Some(executor) = executor {
+                    self.install_snapshot(certificate, *executor);
+                }
+            }
+            TaskResult::MissingHeights(heights) => {
+                self.history_fill.handle_missing_heights(context.now, heights)
+            }
+            TaskResult::HistoryFilled { peer, is_valid } => {
+                self.history_fill.handle_filled(context, peer, is_valid)
+            }
+        }
+    }
+}
