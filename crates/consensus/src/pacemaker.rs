@@ -150,19 +150,18 @@ impl Pacemaker {
         waiting_since.map_or(0, |time| now.saturating_sub(time.max(self.view_started_at)))
     }
 
-    /// Returns whether to retransmit now, given when the oldest open proposal arrived.
+    /// Returns whether to retransmit now, given since when work has waited, if any does.
     pub fn take_resend(
         &mut self,
         context: &Context,
         now: Micros,
         opened_at: Option<Micros>,
     ) -> bool {
-        let timeout = context.timeouts.get_slot_timeout();
+        let timeout = context.timeouts.get_slot_timeout()
+            + context.configuration.block_interval_us.min(SECOND);
         let started_at = match opened_at {
             Some(opened_at) => opened_at.max(self.resent_at),
-            None => {
-                self.resent_at + IDLE_INTERVAL + context.configuration.block_interval_us.min(SECOND)
-            }
+            None => self.resent_at + IDLE_INTERVAL,
         };
         if now.saturating_sub(started_at) < timeout + self.resend_back_off {
             return false;

@@ -121,7 +121,7 @@ impl Timeouts {
         self.apply_level(self.progress_timeout)
     }
 
-    /// Returns the time that a rotating leader gets for a proposal that it must not delay.
+    /// Returns the time that a rotating leader gets for its proposal while payload waits.
     pub fn get_proposal_timeout(&self) -> Micros {
         self.apply_level(self.proposal_timeout)
     }

@@ -89,17 +89,6 @@ impl Chain {
         })
     }
 
-    /// Returns whether the other replicas need another block to commit a cut with tips.
-    pub fn has_recent_tips(&self, context: &Context) -> bool {
-        self.list_ancestors()
-            .enumerate()
-            .take_while(|(depth, (certificate, _))| {
-                *depth < 2 || certificate.ballot.slot > context.committed_slot
-            })
-            .filter_map(|(_, (_, block))| block)
-            .any(|block| block.vote.value.slot <= context.last_slot && !block.cut.tips.is_empty())
-    }
-
     /// Delivers the ancestors of the highest certified block whose parent is from the previous view.
     /// Returns the view of that parent.
     pub fn deliver_commits(&mut self, context: &mut Context, host: &mut dyn Host) -> Option<View> {

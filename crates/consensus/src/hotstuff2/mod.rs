@@ -10,7 +10,7 @@
 //!   longer than until every unsuspected member has sent its state.
 //! - Reputation: only the trusted members of the epoch lead. Within the epoch, replicas skip a
 //!   leader that is silent, has equivocated or has recently timed out.
-//! - A leader without a cut proposes an empty one while an ancestor with tips is uncommitted.
+//! - After the epoch's last slot, leaders propose empty cuts, which are never delivered.
 
 mod chain;
 mod reputation;
@@ -278,24 +278,16 @@ impl HotStuff2 {
     }
 
     fn choose_cut(&mut self, host: &mut dyn Host, slot: Slot) -> Option<Cut> {
-        let now = host.get_time();
-        let paced_at = self.voted_at.saturating_add(self.context.configuration.block_interval_us);
-        let is_unpaced = self.own_votes.is_empty() || slot > self.context.last_slot;
-        let earliest_at = self.get_synchronized_time().max(if is_unpaced { 0 } else { paced_at });
-        if !self.wait_until(now, earliest_at) {
+        let (now, last_slot) = (host.get_time(), self.context.last_slot);
+        if !self.wait_until(now, self.get_synchronized_time()) {
             return None;
         }
-        if slot <= self.context.last_slot
-            && let Some(cut) = host.create_cut()
-        {
-            return Some(cut);
+        if slot <= last_slot {
+            return host.create_cut();
         }
-        // Replicas learn of a commit from the proposal after the one that completes it.
-        let is_urgent = self.chain.has_recent_tips(&self.context)
-            || (slot > self.context.last_slot && slot - self.context.last_slot <= 2);
-        let idle_at = self.voted_at.saturating_add(IDLE_INTERVAL);
-        (is_urgent || (slot > self.context.last_slot && self.wait_until(now, idle_at)))
-            .then(Cut::default)
+        // The other replicas learn of a commit from the second block after the committed one.
+        let is_needed = self.context.committed_slot < last_slot || slot - last_slot <= 2;
+        (is_needed || self.wait_until(now, self.voted_at + IDLE_INTERVAL)).then(Cut::default)
     }
 
     fn propose_block(&mut self, host: &mut dyn Host) {

@@ -63,10 +63,10 @@ impl HotStuff2 {
         let has_voted = self.own_votes.back().is_some_and(|vote| vote.value.view == view);
         let awaited_view = view.saturating_add(View::from(has_voted));
         let waiting_time = self.pacemaker.get_time_without_progress(host.get_time());
-        // A leader may wait for a cut only if no ancestor with tips needs its block.
-        let is_proposal_overdue = waiting_time > context.timeouts.get_proposal_timeout()
-            && self.chain.get_proposal(view).is_none()
-            && self.chain.has_recent_tips(context);
+        // A leader may wait for a cut only while there is no payload.
+        let is_proposal_overdue = self.chain.get_proposal(view).is_none()
+            && self.pacemaker.measure_wait(host.get_time(), host.get_oldest_unproposed_at())
+                > context.timeouts.get_proposal_timeout();
         if should_skip(context.get_leader(awaited_view)) {
             self.pacemaker.request_successor(context, awaited_view, should_skip)
         } else {
@@ -95,15 +95,12 @@ impl HotStuff2 {
         if let Some(view) = self.pacemaker.take_agreed_view(&self.context) {
             self.enter_requested_view(host, view);
         }
-        // The next leader must extend a block with tips after the block interval.
-        let has_tips = self
-            .chain
-            .get_proposal(self.get_view())
-            .is_some_and(|block| !block.cut.tips.is_empty());
-        let extended_at = has_tips
-            .then(|| self.voted_at.saturating_add(self.context.configuration.block_interval_us));
-        let is_stalled =
-            is_tick && self.pacemaker.take_resend(&self.context, host.get_time(), extended_at);
+        let is_stalled = is_tick
+            && self.pacemaker.take_resend(
+                &self.context,
+                host.get_time(),
+                host.get_oldest_unproposed_at(),
+            );
         self.chain.expire_fetch(host.get_time(), self.context.timeouts.get_slot_timeout());
         if has_requested || has_joined || is_stalled {
             self.send_status(host, Recipients::AllPeers, is_stalled);

@@ -27,12 +27,16 @@ use self::slot::{Record, SlotState};
 use self::voting::{SlotVoter, SlotWait};
 use crate::context::{Context, persist_record, send_after_sync};
 use crate::pacemaker::Pacemaker;
+use crate::tally::Tally;
 use crate::{Ballot, Host, Message, NewView, Proposal, Protocol, Setup};
 
 /// A leader proposes this many slots above the checkpoint: 1.28 s of blocks at 10 ms intervals.
 const PROPOSAL_WINDOW: Slot = 128;
 /// A replica stores messages and votes this many slots above its checkpoint, which may lag the leader's.
 const VOTING_WINDOW: Slot = 3 * PROPOSAL_WINDOW;
+
+/// How many certified slots still report the lag of late votes.
+const LAG_SLOT_COUNT: usize = 64;
 
 /// A view whose plan is known.
 #[derive(Default)]
@@ -67,6 +71,8 @@ pub struct StableLeader {
     /// Slots that the next poll advances.
     marked_slots: BTreeSet<Slot>,
     fast_path_deadlines: BTreeSet<(Micros, Slot)>,
+    /// The prepare votes of the newest certified slots, to measure the lag of distant voters.
+    certified_prepares: BTreeMap<Slot, Tally>,
 }
 
 impl StableLeader {
@@ -81,6 +87,7 @@ impl StableLeader {
             slots: BTreeMap::new(),
             marked_slots: BTreeSet::new(),
             fast_path_deadlines: BTreeSet::new(),
+            certified_prepares: BTreeMap::new(),
         };
         instance.restore_records(&setup);
         instance
@@ -246,7 +253,13 @@ impl Protocol for StableLeader {
     fn advance_checkpoint(&mut self, host: &mut dyn Host, certificate: &BlockCertificate) {
         let committed_slot = self.context.committed_slot;
         if self.context.raise_checkpoint(certificate) {
-            self.slots = self.slots.split_off(&certificate.header.slot.saturating_add(1));
+            let open_slots = self.slots.split_off(&certificate.header.slot.saturating_add(1));
+            let certified_slots = std::mem::replace(&mut self.slots, open_slots);
+            self.certified_prepares
+                .extend(certified_slots.into_iter().map(|(slot, state)| (slot, state.prepares)));
+            while self.certified_prepares.len() > LAG_SLOT_COUNT {
+                self.certified_prepares.pop_first();
+            }
         }
         if self.context.committed_slot > committed_slot {
             self.pacemaker.note_progress(host.get_time());

@@ -102,6 +102,11 @@ impl StableLeader {
         }
         self.context.note_vote(vote);
         if !self.is_in_window(ballot.slot) {
+            if vote.value.kind == VoteKind::Prepare
+                && let Some(prepares) = self.certified_prepares.get_mut(&ballot.slot)
+            {
+                prepares.add_timed_vote(&self.context, host, vote, false);
+            }
             return;
         }
         let (state, context) = self.mark_slot(host.get_time(), ballot.slot);

@@ -122,6 +122,7 @@ fn hotstuff2_skips_a_failed_member() {
             trusted_count,
             ..create_configuration(HotStuff2, 10)
         });
+        cluster.nodes.iter_mut().for_each(|node| node.host.oldest_unproposed_at = Some(0));
         cluster.crash_node(9, is_silent);
         cluster.run_for(4 * SECOND);
         // A healthy cluster commits 78 blocks. A mute leader costs one timeout in the epoch.

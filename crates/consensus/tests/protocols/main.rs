@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod cluster;
+mod cost;
 mod host;
 mod leader_change;
 mod liar;

@@ -5,9 +5,10 @@ use std::rc::Rc;
 
 use wulan_consensus::Message;
 use wulan_types::ProtocolKind::{self, *};
-use wulan_types::{EpochConfiguration, MILLISECOND, Micros, SECOND};
+use wulan_types::{EpochConfiguration, MILLISECOND, Micros, SECOND, VoteKind};
 
 use crate::cluster::{Cluster, STABLE_PROTOCOLS, create_configuration};
+use crate::liar::create_ballot;
 
 /// Returns the messages about slot 1 at n = 31, and the delays until the last correct replica commits it.
 fn measure_first_slot(
@@ -101,7 +102,7 @@ fn idle_cluster_keeps_its_leader_and_commits() {
             }
             _ => true,
         });
-        cluster.assert_progress(30, 4 * SECOND);
+        cluster.assert_progress(30, 5 * SECOND);
     }
 }
 
@@ -157,4 +158,15 @@ fn replica_without_proposals_from_the_leader_still_commits() {
         cluster.filter = Box::new(|from, to, _| (from, to) != (0, 3));
         cluster.assert_progress(20, 4 * SECOND);
     }
+}
+
+#[test]
+fn vote_that_arrives_after_the_checkpoint_reports_its_lag() {
+    let mut cluster = Cluster::with_defaults(Pbft, 4);
+    cluster.make_scripted(3);
+    cluster.run_for(250 * MILLISECOND);
+    let vote = cluster.sign_vote(3, VoteKind::Prepare, create_ballot(0, 1, &cluster.commits[&1].0));
+    cluster.inject_message(3, 1, Message::Vote(vote));
+    cluster.run_for(0);
+    assert_eq!((cluster.vote_lags[&2], cluster.vote_lags[&3]), (0, 200 * MILLISECOND));
 }

@@ -14,9 +14,12 @@ use wulan_types::*;
 use crate::cluster::{Cluster, Filter, create_configuration};
 use crate::liar::mutate_message;
 
+/// Seeds from this one on run 31 replicas.
+const FIRST_LARGE_SEED: u64 = 1_000_000_000;
+
 fn create_cluster(protocol: ProtocolKind, seed: u64) -> Cluster {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let replica_count = [4, 4, 5, 7][seed as usize % 4];
+    let replica_count = if seed >= FIRST_LARGE_SEED { 31 } else { [4, 4, 5, 7][seed as usize % 4] };
     let mut configuration = create_configuration(protocol, replica_count);
     configuration.block_interval_us = random.random_range(20..100) * MILLISECOND;
     configuration.fast_path_wait_us = [0, 20 * MILLISECOND][random.random_range(0..2)];

@@ -1,6 +1,7 @@
 //! Event processing and the safety checks.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use rand::RngExt;
 use wulan_consensus::{Message, Output, Protocol};
@@ -53,7 +54,9 @@ impl Cluster {
         let node = &mut self.nodes[index];
         let Some(instance) = &mut node.instance else { return };
         node.host.now = self.now;
+        let started_at = Instant::now();
         call(instance.as_mut(), &mut node.host);
+        self.busy_time += started_at.elapsed();
         for output in std::mem::take(&mut node.host.outputs) {
             self.handle_output(index, output);
         }
@@ -87,6 +90,7 @@ impl Cluster {
             }
             Output::SendAtOnce { to, message } => self.transmit_message(index, &to, &message),
             Output::Proposed { .. } => {
+                node.host.next_cut_at = self.now + node.host.cut_interval.unwrap_or(0);
                 node.host.oldest_unproposed_at = node.host.oldest_unproposed_at.map(|_| self.now)
             }
             Output::Speculate { .. } => self.speculation_count += 1,
@@ -118,6 +122,9 @@ impl Cluster {
                     "evidence against correct member {offender}"
                 );
                 self.offenders.insert(offender);
+            }
+            Output::Observation(Observation::VoteLag { voter, lag_us }) => {
+                _ = self.vote_lags.insert(voter, lag_us)
             }
             Output::Observation(_) => {}
         }

@@ -4,6 +4,7 @@ mod events;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -75,6 +76,10 @@ pub struct Cluster {
     pub sent_votes: BTreeMap<(ReplicaId, VoteKind, View, Slot), Signed<Vote>>,
     pub offenders: BTreeSet<ReplicaId>,
     pub speculation_count: usize,
+    /// The real time spent in all instances.
+    pub busy_time: Duration,
+    /// The newest lag that any node has reported for each voter.
+    pub vote_lags: BTreeMap<ReplicaId, Micros>,
     /// Polls follow the other events of their time.
     events: BTreeMap<(Micros, bool, u64), (usize, Event)>,
     event_count: u64,
@@ -101,9 +106,13 @@ pub fn create_configuration(protocol: ProtocolKind, replica_count: usize) -> Epo
 impl Cluster {
     /// Starts all members on a network with a round trip of 50 ms.
     pub fn new(configuration: EpochConfiguration) -> Self {
+        Self::with_keys(TestCluster::new(configuration.leader_order.len()), configuration)
+    }
+
+    pub fn with_keys(keys: TestCluster, configuration: EpochConfiguration) -> Self {
         let replica_count = configuration.leader_order.len();
         let mut cluster = Self {
-            keys: TestCluster::new(replica_count),
+            keys,
             configuration: Arc::new(configuration),
             nodes: Vec::new(),
             now: 0,
@@ -118,6 +127,8 @@ impl Cluster {
             sent_votes: BTreeMap::new(),
             offenders: BTreeSet::new(),
             speculation_count: 0,
+            busy_time: Duration::ZERO,
+            vote_lags: BTreeMap::new(),
             events: BTreeMap::new(),
             event_count: 0,
         };
