@@ -64,6 +64,17 @@ impl HistoryReader {
         self.manifest.cluster_id
     }
 
+    /// Returns the height at which iteration ends.
+    pub fn get_last_height(&self) -> Height {
+        self.last_height
+    }
+
+    /// Makes iteration continue with the first stored block at or above `height`.
+    pub fn seek_height(&mut self, height: Height) {
+        let has_archive = self.archive_directory.is_some();
+        self.next_height = height.max(if has_archive { 1 } else { self.manifest.oldest_height });
+    }
+
     fn read_live_block(&self, height: Height) -> io::Result<StoredBlock> {
         let location = match self.recent_certificates.get(&height) {
             Some(location) => *location,

@@ -1,0 +1,60 @@
+//! Key files and JSON files.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use wulan_node::{read_genesis_file, read_private_file, write_new_file};
+use wulan_types::{Ed25519, Genesis, PublicKey, SignatureScheme, Signer};
+
+#[derive(Args)]
+pub struct GenesisFile {
+    /// The cluster's genesis
+    #[arg(long = "genesis", env = "WULAN_GENESIS", value_name = "FILE")]
+    path: PathBuf,
+}
+
+impl GenesisFile {
+    pub fn read_genesis(&self) -> Result<Genesis> {
+        read_genesis_file(&self.path)
+    }
+}
+
+/// Creates a terminal or admin key. The file holds its seed as 64 hexadecimal digits.
+pub fn create_key_file(path: &Path) -> Result<PublicKey> {
+    let seed: [u8; 32] = rand::random();
+    write_new_file(path, &hex::encode(seed), true)?;
+    Ok(Ed25519.create_signer(&seed).get_public_key())
+}
+
+pub fn read_key_file(path: &Path) -> Result<Arc<dyn Signer>> {
+    let text = read_private_file(path)?;
+    let seed =
+        hex::FromHex::from_hex(strip_byte_order_mark(&text).trim()).ok().with_context(|| {
+            format!(
+                "{} is not a terminal or admin key: expected 64 hexadecimal digits",
+                path.display()
+            )
+        })?;
+    Ok(Ed25519.create_signer(&seed))
+}
+
+/// Reads a JSON file. `description` names what it should hold, such as "a receipt".
+pub fn read_json_file<T: DeserializeOwned>(path: &Path, description: &str) -> Result<T> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_str(strip_byte_order_mark(&text))
+        .with_context(|| format!("{} is not {description}", path.display()))
+}
+
+/// Writes a JSON file. Fails if it exists.
+pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_new_file(path, &serde_json::to_string_pretty(value)?, false)
+}
+
+fn strip_byte_order_mark(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}')
+}

@@ -1,0 +1,120 @@
+//! The `wulan` command.
+
+mod admin;
+mod audit;
+mod files;
+mod output;
+mod proposals;
+mod queries;
+mod receipts;
+mod setup;
+mod status;
+mod terminal;
+mod testnet;
+mod transfer;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Args, Parser, Subcommand};
+
+use crate::output::{EXIT_CODE_HELP, Exit, Printer};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A Byzantine fault-tolerant settlement ledger that chooses its own consensus protocol.
+#[derive(Parser)]
+#[command(name = "wulan", version, after_help = EXIT_CODE_HELP)]
+struct Arguments {
+    /// Print the result as one line of JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create or reopen a local cluster with funded accounts, and run it until interrupted
+    Testnet(testnet::TestnetArguments),
+    /// Create a bank's keys and public member file, or one terminal key
+    Keygen(setup::KeygenArguments),
+    /// Merge member files into a genesis, and print its digest
+    Genesis(setup::GenesisArguments),
+    /// Create a replica's home directory; never overwrites
+    Init(setup::InitArguments),
+    /// Run a replica until SIGTERM or SIGINT
+    Start(HomeArguments),
+    /// Move money between two accounts, and wait for the receipt
+    Transfer(transfer::TransferArguments),
+    /// Read a balance; the answer carries a proof
+    Balance(transfer::BalanceArguments),
+    /// Find out whether a request executed; the answer carries a proof
+    Lookup(queries::LookupArguments),
+    /// List an account's debits and credits; trusts one replica
+    Statement(queries::StatementArguments),
+    /// List all debits and credits of a bank, resumably; trusts one replica
+    Feed(queries::FeedArguments),
+    /// Show each bank's net position at a height; trusts one replica
+    NetPositions(queries::NetPositionsArguments),
+    /// Check a receipt offline, with the genesis alone
+    VerifyReceipt(receipts::VerifyReceiptArguments),
+    /// Show the state of a running replica and of its peers
+    Status(status::StatusArguments),
+    /// Show why an epoch ran its protocol
+    Explain(audit::ExplainArguments),
+    /// Verify a replica's history, and replay every protocol decision in it
+    Audit(audit::AuditArguments),
+    /// Administer a bank's accounts and terminals, or the consortium
+    #[command(subcommand)]
+    Admin(admin::AdminCommand),
+}
+
+#[derive(Args)]
+struct HomeArguments {
+    /// The replica's home directory
+    #[arg(long = "home", env = "WULAN_HOME", value_name = "DIRECTORY")]
+    home_directory: PathBuf,
+}
+
+fn run_async(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
+    let exit = match command {
+        Command::Testnet(arguments) => run_async(testnet::run_testnet(arguments, printer)),
+        Command::Keygen(arguments) => setup::run_keygen(arguments, printer),
+        Command::Genesis(arguments) => setup::run_genesis(arguments, printer),
+        Command::Init(arguments) => setup::run_init(arguments, printer),
+        Command::Start(arguments) => {
+            wulan_node::run_node(&arguments.home_directory, |replica| Box::new(replica))
+                .map(|()| Exit::Success)
+        }
+        Command::Transfer(arguments) => run_async(transfer::run_transfer(arguments, printer)),
+        Command::Balance(arguments) => run_async(transfer::run_balance(arguments, printer)),
+        Command::Lookup(arguments) => run_async(queries::run_lookup(arguments, printer)),
+        Command::Statement(arguments) => run_async(queries::run_statement(arguments, printer)),
+        Command::Feed(arguments) => run_async(queries::run_feed(arguments, printer)),
+        Command::NetPositions(arguments) => {
+            run_async(queries::run_net_positions(arguments, printer))
+        }
+        Command::VerifyReceipt(arguments) => receipts::run_verify_receipt(arguments, printer),
+        Command::Status(arguments) => run_async(status::run_status(arguments, printer)),
+        Command::Explain(arguments) => audit::run_explain(arguments, printer),
+        Command::Audit(arguments) => audit::run_audit(arguments, printer),
+        Command::Admin(command) => run_async(admin::run_admin(command, printer)),
+    };
+    exit.map(ExitCode::from)
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let printer = Printer { is_json: arguments.json };
+    run_command(arguments.command, printer).unwrap_or_else(|error| {
+        printer.print_error(&error);
+        Exit::Error.into()
+    })
+}

@@ -1,0 +1,221 @@
+//! Consortium actions: a proposal file, approvals that banks sign offline, and their submission.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use serde::{Deserialize, Serialize};
+use wulan_node::get_unix_time;
+use wulan_types::{
+    AccountId, Approval, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Digest, Ed25519,
+    Genesis, Micros, Operation, ProtocolKind, ProtocolRules, ReplicaId, SECOND, Signable,
+    SignatureCheck, SignatureScheme, get_quorum,
+};
+
+use crate::admin::{find_admin_bank, submit_admin_operation};
+use crate::files::{GenesisFile, read_json_file, read_key_file, write_json_file};
+use crate::output::{Exit, Printer, format_time};
+use crate::receipts::{RequestResult, Status, describe_consortium_action};
+use crate::terminal::{SubmissionArguments, check_bank};
+use crate::transfer::parse_amount;
+
+const HOUR: Micros = 3_600 * SECOND;
+
+#[derive(Subcommand)]
+pub enum ProposeCommand {
+    /// Create money in an account
+    Issue(FundsArguments),
+    /// Remove money from an account
+    Withdraw(FundsArguments),
+    /// Limit how far a bank's net position may fall below zero
+    DebitCap {
+        #[arg(long, value_name = "INDEX")]
+        bank: ReplicaId,
+        /// The limit in minor units
+        #[arg(long, value_parser = parse_amount, required_unless_present = "remove")]
+        cap: Option<u64>,
+        /// Remove the limit
+        #[arg(long, conflicts_with = "cap")]
+        remove: bool,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Replace the limits on the learner's choice; without options, remove them
+    Protocols {
+        /// Run only this protocol
+        #[arg(long, value_name = "PROTOCOL")]
+        pin: Option<ProtocolKind>,
+        /// Never run these protocols
+        #[arg(long, value_name = "PROTOCOL,...", value_delimiter = ',')]
+        bar: Vec<ProtocolKind>,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+}
+
+#[derive(Args)]
+pub struct FundsArguments {
+    #[arg(long)]
+    account: AccountId,
+    /// A whole number of minor units
+    #[arg(long, value_parser = parse_amount)]
+    amount: u64,
+    #[command(flatten)]
+    proposal: ProposalArguments,
+}
+
+#[derive(Args)]
+pub struct ProposalArguments {
+    /// The new proposal file
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// How long the banks have to approve and submit it
+    #[arg(long, value_name = "HOURS", default_value_t = 72, value_parser = clap::value_parser!(u16).range(1..))]
+    valid_hours: u16,
+    #[command(flatten)]
+    genesis: GenesisFile,
+}
+
+#[derive(Args)]
+pub struct ApproveArguments {
+    proposal_file: PathBuf,
+    /// The new approval file; without it, the proposal is only shown
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// The bank's admin key
+    #[arg(long, env = "WULAN_KEY", value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    genesis: GenesisFile,
+}
+
+#[derive(Args)]
+pub struct SubmitArguments {
+    proposal_file: PathBuf,
+    #[arg(required = true)]
+    approval_files: Vec<PathBuf>,
+    #[command(flatten)]
+    submission: SubmissionArguments,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ProposalFile {
+    cluster_id: Digest,
+    proposal: ConsortiumProposal,
+}
+
+impl ProposalFile {
+    fn read_file(path: &Path, genesis: &Genesis) -> Result<Self> {
+        let file: Self = read_json_file(path, "a proposal")?;
+        let expected = genesis.compute_cluster_id();
+        ensure!(
+            file.cluster_id == expected,
+            "{} is for cluster {}, but the genesis has digest {expected}",
+            path.display(),
+            file.cluster_id
+        );
+        Ok(file)
+    }
+
+    fn compute_digest(&self) -> Digest {
+        self.proposal.compute_digest(&self.cluster_id)
+    }
+
+    fn describe_proposal(&self) -> String {
+        format!(
+            "proposal: {}\n  expires   {}\n  digest    {}",
+            describe_consortium_action(&self.proposal.action),
+            format_time(self.proposal.expires_at),
+            self.compute_digest()
+        )
+    }
+}
+
+pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
+    let (action, bank, arguments) = match command {
+        ProposeCommand::Issue(FundsArguments { account, amount, proposal }) => {
+            (ConsortiumAction::Issue { account, amount }, Some(account.bank), proposal)
+        }
+        ProposeCommand::Withdraw(FundsArguments { account, amount, proposal }) => {
+            (ConsortiumAction::Withdraw { account, amount }, Some(account.bank), proposal)
+        }
+        ProposeCommand::DebitCap { bank, cap, proposal, .. } => {
+            (ConsortiumAction::SetDebitCap { bank, cap }, Some(bank), proposal)
+        }
+        ProposeCommand::Protocols { pin, bar, proposal } => {
+            let rules = ProtocolRules { pinned: pin, barred: bar };
+            (ConsortiumAction::SetProtocolRules(rules), None, proposal)
+        }
+    };
+    let genesis = arguments.genesis.read_genesis()?;
+    bank.map(|bank| check_bank(&genesis, bank)).transpose()?;
+    let proposal = ConsortiumProposal {
+        action,
+        // Any JSON tool keeps a 32-bit number exact, and `expires_at` adds to the uniqueness.
+        nonce: rand::random::<u32>().into(),
+        expires_at: get_unix_time() + Micros::from(arguments.valid_hours) * HOUR,
+    };
+    let file = ProposalFile { cluster_id: genesis.compute_cluster_id(), proposal };
+    write_json_file(&arguments.output, &file)?;
+    let text = format!(
+        "{}\nWrote {}. It needs `wulan admin approve` from {} banks.",
+        file.describe_proposal(),
+        arguments.output.display(),
+        get_quorum(genesis.members.len())
+    );
+    printer.print_result(&file, &text);
+    Ok(Exit::Success)
+}
+
+pub fn run_approve(arguments: ApproveArguments, printer: Printer) -> Result<Exit> {
+    let genesis = arguments.genesis.read_genesis()?;
+    let file = ProposalFile::read_file(&arguments.proposal_file, &genesis)?;
+    let signer = read_key_file(&arguments.key)?;
+    let key = signer.get_public_key();
+    let bank = find_admin_bank(&genesis, key)?;
+    let description = file.describe_proposal();
+    let Some(path) = &arguments.output else {
+        printer.print_result(
+            &file,
+            &format!("{description}\nNot signed. Add --output FILE to approve it."),
+        );
+        return Ok(Exit::Success);
+    };
+    let approval = Approval { key, signature: signer.sign_digest(&file.compute_digest()) };
+    write_json_file(path, &approval)?;
+    let text = format!("{description}\nWrote the approval of bank {bank} to {}.", path.display());
+    printer.print_result(&approval, &text);
+    Ok(Exit::Success)
+}
+
+pub async fn run_submit(arguments: SubmitArguments, printer: Printer) -> Result<Exit> {
+    let genesis = arguments.submission.terminal.genesis.read_genesis()?;
+    let file = ProposalFile::read_file(&arguments.proposal_file, &genesis)?;
+    let digest = file.compute_digest();
+    let mut approvals = BTreeMap::new();
+    for path in &arguments.approval_files {
+        let approval @ Approval { key, signature } = read_json_file(path, "an approval")?;
+        let bank = find_admin_bank(&genesis, key).ok();
+        let Some(bank) =
+            bank.filter(|_| Ed25519.verify_all(&[SignatureCheck { key, digest, signature }]))
+        else {
+            let message = format!("{} is not a member's approval of this proposal", path.display());
+            return Ok(
+                RequestResult::new(Status::Invalid, None, message).print_with_advice("", printer)
+            );
+        };
+        approvals.insert(bank, approval);
+    }
+    let quorum = get_quorum(genesis.members.len());
+    ensure!(
+        approvals.len() >= quorum,
+        "the approvals come from {} distinct banks, expected at least {quorum}",
+        approvals.len()
+    );
+    let request =
+        ConsortiumRequest { proposal: file.proposal, approvals: approvals.into_values().collect() };
+    submit_admin_operation(&arguments.submission, Operation::Consortium(Box::new(request)), printer)
+        .await
+}

@@ -1,0 +1,201 @@
+//! Reads of history: `lookup`, `statement`, `feed` and `net-positions`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use serde::Serialize;
+use wulan_client::{ClientError, Lookup};
+use wulan_types::{
+    AccountId, EntryPosition, Height, MAX_PAGE_ROWS, Page, QueryAnswer, QueryKind, ReplicaId,
+    RequestId, StatementRow,
+};
+
+use crate::output::{Exit, Printer, format_table, format_time};
+use crate::receipts::{RequestResult, Status, describe_operation};
+use crate::terminal::{SubmissionArguments, Terminal, TerminalArguments};
+
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Args)]
+pub struct LookupArguments {
+    /// The id that `transfer` printed, of the form KEY:CREATED_AT
+    request_id: RequestId,
+    #[command(flatten)]
+    submission: SubmissionArguments,
+}
+
+#[derive(Args)]
+struct PageArguments {
+    /// Continue from the `next` position of an earlier page [default: the oldest retained block]
+    #[arg(long, value_name = "HEIGHT:INDEX", value_parser = parse_position)]
+    start: Option<EntryPosition>,
+    /// The most rows in one page
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_PAGE_ROWS)))]
+    limit: u32,
+    /// Print pages up to the newest block
+    #[arg(long)]
+    all: bool,
+    /// Keep printing pages as new rows appear
+    #[arg(long, conflicts_with = "all")]
+    follow: bool,
+    #[command(flatten)]
+    terminal: TerminalArguments,
+}
+
+#[derive(Args)]
+pub struct StatementArguments {
+    /// An account of the key's bank, such as 7-1042
+    account: AccountId,
+    #[command(flatten)]
+    page: PageArguments,
+}
+
+#[derive(Args)]
+pub struct FeedArguments {
+    /// The index of the key's bank
+    bank: ReplicaId,
+    #[command(flatten)]
+    page: PageArguments,
+}
+
+#[derive(Args)]
+pub struct NetPositionsArguments {
+    /// The block after which to read [default: the newest]
+    #[arg(long)]
+    height: Option<Height>,
+    #[command(flatten)]
+    terminal: TerminalArguments,
+}
+
+fn parse_position(text: &str) -> Result<EntryPosition> {
+    let (height, index) = text.split_once(':').context("expected HEIGHT:INDEX, such as 1200:0")?;
+    Ok(EntryPosition { height: height.parse()?, index: index.parse()? })
+}
+
+fn format_position(position: EntryPosition) -> String {
+    format!("{}:{}", position.height, position.index)
+}
+
+fn convert_error(id: Option<RequestId>, error: ClientError) -> RequestResult {
+    match error {
+        ClientError::Refused(reason) => RequestResult::from_refusal(id, reason),
+        error => RequestResult::new(Status::Unknown, id, error),
+    }
+}
+
+pub async fn run_lookup(arguments: LookupArguments, printer: Printer) -> Result<Exit> {
+    let LookupArguments { request_id: id, submission } = arguments;
+    submission.check_receipt_path()?;
+    let terminal = submission.terminal.create_terminal(None)?;
+    let result = match terminal.client.look_up(id).await {
+        Ok(Lookup::Executed(receipt)) => RequestResult::from_receipt(*receipt),
+        Ok(Lookup::NeverExecuted(absences)) => {
+            let message =
+                format!("the request expired; {} replicas signed its absence", absences.len());
+            let mut result = RequestResult::new(Status::NeverExecuted, Some(id), message);
+            result.absences = absences;
+            result
+        }
+        Ok(Lookup::Undecided) => {
+            let expires_at = *terminal.genesis.parameters.get_validity_window(id.created_at).end();
+            let message =
+                format!("the request has not executed, and may until {}", format_time(expires_at));
+            RequestResult::new(Status::Unknown, Some(id), message)
+        }
+        Err(error) => convert_error(Some(id), error),
+    };
+    Ok(submission.report_result(&result, "", printer))
+}
+
+pub async fn run_statement(arguments: StatementArguments, printer: Printer) -> Result<Exit> {
+    let StatementArguments { account, page } = arguments;
+    let terminal = page.terminal.create_terminal(Some(account.bank))?;
+    let create_query = |start, row_limit| QueryKind::Statement { account, start, row_limit };
+    print_pages(&terminal, &page, create_query, printer).await
+}
+
+pub async fn run_feed(arguments: FeedArguments, printer: Printer) -> Result<Exit> {
+    let FeedArguments { bank, page } = arguments;
+    let terminal = page.terminal.create_terminal(Some(bank))?;
+    let create_query = |start, row_limit| QueryKind::Feed { bank, start, row_limit };
+    print_pages(&terminal, &page, create_query, printer).await
+}
+
+async fn print_pages(
+    terminal: &Terminal,
+    arguments: &PageArguments,
+    create_query: impl Fn(EntryPosition, u32) -> QueryKind,
+    printer: Printer,
+) -> Result<Exit> {
+    let mut start = arguments.start.unwrap_or_default();
+    loop {
+        let page = match terminal.client.send_query(create_query(start, arguments.limit)).await {
+            Ok(QueryAnswer::Page(page)) => page,
+            Ok(_) => bail!("the replica's answer is not a page"),
+            Err(error) => return Ok(convert_error(None, error).print_with_advice("", printer)),
+        };
+        let is_last = !arguments.follow && (page.is_complete || !arguments.all);
+        let is_output_open = (page.rows.is_empty() && !is_last) || print_page(&page, printer);
+        if is_last || !is_output_open {
+            return Ok(Exit::Success);
+        }
+        if page.is_complete || page.next == start {
+            tokio::time::sleep(FOLLOW_INTERVAL).await;
+        }
+        start = page.next;
+    }
+}
+
+fn print_page(page: &Page, printer: Printer) -> bool {
+    #[derive(Serialize)]
+    struct PageResult<'a> {
+        rows: &'a [StatementRow],
+        next: &'a str,
+        is_complete: bool,
+    }
+    let rows = page.rows.iter().map(|row| {
+        let operation = describe_operation(&row.entry.operation);
+        [
+            format_position(row.position),
+            format_time(row.ledger_time),
+            operation,
+            row.entry.id.to_string(),
+        ]
+    });
+    let next = format_position(page.next);
+    let text = format!(
+        "{}\n{} Continue with --start {next}",
+        format_table(["Position", "Ledger time", "Operation", "Request"], rows),
+        if page.is_complete { "No newer rows." } else { "More rows may follow." }
+    );
+    printer.print_result(
+        &PageResult { rows: &page.rows, next: &next, is_complete: page.is_complete },
+        &text,
+    )
+}
+
+pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printer) -> Result<Exit> {
+    #[derive(Serialize)]
+    struct PositionsResult {
+        height: Height,
+        positions: Vec<i128>,
+    }
+    let terminal = arguments.terminal.create_terminal(None)?;
+    let query = QueryKind::NetPositions { height: arguments.height };
+    let result = match terminal.client.send_query(query).await {
+        Ok(QueryAnswer::NetPositions { height, positions }) => {
+            PositionsResult { height, positions }
+        }
+        Ok(_) => bail!("the replica's answer holds no net positions"),
+        Err(error) => return Ok(convert_error(None, error).print_with_advice("", printer)),
+    };
+    let banks = terminal.genesis.members.iter().zip(&result.positions).enumerate();
+    let rows = banks.map(|(bank, (member, position))| {
+        [bank.to_string(), member.name.clone(), position.to_string()]
+    });
+    let table = format_table(["Bank", "Name", "Credits minus debits"], rows);
+    printer
+        .print_result(&result, &format!("Net positions after height {}\n{table}", result.height));
+    Ok(Exit::Success)
+}

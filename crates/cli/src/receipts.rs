@@ -1,0 +1,189 @@
+//! The presentation of a request's result, and `verify-receipt`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use clap::Args;
+use serde::Serialize;
+use wulan_types::{
+    Absence, BankAction, ConsortiumAction, Ed25519, Operation, Outcome, Receipt, Refusal,
+    RequestId, Signed,
+};
+
+use crate::files::{GenesisFile, read_json_file};
+use crate::output::{Exit, Printer, format_time};
+
+#[derive(Args)]
+pub struct VerifyReceiptArguments {
+    /// A file that `--receipt` wrote
+    #[arg(value_name = "RECEIPT_FILE")]
+    path: PathBuf,
+    #[command(flatten)]
+    genesis: GenesisFile,
+}
+
+/// The `status` field of the JSON output.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Settled,
+    Rejected,
+    NeverExecuted,
+    Refused,
+    Unknown,
+    Invalid,
+}
+
+impl Status {
+    fn get_label_and_exit(self) -> (&'static str, Exit) {
+        match self {
+            Self::Settled => ("settled", Exit::Success),
+            Self::Rejected => ("rejected", Exit::Rejected),
+            Self::NeverExecuted => ("never executed", Exit::Rejected),
+            Self::Refused => ("refused", Exit::Refused),
+            Self::Unknown => ("unknown", Exit::Unknown),
+            Self::Invalid => ("invalid", Exit::Invalid),
+        }
+    }
+}
+
+/// What is known of one request or query.
+#[derive(Serialize)]
+pub struct RequestResult {
+    status: Status,
+    message: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    request_id: Option<String>,
+    /// The stable name of a rejection or a refusal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<serde_json::Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    balance: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<Receipt>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub absences: Vec<Signed<Absence>>,
+}
+
+impl RequestResult {
+    pub fn new(status: Status, id: Option<RequestId>, message: impl ToString) -> Self {
+        Self {
+            status,
+            message: message.to_string(),
+            request_id: id.map(|id| id.to_string()),
+            code: None,
+            balance: None,
+            receipt: None,
+            absences: Vec::new(),
+        }
+    }
+
+    pub fn from_refusal(id: Option<RequestId>, reason: Refusal) -> Self {
+        Self { code: serde_json::to_value(reason).ok(), ..Self::new(Status::Refused, id, reason) }
+    }
+
+    /// `receipt` is verified.
+    pub fn from_receipt(receipt: Receipt) -> Self {
+        let entry = &receipt.proof.entry;
+        let mut result =
+            Self::new(Status::Settled, Some(entry.id), describe_operation(&entry.operation));
+        match entry.outcome {
+            Outcome::Settled | Outcome::Applied => {}
+            Outcome::Balance(balance) => {
+                result.message += &format!(" is {balance}");
+                result.balance = Some(balance);
+            }
+            Outcome::Rejected(reason) => {
+                result.status = Status::Rejected;
+                result.message += &format!(": {reason}");
+                result.code = serde_json::to_value(reason).ok();
+            }
+        }
+        Self { receipt: Some(receipt), ..result }
+    }
+
+    /// Prints the result, with `advice` after the text form, and returns its exit code.
+    pub fn print_with_advice(&self, advice: &str, printer: Printer) -> Exit {
+        let (label, exit) = self.status.get_label_and_exit();
+        let mut text = format!("{label}: {}\n", self.message);
+        if let Some(id) = &self.request_id {
+            text += &format!("  request   {id}\n");
+        }
+        if let Some(Receipt { proof, certificate }) = &self.receipt {
+            let header = &certificate.header;
+            text += &format!(
+                "  position  height {}, index {} (epoch {}, {})\n  time      {}\n  proof     {} replica signatures, verified\n",
+                header.height,
+                proof.index,
+                header.epoch,
+                header.protocol,
+                format_time(header.ledger_time),
+                certificate.signatures.len()
+            );
+        }
+        printer.print_result(self, &(text + advice));
+        exit
+    }
+}
+
+pub fn describe_operation(operation: &Operation) -> String {
+    match operation {
+        Operation::Transfer { from, to, amount } => {
+            format!("transfer of {amount} from {from} to {to}")
+        }
+        Operation::Balance { account } => format!("balance of {account}"),
+        Operation::Bank(action) => match **action {
+            BankAction::OpenAccount { account } => format!("open account {account}"),
+            BankAction::SetFrozen { account, is_frozen: true } => {
+                format!("freeze account {account}")
+            }
+            BankAction::SetFrozen { account, .. } => format!("unfreeze account {account}"),
+            BankAction::EnrolTerminal { terminal } => format!("enrol terminal {terminal}"),
+            BankAction::RevokeTerminal { terminal } => format!("revoke terminal {terminal}"),
+        },
+        Operation::Consortium(request) => describe_consortium_action(&request.proposal.action),
+    }
+}
+
+pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
+    match action {
+        ConsortiumAction::Issue { account, amount } => format!("issue {amount} to {account}"),
+        ConsortiumAction::Withdraw { account, amount } => {
+            format!("withdraw {amount} from {account}")
+        }
+        ConsortiumAction::SetDebitCap { bank, cap: Some(cap) } => {
+            format!("set the debit cap of bank {bank} to {cap}")
+        }
+        ConsortiumAction::SetDebitCap { bank, cap: None } => {
+            format!("remove the debit cap of bank {bank}")
+        }
+        ConsortiumAction::SetProtocolRules(rules) => {
+            let pinned = rules.pinned.map_or("none".into(), |protocol| protocol.to_string());
+            let barred: Vec<_> = rules.barred.iter().map(ToString::to_string).collect();
+            format!("set the protocol rules to pinned {pinned}, barred [{}]", barred.join(", "))
+        }
+    }
+}
+
+pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -> Result<Exit> {
+    let committee = arguments.genesis.read_genesis()?.create_committee(Arc::new(Ed25519));
+    let receipt: Receipt = read_json_file(&arguments.path, "a receipt")?;
+    let result = if !receipt.proof.verify_inclusion(&receipt.certificate.header) {
+        RequestResult::new(
+            Status::Invalid,
+            None,
+            "the entry is not in the block that the header names",
+        )
+    } else if !receipt.certificate.verify_signatures(&committee) {
+        let message = format!(
+            "the header lacks {} valid signatures of cluster {}",
+            committee.get_weak_quorum(),
+            committee.cluster_id
+        );
+        RequestResult::new(Status::Invalid, None, message)
+    } else {
+        RequestResult::from_receipt(receipt)
+    };
+    Ok(result.print_with_advice("", printer))
+}

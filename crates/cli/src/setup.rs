@@ -1,0 +1,252 @@
+//! Joining a cluster: `keygen`, `genesis` and `init`.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{ArgGroup, Args};
+use serde_json::json;
+use wulan_node::{NodeConfig, ReplicaSecrets, create_home_with_config_text};
+use wulan_types::{Digest, Genesis, Member, Parameters, Policy, get_fault_bound, get_quorum};
+
+use crate::HomeArguments;
+use crate::files::{GenesisFile, create_key_file, read_json_file, write_json_file};
+use crate::output::{Exit, Printer, format_table};
+
+const CONFIG_TEMPLATE: &str = include_str!("../../../deploy/config.toml");
+pub const REPLICA_KEY_FILE: &str = "replica.key";
+pub const ADMIN_KEY_FILE: &str = "admin.key";
+const MEMBER_FILE: &str = "member.json";
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("kind").required(true).args(["home", "terminal"])))]
+pub struct KeygenArguments {
+    /// Create replica.key, admin.key and the public member.json in this directory
+    #[arg(long, value_name = "DIRECTORY", requires_all = ["name", "peer_address", "client_address"])]
+    home: Option<PathBuf>,
+    /// The bank's name
+    #[arg(long, conflicts_with = "terminal")]
+    name: Option<String>,
+    /// Where other replicas reach this one (UDP)
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "terminal")]
+    peer_address: Option<String>,
+    /// Where terminals reach this replica (TCP)
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "terminal")]
+    client_address: Option<String>,
+    /// Create one terminal key in this file, and print its public key
+    #[arg(long, value_name = "FILE")]
+    terminal: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct GenesisArguments {
+    /// The cluster's name
+    #[arg(long)]
+    name: String,
+    /// How protocols are chosen: learned, forest, rotate or fixed:PROTOCOL
+    #[arg(long, default_value_t = Policy::DEFAULT)]
+    policy: Policy,
+    #[arg(long, value_name = "FILE", default_value = "genesis.json")]
+    output: PathBuf,
+    /// Every bank's member.json, in any order
+    #[arg(required = true, value_name = "MEMBER_FILE")]
+    member_files: Vec<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct InitArguments {
+    #[command(flatten)]
+    home: HomeArguments,
+    #[command(flatten)]
+    genesis: GenesisFile,
+    /// Fail unless the genesis has this digest
+    #[arg(long, value_name = "DIGEST")]
+    cluster_id: Option<Digest>,
+    /// The replica's key [default: replica.key in the home directory]
+    #[arg(long, value_name = "FILE")]
+    replica_key: Option<PathBuf>,
+    /// Where to serve metrics, health checks and the dashboard
+    #[arg(long, value_name = "IP:PORT", default_value_t = NodeConfig::default().operator_listen_address)]
+    operator_address: SocketAddr,
+}
+
+pub fn run_keygen(arguments: KeygenArguments, printer: Printer) -> Result<Exit> {
+    match arguments {
+        KeygenArguments { terminal: Some(path), .. } => {
+            let public_key = create_key_file(&path)?;
+            printer.print_result(&json!({"public_key": public_key}), &public_key.to_string());
+        }
+        KeygenArguments {
+            home: Some(directory),
+            name: Some(name),
+            peer_address: Some(peer_address),
+            client_address: Some(client_address),
+            ..
+        } => {
+            let (member, _) = create_member(&directory, name, peer_address, client_address)?;
+            write_json_file(&directory.join(MEMBER_FILE), &member)?;
+            let text = format!(
+                "Created in {}:\n  \
+                 {MEMBER_FILE}  public: send it to the other banks\n  \
+                 {REPLICA_KEY_FILE}  secret: stays on the replica's machine; back it up\n  \
+                 {ADMIN_KEY_FILE}    secret: move it off the replica's machine",
+                directory.display()
+            );
+            printer.print_result(&member, &text);
+        }
+        _ => {
+            bail!("expected --terminal, or --home with --name, --peer-address and --client-address")
+        }
+    }
+    Ok(Exit::Success)
+}
+
+/// Writes a new replica key and admin key to `directory`, and returns the member that they define.
+pub fn create_member(
+    directory: &Path,
+    name: String,
+    peer_address: String,
+    client_address: String,
+) -> Result<(Member, ReplicaSecrets)> {
+    check_member_fields(&name, [&peer_address, &client_address])?;
+    for path in [REPLICA_KEY_FILE, ADMIN_KEY_FILE, MEMBER_FILE].map(|file| directory.join(file)) {
+        ensure!(!path.exists(), "{} exists, and is never overwritten", path.display());
+    }
+    let secrets = ReplicaSecrets { signing_seed: rand::random(), transport_seed: rand::random() };
+    secrets.write_file(&directory.join(REPLICA_KEY_FILE))?;
+    let (signing_key, transport_key) = secrets.derive_public_keys();
+    let member = Member {
+        name,
+        signing_key,
+        transport_key,
+        admin_key: create_key_file(&directory.join(ADMIN_KEY_FILE))?,
+        peer_address,
+        client_address,
+        accounts: Vec::new(),
+        terminals: Vec::new(),
+    };
+    Ok((member, secrets))
+}
+
+fn check_member_fields(name: &str, addresses: [&str; 2]) -> Result<()> {
+    ensure!(
+        !name.trim().is_empty() && !name.contains(char::is_control),
+        "member name {name:?} is empty or has a control character"
+    );
+    addresses.into_iter().try_for_each(|address| derive_listen_address(address).map(drop))
+}
+
+/// Returns the address to bind so that `address` reaches it. A public address may belong to a
+/// router, so only a loopback address is bound as it is.
+fn derive_listen_address(address: &str) -> Result<SocketAddr> {
+    let parse_parts = || {
+        let (host, port) = address.rsplit_once(':')?;
+        let port: u16 = port.parse().ok().filter(|&port| port != 0)?;
+        let is_host_name = !host.is_empty()
+            && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
+        let ip = match address.parse::<SocketAddr>().map(|address| address.ip()) {
+            Ok(ip) if ip.is_unspecified() => return None,
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ if is_host_name => Ipv4Addr::UNSPECIFIED.into(),
+            _ => return None,
+        };
+        Some(SocketAddr::new(ip, port))
+    };
+    parse_parts().with_context(|| {
+        format!(
+            "address {address:?} is not a reachable HOST:PORT, such as replica.bank.example:7400"
+        )
+    })
+}
+
+pub fn run_genesis(arguments: GenesisArguments, printer: Printer) -> Result<Exit> {
+    let mut members = Vec::new();
+    let mut used_values = BTreeSet::new();
+    for path in &arguments.member_files {
+        let member: Member = read_json_file(path, "a member file")?;
+        check_member_fields(&member.name, [&member.peer_address, &member.client_address])
+            .with_context(|| path.display().to_string())?;
+        for (field, value) in [
+            ("name", &member.name),
+            ("peer_address", &member.peer_address),
+            ("client_address", &member.client_address),
+        ] {
+            let is_unique = used_values.insert((field, value.clone()));
+            ensure!(is_unique, "{}: another member has the {field} {value:?}", path.display());
+        }
+        members.push(member);
+    }
+    // Every bank gets the same digest, whatever the order of its arguments.
+    members.sort_by(|left, right| left.name.cmp(&right.name));
+    let parameters = Parameters { policy: arguments.policy, ..Parameters::default() };
+    let genesis = Genesis { name: arguments.name, parameters, members };
+    genesis.validate_contents()?;
+    write_json_file(&arguments.output, &genesis)?;
+    print_genesis(&genesis, &arguments.output, printer);
+    Ok(Exit::Success)
+}
+
+fn print_genesis(genesis: &Genesis, path: &Path, printer: Printer) {
+    let rows = genesis.members.iter().enumerate().map(|(bank, member)| {
+        let funds: u64 =
+            member.accounts.iter().map(|range| u64::from(range.count) * range.balance).sum();
+        [bank.to_string(), member.name.clone(), member.peer_address.clone(), funds.to_string()]
+    });
+    let member_count = genesis.members.len();
+    let (fault_bound, quorum) = (get_fault_bound(member_count), get_quorum(member_count));
+    let cluster_id = genesis.compute_cluster_id();
+    let text = format!(
+        "{}\n\nWrote {}: {member_count} members, of which {fault_bound} may be faulty; a quorum is {quorum}.\n\
+         Compare this digest with every other bank:\n{cluster_id}",
+        format_table(["Bank", "Name", "Peer address", "Initial funds"], rows),
+        path.display(),
+    );
+    let names: Vec<_> = genesis.members.iter().map(|member| &member.name).collect();
+    let value = json!({"cluster_id": cluster_id, "members": names, "fault_bound": fault_bound, "quorum": quorum});
+    printer.print_result(&value, &text);
+}
+
+pub fn run_init(arguments: InitArguments, printer: Printer) -> Result<Exit> {
+    let home_directory = &arguments.home.home_directory;
+    let genesis = arguments.genesis.read_genesis()?;
+    let cluster_id = genesis.compute_cluster_id();
+    if let Some(expected) = arguments.cluster_id {
+        ensure!(cluster_id == expected, "the genesis has digest {cluster_id}, expected {expected}");
+    }
+    let key_path = arguments.replica_key.unwrap_or_else(|| home_directory.join(REPLICA_KEY_FILE));
+    let secrets = ReplicaSecrets::read_file(&key_path)?;
+    let bank = secrets.find_member(&genesis)?;
+    let member = &genesis.members[usize::from(bank)];
+    let config_text = render_config(cluster_id, member, arguments.operator_address)?;
+    create_home_with_config_text(home_directory, &genesis, &secrets, &config_text)?;
+    let text = format!(
+        "{0} is the home of bank {bank} ({1}) in cluster {cluster_id}.\nRun: wulan start --home {0}",
+        home_directory.display(),
+        member.name
+    );
+    printer
+        .print_result(&json!({"bank": bank, "name": member.name, "cluster_id": cluster_id}), &text);
+    Ok(Exit::Success)
+}
+
+/// Returns the commented config with this member's values in place of the examples.
+pub fn render_config(
+    cluster_id: Digest,
+    member: &Member,
+    operator_address: SocketAddr,
+) -> Result<String> {
+    let values = [
+        ("cluster_id", cluster_id.to_string()),
+        ("peer_listen_address", derive_listen_address(&member.peer_address)?.to_string()),
+        ("client_listen_address", derive_listen_address(&member.client_address)?.to_string()),
+        ("operator_listen_address", operator_address.to_string()),
+    ];
+    let render_line = |line: &str| match values.iter().find(|(key, _)| line.starts_with(key)) {
+        Some((key, value)) => format!("{key} = \"{value}\"\n"),
+        None => format!("{line}\n"),
+    };
+    Ok(CONFIG_TEMPLATE.lines().map(render_line).collect())
+}

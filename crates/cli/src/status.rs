@@ -1,0 +1,87 @@
+//! `status`: the state of a running replica.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use wulan_node::{Home, NodeConfig, NodeStatus, fetch_status};
+
+use crate::output::{Exit, Printer, format_milliseconds, format_table, format_time};
+
+#[derive(Args)]
+pub struct StatusArguments {
+    /// Take the operator address from the config in this directory
+    #[arg(long, env = "WULAN_HOME", value_name = "DIRECTORY")]
+    home: Option<PathBuf>,
+    /// The replica's operator address [default: that of --home, or else 127.0.0.1:7402]
+    #[arg(long, value_name = "IP:PORT")]
+    address: Option<SocketAddr>,
+}
+
+pub async fn run_status(arguments: StatusArguments, printer: Printer) -> Result<Exit> {
+    let address = match (arguments.address, &arguments.home) {
+        (Some(address), _) => address,
+        (None, Some(directory)) => Home::read_config(directory)?.operator_listen_address,
+        (None, None) => NodeConfig::default().operator_listen_address,
+    };
+    let status = fetch_status(address).await?;
+    printer.print_result(&status, &format_status(&status, address));
+    Ok(Exit::Success)
+}
+
+fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
+    let replica = &status.replica;
+    let get_name = |index: usize| status.member_names.get(index).cloned().unwrap_or_default();
+    let members = replica.members.iter().zip(&status.member_health).enumerate();
+    let rows = members.map(|(index, (member, health))| {
+        [
+            index.to_string(),
+            get_name(index),
+            format!("{health:?}").to_lowercase(),
+            replica.certified_height.saturating_sub(member.certified_height).to_string(),
+            format_milliseconds(member.link.round_trip_us),
+            format!("{:.1}%", f64::from(member.link.loss_ppm) / 1e4),
+        ]
+    });
+    let lines = [
+        format!(
+            "{} (bank {}) is {}; standing: {:?}",
+            get_name(replica.replica_id.into()),
+            replica.replica_id,
+            if replica.is_ready { "ready" } else { "not ready" },
+            replica.standing
+        ),
+        format!(
+            "  cluster    {} ({}), policy {}",
+            status.cluster_name, status.cluster_id, status.policy
+        ),
+        format!(
+            "  epoch      {}: {}, view {}, led by {}",
+            replica.epoch,
+            replica.protocol,
+            replica.view,
+            get_name(replica.leader.into())
+        ),
+        format!(
+            "  height     {} at {}; snapshot at {}",
+            replica.certified_height,
+            format_time(replica.ledger_time),
+            replica.snapshot_height
+        ),
+        format!("  faults     {} more tolerated", status.fault_margin.max(0)),
+        format!(
+            "  terminals  {} connected, {} requests pending",
+            status.connection_count, replica.pending_request_count
+        ),
+        format!(
+            "  disk       {} MB stored, sync in {}{}",
+            status.stored_bytes / 1_000_000,
+            format_milliseconds(status.sync_us),
+            if status.is_disk_full { ", FULL" } else { "" }
+        ),
+        format!("  dashboard  http://{address}/\n"),
+        format_table(["Bank", "Name", "Health", "Lag, blocks", "Round trip", "Loss"], rows),
+    ];
+    lines.join("\n")
+}

@@ -1,0 +1,139 @@
+//! What all commands that sign requests share: their options, the client, and the submission.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use wulan_client::{Client, ClientOptions, Cluster, Resolution};
+use wulan_types::{Genesis, Operation, PublicKey, ReplicaId};
+
+use crate::files::{GenesisFile, read_key_file, write_json_file};
+use crate::output::{Exit, Printer, format_time};
+use crate::receipts::{RequestResult, Status};
+
+#[derive(Args)]
+#[command(next_help_heading = "Connection")]
+pub struct TerminalArguments {
+    #[command(flatten)]
+    pub genesis: GenesisFile,
+    /// The key that signs: a terminal's, or a bank's admin key for `admin`
+    #[arg(long, env = "WULAN_KEY", value_name = "FILE")]
+    pub key: PathBuf,
+    /// The index of the replica to try first [default: the key's or the account's bank]
+    #[arg(long, env = "WULAN_REPLICA", value_name = "INDEX")]
+    pub replica: Option<ReplicaId>,
+    /// Report "unknown" after this long [default: when the request has expired; 10 for a query]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub timeout: Option<Duration>,
+}
+
+fn parse_seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+#[derive(Args)]
+pub struct SubmissionArguments {
+    /// Write the receipt to this new file
+    #[arg(long, value_name = "FILE")]
+    pub receipt: Option<PathBuf>,
+    #[command(flatten)]
+    pub terminal: TerminalArguments,
+}
+
+/// A client with the genesis and the key that it was made from.
+pub struct Terminal {
+    pub client: Client,
+    pub genesis: Arc<Genesis>,
+    pub public_key: PublicKey,
+}
+
+impl TerminalArguments {
+    /// Creates the client. `likely_bank` chooses the replica if the genesis does not list the key.
+    pub fn create_terminal(&self, likely_bank: Option<ReplicaId>) -> Result<Terminal> {
+        let genesis = Arc::new(self.genesis.read_genesis()?);
+        let signer = read_key_file(&self.key)?;
+        let public_key = signer.get_public_key();
+        let key_bank = genesis.members.iter().position(|member| {
+            member.admin_key == public_key || member.terminals.contains(&public_key)
+        });
+        for bank in self.replica.into_iter().chain(likely_bank) {
+            check_bank(&genesis, bank)?;
+        }
+        let replica = self.replica.or(key_bank.map(|bank| bank as ReplicaId)).or(likely_bank);
+        let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
+        let cluster = Cluster::new(genesis.clone())?;
+        let client = Client::new(cluster, signer, replica.unwrap_or(0), options);
+        Ok(Terminal { client, genesis, public_key })
+    }
+}
+
+pub fn check_bank(genesis: &Genesis, bank: ReplicaId) -> Result<()> {
+    let bank_count = genesis.members.len();
+    ensure!(
+        usize::from(bank) < bank_count,
+        "bank {bank} does not exist, expected an index below {bank_count}"
+    );
+    Ok(())
+}
+
+impl SubmissionArguments {
+    /// Signs and submits one request, and prints its result. It fails only before it has sent anything.
+    pub async fn submit_operation(
+        &self,
+        terminal: &Terminal,
+        operation: Operation,
+        remittance: &[u8],
+        printer: Printer,
+    ) -> Result<Exit> {
+        self.check_receipt_path()?;
+        let is_read = matches!(operation, Operation::Balance { .. });
+        let request = terminal.client.sign_request(operation, remittance)?;
+        let id = request.id;
+        if !is_read {
+            // An interrupted caller needs the id to find out what happened.
+            printer.print_note(&format!("submitting {id}"));
+        }
+        let expires_at = *terminal.genesis.parameters.get_validity_window(id.created_at).end();
+        let advice = format!(
+            "It may execute until {}. Before you sign it again, run:\n  wulan lookup {id}",
+            format_time(expires_at)
+        );
+        let result = match terminal.client.submit_request(request).await {
+            Resolution::Saved(receipt) => RequestResult::from_receipt(*receipt),
+            Resolution::Refused(reason) => RequestResult::from_refusal(Some(id), reason),
+            Resolution::Unknown => RequestResult::new(
+                Status::Unknown,
+                Some(id),
+                "no receipt arrived before the timeout",
+            ),
+        };
+        let is_final = result.receipt.is_some();
+        Ok(self.report_result(&result, if is_final || is_read { "" } else { &advice }, printer))
+    }
+
+    pub fn check_receipt_path(&self) -> Result<()> {
+        if let Some(path) = &self.receipt {
+            ensure!(
+                !path.exists(),
+                "--receipt {} exists, and is never overwritten",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Prints `result` and saves its receipt. A failed write does not change the exit code, which
+    /// tells the caller whether money moved.
+    pub fn report_result(&self, result: &RequestResult, advice: &str, printer: Printer) -> Exit {
+        if let (Some(path), Some(receipt)) = (&self.receipt, &result.receipt)
+            && let Err(error) = write_json_file(path, receipt)
+        {
+            printer.print_note(&format!(
+                "warning: {error:#}; `wulan lookup` fetches the receipt again"
+            ));
+        }
+        result.print_with_advice(advice, printer)
+    }
+}

@@ -1,0 +1,254 @@
+//! `testnet`: a local cluster of `wulan start` processes with funded sample accounts.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::{Child, Command};
+use tokio::time::{Instant, sleep, timeout_at};
+use wulan_node::{
+    Home, NodeConfig, TerminationSignals, create_home, fetch_status, read_genesis_file,
+};
+use wulan_types::{AccountRange, Genesis, MAX_REPLICAS, MIN_REPLICAS, Parameters, Policy};
+
+use crate::files::{create_key_file, write_json_file};
+use crate::output::{Exit, Printer};
+use crate::setup::create_member;
+
+const SAMPLE_ACCOUNTS: AccountRange =
+    AccountRange { first_number: 0, count: 1_000, balance: 100_000_000 };
+/// Below the ports that the kernel gives to outgoing connections, which could take one over
+/// between two runs.
+const PORT_RANGE: std::ops::Range<u16> = 10_000..32_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Args)]
+pub struct TestnetArguments {
+    /// Where the cluster's keys and data are kept
+    #[arg(long)]
+    directory: PathBuf,
+    /// The size of a new cluster [default: 4]
+    #[arg(long, value_name = "COUNT")]
+    replicas: Option<usize>,
+    /// The policy of a new cluster: learned, forest, rotate or fixed:PROTOCOL
+    #[arg(long)]
+    policy: Option<Policy>,
+}
+
+struct ReplicaProcess {
+    child: Child,
+    log_path: PathBuf,
+    operator_address: SocketAddr,
+}
+
+fn get_home_directory(directory: &Path, bank: usize) -> PathBuf {
+    directory.join(format!("bank-{bank}"))
+}
+
+pub async fn run_testnet(arguments: TestnetArguments, printer: Printer) -> Result<Exit> {
+    let directory = std::path::absolute(&arguments.directory)?;
+    let genesis = open_cluster(&directory, &arguments)?;
+    let mut signals = TerminationSignals::install_handlers()?;
+    let mut processes = (0..genesis.members.len())
+        .map(|bank| start_replica(&get_home_directory(&directory, bank)))
+        .collect::<Result<Vec<_>>>()?;
+    let result = tokio::select! {
+        () = signals.wait_for_signal() => Ok(()),
+        result = supervise_replicas(&mut processes, &directory, printer) => result,
+    };
+    stop_replicas(processes).await;
+    result.map(|()| Exit::Success)
+}
+
+fn open_cluster(directory: &Path, arguments: &TestnetArguments) -> Result<Genesis> {
+    let genesis_path = directory.join("genesis.json");
+    if !genesis_path.exists() {
+        let policy = arguments.policy.unwrap_or(Policy::DEFAULT);
+        let genesis =
+            create_cluster(directory, arguments.replicas.unwrap_or(MIN_REPLICAS), policy)?;
+        write_json_file(&genesis_path, &genesis)?;
+    }
+    let genesis = read_genesis_file(&genesis_path)?;
+    let (replica_count, policy) = (genesis.members.len(), genesis.parameters.policy);
+    ensure!(
+        arguments.replicas.is_none_or(|expected| expected == replica_count)
+            && arguments.policy.is_none_or(|expected| expected == policy),
+        "{} holds a cluster with --replicas {replica_count} and --policy {policy}; choose another directory to change them",
+        directory.display()
+    );
+    Ok(genesis)
+}
+
+fn create_cluster(directory: &Path, replica_count: usize, policy: Policy) -> Result<Genesis> {
+    ensure!(
+        (MIN_REPLICAS..=MAX_REPLICAS).contains(&replica_count),
+        "--replicas is {replica_count}, expected {MIN_REPLICAS} to {MAX_REPLICAS}"
+    );
+    let addresses = find_free_addresses(3 * replica_count)?;
+    let (addresses, _) = addresses.as_chunks::<3>();
+    let (mut members, mut homes) = (Vec::new(), Vec::new());
+    for (bank, &[peer, client, operator]) in addresses.iter().enumerate() {
+        let home_directory = get_home_directory(directory, bank);
+        let name = format!("bank-{bank}");
+        let (mut member, secrets) =
+            create_member(&home_directory, name, peer.to_string(), client.to_string())?;
+        member.accounts.push(SAMPLE_ACCOUNTS);
+        member.terminals.push(create_key_file(&home_directory.join("terminal.key"))?);
+        members.push(member);
+        let config = NodeConfig {
+            peer_listen_address: peer,
+            client_listen_address: client,
+            operator_listen_address: operator,
+            thread_count: Some(NodeConfig::default().get_thread_count().div_ceil(replica_count)),
+            ..NodeConfig::default()
+        };
+        homes.push((home_directory, secrets, config));
+    }
+    let parameters = Parameters { policy, ..Parameters::default() };
+    let genesis = Genesis { name: "testnet".into(), parameters, members };
+    for (home_directory, secrets, config) in &homes {
+        create_home(home_directory, &genesis, secrets, config)?;
+    }
+    Ok(genesis)
+}
+
+/// Returns loopback addresses whose ports are free for both TCP and UDP.
+fn find_free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
+    let first_port = rand::random_range(PORT_RANGE);
+    let addresses: Vec<_> = (first_port..PORT_RANGE.end)
+        .chain(PORT_RANGE.start..first_port)
+        .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
+        .filter(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok())
+        .take(count)
+        .collect();
+    ensure!(
+        addresses.len() == count,
+        "fewer than {count} loopback ports in {PORT_RANGE:?} are free"
+    );
+    Ok(addresses)
+}
+
+fn start_replica(home_directory: &Path) -> Result<ReplicaProcess> {
+    let operator_address = Home::read_config(home_directory)?.operator_listen_address;
+    let log_path = home_directory.join("replica.log");
+    let log = File::options().create(true).append(true).open(&log_path)?;
+    let child = Command::new(std::env::current_exe()?)
+        .args(["start", "--home"])
+        .arg(home_directory)
+        .stdout(log.try_clone()?)
+        .stderr(log)
+        .kill_on_drop(true)
+        .spawn()
+        .context("cannot start a replica")?;
+    Ok(ReplicaProcess { child, log_path, operator_address })
+}
+
+impl ReplicaProcess {
+    /// Returns a description of the process's end, if it has ended.
+    fn describe_exit(&mut self) -> Option<String> {
+        let status = self.child.try_wait().ok()??;
+        let log = std::fs::read_to_string(&self.log_path).unwrap_or_default();
+        let last_line = log.lines().last().unwrap_or_default();
+        Some(format!(
+            "a replica ended with {status}; {} ends with: {last_line}",
+            self.log_path.display()
+        ))
+    }
+
+    async fn wait_until_ready(&mut self, deadline: Instant) -> Result<()> {
+        loop {
+            let status = fetch_status(self.operator_address).await;
+            sleep(POLL_INTERVAL).await;
+            if let Some(description) = self.describe_exit() {
+                bail!(description);
+            } else if status.is_ok_and(|status| status.replica.is_ready) {
+                return Ok(());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "a replica is not ready after {START_TIMEOUT:?}; see {}",
+                self.log_path.display()
+            );
+        }
+    }
+}
+
+/// Prints the instructions once the cluster is ready. The others keep running when one replica
+/// ends, so that a user can kill it to see what happens.
+async fn supervise_replicas(
+    processes: &mut Vec<ReplicaProcess>,
+    directory: &Path,
+    printer: Printer,
+) -> Result<()> {
+    let deadline = Instant::now() + START_TIMEOUT;
+    for process in processes.iter_mut() {
+        process.wait_until_ready(deadline).await?;
+    }
+    print_instructions(processes, directory, printer);
+    while !processes.is_empty() {
+        sleep(10 * POLL_INTERVAL).await;
+        processes.retain_mut(|process| {
+            process.describe_exit().inspect(|description| printer.print_note(description)).is_none()
+        });
+    }
+    bail!("every replica has ended")
+}
+
+fn print_instructions(processes: &[ReplicaProcess], directory: &Path, printer: Printer) {
+    let program = std::env::args().next().unwrap_or_else(|| "wulan".into());
+    let home_directory = get_home_directory(directory, 0);
+    let (genesis_path, key_path) =
+        (directory.join("genesis.json"), home_directory.join("terminal.key"));
+    let addresses: Vec<_> = processes.iter().map(|process| process.operator_address).collect();
+    let quote_path =
+        |path: &Path| format!("'{}'", path.display().to_string().replace('\'', r"'\''"));
+    let text = format!(
+        "{replica_count} replicas are ready. Each bank B has accounts B-0 to B-{last_number}, which started with {balance} each.
+Dashboard: http://{dashboard}/
+
+Try this in another shell:
+
+  export WULAN_GENESIS={genesis}
+  export WULAN_KEY={key}
+  export WULAN_HOME={home}
+  {program} transfer --from 0-1 --to 1-1 --amount 1250 --receipt receipt.json
+  {program} verify-receipt receipt.json
+  {program} balance 0-1
+  {program} statement 0-1
+  {program} status
+  {program} audit
+
+Press Ctrl-C to stop. The same command reopens the cluster.",
+        replica_count = processes.len(),
+        last_number = SAMPLE_ACCOUNTS.count - 1,
+        balance = SAMPLE_ACCOUNTS.balance,
+        dashboard = addresses[0],
+        genesis = quote_path(&genesis_path),
+        key = quote_path(&key_path),
+        home = quote_path(&home_directory),
+    );
+    let value = serde_json::json!({
+        "genesis": genesis_path.to_string_lossy(),
+        "key": key_path.to_string_lossy(),
+        "operator_addresses": addresses,
+        "process_ids": processes.iter().map(|process| process.child.id()).collect::<Vec<_>>(),
+    });
+    printer.print_result(&value, &text);
+}
+
+/// Sends SIGTERM. Dropping a process that is still running after the timeout kills it.
+async fn stop_replicas(mut processes: Vec<ReplicaProcess>) {
+    for pid in processes.iter().filter_map(|process| Pid::from_raw(process.child.id()? as i32)) {
+        let _ = kill_process(pid, Signal::TERM);
+    }
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    for process in &mut processes {
+        let _ = timeout_at(deadline, process.child.wait()).await;
+    }
+}

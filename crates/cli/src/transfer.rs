@@ -1,0 +1,54 @@
+//! `transfer` and `balance`: the ordered requests of a terminal.
+
+use anyhow::{Context, Result};
+use clap::Args;
+use wulan_types::{AccountId, Operation};
+
+use crate::output::{Exit, Printer};
+use crate::terminal::SubmissionArguments;
+
+#[derive(Args)]
+pub struct TransferArguments {
+    /// The account to debit, such as 7-1042
+    #[arg(long, value_name = "ACCOUNT")]
+    from: AccountId,
+    /// The account to credit
+    #[arg(long, value_name = "ACCOUNT")]
+    to: AccountId,
+    /// A whole number of minor units, such as cents
+    #[arg(long, value_parser = parse_amount)]
+    amount: u64,
+    /// Text that travels with the payment
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    remittance: String,
+    #[command(flatten)]
+    submission: SubmissionArguments,
+}
+
+#[derive(Args)]
+pub struct BalanceArguments {
+    /// An account of the key's bank, such as 7-1042
+    account: AccountId,
+    #[command(flatten)]
+    submission: SubmissionArguments,
+}
+
+/// Accepts digits only, because "12.50" or "1,000" could mean several amounts.
+pub fn parse_amount(text: &str) -> Result<u64> {
+    text.parse().ok().with_context(|| {
+        format!("expected a whole number of minor units up to {}, such as 1250 for 12.50", u64::MAX)
+    })
+}
+
+pub async fn run_transfer(arguments: TransferArguments, printer: Printer) -> Result<Exit> {
+    let TransferArguments { from, to, amount, remittance, submission } = arguments;
+    let terminal = submission.terminal.create_terminal(Some(from.bank))?;
+    let operation = Operation::Transfer { from, to, amount };
+    submission.submit_operation(&terminal, operation, remittance.as_bytes(), printer).await
+}
+
+pub async fn run_balance(arguments: BalanceArguments, printer: Printer) -> Result<Exit> {
+    let BalanceArguments { account, submission } = arguments;
+    let terminal = submission.terminal.create_terminal(Some(account.bank))?;
+    submission.submit_operation(&terminal, Operation::Balance { account }, &[], printer).await
+}

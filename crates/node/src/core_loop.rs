@@ -1,0 +1,162 @@
+//! The core thread. Each turn handles the queued events, polls the replica once, and hands its
+//! actions to other threads in groups.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossbeam_channel::Sender;
+use tokio::sync::mpsc;
+use wulan_replica::{Action, Core, Event, PeerMessage, Urgency};
+use wulan_storage::Log;
+use wulan_types::{Micros, Recipients};
+
+use crate::activity::Counters;
+use crate::clock::{Clock, get_unix_time};
+use crate::inbox::{Backlog, Inbox};
+use crate::pacing::{CpuPressure, Pacer};
+use crate::peers::Peers;
+use crate::status::StatusSource;
+use crate::terminals::Reply;
+use crate::verifier::{Verifier, Work};
+use crate::workers::{JobQueues, Recorder};
+
+/// The time after which a turn moves on from one peer, so that a flood delays others little.
+const PEER_TIME_SLICE: Micros = 300;
+/// The same for all terminals together.
+const TERMINAL_TIME_SLICE: Micros = 1_500;
+const MAX_LOG_QUEUE_BYTES: u64 = 768 * 1024 * 1024;
+const LOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The receivers of the core's actions.
+pub(crate) struct Outputs {
+    pub peers: Peers,
+    pub encoder: Sender<(Recipients, PeerMessage)>,
+    pub log: Log,
+    pub verifier: Arc<Verifier>,
+    pub replies: mpsc::Sender<Vec<Reply>>,
+    pub jobs: JobQueues,
+    pub recorder: Recorder,
+    pub counters: Arc<Counters>,
+}
+
+impl Outputs {
+    fn dispatch_actions(&self, actions: Vec<Action>) {
+        let (mut records, mut works, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+        let mut messages = Vec::new();
+        for action in actions {
+            match action {
+                Action::Send { to, message } if matches!(message.get_urgency(), Urgency::Bulk) => {
+                    self.count_drop(self.encoder.try_send((to, message)).is_err());
+                }
+                Action::Send { to, message } => {
+                    messages.push(self.peers.encode_message(&to, &message))
+                }
+                Action::Append(record) => records.push(record),
+                Action::VerifyBatch(batch) => works.push(Work::Batch(batch)),
+                Action::VerifyForward { from, requests } => {
+                    works.push(Work::Forward { from, requests });
+                }
+                Action::Reply { connection, message } => {
+                    replies.push(Reply::Message { connection, message });
+                }
+                Action::Receipts { block, recipients } => {
+                    replies.push(Reply::Receipts { block, recipients });
+                }
+                Action::Certified(certified) => {
+                    self.recorder.record_block(certified.block.clone(), get_unix_time());
+                }
+                Action::Run(job) => self.jobs.submit_job(job),
+            }
+        }
+        if !messages.is_empty() {
+            self.peers.network.send(messages);
+        }
+        if !records.is_empty() {
+            self.log.append(records);
+        }
+        if !works.is_empty() {
+            self.verifier.submit_member_work(&mut works);
+        }
+        if !replies.is_empty() {
+            self.count_drop(self.replies.try_send(replies).is_err());
+        }
+    }
+
+    /// Peers and terminals repeat what stays unanswered, so a full queue may drop an output.
+    fn count_drop(&self, is_dropped: bool) {
+        if is_dropped {
+            self.counters.dropped_outputs.inc();
+        }
+    }
+}
+
+pub(crate) struct CoreLoop {
+    pub core: Box<dyn Core>,
+    pub inbox: Arc<Inbox>,
+    pub outputs: Outputs,
+    pub pressure: Arc<CpuPressure>,
+    pub status: Arc<StatusSource>,
+    pub clock: Clock,
+}
+
+impl CoreLoop {
+    /// Runs until the inbox is closed, then syncs the log and the history file.
+    pub fn run_turns(mut self) {
+        let mut backlog = Backlog::default();
+        let mut pacer = Pacer::default();
+        let mut deadline = 0;
+        while self.inbox.take_events(&mut backlog, self.clock.get_remaining(deadline)) {
+            let started_at = self.clock.get_time();
+            let next_start = pacer.start_turn(started_at, self.pressure.get_turn_interval());
+            self.run_turn(&mut backlog);
+            deadline = self.core.get_deadline();
+            self.outputs.counters.core_turns.inc();
+            self.outputs.counters.core_busy_us.inc_by(self.clock.get_time() - started_at);
+            // Producers do not wake a sleeping thread, so this pause groups their events.
+            std::thread::sleep(self.clock.get_remaining(next_start));
+        }
+        self.outputs.peers.network.shut_down();
+        self.outputs.log.shut_down();
+        self.outputs.recorder.shut_down();
+    }
+
+    fn run_turn(&mut self, backlog: &mut Backlog) {
+        let mut event_count = backlog.completions.len() as u64;
+        let mut cpu_permille = None;
+        let mut now = self.clock.get_time();
+        for event in backlog.completions.drain(..) {
+            if let Event::Environment(environment) = &event {
+                cpu_permille = Some(environment.cpu_permille);
+            }
+            self.core.handle_event(now, event);
+        }
+        now = self.clock.get_time();
+        let terminal_index = backlog.sources.len() - 1;
+        for (index, events) in backlog.sources.iter_mut().enumerate() {
+            let is_terminal_queue = index == terminal_index;
+            let slice_end =
+                now + if is_terminal_queue { TERMINAL_TIME_SLICE } else { PEER_TIME_SLICE };
+            while now < slice_end
+                && let Some(event) = events.pop_front()
+            {
+                self.core.handle_event(now, event);
+                now = self.clock.get_time();
+                event_count += 1;
+            }
+        }
+        self.outputs.dispatch_actions(self.core.poll(now));
+        self.outputs.counters.core_events.inc_by(event_count);
+        if let Some(cpu_permille) = cpu_permille {
+            self.status.publish_status(self.core.get_status(now), cpu_permille, now);
+            self.wait_for_log();
+        }
+    }
+
+    /// Bounds the log's queue when the disk is slower than the cluster. Meanwhile the peers'
+    /// queues overflow, and the replica catches up later.
+    fn wait_for_log(&self) {
+        while self.status.storage.get_statistics().queued_bytes > MAX_LOG_QUEUE_BYTES {
+            std::thread::sleep(LOG_POLL_INTERVAL);
+        }
+    }
+}

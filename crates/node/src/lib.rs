@@ -1,0 +1,41 @@
+//! Runs a replica: threads, timers, signature verification, the client port and operator HTTP.
+//!
+//! | Thread | Work |
+//! |---|---|
+//! | `core` | The replica's state machine. It neither decodes, hashes payloads nor blocks on I/O. |
+//! | network threads | Links to peers. They decode and hash what they receive. |
+//! | `verify`, `verify-new`, `verify-suspect` | Signatures of batches and requests, in groups |
+//! | `client` | TLS connections of terminals, receipts, HTTP |
+//! | `job`, `job-long`, `encode` | Reads of history, snapshots, large messages |
+//! | `sampler`, `recorder` | Measurements for the core; metrics and the history file |
+
+mod activity;
+mod clock;
+mod config;
+mod core_loop;
+pub mod history;
+mod home;
+mod inbox;
+mod operator;
+mod pacing;
+mod peers;
+mod process;
+mod run;
+mod sampler;
+mod status;
+mod terminals;
+#[cfg(test)]
+mod tests;
+mod verifier;
+mod workers;
+
+pub use clock::get_unix_time;
+pub use config::{LogFormat, NodeConfig};
+pub use home::{
+    Home, ReplicaSecrets, create_home, create_home_with_config_text, read_genesis_file,
+    read_private_file, write_new_file,
+};
+pub use process::{TerminationSignals, raise_file_limit};
+pub use run::run_node;
+pub use status::{MemberHealth, NodeStatus, fetch_status};
+pub use terminals::{ClientPortConfig, Gateway};

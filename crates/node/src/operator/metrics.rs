@@ -1,0 +1,139 @@
+//! Prometheus metrics. `docs/operations.md` lists them.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use wulan_replica::{MemberStatus, Standing};
+use wulan_types::{Micros, ProtocolKind, SECOND};
+
+use crate::activity::{Activity, Label};
+use crate::{MemberHealth, NodeStatus};
+
+/// Returns the OpenMetrics text. `status` is `None` during recovery.
+pub(super) fn encode_metrics(status: Option<&NodeStatus>, activity: &Activity) -> String {
+    let mut registry = Registry::with_prefix("wulan");
+    let is_ready = status.is_some_and(|status| status.replica.is_ready && !status.is_disk_full);
+    registry.register("ready", "Whether /ready succeeds", ConstGauge::new(i64::from(is_ready)));
+    register_activity(&mut registry, activity);
+    if let Some(status) = status {
+        register_status(&mut registry, status);
+        register_members(&mut registry, status);
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("a string accepts every write");
+    text
+}
+
+fn convert_to_seconds(duration: Micros) -> f64 {
+    duration as f64 / SECOND as f64
+}
+
+fn register_activity(registry: &mut Registry, activity: &Activity) {
+    let counters = &activity.counters;
+    for (name, help, counter) in [
+        ("executed_requests", "Entries in certified blocks", &counters.executed_requests),
+        ("protocol_switches", "Decisions that changed the protocol", &counters.protocol_switches),
+        ("terminal_messages", "Requests and queries received", &counters.terminal_messages),
+        ("evicted_connections", "Connections closed at the limit", &counters.evicted_connections),
+        (
+            "verified_signatures",
+            "Signatures that the pools verified",
+            &counters.verified_signatures,
+        ),
+        ("signature_groups", "Groups that the pools verified", &counters.signature_groups),
+        ("core_turns", "Turns of the core thread", &counters.core_turns),
+        ("core_events", "Events that the core thread handled", &counters.core_events),
+        ("dropped_peer_messages", "Messages over a peer's limit", &counters.dropped_peer_messages),
+        ("malformed_peer_messages", "Undecodable messages", &counters.malformed_peer_messages),
+        ("dropped_outputs", "Outputs dropped at a full queue", &counters.dropped_outputs),
+    ] {
+        registry.register(name, help, counter.clone());
+    }
+    let busy_seconds = ConstCounter::new(convert_to_seconds(counters.core_busy_us.get()));
+    registry.register(
+        "core_busy_seconds",
+        "Time that the core thread spent in turns",
+        busy_seconds,
+    );
+    registry.register("refusals", "Refusals sent to terminals", counters.refusals.clone());
+    registry.register(
+        "receipt_latency_seconds",
+        "Time from a request's creation, by its terminal's clock, to its receipt",
+        activity.receipt_latency.clone(),
+    );
+}
+
+fn register_status(registry: &mut Registry, status: &NodeStatus) {
+    let replica = &status.replica;
+    let is_voting = replica.standing == Standing::Voting;
+    for (name, help, value) in [
+        ("voting", "Whether the replica votes", f64::from(is_voting)),
+        ("epoch", "The current epoch", replica.epoch as f64),
+        ("leader", "The index of the current leader", f64::from(replica.leader)),
+        ("executed_height", "The newest executed block", replica.executed_height as f64),
+        ("certified_height", "The newest certified block", replica.certified_height as f64),
+        ("snapshot_height", "The newest certified snapshot", replica.snapshot_height as f64),
+        ("ledger_time_seconds", "Ledger time", convert_to_seconds(replica.ledger_time)),
+        ("stall_seconds", "Time since the newest block", convert_to_seconds(status.stall_us)),
+        ("fault_margin", "f minus the members that are not healthy", status.fault_margin as f64),
+        ("pending_requests", "Requests that await a receipt", replica.pending_request_count as f64),
+        ("connections", "Open connections of terminals", status.connection_count as f64),
+        ("cpu_ratio", "Utilisation of the machine", f64::from(status.cpu_permille) / 1e3),
+        ("sync_seconds", "Recent duration of a log sync", convert_to_seconds(status.sync_us)),
+        ("stored_bytes", "Size of the stored history", status.stored_bytes as f64),
+        ("disk_full", "Whether a full disk refuses work", f64::from(status.is_disk_full)),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in [
+        ("view_changes", "Leaders replaced after a timeout", replica.view_change_count),
+        ("rollbacks", "Speculative executions undone", replica.rollback_count),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    let protocols =
+        ProtocolKind::ALL.map(|protocol| (protocol, f64::from(protocol == replica.protocol)));
+    registry.register(
+        "protocol",
+        "1 for the current protocol",
+        create_family("protocol", protocols),
+    );
+}
+
+fn register_members(registry: &mut Registry, status: &NodeStatus) {
+    let mut register_gauge = |name, help, get_value: &dyn Fn(&MemberStatus) -> f64| {
+        let values = status.replica.members.iter().map(get_value).enumerate();
+        registry.register(name, help, create_family("member", values));
+    };
+    register_gauge("member_lag_blocks", "Blocks behind this replica", &|member| {
+        status.replica.certified_height.saturating_sub(member.certified_height) as f64
+    });
+    register_gauge("member_round_trip_seconds", "Round trip of the link", &|member| {
+        convert_to_seconds(member.link.round_trip_us)
+    });
+    register_gauge("member_loss_ratio", "Packet loss of the link", &|member| {
+        f64::from(member.link.loss_ppm) / 1e6
+    });
+    register_gauge("member_offences", "Proven equivocations", &|member| {
+        f64::from(member.offence_count)
+    });
+    let health =
+        status.member_health.iter().map(|&health| f64::from(health == MemberHealth::Healthy));
+    let family = create_family("member", health.enumerate());
+    registry.register("member_healthy", "0 if silent, lagging or proven to lie", family);
+}
+
+fn create_family(
+    label: &'static str,
+    values: impl IntoIterator<Item = (impl ToString, f64)>,
+) -> Family<Label, Gauge<f64, AtomicU64>> {
+    let family = Family::<Label, Gauge<f64, AtomicU64>>::default();
+    for (key, value) in values {
+        family.get_or_create(&[(label, key.to_string())]).set(value);
+    }
+    family
+}

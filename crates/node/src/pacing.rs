@@ -1,0 +1,54 @@
+//! Trades a little latency for fewer wakeups and larger signature groups as the CPU fills up.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use wulan_types::Micros;
+
+/// The utilisation, in permille, over which the settings move from their idle to their busy values.
+const PRESSURE_RANGE: (u64, u64) = (500, 900);
+const TURN_INTERVAL_RANGE: (Micros, Micros) = (250, 2_000);
+const GROUP_SIZE_RANGE: (u64, u64) = (256, 1_024);
+
+/// The machine's CPU utilisation, and the settings that follow from it.
+#[derive(Default)]
+pub(crate) struct CpuPressure {
+    cpu_permille: AtomicU64,
+}
+
+impl CpuPressure {
+    pub fn set_utilisation(&self, cpu_permille: u16) {
+        self.cpu_permille.store(cpu_permille.into(), Ordering::Relaxed);
+    }
+
+    /// Returns the least time between the starts of two turns of a thread that is woken often.
+    pub fn get_turn_interval(&self) -> Micros {
+        self.interpolate_range(TURN_INTERVAL_RANGE)
+    }
+
+    /// Returns the most signatures that one worker verifies together.
+    pub fn get_group_size(&self) -> usize {
+        self.interpolate_range(GROUP_SIZE_RANGE) as usize
+    }
+
+    fn interpolate_range(&self, (idle_value, busy_value): (u64, u64)) -> u64 {
+        let (low, high) = PRESSURE_RANGE;
+        let pressure = self.cpu_permille.load(Ordering::Relaxed).clamp(low, high) - low;
+        idle_value + (busy_value - idle_value) * pressure / (high - low)
+    }
+}
+
+/// Spaces the turns of one thread. Sparse work is never delayed.
+#[derive(Default)]
+pub(crate) struct Pacer {
+    previous_start: Micros,
+}
+
+impl Pacer {
+    /// Records a turn that starts at `now`, and returns the earliest start of the next one.
+    pub fn start_turn(&mut self, now: Micros, interval: Micros) -> Micros {
+        // After an isolated turn, a pause would only add a wakeup that finds no work.
+        let is_dense = now - self.previous_start < 2 * interval;
+        self.previous_start = now;
+        if is_dense { now + interval } else { now }
+    }
+}

@@ -1,0 +1,122 @@
+//! Connects the links to the core: encoding on the way out, decoding on the way in.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use wulan_network::{Network, NetworkConfig, Outgoing, Peer, Priority, Receiver};
+use wulan_replica::{Event, PeerMessage, Urgency};
+use wulan_types::{Keyring, LinkMeasurement, Member, Recipients, ReplicaId, encode, encode_into};
+
+use crate::Home;
+use crate::activity::Counters;
+use crate::inbox::Inbox;
+
+/// Runs on the network's threads, which thereby do all decoding and hashing of payloads.
+struct Decoder {
+    inbox: Arc<Inbox>,
+    counters: Arc<Counters>,
+}
+
+impl Decoder {
+    fn push_event(&self, peer: ReplicaId, event: Event, byte_count: usize) {
+        if !self.inbox.push_peer_event(peer, event, byte_count) {
+            self.counters.dropped_peer_messages.inc();
+        }
+    }
+}
+
+impl Receiver for Decoder {
+    fn handle_message(&self, from: ReplicaId, frame: Bytes) {
+        let byte_count = frame.len();
+        match PeerMessage::decode(frame) {
+            Ok(message) => self.push_event(from, Event::Peer { from, message }, byte_count),
+            Err(error) => {
+                self.counters.malformed_peer_messages.inc();
+                tracing::debug!(from, %error, "dropped a peer's message");
+            }
+        }
+    }
+
+    fn handle_connected(&self, peer: ReplicaId) {
+        self.push_event(peer, Event::Connected(peer), 0);
+    }
+}
+
+/// The links to all other replicas.
+#[derive(Clone)]
+pub(crate) struct Peers {
+    pub network: Network,
+    keyring: Keyring,
+}
+
+impl Peers {
+    pub fn start_network(
+        home: &Home,
+        keyring: Keyring,
+        inbox: Arc<Inbox>,
+        counters: Arc<Counters>,
+    ) -> Result<Self> {
+        let listen_address = home.config.peer_listen_address;
+        let create_peer = |member: &Member| Peer {
+            address: resolve_address(member, listen_address),
+            transport_key: member.transport_key.0,
+        };
+        let config = NetworkConfig {
+            own_index: home.replica_id,
+            cluster_id: keyring.committee.cluster_id.0,
+            transport_secret: home.secrets.transport_seed,
+            listen_address,
+            peers: home.genesis.members.iter().map(create_peer).collect(),
+            options: home.config.network.clone(),
+        };
+        Ok(Self {
+            network: Network::start(config, Arc::new(Decoder { inbox, counters }))?,
+            keyring,
+        })
+    }
+
+    /// Encodes `message` once for all its recipients.
+    pub fn encode_message(&self, recipients: &Recipients, message: &PeerMessage) -> Outgoing {
+        let (priority, bytes) = match message.get_urgency() {
+            Urgency::Control => (Priority::Control, encode(message)),
+            Urgency::Batch => (Priority::Batch, encode_exactly(message)),
+            Urgency::Bulk => (Priority::Bulk, encode_exactly(message)),
+        };
+        Outgoing { recipients: recipients.list_ids(&self.keyring), priority, message: bytes.into() }
+    }
+
+    pub fn get_measurements(&self) -> Vec<LinkMeasurement> {
+        let links = self.keyring.committee.get_ids().zip(self.network.get_link_statistics());
+        links
+            .map(|(peer, link)| LinkMeasurement {
+                is_connected: link.connected || peer == self.keyring.own_id,
+                round_trip_us: link.round_trip_us,
+                loss_ppm: link.loss_ppm,
+            })
+            .collect()
+    }
+}
+
+/// Sizes the buffer first, so that a large payload is copied once.
+fn encode_exactly(message: &PeerMessage) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(borsh::object_length(message).unwrap_or(0));
+    encode_into(&mut bytes, message);
+    bytes
+}
+
+/// One bank's broken DNS must not keep the others from starting. Its address becomes port 0,
+/// which the network does not dial.
+fn resolve_address(member: &Member, listen_address: SocketAddr) -> SocketAddr {
+    let addresses = member.peer_address.to_socket_addrs().into_iter().flatten();
+    let address = addresses.min_by_key(|address| address.is_ipv4() != listen_address.is_ipv4());
+    address.unwrap_or_else(|| {
+        tracing::error!(
+            member = member.name,
+            peer_address = member.peer_address,
+            "cannot resolve peer_address; restart this replica once it resolves"
+        );
+        SocketAddr::new(listen_address.ip(), 0)
+    })
+}

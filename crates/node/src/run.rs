@@ -1,0 +1,242 @@
+//! Starts a node's parts, connects them, and stops them on a signal.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
+use wulan_replica::{Core, Event, Replica, Setup};
+use wulan_storage::{Log, Storage};
+use wulan_types::{Digest, Keyring};
+
+use crate::activity::Activity;
+use crate::clock::Clock;
+use crate::core_loop::{CoreLoop, Outputs};
+use crate::history::HistoryWriter;
+use crate::inbox::Inbox;
+use crate::operator::serve_operator_port;
+use crate::pacing::CpuPressure;
+use crate::peers::Peers;
+use crate::process::{install_panic_hook, spawn_thread, start_logging, stop_process};
+use crate::sampler::{ConditionsWatcher, Sampler};
+use crate::status::StatusSource;
+use crate::terminals::{Reply, bind_listener, serve_client_port};
+use crate::verifier::Verifier;
+use crate::workers::{JobQueues, Recorder, start_encoder};
+use crate::{Gateway, Home, TerminationSignals, raise_file_limit};
+
+/// File descriptors kept for storage, links and HTTP.
+const RESERVED_FILE_COUNT: u64 = 768;
+/// Each element holds the replies of one turn.
+const REPLY_QUEUE_LENGTH: usize = 1_024;
+
+/// Runs the replica of `home_directory` until SIGTERM or SIGINT. `wrap` turns the recovered
+/// replica into the state machine to drive.
+///
+/// The node takes over the process: a panic or a failed write ends it with exit code 1, and the
+/// caller should exit after this returns.
+pub fn run_node(home_directory: &Path, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Result<()> {
+    let home = Home::open(home_directory)?;
+    ensure!(
+        home.data_directory.is_dir(),
+        "data directory {} does not exist; mount its volume, or run `wulan init` to start with an empty one",
+        home.data_directory.display()
+    );
+    start_logging(home.config.log_format);
+    install_panic_hook();
+    let keyring = home.create_keyring();
+    let file_limit = raise_file_limit();
+    let cluster_id = keyring.committee.cluster_id;
+    let recovery = Storage::open(&home.data_directory, cluster_id, home.config.storage.clone())
+        .with_context(|| format!("cannot open {}", home.data_directory.display()))?;
+    let node = Node::new(home, keyring, recovery.get_store(), file_limit)?;
+    let _runtime_guard = node.runtime.enter();
+    let replies = node.start_servers()?;
+    let (replica, log) = node.recover_replica(recovery)?;
+    // Until here a signal ends the process at once, which recovery tolerates.
+    let mut signals = TerminationSignals::install_handlers()?;
+    let core_loop = node.start_workers(wrap(replica), log, replies)?;
+    let core_thread = spawn_thread("core", move || core_loop.run_turns())?;
+    node.runtime.block_on(signals.wait_for_signal());
+    node.inbox.close_queues();
+    core_thread.join().expect("a panic ends the process");
+    tracing::info!("stopped");
+    Ok(())
+}
+
+/// The parts that several threads share.
+struct Node {
+    home: Home,
+    keyring: Keyring,
+    runtime: Runtime,
+    clock: Clock,
+    inbox: Arc<Inbox>,
+    pressure: Arc<CpuPressure>,
+    activity: Arc<Activity>,
+    verifier: Arc<Verifier>,
+    gateway: Arc<Gateway>,
+    storage: Arc<Storage>,
+    status: Arc<StatusSource>,
+}
+
+impl Node {
+    fn new(home: Home, keyring: Keyring, storage: Arc<Storage>, file_limit: u64) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads((home.config.get_thread_count() / 2).clamp(2, 6))
+            .thread_name("client")
+            .enable_all()
+            .build()?;
+        let clock = Clock::new();
+        let committee = keyring.committee.clone();
+        let cluster_id = committee.cluster_id;
+        let inbox = Arc::new(Inbox::new(committee.get_size()));
+        let pressure = Arc::<CpuPressure>::default();
+        let activity = Activity::new();
+        let counters = activity.counters.clone();
+        let verifier = Verifier::new(committee, inbox.clone(), pressure.clone(), counters, clock);
+        let spare_file_count = file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 4);
+        let max_connections =
+            home.config.client_port.max_connections.min(spare_file_count as usize);
+        let gateway =
+            Gateway::new(max_connections, cluster_id, verifier.clone(), activity.clone(), clock);
+        let status = Arc::new(StatusSource {
+            publication: None.into(),
+            genesis: home.genesis.clone(),
+            cluster_id,
+            gateway: gateway.clone(),
+            storage: storage.clone(),
+            clock,
+        });
+        tracing::info!(
+            replica = home.replica_id,
+            %cluster_id,
+            peer_address = %home.config.peer_listen_address,
+            client_address = %home.config.client_listen_address,
+            operator_address = %home.config.operator_listen_address,
+            max_connections,
+            "starting"
+        );
+        Ok(Self {
+            home,
+            keyring,
+            runtime,
+            clock,
+            inbox,
+            pressure,
+            activity,
+            verifier,
+            gateway,
+            storage,
+            status,
+        })
+    }
+
+    /// Starts the operator port, which answers during recovery, and the delivery of replies.
+    fn start_servers(&self) -> Result<mpsc::Sender<Vec<Reply>>> {
+        let address = self.home.config.operator_listen_address;
+        let listener = bind_listener(address)
+            .with_context(|| format!("cannot listen on operator_listen_address {address}"))?;
+        tokio::spawn(serve_operator_port(listener, self.status.clone(), self.activity.clone()));
+        let (sender, mut receiver) = mpsc::channel::<Vec<Reply>>(REPLY_QUEUE_LENGTH);
+        let gateway = self.gateway.clone();
+        tokio::spawn(async move {
+            while let Some(replies) = receiver.recv().await {
+                replies.into_iter().for_each(|reply| gateway.deliver_reply(reply));
+            }
+        });
+        Ok(sender)
+    }
+
+    /// Opens the client port. Before recovery has ended, a refused connection makes terminals
+    /// fail over sooner than silence would.
+    fn start_client_port(&self) -> Result<()> {
+        let config = &self.home.config;
+        let address = config.client_listen_address;
+        let listener = bind_listener(address)
+            .with_context(|| format!("cannot listen on client_listen_address {address}"))?;
+        let tls_config =
+            wulan_network::tls::create_server_config(&self.home.secrets.transport_seed)?;
+        let acceptor = Arc::new(tls_config).into();
+        let limits = config.client_port.clone();
+        tokio::spawn(serve_client_port(listener, acceptor, self.gateway.clone(), limits));
+        Ok(())
+    }
+
+    fn recover_replica(&self, mut disk: wulan_storage::Recovery) -> Result<(Replica, Log)> {
+        let setup = Setup {
+            genesis: self.home.genesis.clone(),
+            keyring: self.keyring.clone(),
+            config: self.home.config.replica.clone(),
+            nonce: Digest(rand::random()),
+        };
+        let mut recovery = wulan_replica::Recovery::new(setup, disk.get_snapshot(), &*self.storage);
+        let summary = disk
+            .replay_records(&mut |record| recovery.replay_record(record))
+            .context("cannot replay the log")?;
+        let inbox = self.inbox.clone();
+        let log = disk.start_log(Box::new(move |result| match result {
+            Ok(record_count) => inbox.push_completions([Event::Synced { record_count }]),
+            Err(error) => stop_process("a sync of the log failed", error),
+        }))?;
+        let now = self.clock.get_time();
+        tracing::info!(duration_ms = now / 1_000, is_damaged = summary.is_damaged, "recovered");
+        Ok((recovery.finish(now, summary.is_damaged), log))
+    }
+
+    fn start_workers(
+        &self,
+        core: Box<dyn Core>,
+        log: Log,
+        replies: mpsc::Sender<Vec<Reply>>,
+    ) -> Result<CoreLoop> {
+        let config = &self.home.config;
+        let counters = self.activity.counters.clone();
+        let peers = Peers::start_network(
+            &self.home,
+            self.keyring.clone(),
+            self.inbox.clone(),
+            counters.clone(),
+        )?;
+        if let Some(path) = config.link_conditions_file.clone() {
+            let mut watcher = ConditionsWatcher::new(path, peers.clone(), self.gateway.clone());
+            watcher.apply_changes();
+            spawn_thread("conditions", move || watcher.watch_file())?;
+        }
+        let sampler = Sampler {
+            peers: peers.clone(),
+            storage: self.storage.clone(),
+            inbox: self.inbox.clone(),
+            pressure: self.pressure.clone(),
+            activity: self.activity.clone(),
+            clock: self.clock,
+        };
+        // The core handles completions first, so this precedes every other event.
+        sampler.send_environment(0);
+        spawn_thread("sampler", move || sampler.run_samples())?;
+        self.verifier.start_workers((config.get_thread_count() / 2).clamp(2, 8))?;
+        self.start_client_port()?;
+        let open_history = |path: &Path| {
+            HistoryWriter::open(path, config.export_entries)
+                .with_context(|| format!("cannot open history_file {}", path.display()))
+        };
+        let history = config.history_file.as_deref().map(open_history).transpose()?;
+        Ok(CoreLoop {
+            core,
+            inbox: self.inbox.clone(),
+            outputs: Outputs {
+                encoder: start_encoder(peers.clone())?,
+                peers,
+                log,
+                verifier: self.verifier.clone(),
+                replies,
+                jobs: JobQueues::start_threads(&self.storage, &self.inbox)?,
+                recorder: Recorder::start_thread(self.activity.clone(), history)?,
+                counters,
+            },
+            pressure: self.pressure.clone(),
+            status: self.status.clone(),
+            clock: self.clock,
+        })
+    }
+}

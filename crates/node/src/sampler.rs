@@ -1,0 +1,135 @@
+//! Periodic measurements for the core, and the polling of the link conditions file.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use wulan_network::LinkConditions;
+use wulan_replica::Event;
+use wulan_storage::Storage;
+use wulan_types::Environment;
+
+use crate::Gateway;
+use crate::activity::Activity;
+use crate::clock::{Clock, get_unix_time};
+use crate::inbox::Inbox;
+use crate::pacing::CpuPressure;
+use crate::peers::Peers;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// The kernel counts CPU time in ticks of 10 ms, so a reading needs several intervals.
+const SAMPLES_PER_CPU_READING: u64 = 4;
+const CONDITIONS_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The machine's cumulative CPU time, in ticks.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+struct CpuTimes {
+    idle: u64,
+    total: u64,
+}
+
+impl CpuTimes {
+    /// Returns `None` on a system without `/proc/stat`, where utilisation then reads as zero.
+    fn read_current() -> Option<Self> {
+        let line = BufReader::new(File::open("/proc/stat").ok()?).lines().next()?.ok()?;
+        // The fields are user, nice, system, idle, iowait, irq, softirq and steal.
+        let fields = line.split_whitespace().skip(1).take(8).map(|field| field.parse().ok());
+        let ticks: Vec<u64> = fields.collect::<Option<_>>()?;
+        Some(Self { idle: ticks.get(3..5)?.iter().sum(), total: ticks.iter().sum() })
+    }
+
+    fn compute_permille_since(self, previous: Self) -> Option<u16> {
+        let total = self.total.checked_sub(previous.total)?;
+        let busy = total.saturating_sub(self.idle.saturating_sub(previous.idle));
+        (busy * 1_000).checked_div(total).map(|permille| permille as u16)
+    }
+}
+
+pub(crate) struct Sampler {
+    pub peers: Peers,
+    pub storage: Arc<Storage>,
+    pub inbox: Arc<Inbox>,
+    pub pressure: Arc<CpuPressure>,
+    pub activity: Arc<Activity>,
+    pub clock: Clock,
+}
+
+impl Sampler {
+    pub fn send_environment(&self, cpu_permille: u16) {
+        let statistics = self.storage.get_statistics();
+        self.inbox.push_completions([Event::Environment(Environment {
+            links: self.peers.get_measurements(),
+            cpu_permille,
+            sync_us: statistics.sync_us,
+            clock_offset_us: get_unix_time() as i64 - self.clock.get_time() as i64,
+            is_disk_full: statistics.is_disk_full,
+        })]);
+    }
+
+    /// Samples until the process ends.
+    pub fn run_samples(self) {
+        let mut previous_times = CpuTimes::read_current().unwrap_or_default();
+        let mut cpu_permille = 0;
+        for sample_index in 1.. {
+            std::thread::sleep(SAMPLE_INTERVAL);
+            if sample_index % SAMPLES_PER_CPU_READING == 0
+                && let Some(times) = CpuTimes::read_current()
+                && let Some(permille) = times.compute_permille_since(previous_times)
+            {
+                previous_times = times;
+                cpu_permille = (cpu_permille + permille) / 2;
+                self.pressure.set_utilisation(cpu_permille);
+            }
+            self.send_environment(cpu_permille);
+            self.activity.take_sample();
+        }
+    }
+}
+
+/// Applies the link conditions file whenever it is replaced.
+pub(crate) struct ConditionsWatcher {
+    path: PathBuf,
+    peers: Peers,
+    gateway: Arc<Gateway>,
+    /// The inode and the change time of the file that was read last.
+    version: Option<(u64, i64, i64)>,
+}
+
+impl ConditionsWatcher {
+    pub fn new(path: PathBuf, peers: Peers, gateway: Arc<Gateway>) -> Self {
+        Self { path, peers, gateway, version: None }
+    }
+
+    /// A missing or invalid file leaves the conditions as they are.
+    pub fn apply_changes(&mut self) {
+        let Ok(metadata) = fs::metadata(&self.path) else { return };
+        let version = Some((metadata.ino(), metadata.ctime(), metadata.ctime_nsec()));
+        if std::mem::replace(&mut self.version, version) == version {
+            return;
+        }
+        match self.read_conditions() {
+            Ok(conditions) => {
+                self.gateway.set_isolated(conditions.isolated);
+                self.peers.network.set_link_conditions(conditions);
+            }
+            Err(error) => {
+                tracing::warn!(path = %self.path.display(), %error, "ignoring link_conditions_file");
+            }
+        }
+    }
+
+    fn read_conditions(&self) -> anyhow::Result<LinkConditions> {
+        Ok(serde_json::from_slice(&fs::read(&self.path)?)?)
+    }
+
+    /// Polls until the process ends.
+    pub fn watch_file(mut self) {
+        loop {
+            std::thread::sleep(CONDITIONS_INTERVAL);
+            self.apply_changes();
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The state of a running node, as `GET /status` returns it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use wulan_replica::ReplicaStatus;
+use wulan_storage::Storage;
+use wulan_types::{Digest, Genesis, Height, Micros, Policy, SECOND, get_fault_bound};
+
+use crate::Gateway;
+use crate::clock::Clock;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_STATUS_BYTES: usize = 1024 * 1024;
+/// A live peer sends every 50 ms.
+const MAX_SILENCE: Micros = 2 * SECOND;
+/// A few seconds of blocks.
+const MAX_LAG_BLOCKS: Height = 300;
+/// Fails readiness even if the core thread is blocked and publishes nothing.
+const MAX_STALL: Micros = 5 * SECOND;
+
+/// How a member looks from this replica.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberHealth {
+    Healthy,
+    /// The ledger holds evidence that it signed conflicting statements.
+    Equivocated,
+    Silent,
+    Lagging,
+}
+
+/// The replica's own status, and what the node adds to it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NodeStatus {
+    #[serde(flatten)]
+    pub replica: ReplicaStatus,
+    pub version: String,
+    pub cluster_name: String,
+    pub cluster_id: Digest,
+    pub policy: Policy,
+    pub member_names: Vec<String>,
+    pub member_health: Vec<MemberHealth>,
+    /// f minus the members that are not healthy. Below zero the cluster may stall.
+    pub fault_margin: i64,
+    pub uptime_us: Micros,
+    /// The time since the certified height last rose.
+    pub stall_us: Micros,
+    pub connection_count: usize,
+    pub cpu_permille: u16,
+    pub sync_us: Micros,
+    pub stored_bytes: u64,
+    pub is_disk_full: bool,
+}
+
+/// The status that the core thread published last.
+pub(crate) struct Publication {
+    pub replica: ReplicaStatus,
+    pub cpu_permille: u16,
+    pub progressed_at: Micros,
+}
+
+/// Builds [`NodeStatus`] without waiting for the core thread.
+pub(crate) struct StatusSource {
+    pub publication: Mutex<Option<Publication>>,
+    pub genesis: Arc<Genesis>,
+    pub cluster_id: Digest,
+    pub gateway: Arc<Gateway>,
+    pub storage: Arc<Storage>,
+    pub clock: Clock,
+}
+
+impl StatusSource {
+    /// Replaces the publication, and logs the changes that concern an operator.
+    pub fn publish_status(&self, replica: ReplicaStatus, cpu_permille: u16, now: Micros) {
+        let mut publication = self.publication.lock();
+        let mut progressed_at = now;
+        if let Some(previous) = publication.as_ref() {
+            if previous.replica.certified_height == replica.certified_height {
+                progressed_at = previous.progressed_at;
+            }
+            log_changes(&previous.replica, &replica);
+        }
+        *publication = Some(Publication { replica, cpu_permille, progressed_at });
+    }
+
+    /// Returns `None` while the replica replays its log.
+    pub fn get_status(&self) -> Option<NodeStatus> {
+        let (mut replica, cpu_permille, progressed_at) = {
+            let publication = self.publication.lock();
+            let publication = publication.as_ref()?;
+            (publication.replica.clone(), publication.cpu_permille, publication.progressed_at)
+        };
+        let now = self.clock.get_time();
+        let stall_us = now.saturating_sub(progressed_at);
+        replica.is_ready &= stall_us < MAX_STALL;
+        let member_health = assess_members(&replica);
+        let fault_count =
+            member_health.iter().filter(|&&health| health != MemberHealth::Healthy).count();
+        let statistics = self.storage.get_statistics();
+        Some(NodeStatus {
+            version: env!("CARGO_PKG_VERSION").into(),
+            cluster_name: self.genesis.name.clone(),
+            cluster_id: self.cluster_id,
+            policy: self.genesis.parameters.policy,
+            member_names: self.genesis.members.iter().map(|member| member.name.clone()).collect(),
+            fault_margin: get_fault_bound(member_health.len()) as i64 - fault_count as i64,
+            member_health,
+            uptime_us: now,
+            stall_us,
+            connection_count: self.gateway.get_connection_count(),
+            cpu_permille,
+            sync_us: statistics.sync_us,
+            stored_bytes: statistics.stored_bytes,
+            is_disk_full: statistics.is_disk_full,
+            replica,
+        })
+    }
+}
+
+fn log_changes(previous: &ReplicaStatus, current: &ReplicaStatus) {
+    let (height, epoch) = (current.certified_height, current.epoch);
+    if (previous.standing, previous.is_ready) != (current.standing, current.is_ready) {
+        tracing::info!(standing = ?current.standing, is_ready = current.is_ready, height, epoch, "standing changed");
+    }
+    if previous.view_change_count != current.view_change_count {
+        tracing::warn!(epoch, view = current.view, leader = current.leader, "view changed");
+    }
+    for (member, (before, after)) in previous.members.iter().zip(&current.members).enumerate() {
+        if after.offence_count > before.offence_count {
+            tracing::warn!(member, height, "a member signed conflicting statements");
+        }
+    }
+}
+
+fn assess_members(status: &ReplicaStatus) -> Vec<MemberHealth> {
+    let assess_member = |(index, member): (usize, &wulan_replica::MemberStatus)| {
+        if member.offence_count > 0 {
+            MemberHealth::Equivocated
+        } else if index == usize::from(status.replica_id) {
+            MemberHealth::Healthy
+        } else if !member.link.is_connected || member.silence_us > MAX_SILENCE {
+            MemberHealth::Silent
+        } else if status.certified_height.saturating_sub(member.certified_height) > MAX_LAG_BLOCKS {
+            MemberHealth::Lagging
+        } else {
+            MemberHealth::Healthy
+        }
+    };
+    status.members.iter().enumerate().map(assess_member).collect()
+}
+
+/// Reads the status from a node's operator address. Fails after three seconds.
+pub async fn fetch_status(address: SocketAddr) -> Result<NodeStatus> {
+    let exchange = async {
+        let socket = TokioIo::new(TcpStream::connect(address).await?);
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(socket).await?;
+        tokio::spawn(connection);
+        let request = hyper::Request::get("/status").header("host", address.to_string());
+        let response = sender.send_request(request.body(Empty::<Bytes>::new())?).await?;
+        let code = response.status();
+        let body = Limited::new(response.into_body(), MAX_STATUS_BYTES).collect().await;
+        let body = body.map_err(anyhow::Error::from_boxed)?.to_bytes();
+        ensure!(code.is_success(), "{code}: {}", String::from_utf8_lossy(&body).trim_end());
+        Ok(serde_json::from_slice(&body)?)
+    };
+    let result = tokio::time::timeout(FETCH_TIMEOUT, exchange).await;
+    result
+        .unwrap_or_else(|elapsed| Err(elapsed.into()))
+        .with_context(|| format!("cannot read http://{address}/status"))
+}

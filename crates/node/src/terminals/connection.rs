@@ -1,0 +1,202 @@
+//! The TLS client port: one task for each connection.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_rustls::TlsAcceptor;
+use wulan_types::{ClientMessage, Digest, Height, Refusal};
+
+use super::framing::{FrameReader, append_frame};
+use super::{ClientPortConfig, Gateway, Session};
+
+const LISTEN_BACKLOG: u32 = 8_192;
+/// For partly received large messages. Connections without an enrolled key have their own.
+const FRAME_BUDGET_BYTES: usize = 64 * 1024 * 1024;
+/// Replies are encoded and written in chunks of about this size.
+const WRITE_CHUNK_BYTES: usize = 48 * 1024;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Opens a listener that a restarted process can bind again at once.
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Accepts terminals until the runtime stops.
+pub(crate) async fn serve_client_port(
+    listener: TcpListener,
+    acceptor: TlsAcceptor,
+    gateway: Arc<Gateway>,
+    config: ClientPortConfig,
+) {
+    let port = Arc::new(ClientPort::new(gateway, &config));
+    loop {
+        match listener.accept().await {
+            Ok(_) if port.gateway.is_isolated() => {}
+            Ok((socket, address)) => {
+                let (port, acceptor) = (port.clone(), acceptor.clone());
+                tokio::spawn(async move {
+                    if let Err(error) = port.serve_socket(socket, acceptor).await {
+                        tracing::debug!(%address, %error, "closed a terminal's connection");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a terminal's connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+pub(super) struct ClientPort {
+    gateway: Arc<Gateway>,
+    io_timeout: Duration,
+    /// Indexed by whether the connection is authenticated.
+    frame_budgets: [Arc<Semaphore>; 2],
+}
+
+impl ClientPort {
+    pub fn new(gateway: Arc<Gateway>, config: &ClientPortConfig) -> Self {
+        Self {
+            gateway,
+            io_timeout: Duration::from_millis(config.io_timeout_ms),
+            frame_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(FRAME_BUDGET_BYTES))),
+        }
+    }
+
+    async fn serve_socket(&self, socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<()> {
+        let registration = self.gateway.register_connection();
+        let session = &registration.session;
+        socket.set_nodelay(true)?;
+        let handshake = Box::pin(acceptor.accept(socket));
+        let mut stream = Box::new(self.limit_operation(session, handshake).await?);
+        self.serve_stream(&mut stream, session).await
+    }
+
+    /// Runs `operation` until it ends, the timeout passes or the session is closed.
+    async fn limit_operation<T>(
+        &self,
+        session: &Session,
+        operation: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let wait_for_closure = async {
+            while !session.is_closed() {
+                session.wait_for_change().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = timeout(self.io_timeout, operation) => result?,
+            () = wait_for_closure => Err(io::ErrorKind::ConnectionAborted.into()),
+        }
+    }
+
+    /// Exchanges messages until either side ends the connection.
+    pub async fn serve_stream(
+        &self,
+        stream: &mut (impl AsyncBufRead + AsyncWrite + Unpin),
+        session: &Arc<Session>,
+    ) -> io::Result<()> {
+        let mut reader = FrameReader::default();
+        let mut frame_deadline = None;
+        let mut certified_height = None;
+        while !session.is_closed() {
+            let is_last_write = session.has_exceeded_invalid_signatures();
+            // A write may consume a notification, so the state is examined again after it.
+            let has_written = self.write_deliveries(stream, session, &mut certified_height).await?;
+            if is_last_write {
+                return Err(io::Error::other("too many invalid signatures"));
+            } else if has_written {
+                continue;
+            }
+            let mut input = tokio::select! {
+                biased;
+                input = stream.fill_buf(), if session.can_read() => input?,
+                () = session.wait_for_change() => continue,
+                () = wait_for_deadline(frame_deadline) => return Err(io::ErrorKind::TimedOut.into()),
+            };
+            let input_length = input.len();
+            if input_length == 0 {
+                break;
+            }
+            match self.submit_frames(&mut reader, &mut input, session) {
+                Ok(0) if frame_deadline.is_some() => {}
+                Ok(_) => {
+                    frame_deadline =
+                        reader.has_partial_frame().then(|| Instant::now() + self.io_timeout);
+                }
+                Err(reason) => {
+                    session.send_refusal(Digest::default(), reason);
+                    self.write_deliveries(stream, session, &mut certified_height).await?;
+                    return Err(io::Error::other(reason));
+                }
+            }
+            stream.consume(input_length);
+        }
+        Ok(())
+    }
+
+    /// Consumes all of `input`, and returns the number of messages that it completes.
+    fn submit_frames(
+        &self,
+        reader: &mut FrameReader,
+        input: &mut &[u8],
+        session: &Arc<Session>,
+    ) -> Result<usize, Refusal> {
+        let byte_budget = &self.frame_budgets[usize::from(session.is_authenticated())];
+        let mut message_count = 0;
+        while let Some(frame) = reader.read_frame(input, byte_budget)? {
+            let message = ClientMessage::decode(frame).map_err(|_| Refusal::Malformed)?;
+            self.gateway.submit_message(session, message);
+            message_count += 1;
+        }
+        Ok(message_count)
+    }
+
+    /// Writes the queued replies, and returns whether there were any.
+    async fn write_deliveries(
+        &self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        session: &Session,
+        certified_height: &mut Option<Height>,
+    ) -> io::Result<bool> {
+        let deliveries = session.take_deliveries();
+        if deliveries.is_empty() {
+            return Ok(false);
+        }
+        let write_all = async {
+            let mut buffer = Vec::with_capacity(2_048);
+            for delivery in deliveries {
+                if let Some(message) = delivery.create_message(certified_height) {
+                    append_frame(&mut buffer, &message);
+                }
+                if buffer.len() >= WRITE_CHUNK_BYTES {
+                    stream.write_all(&buffer).await?;
+                    buffer.clear();
+                }
+            }
+            stream.write_all(&buffer).await?;
+            stream.flush().await
+        };
+        self.limit_operation(session, write_all).await?;
+        session.release_deliveries();
+        Ok(true)
+    }
+}
+
+async fn wait_for_deadline(deadline: Option<Instant>) {
+    match deadline {
+        Some(deadline) => sleep_until(deadline).await,
+        None => std::future::pending().await,
+    }
+}

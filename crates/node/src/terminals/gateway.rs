@@ -1,0 +1,201 @@
+//! The table of sessions, through which messages enter and replies leave.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+
+use parking_lot::Mutex;
+use wulan_replica::ConnectionId;
+use wulan_types::{CertifiedBlock, ClientMessage, Digest, Refusal, ServerMessage};
+
+use super::session::{Delivery, Session};
+use crate::activity::Activity;
+use crate::clock::Clock;
+use crate::verifier::{Verifier, get_message_digest};
+
+/// The most in-process submissions that await their reply.
+const MAX_LOCAL_SESSIONS: usize = 65_536;
+
+/// Output of the core for terminals.
+pub(crate) enum Reply {
+    Message { connection: ConnectionId, message: ServerMessage },
+    Receipts { block: Arc<CertifiedBlock>, recipients: Vec<(ConnectionId, u32)> },
+}
+
+#[derive(Default)]
+struct SessionTable {
+    connections: HashMap<ConnectionId, Arc<Session>>,
+    /// The connections that have not shown an enrolled key, oldest first.
+    unauthenticated_ids: BTreeSet<ConnectionId>,
+    local_sessions: HashMap<ConnectionId, Arc<Session>>,
+}
+
+impl SessionTable {
+    fn remove_session(&mut self, id: ConnectionId) -> Option<Arc<Session>> {
+        self.unauthenticated_ids.remove(&id);
+        self.connections.remove(&id).or_else(|| self.local_sessions.remove(&id))
+    }
+
+    fn evict_connection(&mut self) {
+        let find_longest_idle = || {
+            let sessions = self.connections.values();
+            sessions.min_by_key(|session| session.served_at.load(Relaxed)).map(|session| session.id)
+        };
+        let id = self.unauthenticated_ids.first().copied().or_else(find_longest_idle);
+        if let Some(session) = id.and_then(|id| self.remove_session(id)) {
+            session.close_connection();
+        }
+    }
+}
+
+/// Submits requests and queries to the running replica.
+pub struct Gateway {
+    table: Mutex<SessionTable>,
+    next_id: AtomicU64,
+    total_outbox_bytes: Arc<AtomicUsize>,
+    is_isolated: AtomicBool,
+    max_connections: usize,
+    cluster_id: Digest,
+    verifier: Arc<Verifier>,
+    activity: Arc<Activity>,
+    clock: Clock,
+}
+
+/// Removes its session from the table when dropped.
+pub(super) struct Registration<'a> {
+    gateway: &'a Gateway,
+    pub session: Arc<Session>,
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        self.gateway.table.lock().remove_session(self.session.id);
+    }
+}
+
+impl Gateway {
+    pub(crate) fn new(
+        max_connections: usize,
+        cluster_id: Digest,
+        verifier: Arc<Verifier>,
+        activity: Arc<Activity>,
+        clock: Clock,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            table: Mutex::default(),
+            next_id: AtomicU64::new(1),
+            total_outbox_bytes: Arc::default(),
+            is_isolated: AtomicBool::new(false),
+            max_connections,
+            cluster_id,
+            verifier,
+            activity,
+            clock,
+        })
+    }
+
+    /// Verifies and submits `message` as if a terminal had sent it, and returns the first reply,
+    /// which is never a `ShortReceipt`.
+    ///
+    /// The reply does not come while the cluster is stalled, so the caller sets a timeout.
+    /// Dropping the future does not withdraw a request.
+    pub async fn exchange_message(&self, message: ClientMessage) -> ServerMessage {
+        let registration = Registration { gateway: self, session: self.create_session() };
+        let session = &registration.session;
+        {
+            let mut table = self.table.lock();
+            if table.local_sessions.len() >= MAX_LOCAL_SESSIONS {
+                let digest = get_message_digest(&message, &self.cluster_id);
+                return ServerMessage::Refusal { digest, reason: Refusal::Busy };
+            }
+            table.local_sessions.insert(session.id, session.clone());
+        }
+        self.submit_message(session, message);
+        loop {
+            session.wait_for_change().await;
+            let mut deliveries = session.take_deliveries().into_iter();
+            if let Some(reply) = deliveries.find_map(|delivery| delivery.create_message(&mut None))
+            {
+                return reply;
+            }
+        }
+    }
+
+    /// Returns the number of open TLS connections.
+    pub fn get_connection_count(&self) -> usize {
+        self.table.lock().connections.len()
+    }
+
+    /// Emulates a partition: while it lasts, messages are dropped in both directions.
+    pub(crate) fn set_isolated(&self, is_isolated: bool) {
+        self.is_isolated.store(is_isolated, Relaxed);
+    }
+
+    pub(super) fn is_isolated(&self) -> bool {
+        self.is_isolated.load(Relaxed)
+    }
+
+    fn create_session(&self) -> Arc<Session> {
+        let id = self.next_id.fetch_add(1, Relaxed);
+        Session::new(id, self.total_outbox_bytes.clone(), self.activity.counters.clone())
+    }
+
+    pub(super) fn register_connection(&self) -> Registration<'_> {
+        let session = self.create_session();
+        let mut table = self.table.lock();
+        if table.connections.len() >= self.max_connections {
+            self.activity.counters.evicted_connections.inc();
+            table.evict_connection();
+        }
+        table.unauthenticated_ids.insert(session.id);
+        table.connections.insert(session.id, session.clone());
+        Registration { gateway: self, session }
+    }
+
+    pub(super) fn submit_message(&self, session: &Arc<Session>, message: ClientMessage) {
+        if !self.is_isolated() {
+            self.activity.counters.terminal_messages.inc();
+            self.verifier.submit_terminal_message(session, message);
+        }
+    }
+
+    /// Hands `reply` to its sessions. It runs inside the runtime, where waking a task needs no
+    /// system call.
+    pub(crate) fn deliver_reply(&self, reply: Reply) {
+        if self.is_isolated() {
+            return;
+        }
+        match reply {
+            Reply::Message { connection, message } => {
+                self.push_deliveries([(connection, Delivery::Message(message))]);
+            }
+            Reply::Receipts { block, recipients } => {
+                self.push_deliveries(recipients.iter().map(|&(connection, index)| {
+                    (connection, Delivery::Receipt { block: block.clone(), index })
+                }));
+                let entries = &block.block.entries;
+                self.activity.record_receipts(
+                    recipients.iter().filter_map(|&(_, index)| entries.get(index as usize)),
+                );
+            }
+        }
+    }
+
+    fn push_deliveries(&self, deliveries: impl IntoIterator<Item = (ConnectionId, Delivery)>) {
+        let now = self.clock.get_time().max(1);
+        let table = &mut *self.table.lock();
+        for (id, delivery) in deliveries {
+            let Some(session) =
+                table.connections.get(&id).or_else(|| table.local_sessions.get(&id))
+            else {
+                continue;
+            };
+            let is_refusal = matches!(delivery, Delivery::Message(ServerMessage::Refusal { .. }));
+            if !is_refusal && session.served_at.swap(now, Relaxed) == 0 {
+                table.unauthenticated_ids.remove(&id);
+            }
+            session.push_delivery(delivery);
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The state of one connection that other threads share.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use wulan_replica::ConnectionId;
+use wulan_types::{CertifiedBlock, Digest, Height, Refusal, ServerMessage};
+
+use crate::activity::Counters;
+
+/// Reading pauses while this many messages await verification, so that one connection cannot
+/// fill the queue. The first value holds until the connection has shown an enrolled key.
+const UNVERIFIED_LIMITS: (u32, u32) = (64, 1_024);
+const MAX_INVALID_SIGNATURES: u32 = 16;
+/// A connection is closed when its unsent replies exceed this.
+const MAX_OUTBOX_BYTES: usize = 32 * 1024 * 1024;
+/// When all unsent replies exceed this, connections above `GUARANTEED_OUTBOX_BYTES` are closed.
+const MAX_TOTAL_OUTBOX_BYTES: usize = 256 * 1024 * 1024;
+const GUARANTEED_OUTBOX_BYTES: usize = 16 * 1024;
+/// A receipt without its certificate, in a block of a few thousand entries.
+const SHORT_RECEIPT_BYTES: usize = 512;
+
+/// A queued reply. The connection's own task builds a receipt from its block.
+pub(crate) enum Delivery {
+    Message(ServerMessage),
+    Receipt { block: Arc<CertifiedBlock>, index: u32 },
+}
+
+impl Delivery {
+    /// Builds the message. `certified_height` is the height of the connection's previous full
+    /// receipt, whose certificate need not be sent again.
+    pub fn create_message(self, certified_height: &mut Option<Height>) -> Option<ServerMessage> {
+        let message = match self {
+            Self::Message(message) => message,
+            Self::Receipt { block, index } => {
+                let height = block.certificate.header.height;
+                if *certified_height == Some(height) {
+                    ServerMessage::ShortReceipt { height, proof: block.create_proof(index)? }
+                } else {
+                    ServerMessage::Receipt(Box::new(block.create_receipt(index)?))
+                }
+            }
+        };
+        if let ServerMessage::Receipt(receipt) = &message {
+            *certified_height = Some(receipt.certificate.header.height);
+        }
+        Some(message)
+    }
+
+    fn estimate_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Message(message) => borsh::object_length(message).unwrap_or(0),
+                Self::Receipt { .. } => SHORT_RECEIPT_BYTES,
+            }
+    }
+}
+
+#[derive(Default)]
+struct Outbox {
+    deliveries: Vec<Delivery>,
+    /// Includes deliveries that have been taken but are not yet written.
+    byte_count: usize,
+    taken_byte_count: usize,
+}
+
+pub(crate) struct Session {
+    pub id: ConnectionId,
+    /// The driver's time of the newest receipt or answer, or zero before the first. Only an
+    /// enrolled key gets either.
+    pub served_at: AtomicU64,
+    outbox: Mutex<Outbox>,
+    change: Notify,
+    unverified_count: AtomicU32,
+    invalid_count: AtomicU32,
+    is_closed: AtomicBool,
+    total_outbox_bytes: Arc<AtomicUsize>,
+    counters: Arc<Counters>,
+}
+
+impl Session {
+    pub fn new(
+        id: ConnectionId,
+        total_outbox_bytes: Arc<AtomicUsize>,
+        counters: Arc<Counters>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            id,
+            served_at: AtomicU64::new(0),
+            outbox: Mutex::default(),
+            change: Notify::new(),
+            unverified_count: AtomicU32::new(0),
+            invalid_count: AtomicU32::new(0),
+            is_closed: AtomicBool::new(false),
+            total_outbox_bytes,
+            counters,
+        })
+    }
+
+    pub fn is_authenticated(&self) -> bool {
+        self.served_at.load(Relaxed) != 0
+    }
+
+    pub fn has_sent_invalid_signature(&self) -> bool {
+        self.invalid_count.load(Relaxed) != 0
+    }
+
+    pub fn has_exceeded_invalid_signatures(&self) -> bool {
+        self.invalid_count.load(Relaxed) >= MAX_INVALID_SIGNATURES
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Relaxed)
+    }
+
+    pub fn close_connection(&self) {
+        self.is_closed.store(true, Relaxed);
+        self.change.notify_one();
+    }
+
+    /// Returns after a new delivery, the end of a reading pause, or closure.
+    pub async fn wait_for_change(&self) {
+        self.change.notified().await;
+    }
+
+    pub fn can_read(&self) -> bool {
+        let (new_limit, authenticated_limit) = UNVERIFIED_LIMITS;
+        let limit = if self.is_authenticated() { authenticated_limit } else { new_limit };
+        self.unverified_count.load(Relaxed) < limit
+    }
+
+    pub fn start_verification(&self) {
+        self.unverified_count.fetch_add(1, Relaxed);
+    }
+
+    pub fn finish_verification(&self, is_valid: bool) {
+        if !is_valid {
+            self.invalid_count.fetch_add(1, Relaxed);
+        }
+        let previous_count = self.unverified_count.fetch_sub(1, Relaxed);
+        if [UNVERIFIED_LIMITS.0, UNVERIFIED_LIMITS.1].contains(&previous_count) {
+            self.change.notify_one();
+        }
+    }
+
+    pub fn send_refusal(&self, digest: Digest, reason: Refusal) {
+        self.push_delivery(Delivery::Message(ServerMessage::Refusal { digest, reason }));
+    }
+
+    /// Queues a reply, or closes the connection if its terminal reads too slowly.
+    pub fn push_delivery(&self, delivery: Delivery) {
+        if let Delivery::Message(ServerMessage::Refusal { reason, .. }) = &delivery {
+            self.counters.count_refusal(*reason);
+        }
+        let byte_count = delivery.estimate_bytes();
+        let mut outbox = self.outbox.lock();
+        let is_port_full = self.total_outbox_bytes.load(Relaxed) > MAX_TOTAL_OUTBOX_BYTES;
+        let limit = if is_port_full { GUARANTEED_OUTBOX_BYTES } else { MAX_OUTBOX_BYTES };
+        if outbox.byte_count > limit {
+            return self.close_connection();
+        }
+        self.total_outbox_bytes.fetch_add(byte_count, Relaxed);
+        outbox.byte_count += byte_count;
+        outbox.deliveries.push(delivery);
+        if outbox.deliveries.len() == 1 {
+            self.change.notify_one();
+        }
+    }
+
+    /// Takes the queued replies. They count against the limits until [`Self::release_deliveries`].
+    pub fn take_deliveries(&self) -> Vec<Delivery> {
+        let mut outbox = self.outbox.lock();
+        outbox.taken_byte_count = outbox.byte_count;
+        std::mem::take(&mut outbox.deliveries)
+    }
+
+    pub fn release_deliveries(&self) {
+        let mut outbox = self.outbox.lock();
+        let byte_count = std::mem::take(&mut outbox.taken_byte_count);
+        outbox.byte_count -= byte_count;
+        self.total_outbox_bytes.fetch_sub(byte_count, Relaxed);
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.total_outbox_bytes.fetch_sub(self.outbox.get_mut().byte_count, Relaxed);
+    }
+}

@@ -1,0 +1,229 @@
+//! The client port, over TLS on loopback.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use wulan_network::tls;
+use wulan_replica::ConnectionId;
+
+use super::*;
+use crate::terminals::{Reply, append_frame, bind_listener, serve_client_port};
+use crate::{ClientPortConfig, Gateway};
+
+const TRANSPORT_SEED: [u8; 32] = [3; 32];
+
+struct Port {
+    fixture: Fixture,
+    gateway: Arc<Gateway>,
+    address: SocketAddr,
+}
+
+struct Connection(tokio_rustls::client::TlsStream<TcpStream>);
+
+impl Port {
+    fn start_port(config: ClientPortConfig) -> Self {
+        let fixture = Fixture::new();
+        fixture.verifier.start_workers(1).unwrap();
+        let gateway = Gateway::new(
+            config.max_connections,
+            fixture.cluster.committee.cluster_id,
+            fixture.verifier.clone(),
+            fixture.activity.clone(),
+            Clock::new(),
+        );
+        let listener = bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let acceptor = Arc::new(tls::create_server_config(&TRANSPORT_SEED).unwrap()).into();
+        tokio::spawn(serve_client_port(listener, acceptor, gateway.clone(), config));
+        Self { fixture, gateway, address }
+    }
+
+    async fn open_connection(&self) -> Connection {
+        let key = tls::derive_transport_key(&TRANSPORT_SEED).unwrap();
+        let connector = TlsConnector::from(Arc::new(tls::create_client_config(&key).unwrap()));
+        let socket = TcpStream::connect(self.address).await.unwrap();
+        Connection(connector.connect(tls::SERVER_NAME.try_into().unwrap(), socket).await.unwrap())
+    }
+
+    fn wait_for_requests(&self, count: usize) -> Vec<(ConnectionId, Request)> {
+        let convert_event = |event| match event {
+            Event::Request { connection, request } => (connection, request),
+            _ => panic!("unexpected event"),
+        };
+        self.fixture.wait_for_events(count).into_iter().map(convert_event).collect()
+    }
+
+    /// Opens a connection, and makes it authenticated by giving it a receipt.
+    async fn open_authenticated_connection(&self) -> (Connection, ConnectionId) {
+        let mut connection = self.open_connection().await;
+        connection.send_requests(&[self.fixture.sign_request(1, 0)]).await;
+        let (id, request) = self.wait_for_requests(1).remove(0);
+        self.send_receipts(id, 1, &[request]);
+        assert!(matches!(connection.read_message().await, Some(ServerMessage::Receipt(_))));
+        (connection, id)
+    }
+
+    fn send_receipts(&self, id: ConnectionId, height: Height, requests: &[Request]) {
+        let recipients = (0..requests.len() as u32).map(|index| (id, index)).collect();
+        self.gateway
+            .deliver_reply(Reply::Receipts { block: create_block(height, requests), recipients });
+    }
+}
+
+fn encode_requests(requests: &[Request]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for request in requests {
+        append_frame(&mut bytes, &ClientMessage::Request(request.clone()));
+    }
+    bytes
+}
+
+impl Connection {
+    async fn send_bytes(&mut self, bytes: &[u8]) {
+        self.0.write_all(bytes).await.unwrap();
+        self.0.flush().await.unwrap();
+    }
+
+    async fn send_requests(&mut self, requests: &[Request]) {
+        self.send_bytes(&encode_requests(requests)).await;
+    }
+
+    /// Returns `None` once the replica has closed the connection.
+    async fn read_message(&mut self) -> Option<ServerMessage> {
+        let read_frame = async {
+            let mut frame = vec![0; self.0.read_u32_le().await.ok()? as usize];
+            self.0.read_exact(&mut frame).await.ok()?;
+            Some(decode(&frame).unwrap())
+        };
+        timeout(TEST_TIMEOUT, read_frame).await.unwrap()
+    }
+
+    async fn expect_refusal(&mut self, digest: Digest, reason: Refusal) {
+        assert_eq!(self.read_message().await, Some(ServerMessage::Refusal { digest, reason }));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn requests_arrive_in_any_fragments_and_receipts_share_their_certificate() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let mut connection = port.open_connection().await;
+    let requests = [0, 100_000, 900].map(|size| port.fixture.sign_request(size as Micros, size));
+    let bytes = encode_requests(&requests);
+    let (head, tail) = bytes.split_at(400);
+    for fragment in head.chunks(3).chain([tail]) {
+        connection.send_bytes(fragment).await;
+    }
+    let (ids, received): (Vec<_>, Vec<_>) = port.wait_for_requests(3).into_iter().unzip();
+    assert_eq!(received, requests);
+
+    for height in [7, 8] {
+        port.send_receipts(ids[0], height, &requests[..2]);
+        let block = create_block(height, &requests[..2]);
+        let full = ServerMessage::Receipt(Box::new(block.create_receipt(0).unwrap()));
+        let short = ServerMessage::ShortReceipt { height, proof: block.create_proof(1).unwrap() };
+        assert_eq!(connection.read_message().await, Some(full));
+        assert_eq!(connection.read_message().await, Some(short));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn invalid_signatures_are_refused_and_then_end_the_connection() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let mut connection = port.open_connection().await;
+    let valid_request = port.fixture.sign_request(99, 0);
+    for index in 0..16 {
+        let forged_request = port.fixture.forge_request(index);
+        let digest = forged_request.digest;
+        connection.send_requests(&[valid_request.clone(), forged_request]).await;
+        connection.expect_refusal(digest, Refusal::InvalidSignature).await;
+    }
+    assert_eq!(connection.read_message().await, None);
+    assert!(port.wait_for_requests(16).iter().all(|(_, request)| *request == valid_request));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_malformed_or_oversized_message_is_refused() {
+    let port = Port::start_port(ClientPortConfig::default());
+    for bytes in [&u32::MAX.to_le_bytes()[..], &[0, 0, 0, 0], &[2, 0, 0, 0, 9, 9]] {
+        let mut connection = port.open_connection().await;
+        connection.send_bytes(bytes).await;
+        connection.expect_refusal(Digest::default(), Refusal::Malformed).await;
+        assert_eq!(connection.read_message().await, None);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unfinished_handshake_or_message_times_out() {
+    let port =
+        Port::start_port(ClientPortConfig { io_timeout_ms: 1_500, ..ClientPortConfig::default() });
+    let (mut idle_connection, id) = port.open_authenticated_connection().await;
+    let mut socket = TcpStream::connect(port.address).await.unwrap();
+    let mut connection = port.open_connection().await;
+    connection.send_bytes(&[100, 0, 0, 0, 0]).await;
+    assert_eq!(connection.read_message().await, None);
+    assert!(timeout(TEST_TIMEOUT, socket.read_u8()).await.unwrap().is_err());
+
+    port.send_receipts(id, 2, &[port.fixture.sign_request(2, 0)]);
+    assert!(idle_connection.read_message().await.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_connections_evict_unauthenticated_ones_first() {
+    let port =
+        Port::start_port(ClientPortConfig { max_connections: 2, ..ClientPortConfig::default() });
+    let (mut authenticated, id) = port.open_authenticated_connection().await;
+    let mut previous = port.open_connection().await;
+    for _ in 0..5 {
+        let next = port.open_connection().await;
+        assert_eq!(previous.read_message().await, None);
+        previous = next;
+    }
+    assert_eq!(port.gateway.get_connection_count(), 2);
+    port.send_receipts(id, 2, &[port.fixture.sign_request(2, 0)]);
+    assert!(authenticated.read_message().await.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_terminal_that_does_not_read_is_disconnected() {
+    let config = ClientPortConfig { io_timeout_ms: 3_600_000, ..ClientPortConfig::default() };
+    let port = Port::start_port(config);
+    let (mut connection, id) = port.open_authenticated_connection().await;
+    let block = create_block(2, &vec![port.fixture.sign_request(2, 0); 1_000]);
+    for _ in 0..200 {
+        let recipients = (0..1_000).map(|index| (id, index)).collect();
+        port.gateway.deliver_reply(Reply::Receipts { block: block.clone(), recipients });
+    }
+    let mut message_count = 0;
+    while connection.read_message().await.is_some() {
+        message_count += 1;
+    }
+    assert!(message_count < 200_000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stalled_core_makes_the_port_answer_busy() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let mut connection = port.open_connection().await;
+    let request = port.fixture.sign_request(1, 100_000);
+    connection.send_requests(&vec![request.clone(); 200]).await;
+    connection.expect_refusal(request.digest, Refusal::Busy).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_in_process_submission_gets_its_reply() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let (gateway, request) = (port.gateway.clone(), port.fixture.sign_request(1, 0));
+    let reply =
+        tokio::spawn(
+            async move { gateway.exchange_message(ClientMessage::Request(request)).await },
+        );
+    let (id, request) = port.wait_for_requests(1).remove(0);
+    port.send_receipts(id, 1, std::slice::from_ref(&request));
+    let ServerMessage::Receipt(receipt) = reply.await.unwrap() else {
+        panic!("expected a receipt")
+    };
+    assert_eq!(receipt.proof.entry.request_digest, request.digest);
+}

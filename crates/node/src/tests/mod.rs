@@ -1,0 +1,104 @@
+//! Tests of the driver's parts. They play the core by reading the inbox.
+
+mod client_port;
+mod files;
+mod queues;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use wulan_replica::Event;
+use wulan_types::testing::TestCluster;
+use wulan_types::*;
+
+use crate::activity::Activity;
+use crate::clock::Clock;
+use crate::inbox::{Backlog, Inbox};
+use crate::verifier::Verifier;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A verifier whose workers are not yet started, and its inbox.
+struct Fixture {
+    cluster: TestCluster,
+    inbox: Arc<Inbox>,
+    activity: Arc<Activity>,
+    verifier: Arc<Verifier>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let cluster = TestCluster::new(4);
+        let (inbox, activity) = (Arc::new(Inbox::new(4)), Activity::new());
+        let verifier = Verifier::new(
+            cluster.committee.clone(),
+            inbox.clone(),
+            Arc::default(),
+            activity.counters.clone(),
+            Clock::new(),
+        );
+        Self { cluster, inbox, activity, verifier }
+    }
+
+    fn sign_request(&self, created_at: Micros, remittance_bytes: usize) -> Request {
+        let signer = self.cluster.create_signer("terminal", 0, 0);
+        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let cluster_id = &self.cluster.committee.cluster_id;
+        Request::sign(&*signer, cluster_id, created_at, operation, &vec![7; remittance_bytes])
+            .unwrap()
+    }
+
+    fn forge_request(&self, created_at: Micros) -> Request {
+        let mut bytes = self.sign_request(created_at, 0).get_bytes().to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        Request::decode(bytes.into()).unwrap()
+    }
+
+    /// Blocks until at least `count` events have arrived, and returns all.
+    fn wait_for_events(&self, count: usize) -> Vec<Event> {
+        let deadline = Instant::now() + TEST_TIMEOUT;
+        let (mut backlog, mut events) = (Backlog::default(), VecDeque::new());
+        while events.len() < count {
+            assert!(Instant::now() < deadline, "{} of {count} events arrived", events.len());
+            self.inbox.take_events(&mut backlog, Duration::from_millis(100));
+            events.append(&mut backlog.completions);
+            backlog.sources.iter_mut().for_each(|source| events.append(source));
+        }
+        events.into()
+    }
+}
+
+fn create_block(height: Height, requests: &[Request]) -> Arc<CertifiedBlock> {
+    let create_entry = |request: &Request| Entry {
+        id: request.id,
+        request_digest: request.digest,
+        operation: request.operation.clone(),
+        outcome: Outcome::Balance(height),
+    };
+    let entries: Vec<_> = requests.iter().map(create_entry).collect();
+    let header = BlockHeader {
+        height,
+        epoch: 0,
+        slot: height,
+        protocol: ProtocolKind::Pbft,
+        parent: Digest::default(),
+        cut_digest: Digest::default(),
+        ledger_time: 0,
+        entry_count: entries.len() as u32,
+        entries_root: MerkleTree::new(&entries).get_root(),
+        summary_digest: Digest::default(),
+        decision_digest: None,
+        ends_epoch: false,
+    };
+    let certificate = BlockCertificate { header: header.clone(), signatures: Vec::new() };
+    let block = Block {
+        header,
+        cut: Cut::default(),
+        batches: Vec::new(),
+        entries,
+        net_positions: vec![1, -1],
+        decision: None,
+    };
+    Arc::new(CertifiedBlock::new(Arc::new(block), certificate))
+}

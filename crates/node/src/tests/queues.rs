@@ -1,0 +1,90 @@
+//! The inbox, the signature pools and pacing.
+
+use super::*;
+use crate::pacing::Pacer;
+use crate::verifier::Work;
+
+fn create_batch(fixture: &Fixture, lane: ReplicaId, requests: Vec<Request>) -> Arc<Batch> {
+    let keyring = fixture.cluster.create_keyring(lane);
+    Arc::new(Batch::sign(&keyring, Tip::default(), 0, Vec::new(), requests))
+}
+
+#[test]
+fn a_flooding_peer_fills_only_its_own_queue() {
+    let inbox = Inbox::new(4);
+    let push_megabyte = |peer| inbox.push_peer_event(peer, Event::Connected(peer), 1 << 20);
+    assert_eq!((0..1_000).filter(|_| push_megabyte(1)).count(), 32);
+    assert!(push_megabyte(2));
+
+    let mut backlog = Backlog::default();
+    inbox.take_events(&mut backlog, Duration::ZERO);
+    assert_eq!(backlog.sources.iter().map(VecDeque::len).collect::<Vec<_>>(), [0, 32, 1, 0, 0]);
+
+    // The core takes no more of a peer's events until it has handled the previous ones.
+    assert_eq!((0..1_000).filter(|_| push_megabyte(1)).count(), 32);
+    inbox.take_events(&mut backlog, Duration::ZERO);
+    assert_eq!(backlog.sources[1].len(), 32);
+    assert!(!push_megabyte(1));
+}
+
+#[test]
+fn closing_the_inbox_wakes_the_core() {
+    let inbox = Inbox::new(4);
+    std::thread::scope(|scope| {
+        let core = scope.spawn(|| inbox.take_events(&mut Backlog::default(), TEST_TIMEOUT));
+        inbox.close_queues();
+        assert!(!core.join().unwrap());
+    });
+}
+
+#[test]
+fn an_invalid_signature_fails_only_its_own_work() {
+    let fixture = Fixture::new();
+    let valid_requests = vec![fixture.sign_request(1, 10), fixture.sign_request(2, 10)];
+    let mixed_requests = vec![fixture.sign_request(3, 10), fixture.forge_request(4)];
+    fixture.verifier.submit_member_work(&mut vec![
+        Work::Batch(create_batch(&fixture, 0, valid_requests.clone())),
+        Work::Batch(create_batch(&fixture, 1, mixed_requests.clone())),
+        Work::Forward { from: 2, requests: valid_requests },
+        Work::Forward { from: 3, requests: mixed_requests },
+    ]);
+    fixture.verifier.start_workers(2).unwrap();
+    let get_verdict = |event| match event {
+        Event::BatchVerified { id, is_valid } => (id.lane, is_valid),
+        Event::ForwardVerified { from, requests } => (from, !requests.is_empty()),
+        _ => panic!("unexpected event"),
+    };
+    let verdicts: Vec<_> = fixture.wait_for_events(4).into_iter().map(get_verdict).collect();
+    assert_eq!(verdicts, [(0, true), (1, false), (2, true), (3, false)]);
+    assert_eq!(fixture.activity.counters.signature_groups.get(), 1);
+
+    // The offender's next batch no longer shares a group with that of a correct member.
+    let mut works = [0, 1].map(|lane| Work::Batch(create_batch(&fixture, lane, Vec::new()))).into();
+    fixture.verifier.submit_member_work(&mut works);
+    fixture.wait_for_events(2);
+    assert_eq!(fixture.activity.counters.signature_groups.get(), 3);
+}
+
+#[test]
+fn concurrent_workers_lose_no_work() {
+    let fixture = Fixture::new();
+    fixture.verifier.start_workers(4).unwrap();
+    let requests: Vec<_> = (0..300).map(|index| fixture.sign_request(index, 0)).collect();
+    for round in 0..300 {
+        let work_count = 1 + round % 7;
+        for index in 0..work_count {
+            let requests = requests[..(round * 37 + index * 101) % 300].to_vec();
+            fixture.verifier.submit_member_work(&mut vec![Work::Forward { from: 1, requests }]);
+        }
+        assert_eq!(fixture.wait_for_events(work_count).len(), work_count);
+    }
+}
+
+#[test]
+fn only_dense_turns_are_paced() {
+    let mut pacer = Pacer::default();
+    assert_eq!(pacer.start_turn(10_000, 250), 10_000);
+    assert_eq!(pacer.start_turn(10_100, 250), 10_350);
+    assert_eq!(pacer.start_turn(10_400, 250), 10_650);
+    assert_eq!(pacer.start_turn(20_000, 250), 20_000);
+}

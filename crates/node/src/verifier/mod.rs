@@ -1,0 +1,270 @@
+//! Verifies the signatures of batches, forwards and terminals' messages together.
+//!
+//! One invalid signature makes its whole group several times as expensive. So senders that are
+//! unknown, or that have sent an invalid signature, get their own threads and cannot slow the rest.
+
+mod pool;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use wulan_replica::Event;
+use wulan_types::{
+    Batch, ClientMessage, Committee, Digest, Micros, Refusal, ReplicaId, Request, SECOND,
+    SignatureCheck,
+};
+
+use self::pool::Pool;
+use crate::activity::Counters;
+use crate::clock::Clock;
+use crate::inbox::{Inbox, MESSAGE_OVERHEAD_BYTES};
+use crate::pacing::{CpuPressure, Pacer};
+use crate::process::spawn_thread;
+use crate::terminals::Session;
+
+/// How long a member's work stays apart after it has sent an invalid signature.
+const SUSPICION_DURATION: Micros = 60 * SECOND;
+
+/// Something whose signatures are not yet verified.
+pub(crate) enum Work {
+    Batch(Arc<Batch>),
+    Forward { from: ReplicaId, requests: Vec<Request> },
+    Terminal { session: Arc<Session>, message: ClientMessage },
+}
+
+impl Work {
+    fn get_signature_count(&self) -> usize {
+        match self {
+            Self::Batch(batch) => batch.requests.len() + 1,
+            Self::Forward { requests, .. } => requests.len(),
+            Self::Terminal { .. } => 1,
+        }
+    }
+
+    /// The mempool bounds the work of members, so only that of terminals counts here.
+    fn get_terminal_bytes(&self) -> usize {
+        match self {
+            Self::Terminal { message: ClientMessage::Request(request), .. } => {
+                request.get_bytes().len() + MESSAGE_OVERHEAD_BYTES
+            }
+            Self::Terminal { .. } => MESSAGE_OVERHEAD_BYTES,
+            Self::Batch(_) | Self::Forward { .. } => 0,
+        }
+    }
+
+    fn get_member(&self) -> Option<ReplicaId> {
+        match self {
+            Self::Batch(batch) => Some(batch.id.lane),
+            Self::Forward { from, .. } => Some(*from),
+            Self::Terminal { .. } => None,
+        }
+    }
+
+    /// Appends the signatures. Returns false if the work is invalid whatever they yield.
+    fn add_checks(&self, committee: &Committee, checks: &mut Vec<SignatureCheck>) -> bool {
+        let cluster_id = &committee.cluster_id;
+        match self {
+            Self::Batch(batch) => batch.add_checks(committee, checks),
+            Self::Forward { requests, .. } => {
+                requests.iter().all(|request| request.add_checks(cluster_id, checks))
+            }
+            Self::Terminal { message: ClientMessage::Request(request), .. } => {
+                request.add_checks(cluster_id, checks)
+            }
+            Self::Terminal { message: ClientMessage::Query(query), .. } => {
+                checks.push(query.create_check(cluster_id));
+                true
+            }
+        }
+    }
+}
+
+/// Returns the digest that a refusal of `message` names.
+pub(crate) fn get_message_digest(message: &ClientMessage, cluster_id: &Digest) -> Digest {
+    match message {
+        ClientMessage::Request(request) => request.digest,
+        ClientMessage::Query(query) => query.create_check(cluster_id).digest,
+    }
+}
+
+/// Returns whether each element of `group` is valid. Valid input costs one batch verification.
+fn verify_group(committee: &Committee, group: &[Work]) -> Vec<bool> {
+    let mut checks = Vec::with_capacity(group.iter().map(Work::get_signature_count).sum());
+    let add_work = |work: &Work| {
+        let start = checks.len();
+        let is_plausible = work.add_checks(committee, &mut checks);
+        if !is_plausible {
+            checks.truncate(start);
+        }
+        is_plausible.then_some(start..checks.len())
+    };
+    let ranges: Vec<Option<Range<usize>>> = group.iter().map(add_work).collect();
+    let is_group_valid = committee.scheme.verify_all(&checks);
+    let verify_range = |range: Range<usize>| {
+        is_group_valid || (group.len() > 1 && committee.scheme.verify_all(&checks[range]))
+    };
+    ranges.into_iter().map(|range| range.is_some_and(verify_range)).collect()
+}
+
+/// The signature threads and their queues.
+pub(crate) struct Verifier {
+    trusted_pool: Pool,
+    /// For connections that have not yet shown an enrolled key.
+    new_pool: Pool,
+    suspect_pool: Pool,
+    suspected_until: Vec<AtomicU64>,
+    committee: Arc<Committee>,
+    inbox: Arc<Inbox>,
+    pressure: Arc<CpuPressure>,
+    counters: Arc<Counters>,
+    clock: Clock,
+}
+
+impl Verifier {
+    pub fn new(
+        committee: Arc<Committee>,
+        inbox: Arc<Inbox>,
+        pressure: Arc<CpuPressure>,
+        counters: Arc<Counters>,
+        clock: Clock,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            trusted_pool: Pool::new(pressure.clone()),
+            new_pool: Pool::new(pressure.clone()),
+            suspect_pool: Pool::new(pressure.clone()),
+            suspected_until: committee.get_ids().map(|_| AtomicU64::new(0)).collect(),
+            committee,
+            inbox,
+            pressure,
+            counters,
+            clock,
+        })
+    }
+
+    /// Starts `worker_count` threads for trusted work, and one for each other pool.
+    pub fn start_workers(self: &Arc<Self>, worker_count: usize) -> io::Result<()> {
+        let start_worker = |name, select_pool: fn(&Self) -> &Pool| {
+            let verifier = self.clone();
+            spawn_thread(name, move || verifier.run_worker(select_pool(&verifier))).map(drop)
+        };
+        start_worker("verify-new", |verifier| &verifier.new_pool)?;
+        start_worker("verify-suspect", |verifier| &verifier.suspect_pool)?;
+        (0..worker_count)
+            .try_for_each(|_| start_worker("verify", |verifier| &verifier.trusted_pool))
+    }
+
+    /// Queues the batches and forwards of one turn of the core, and empties `works`.
+    pub fn submit_member_work(&self, works: &mut Vec<Work>) {
+        let now = self.clock.get_time();
+        let is_suspect = |work: &mut Work| {
+            self.get_suspicion(work).is_some_and(|until| until.load(Ordering::Relaxed) > now)
+        };
+        let mut suspect_works = works.extract_if(.., is_suspect).collect();
+        self.suspect_pool.push_member_work(&mut suspect_works);
+        self.trusted_pool.push_member_work(works);
+    }
+
+    /// Queues a terminal's message, or refuses it as busy.
+    pub fn submit_terminal_message(&self, session: &Arc<Session>, message: ClientMessage) {
+        let pool = match (session.has_sent_invalid_signature(), session.is_authenticated()) {
+            (true, _) => &self.suspect_pool,
+            (false, true) => &self.trusted_pool,
+            (false, false) => &self.new_pool,
+        };
+        session.start_verification();
+        let refused = pool.push_terminal_work(Work::Terminal { session: session.clone(), message });
+        if let Some(Work::Terminal { message, .. }) = refused {
+            session.finish_verification(true);
+            let digest = get_message_digest(&message, &self.committee.cluster_id);
+            session.send_refusal(digest, Refusal::Busy);
+        }
+    }
+
+    fn get_suspicion(&self, work: &Work) -> Option<&AtomicU64> {
+        self.suspected_until.get(usize::from(work.get_member()?))
+    }
+
+    fn run_worker(&self, pool: &Pool) {
+        let mut pacer = Pacer::default();
+        let mut group = Vec::new();
+        let mut next_start = 0;
+        pool.register_worker();
+        loop {
+            pool.take_group(&mut group, self.clock.get_remaining(next_start));
+            next_start = pacer.start_turn(self.clock.get_time(), self.pressure.get_turn_interval());
+            self.process_group(&mut group);
+        }
+    }
+
+    /// Verifies and empties `group`, and hands the results to the core.
+    fn process_group(&self, group: &mut Vec<Work>) {
+        let signature_count: usize = group.iter().map(Work::get_signature_count).sum();
+        self.counters.verified_signatures.inc_by(signature_count as u64);
+        self.counters.signature_groups.inc();
+        let verdicts = verify_group(&self.committee, group);
+        let mut results = GroupResults::default();
+        for (work, is_valid) in group.drain(..).zip(verdicts) {
+            if !is_valid && let Some(until) = self.get_suspicion(&work) {
+                until.store(self.clock.get_time() + SUSPICION_DURATION, Ordering::Relaxed);
+            }
+            results.add_result(&self.committee, work, is_valid);
+        }
+        results.deliver_events(&self.inbox);
+    }
+}
+
+#[derive(Default)]
+struct GroupResults {
+    completions: Vec<Event>,
+    terminal_events: Vec<Event>,
+    /// The session and the digest of each element of `terminal_events`.
+    senders: Vec<(Arc<Session>, Digest)>,
+    terminal_bytes: usize,
+}
+
+impl GroupResults {
+    fn add_result(&mut self, committee: &Committee, work: Work, is_valid: bool) {
+        self.terminal_bytes += work.get_terminal_bytes();
+        match work {
+            Work::Batch(batch) => {
+                self.completions.push(Event::BatchVerified { id: batch.id, is_valid });
+            }
+            // A correct member forwards only what it has verified, so one invalid request
+            // discredits the whole message.
+            Work::Forward { from, requests } => {
+                let requests = if is_valid { requests } else { Vec::new() };
+                self.completions.push(Event::ForwardVerified { from, requests });
+            }
+            Work::Terminal { session, message } => {
+                let digest = get_message_digest(&message, &committee.cluster_id);
+                session.finish_verification(is_valid);
+                if !is_valid {
+                    return session.send_refusal(digest, Refusal::InvalidSignature);
+                }
+                let connection = session.id;
+                self.terminal_events.push(match message {
+                    ClientMessage::Request(request) => Event::Request { connection, request },
+                    ClientMessage::Query(signed) => {
+                        Event::Query { connection, digest, query: signed.query }
+                    }
+                });
+                self.senders.push((session, digest));
+            }
+        }
+    }
+
+    fn deliver_events(self, inbox: &Inbox) {
+        if !self.completions.is_empty() {
+            inbox.push_completions(self.completions);
+        }
+        if !self.terminal_events.is_empty()
+            && inbox.push_terminal_events(self.terminal_events, self.terminal_bytes).is_err()
+        {
+            for (session, digest) in self.senders {
+                session.send_refusal(digest, Refusal::Busy);
+            }
+        }
+    }
+}

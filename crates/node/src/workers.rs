@@ -1,0 +1,108 @@
+//! Threads that take slow work from the core: jobs, large messages, and the record of blocks.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
+use wulan_replica::{Event, Job, PeerMessage};
+use wulan_storage::Storage;
+use wulan_types::{Block, Micros, Recipients};
+
+use crate::activity::Activity;
+use crate::history::HistoryWriter;
+use crate::inbox::Inbox;
+use crate::peers::Peers;
+use crate::process::{spawn_thread, stop_process};
+
+const SHORT_JOB_THREADS: usize = 3;
+/// A bulk message has a few megabytes at most.
+const ENCODER_QUEUE_LENGTH: usize = 64;
+const RECORDER_QUEUE_LENGTH: usize = 1_024;
+
+/// Runs the core's jobs. The core bounds how many it has outstanding.
+pub(crate) struct JobQueues {
+    short_jobs: Sender<Job>,
+    long_jobs: Sender<Job>,
+}
+
+impl JobQueues {
+    pub fn start_threads(storage: &Arc<Storage>, inbox: &Arc<Inbox>) -> io::Result<Self> {
+        let start_queue = |name, thread_count| {
+            let (sender, receiver) = unbounded();
+            for _ in 0..thread_count {
+                let (receiver, storage, inbox) = (receiver.clone(), storage.clone(), inbox.clone());
+                spawn_thread(name, move || run_jobs(&receiver, &storage, &inbox))?;
+            }
+            io::Result::Ok(sender)
+        };
+        Ok(Self {
+            short_jobs: start_queue("job", SHORT_JOB_THREADS)?,
+            long_jobs: start_queue("job-long", 1)?,
+        })
+    }
+
+    pub fn submit_job(&self, job: Job) {
+        let queue = if job.is_long() { &self.long_jobs } else { &self.short_jobs };
+        queue.send(job).expect("job threads outlive their queue");
+    }
+}
+
+fn run_jobs(jobs: &Receiver<Job>, storage: &Storage, inbox: &Inbox) {
+    for job in jobs {
+        match job.run(storage) {
+            Ok(result) => inbox.push_completions([Event::JobFinished(result)]),
+            // The log may already be shut down, and the next start repeats the job.
+            Err(_) if inbox.is_closed() => return,
+            Err(error) => stop_process("a write to the store failed", error),
+        }
+    }
+}
+
+/// Starts the thread that encodes and sends bulk messages.
+pub(crate) fn start_encoder(peers: Peers) -> io::Result<Sender<(Recipients, PeerMessage)>> {
+    let (sender, receiver) = bounded(ENCODER_QUEUE_LENGTH);
+    spawn_thread("encode", move || {
+        for (recipients, message) in receiver {
+            peers.network.send(vec![peers.encode_message(&recipients, &message)]);
+        }
+    })?;
+    Ok(sender)
+}
+
+/// Feeds certified blocks to the metrics and the history file.
+pub(crate) struct Recorder {
+    blocks: Sender<(Arc<Block>, Micros)>,
+    thread: JoinHandle<()>,
+}
+
+impl Recorder {
+    pub fn start_thread(
+        activity: Arc<Activity>,
+        mut history: Option<HistoryWriter>,
+    ) -> io::Result<Self> {
+        let (blocks, receiver) = bounded::<(Arc<Block>, Micros)>(RECORDER_QUEUE_LENGTH);
+        let thread = spawn_thread("recorder", move || {
+            for (block, certified_at) in receiver {
+                activity.record_block(&block, certified_at);
+                if let Some(history) = &mut history
+                    && let Err(error) = history.append_block(&block, certified_at)
+                {
+                    stop_process("a write to history_file failed", error);
+                }
+            }
+        })?;
+        Ok(Self { blocks, thread })
+    }
+
+    /// Blocks while the queue is full, because a gap would invalidate the history file.
+    pub fn record_block(&self, block: Arc<Block>, certified_at: Micros) {
+        self.blocks.send((block, certified_at)).expect("the recorder outlives its queue");
+    }
+
+    /// Returns once every queued block is written.
+    pub fn shut_down(self) {
+        drop(self.blocks);
+        self.thread.join().expect("a panic ends the process");
+    }
+}
