@@ -63,6 +63,8 @@ impl Storage {
             TryLockError::Error(error) => error.into(),
         })?;
         let manifest = Manifest::load_or_create(&root, cluster_id)?;
+        // A process crash may have come between the manifest's rename and its sync.
+        sync_path(&root)?;
         let storage = Arc::new(Storage::new(root, config, manifest.clone(), lock_file)?);
         storage.delete_pruned_segments(manifest.first_segment)?;
         let snapshot = storage.select_snapshot()?;

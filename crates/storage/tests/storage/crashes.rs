@@ -1,0 +1,185 @@
+//! Writers that are killed or run out of space. They are this test binary, started again.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use tempfile::tempdir;
+use wulan_storage::StorageConfig;
+use wulan_types::{Height, Record, Store};
+
+use crate::chain::Chain;
+use crate::harness::{
+    Harness, copy_directory, create_config, find_files, read_heights, recover_directory, wait_until,
+};
+
+const DIRECTORY_VARIABLE: &str = "WULAN_TEST_DIRECTORY";
+
+fn create_writer_config(directory: &Path) -> StorageConfig {
+    StorageConfig {
+        retention_bytes: Some(128 * 1024),
+        archive_directory: Some(directory.join("archive")),
+        ..create_config(32 * 1024)
+    }
+}
+
+/// Appends blocks and prints each synced height, until the log fails.
+#[test]
+#[ignore = "the child process of the other tests in this module"]
+fn run_writer() {
+    let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from) else { return };
+    let chain = Chain::new(100);
+    let mut harness = Harness::open(&directory, &create_writer_config(&directory));
+    for height in harness.store.get_statistics().indexed_height + 1.. {
+        if let Err(error) = harness.try_append_and_sync(chain.create_records(height..=height)) {
+            return println!("\nfailed {error}");
+        }
+        println!("\nsynced {height}");
+        if height % 20 == 0 {
+            harness.commit_snapshot(height - 10);
+        }
+    }
+}
+
+fn start_writer(
+    directory: &Path,
+    shell_prefix: &str,
+) -> (Child, impl Iterator<Item = String> + use<>) {
+    let mut child = Command::new("sh")
+        .args([
+            "-c",
+            &format!(
+                "{shell_prefix} exec \"$0\" crashes::run_writer --exact --ignored --nocapture"
+            ),
+        ])
+        .arg(std::env::current_exe().unwrap())
+        .env(DIRECTORY_VARIABLE, directory)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+    (child, lines)
+}
+
+fn parse_height(line: &str) -> Option<Height> {
+    line.strip_prefix("synced ")?.parse().ok()
+}
+
+/// Asserts that recovery yields every record of the heights after the snapshot, up to `synced_height`.
+fn assert_nothing_lost(directory: &Path, synced_height: Height) {
+    let recovered = recover_directory(directory);
+    assert!(!recovered.is_damaged);
+    let expected =
+        Chain::new(100).create_records(recovered.snapshot_height.unwrap_or(0) + 1..=synced_height);
+    assert!(expected.iter().all(|record| recovered.records.contains(record)));
+    let heights = read_heights(directory, Some(&directory.join("archive")));
+    assert_eq!(heights[..synced_height as usize], Vec::from_iter(1..=synced_height));
+}
+
+#[test]
+fn a_killed_writer_loses_nothing_during_rollover_snapshots_archiving_and_pruning() {
+    let directory = tempdir().unwrap();
+    fs::create_dir(directory.path().join("archive")).unwrap();
+    let mut synced_height = 0;
+    for round in 0..30 {
+        let (mut child, lines) = start_writer(directory.path(), "");
+        let mut heights = lines.filter_map(|line| parse_height(&line));
+        // Odd rounds end inside a snapshot commit.
+        let is_last = |height: &Height| {
+            *height > synced_height + 20 && (round % 2 == 0 || height.is_multiple_of(20))
+        };
+        let killed_height = heights.find(is_last).unwrap();
+        std::thread::sleep(std::time::Duration::from_micros(200 * round));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        synced_height = heights.last().unwrap_or(killed_height);
+        assert_nothing_lost(directory.path(), synced_height);
+    }
+    assert!(!find_files(directory.path(), "archive").is_empty());
+}
+
+#[test]
+fn a_failed_write_stops_the_log_and_loses_nothing() {
+    let directory = tempdir().unwrap();
+    fs::create_dir(directory.path().join("archive")).unwrap();
+    // Files may hold 24 blocks of 512 or 1,024 bytes, depending on the shell: less than one segment.
+    let (mut child, lines) = start_writer(directory.path(), "trap '' XFSZ; ulimit -f 24;");
+    let lines: Vec<_> = lines.collect();
+    assert!(child.wait().unwrap().success());
+    assert!(
+        lines.iter().any(|line| line.starts_with("failed") && line.contains(".log")),
+        "{lines:?}"
+    );
+    assert_nothing_lost(
+        directory.path(),
+        lines.iter().rev().find_map(|line| parse_height(line)).unwrap(),
+    );
+}
+
+#[test]
+fn a_crash_before_the_manifest_is_renamed_keeps_the_previous_snapshot() {
+    let (directory, crashed, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(100));
+    let mut harness = Harness::open(directory.path(), &create_config(8192));
+    harness.append_blocks(&chain, 1..=30);
+    harness.commit_snapshot(10);
+    let old_manifest = fs::read(directory.path().join("manifest")).unwrap();
+    harness.commit_snapshot(20);
+    drop(harness);
+    copy_directory(directory.path(), crashed.path());
+    fs::rename(crashed.path().join("manifest"), crashed.path().join("manifest.tmp")).unwrap();
+    fs::write(crashed.path().join("manifest"), old_manifest).unwrap();
+
+    let harness = Harness::open(crashed.path(), &create_config(8192));
+    assert_eq!(harness.recovered.snapshot_height, Some(10));
+    assert_eq!(harness.recovered.records, chain.create_records(11..=30));
+    harness.commit_snapshot(20);
+}
+
+#[test]
+fn recovery_rewrites_the_slots_that_a_power_loss_drops() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(0), create_config(65536));
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_blocks(&chain, 1..=10);
+    harness.commit_snapshot(10);
+    let slot_path = find_files(directory.path(), "heights").remove(0);
+    let synced_slots = fs::read(&slot_path).unwrap();
+    harness.append_blocks(&chain, 11..=300);
+    drop(harness);
+    fs::remove_dir_all(slot_path.parent().unwrap()).unwrap();
+    fs::create_dir(slot_path.parent().unwrap()).unwrap();
+    fs::write(slot_path, synced_slots).unwrap();
+    Harness::open(directory.path(), &config).assert_stored(&chain, 1..=300);
+}
+
+#[test]
+#[ignore = "needs WULAN_TEST_DIRECTORY on an otherwise empty file system of about 100 MB"]
+fn a_full_disk_is_reported_before_a_write_fails_and_loses_nothing() {
+    let directory = tempfile::tempdir_in(std::env::var_os(DIRECTORY_VARIABLE).unwrap()).unwrap();
+    let (chain, config, filler_path) =
+        (Chain::new(10_000), create_config(1 << 20), directory.path().join("filler"));
+    fs::write(&filler_path, vec![1; 20 << 20]).unwrap();
+    let mut harness = Harness::open(directory.path(), &config);
+    let (mut synced_height, mut first_full_height) = (0, None);
+    while harness
+        .try_append_and_sync(chain.create_records(synced_height + 1..=synced_height + 1))
+        .is_ok()
+    {
+        synced_height += 1;
+        first_full_height = first_full_height.or(harness
+            .store
+            .get_statistics()
+            .is_disk_full
+            .then_some(synced_height));
+        std::thread::sleep(std::time::Duration::from_millis(2));
+    }
+    assert!(first_full_height.unwrap() + 100 < synced_height);
+    fs::remove_file(filler_path).unwrap();
+    wait_until(|| !harness.store.get_statistics().is_disk_full);
+    drop(harness);
+    let mut harness = Harness::open(directory.path(), &config);
+    assert!(!harness.recovered.is_damaged);
+    harness.assert_stored(&chain, 1..=synced_height);
+    harness.append_and_sync(vec![Record::Standing { is_rejoining: false }]);
+    assert_eq!(harness.store.find_missing_heights(), None);
+}

@@ -1,0 +1,196 @@
+//! Torn tails, which lose nothing that was synced, against damage, which does.
+
+use std::fs;
+use std::path::PathBuf;
+
+use tempfile::{TempDir, tempdir};
+use wulan_storage::{Storage, StorageConfig, StorageError};
+use wulan_types::{Record, Store};
+
+use crate::chain::{CLUSTER_ID, Chain};
+use crate::harness::{
+    Harness, copy_directory, corrupt_bytes, create_config, find_files, find_offset, flip_byte,
+    recover_directory, wait_until,
+};
+
+const FRAME_HEADER_BYTES: usize = 29;
+const PAGE_BYTES: usize = 4096;
+
+/// A log of one segment, as it is while the sync of its last group is in progress.
+struct UnsyncedLog {
+    directory: TempDir,
+    segment_path: PathBuf,
+    bytes: Vec<u8>,
+    records: Vec<Record>,
+    synced_count: usize,
+    synced_length: usize,
+    /// Where each record of the last group ends.
+    end_offsets: Vec<usize>,
+}
+
+impl UnsyncedLog {
+    fn new(remittance_bytes: usize) -> Self {
+        // Thousands of recoveries, each with its syncs, are too slow on a busy disk.
+        let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempdir()).unwrap();
+        let chain = Chain::new(remittance_bytes);
+        let mut harness = Harness::open(directory.path(), &StorageConfig::default());
+        let mut records = chain.create_records(1..=1);
+        let synced_count = records.len();
+        harness.append_and_sync(records.clone());
+        let batches: Vec<_> = (2..6).map(|position| chain.create_batch(0, position)).collect();
+        records.extend(batches.iter().cloned().map(Record::Batch));
+        harness.append_and_sync(records[synced_count..].to_vec());
+        drop(harness);
+
+        let segment_path = find_files(directory.path(), "log").remove(0);
+        let mut bytes = fs::read(&segment_path).unwrap();
+        let find_start = |index: usize| find_offset(&bytes, batches[index].get_bytes()).unwrap();
+        let synced_length = find_start(0) - FRAME_HEADER_BYTES;
+        let end_offsets: Vec<_> =
+            (0..4).map(|index| find_start(index) + batches[index].get_bytes().len()).collect();
+        bytes.truncate(end_offsets[3]);
+        Self { directory, segment_path, bytes, records, synced_count, synced_length, end_offsets }
+    }
+
+    /// Asserts that `bytes` replay without damage, up to the first changed byte.
+    #[track_caller]
+    fn assert_torn(&self, bytes: &[u8]) -> Vec<Record> {
+        let intact_length =
+            bytes.iter().zip(&self.bytes).take_while(|(left, right)| left == right).count();
+        let record_count = self.synced_count
+            + self.end_offsets.iter().filter(|&&end| end <= intact_length).count();
+        fs::write(&self.segment_path, bytes).unwrap();
+        let recovered = recover_directory(self.directory.path());
+        assert!(!recovered.is_damaged, "intact_length {intact_length}");
+        assert_eq!(
+            recovered.records,
+            self.records[..record_count],
+            "intact_length {intact_length}"
+        );
+        recovered.records
+    }
+}
+
+#[test]
+fn truncation_or_a_flip_at_every_unsynced_offset_is_a_torn_tail() {
+    let log = UnsyncedLog::new(0);
+    for offset in log.synced_length..log.bytes.len() {
+        log.assert_torn(&log.bytes[..offset]);
+        let mut bytes = log.bytes.clone();
+        bytes[offset] ^= 1;
+        log.assert_torn(&bytes);
+    }
+}
+
+#[test]
+fn any_subset_of_unsynced_pages_is_a_torn_tail_that_never_reappears() {
+    let log = UnsyncedLog::new(2500);
+    let pages = log.synced_length / PAGE_BYTES..log.bytes.len().div_ceil(PAGE_BYTES);
+    assert!(pages.len() >= 6);
+    for dropped_pages in 0..1u32 << pages.len() {
+        let mut bytes = log.bytes.clone();
+        for page in pages.clone().filter(|page| dropped_pages >> (page - pages.start) & 1 == 1) {
+            let range = (page * PAGE_BYTES).max(log.synced_length)
+                ..((page + 1) * PAGE_BYTES).min(bytes.len());
+            // A dropped page shows zeros, or the previous contents of a recycled segment.
+            bytes[range].fill(if dropped_pages % 3 == 0 { 0xa5 } else { 0 });
+        }
+        let mut expected = log.assert_torn(&bytes);
+
+        let copy = tempdir().unwrap();
+        copy_directory(log.directory.path(), copy.path());
+        expected.push(Record::Consensus { epoch: 0, payload: vec![1] });
+        Harness::open(copy.path(), &StorageConfig::default())
+            .append_and_sync(expected[expected.len() - 1..].to_vec());
+        let recovered = recover_directory(copy.path());
+        assert_eq!((recovered.is_damaged, recovered.records), (false, expected));
+    }
+}
+
+#[test]
+fn a_flip_at_every_synced_offset_is_damage_and_loses_at_most_one_record() {
+    let log = UnsyncedLog::new(0);
+    for offset in 0..log.synced_length {
+        let mut bytes = log.bytes.clone();
+        bytes[offset] ^= 1 << (offset % 8);
+        fs::write(&log.segment_path, bytes).unwrap();
+        let recovered = recover_directory(log.directory.path());
+        assert!(recovered.is_damaged, "offset {offset}");
+        assert!(recovered.records.len() + 1 >= log.records.len(), "offset {offset}");
+        assert!(
+            recovered.records.iter().all(|record| log.records.contains(record)),
+            "offset {offset}"
+        );
+    }
+}
+
+#[test]
+fn damage_to_the_last_group_of_an_idle_log_is_detected() {
+    let (directory, copy, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(0));
+    let mut harness = Harness::open(
+        directory.path(),
+        &StorageConfig { direct_io: false, ..StorageConfig::default() },
+    );
+    let batch = chain.create_batch(0, 1);
+    harness.append_and_sync(vec![Record::Batch(batch.clone())]);
+    let segment_path = find_files(directory.path(), "log").remove(0);
+    let record_length = (FRAME_HEADER_BYTES + batch.get_bytes().len()) as u64;
+    wait_until(|| fs::metadata(&segment_path).unwrap().len() > record_length);
+    copy_directory(directory.path(), copy.path());
+    corrupt_bytes(copy.path(), "log", batch.get_bytes());
+    assert!(recover_directory(copy.path()).is_damaged);
+}
+
+#[test]
+fn a_deleted_or_truncated_segment_is_damage_at_every_later_start() {
+    let (original, chain, config) = (tempdir().unwrap(), Chain::new(100), create_config(8192));
+    Harness::open(original.path(), &config).append_blocks(&chain, 1..=20);
+    // A restart makes the last segment the only unsealed one.
+    Harness::open(original.path(), &config).append_blocks(&chain, 21..=21);
+    let segment_count = find_files(original.path(), "log").len();
+    for (index, is_deleted) in
+        [(0, true), (1, true), (segment_count - 1, true), (0, false), (1, false)]
+    {
+        let directory = tempdir().unwrap();
+        copy_directory(original.path(), directory.path());
+        let path = &find_files(directory.path(), "log")[index];
+        if is_deleted {
+            fs::remove_file(path).unwrap();
+        } else {
+            fs::write(path, &fs::read(path).unwrap()[..1000]).unwrap();
+        }
+        let mut harness = Harness::open(directory.path(), &config);
+        assert!(harness.recovered.is_damaged, "segment {index}, is_deleted {is_deleted}");
+        harness.append_blocks(&chain, 22..=30);
+        drop(harness);
+
+        let harness = Harness::open(directory.path(), &config);
+        assert!(harness.recovered.is_damaged, "segment {index}, is_deleted {is_deleted}");
+        while let Some(missing_heights) = harness.store.find_missing_heights() {
+            harness.fill_blocks(&chain, missing_heights);
+        }
+        harness.assert_stored(&chain, 1..=30);
+        harness.commit_snapshot(30);
+        drop(harness);
+        assert!(!recover_directory(directory.path()).is_damaged);
+    }
+}
+
+#[test]
+fn the_manifest_survives_the_loss_of_either_copy() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
+    Harness::open(directory.path(), &StorageConfig::default()).append_blocks(&chain, 1..=2);
+    let path = directory.path().join("manifest");
+    for offset in [9, 50, PAGE_BYTES + 50] {
+        flip_byte(&path, offset);
+        assert_eq!(recover_directory(directory.path()).records, chain.create_records(1..=2));
+        flip_byte(&path, offset);
+    }
+    let open_directory =
+        || Storage::open(directory.path(), CLUSTER_ID, StorageConfig::default()).err();
+    flip_byte(&path, 50);
+    flip_byte(&path, PAGE_BYTES + 50);
+    assert!(matches!(open_directory(), Some(StorageError::InvalidManifest(_))));
+    fs::remove_file(path).unwrap();
+    assert!(matches!(open_directory(), Some(StorageError::InvalidManifest(_))));
+}

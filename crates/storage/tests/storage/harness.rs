@@ -1,0 +1,173 @@
+//! Drives a storage directory as a replica does.
+
+use std::fs;
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
+
+use wulan_storage::{HistoryReader, Log, Storage, StorageConfig, StorageError};
+use wulan_types::{Height, Record, Store};
+
+use crate::chain::{CLUSTER_ID, Chain, create_chunks, create_snapshot};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub fn create_config(segment_bytes: u64) -> StorageConfig {
+    StorageConfig { segment_bytes, ..StorageConfig::default() }
+}
+
+/// What recovery reported.
+#[derive(Debug)]
+pub struct Recovered {
+    pub records: Vec<Record>,
+    pub is_damaged: bool,
+    pub snapshot_height: Option<Height>,
+}
+
+fn replay_directory(
+    directory: &Path,
+    config: &StorageConfig,
+) -> (wulan_storage::Recovery, Recovered) {
+    let mut recovery = Storage::open(directory, CLUSTER_ID, config.clone()).unwrap();
+    let mut records = Vec::new();
+    let is_damaged =
+        recovery.replay_records(&mut |record| records.push(record)).unwrap().is_damaged;
+    let snapshot_height = recovery.get_snapshot().map(|snapshot| snapshot.manifest.height);
+    (recovery, Recovered { records, is_damaged, snapshot_height })
+}
+
+/// Replays `directory` without starting its log.
+pub fn recover_directory(directory: &Path) -> Recovered {
+    replay_directory(directory, &StorageConfig::default()).1
+}
+
+pub struct Harness {
+    pub log: Log,
+    pub store: Arc<Storage>,
+    pub recovered: Recovered,
+    synced_counts: Receiver<Result<u64, StorageError>>,
+    appended_count: u64,
+}
+
+impl Harness {
+    pub fn open(directory: &Path, config: &StorageConfig) -> Self {
+        let (recovery, recovered) = replay_directory(directory, config);
+        let (sender, synced_counts) = mpsc::channel();
+        let store = recovery.get_store();
+        let log = recovery.start_log(Box::new(move |result| drop(sender.send(result)))).unwrap();
+        Self { log, store, recovered, synced_counts, appended_count: 0 }
+    }
+
+    pub fn try_append_and_sync(&mut self, records: Vec<Record>) -> Result<(), StorageError> {
+        self.appended_count += records.len() as u64;
+        self.log.append(records);
+        while self.synced_counts.recv_timeout(TIMEOUT).unwrap()? != self.appended_count {}
+        Ok(())
+    }
+
+    pub fn append_and_sync(&mut self, records: Vec<Record>) {
+        self.try_append_and_sync(records).unwrap();
+    }
+
+    pub fn append_blocks(&mut self, chain: &Chain, heights: RangeInclusive<Height>) {
+        self.append_and_sync(chain.create_records(heights));
+    }
+
+    pub fn write_chunks(&self, height: Height) -> io::Result<()> {
+        (0..)
+            .zip(create_chunks(height))
+            .try_for_each(|(index, chunk)| self.store.write_chunk(height, index, &chunk))
+    }
+
+    pub fn commit_snapshot(&self, height: Height) {
+        self.write_chunks(height).unwrap();
+        self.store.commit_snapshot(&create_snapshot(height, &create_chunks(height))).unwrap();
+    }
+
+    pub fn fill_blocks(&self, chain: &Chain, heights: impl Iterator<Item = Height>) {
+        for block in heights.map(|height| chain.create_block(height)) {
+            self.store.fill_history(block.block, block.certificate, block.batches).unwrap();
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_stored(&self, chain: &Chain, heights: RangeInclusive<Height>) {
+        for height in heights {
+            let expected = chain.create_block(height);
+            assert_eq!(
+                self.store.read_block(height),
+                Some((expected.block, expected.certificate)),
+                "height {height}"
+            );
+            for batch in expected.batches {
+                assert_eq!(
+                    self.store.read_batch(height, &batch.id),
+                    Some(batch),
+                    "height {height}"
+                );
+            }
+        }
+    }
+}
+
+#[track_caller]
+pub fn wait_until(condition: impl Fn() -> bool) {
+    let started_at = Instant::now();
+    while !condition() {
+        assert!(started_at.elapsed() < TIMEOUT, "the condition is still false after {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Returns the files under `directory`, sorted. Entries that vanish meanwhile are skipped.
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut files: Vec<_> =
+        paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect();
+    files.sort();
+    files
+}
+
+pub fn find_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
+    list_files(directory)
+        .into_iter()
+        .filter(|path| path.extension().is_some_and(|found| found == extension))
+        .collect()
+}
+
+pub fn copy_directory(source: &Path, destination: &Path) {
+    for path in list_files(source) {
+        let copy = destination.join(path.strip_prefix(source).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(&path, copy).unwrap();
+    }
+}
+
+pub fn find_offset(bytes: &[u8], needle: &[u8]) -> Option<usize> {
+    bytes.windows(needle.len()).position(|window| window == needle)
+}
+
+pub fn flip_byte(path: &Path, offset: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[offset] ^= 0x10;
+    fs::write(path, bytes).unwrap();
+}
+
+/// Flips one byte of the first occurrence of `needle` in a file with `extension`.
+pub fn corrupt_bytes(directory: &Path, extension: &str, needle: &[u8]) {
+    let locate_needle =
+        |path: PathBuf| Some((find_offset(&fs::read(&path).unwrap(), needle)?, path));
+    let (offset, path) =
+        find_files(directory, extension).into_iter().find_map(locate_needle).unwrap();
+    flip_byte(&path, offset + needle.len() / 2);
+}
+
+pub fn read_heights(directory: &Path, archive_directory: Option<&Path>) -> Vec<Height> {
+    HistoryReader::open(directory, archive_directory)
+        .unwrap()
+        .map(|item| item.unwrap().0.header.height)
+        .collect()
+}

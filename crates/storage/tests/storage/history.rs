@@ -1,0 +1,93 @@
+//! Gaps, repair, and the read-only reader.
+
+use tempfile::tempdir;
+use wulan_storage::{HistoryReader, StorageError};
+use wulan_types::{Store, encode};
+
+use crate::chain::Chain;
+use crate::harness::{Harness, corrupt_bytes, create_config, find_files, flip_byte, read_heights};
+
+#[test]
+fn a_fetched_snapshot_leaves_a_gap_that_survives_restarts_until_it_is_filled() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(0), create_config(65536));
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_blocks(&chain, 1..=15);
+    harness.commit_snapshot(600);
+    harness.append_blocks(&chain, 601..=610);
+    assert_eq!(harness.store.find_missing_heights(), Some(16..=600));
+    harness.fill_blocks(&chain, (300..=600).rev());
+    harness.commit_snapshot(610);
+    drop(harness);
+
+    let harness = Harness::open(directory.path(), &config);
+    assert_eq!(harness.store.find_missing_heights(), Some(16..=299));
+    assert_eq!(harness.store.get_statistics().missing_height_count, 284);
+    assert_eq!(harness.store.read_block(299), None);
+    assert_eq!(read_heights(directory.path(), None), (1..=15).chain(300..=610).collect::<Vec<_>>());
+    harness.fill_blocks(&chain, 10..=310);
+    assert_eq!(harness.store.find_missing_heights(), None);
+    harness.assert_stored(&chain, 1..=610);
+}
+
+#[test]
+fn a_read_finds_damage_below_the_snapshot_and_a_fill_repairs_it() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(50), create_config(8192));
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_blocks(&chain, 1..=60);
+    harness.commit_snapshot(60);
+    drop(harness);
+    let batch = chain.create_batch(1, 5);
+    corrupt_bytes(directory.path(), "log", batch.get_bytes());
+    corrupt_bytes(directory.path(), "log", &encode(&chain.create_block(9).block));
+    flip_byte(&find_files(directory.path(), "heights")[0], 12 * 64 + 3);
+
+    let errors =
+        HistoryReader::open(directory.path(), None).unwrap().filter_map(|item| match item {
+            Err(StorageError::UnreadableBlock { height, .. }) => Some(height),
+            _ => None,
+        });
+    assert_eq!(errors.collect::<Vec<_>>(), [9, 12]);
+
+    let mut harness = Harness::open(directory.path(), &config);
+    assert!(!harness.recovered.is_damaged);
+    assert_eq!(harness.store.read_batch(5, &batch.id), None);
+    assert_eq!((harness.store.read_block(9), harness.store.read_block(12)), (None, None));
+    for height in [12, 9, 5] {
+        assert_eq!(harness.store.find_missing_heights(), Some(height..=height));
+        harness.fill_blocks(&chain, height..=height);
+    }
+    harness.append_blocks(&chain, 61..=70);
+    harness.commit_snapshot(70);
+    drop(harness);
+    Harness::open(directory.path(), &config).assert_stored(&chain, 1..=70);
+}
+
+#[test]
+fn refuses_to_fill_with_the_batches_of_another_block() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
+    let harness = Harness::open(directory.path(), &create_config(8192));
+    harness.commit_snapshot(10);
+    let block = chain.create_block(5);
+    assert!(
+        harness
+            .store
+            .fill_history(block.block, block.certificate, chain.create_block(6).batches)
+            .is_err()
+    );
+    assert_eq!(harness.store.find_missing_heights(), Some(1..=10));
+}
+
+#[test]
+fn the_reader_sees_every_synced_block_of_a_running_replica() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
+    let mut harness = Harness::open(directory.path(), &create_config(65536));
+    harness.append_blocks(&chain, 1..=280);
+    harness.commit_snapshot(270);
+    harness.append_blocks(&chain, 281..=300);
+    let blocks: Vec<_> =
+        HistoryReader::open(directory.path(), None).unwrap().map(Result::unwrap).collect();
+    let expected = (1..=300)
+        .map(|height| chain.create_block(height))
+        .map(|block| (block.block, block.certificate));
+    assert_eq!(blocks, expected.collect::<Vec<_>>());
+}

@@ -1,0 +1,91 @@
+//! Snapshots, and the records that recovery keeps beside them.
+
+use tempfile::tempdir;
+use wulan_types::{Record, Store};
+
+use crate::chain::{Chain, create_chunks, create_snapshot};
+use crate::harness::{Harness, corrupt_bytes, create_config, find_files, recover_directory};
+
+#[test]
+fn replays_only_what_follows_the_snapshot_and_reads_no_older_segment() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(100), create_config(8192));
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_and_sync(vec![
+        Record::Standing { is_rejoining: false },
+        Record::Standing { is_rejoining: true },
+    ]);
+    harness.append_blocks(&chain, 1..=65);
+    harness.commit_snapshot(50);
+    drop(harness);
+    std::fs::remove_file(&find_files(directory.path(), "log")[0]).unwrap();
+
+    let recovered = recover_directory(directory.path());
+    assert_eq!((recovered.snapshot_height, recovered.is_damaged), (Some(50), false));
+    let (standings, others): (Vec<_>, Vec<_>) =
+        recovered.records.into_iter().partition(|record| matches!(record, Record::Standing { .. }));
+    assert_eq!(standings.last(), Some(&Record::Standing { is_rejoining: true }));
+    assert_eq!(others, chain.create_records(51..=65));
+}
+
+#[test]
+fn keeps_two_snapshots_and_ignores_an_older_one() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
+    let mut harness = Harness::open(directory.path(), &create_config(8192));
+    harness.append_blocks(&chain, 1..=50);
+    harness.commit_snapshot(10);
+    harness.commit_snapshot(20);
+    harness.write_chunks(30).unwrap();
+    harness.write_chunks(50).unwrap();
+    harness.commit_snapshot(40);
+    harness.store.commit_snapshot(&create_snapshot(30, &create_chunks(30))).unwrap();
+    for (height, is_kept) in [(10, false), (20, true), (30, false), (40, true), (50, true)] {
+        let expected = is_kept.then(|| create_chunks(height).remove(1).into());
+        assert_eq!(harness.store.read_chunk(height, 1), expected, "height {height}");
+    }
+    drop(harness);
+    assert_eq!(recover_directory(directory.path()).snapshot_height, Some(40));
+    assert_eq!(find_files(directory.path(), "chunk").len(), 4);
+}
+
+#[test]
+fn refuses_a_snapshot_with_a_missing_chunk() {
+    let directory = tempdir().unwrap();
+    let harness = Harness::open(directory.path(), &create_config(8192));
+    let chunks = create_chunks(10);
+    harness.store.write_chunk(10, 0, &chunks[0]).unwrap();
+    assert!(harness.store.commit_snapshot(&create_snapshot(10, &chunks)).is_err());
+    drop(harness);
+    assert_eq!(recover_directory(directory.path()).snapshot_height, None);
+}
+
+#[test]
+fn falls_back_to_the_previous_snapshot_and_then_to_none() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(100), create_config(8192));
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_blocks(&chain, 1..=45);
+    harness.commit_snapshot(20);
+    harness.commit_snapshot(40);
+    drop(harness);
+
+    corrupt_bytes(directory.path(), "chunk", &create_chunks(40)[1]);
+    let harness = Harness::open(directory.path(), &config);
+    assert_eq!(
+        (harness.recovered.snapshot_height, harness.recovered.is_damaged),
+        (Some(20), false)
+    );
+    assert_eq!(harness.recovered.records, chain.create_records(21..=45));
+    assert_eq!(harness.store.read_chunk(40, 1), None);
+    harness.commit_snapshot(40);
+    drop(harness);
+    assert_eq!(recover_directory(directory.path()).snapshot_height, Some(40));
+
+    corrupt_bytes(directory.path(), "chunk", &create_chunks(40)[0]);
+    corrupt_bytes(directory.path(), "chunk", &create_chunks(20)[0]);
+    let harness = Harness::open(directory.path(), &config);
+    assert_eq!((harness.recovered.snapshot_height, harness.recovered.is_damaged), (None, true));
+    harness.assert_stored(&chain, 1..=45);
+    harness.commit_snapshot(40);
+    drop(harness);
+    let recovered = recover_directory(directory.path());
+    assert_eq!((recovered.snapshot_height, recovered.is_damaged), (Some(40), false));
+}
