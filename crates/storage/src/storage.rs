@@ -70,7 +70,7 @@ pub struct Storage {
     live_bytes: AtomicU64,
     sync_us: AtomicU64,
     is_disk_full: AtomicBool,
-    _lock_file: File,
+    lock_file: File,
 }
 
 impl Storage {
@@ -97,7 +97,7 @@ impl Storage {
             manifest: Mutex::new(manifest),
             config,
             layout,
-            _lock_file: lock_file,
+            lock_file,
         };
         storage.check_free_space()?;
         Ok(storage)
@@ -194,6 +194,13 @@ impl Storage {
 
     pub(crate) fn read_batch_locations(&self, slot: Slot) -> io::Result<Vec<(BatchId, Location)>> {
         Ok(catalog::read_certificate(&self.layout, slot.certificate)?.take_locations()?.batches)
+    }
+}
+
+impl Drop for Storage {
+    fn drop(&mut self) {
+        // Closing is not enough while a forked child that has not called exec shares the descriptor.
+        self.lock_file.unlock().ok();
     }
 }
 

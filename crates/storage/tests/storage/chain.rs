@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use wulan_types::testing::TestCluster;
+use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
-    AccountId, Batch, Block, BlockCertificate, BlockHeader, Cut, Digest, Entry, Height, Micros,
-    Operation, Outcome, ProtocolKind, Record, Rejection, Request, SnapshotCertificate,
+    AccountId, Batch, Block, BlockCertificate, BlockHeader, Committee, Cut, Digest, Entry, Height,
+    Micros, Operation, Outcome, ProtocolKind, Record, Rejection, Request, SnapshotCertificate,
     SnapshotManifest, Tip, hash_chunk,
 };
 
@@ -49,7 +49,16 @@ pub struct Chain {
 
 impl Chain {
     pub fn new(remittance_bytes: usize) -> Self {
-        Self { cluster: TestCluster::new(4), remittance_bytes }
+        // A fixed cluster id keeps the stored samples independent of the default genesis.
+        let cluster = TestCluster::new(4);
+        let committee = Committee {
+            cluster_id: CLUSTER_ID,
+            ..cluster.genesis.create_committee(Arc::new(HashScheme))
+        };
+        Self {
+            cluster: TestCluster { committee: Arc::new(committee), ..cluster },
+            remittance_bytes,
+        }
     }
 
     pub fn create_batch(&self, lane: u16, position: u64) -> Arc<Batch> {
