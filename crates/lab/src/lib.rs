@@ -3,9 +3,11 @@
 
 pub mod checker;
 pub mod host_summary;
+pub mod liars;
 pub mod records;
 pub mod report;
 pub mod scenario;
+pub mod simulation;
 pub mod statistics;
 pub mod summary;
 pub mod workload;

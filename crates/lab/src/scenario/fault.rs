@@ -15,10 +15,17 @@ pub struct Fault {
     pub at_s: f64,
     /// By default the fault ends with its phase.
     pub for_s: Option<f64>,
-    /// Present exactly for `slow_leader` and `slow_votes`.
+    /// Present exactly for the `slow_` kinds.
     pub delay_ms: Option<f64>,
     /// Present exactly for `lie_metrics`.
     pub strategy: Option<LieStrategy>,
+}
+
+impl Fault {
+    /// Creates a fault without options, which lasts its whole phase.
+    pub fn new(kind: FaultKind, replicas: FaultTargets) -> Self {
+        Self { kind, replicas, at_s: 0.0, for_s: None, delay_ms: None, strategy: None }
+    }
 }
 
 /// What a faulty replica does. `docs/lab.md` describes each kind.
@@ -39,9 +46,17 @@ pub enum FaultKind {
     LieMetrics,
     WrongReplies,
     Flood,
+    SlowLanes,
+    SlowFastPath,
+    Corrupt,
 }
 
 impl FaultKind {
+    /// Returns whether the fault has a `delay_ms`.
+    pub fn has_delay(self) -> bool {
+        matches!(self, Self::SlowLeader | Self::SlowVotes | Self::SlowLanes | Self::SlowFastPath)
+    }
+
     /// Returns whether the replica's process is down during the fault.
     pub fn stops_process(self) -> bool {
         matches!(self, Self::Crash | Self::Wipe | Self::Rollback)

@@ -102,9 +102,8 @@ impl Scenario {
         check_range("for_s", fault.for_s, DURATION_S)?;
         check_range("delay_ms", fault.delay_ms, DELAY_MS)?;
         ensure!(
-            fault.delay_ms.is_some()
-                == matches!(fault.kind, FaultKind::SlowLeader | FaultKind::SlowVotes),
-            "delay_ms is required for slow_leader and slow_votes, and valid for no other kind"
+            fault.delay_ms.is_some() == fault.kind.has_delay(),
+            "delay_ms is required for slow_leader, slow_votes, slow_lanes and slow_fast_path, and valid for no other kind"
         );
         ensure!(
             fault.strategy.is_some() == (fault.kind == FaultKind::LieMetrics),

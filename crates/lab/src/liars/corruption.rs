@@ -1,0 +1,226 @@
+//! `corrupt`: validly signed messages with one field off, and replays of old ones.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use wulan_consensus::{ChainBlock, Message, NewView, ViewChange};
+use wulan_replica::{Action, PeerMessage};
+use wulan_types::{Batch, Control, Cut, Evidence, Rejoin, Tip, Vote, VoteKind, decode, encode};
+
+use super::conspirator::{Conspirator, get_proposal_mut};
+
+const CORRUPTION_PROBABILITY: f64 = 0.25;
+const MAX_REMEMBERED_COUNT: usize = 64;
+/// Changing a length prefix gives bytes that do not decode, so a few bytes are tried.
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Corrupter {
+    old_messages: VecDeque<PeerMessage>,
+}
+
+impl Corrupter {
+    pub fn corrupt_action(
+        &mut self,
+        conspirator: &mut Conspirator,
+        action: Action,
+        output: &mut Vec<Action>,
+    ) {
+        let Action::Send { to, message } = action else { return output.push(action) };
+        // The rare messages of a view change are the most delicate ones.
+        let is_rare = matches!(
+            message,
+            PeerMessage::Consensus { message: Message::ViewChange(_) | Message::NewView(_), .. }
+        );
+        if !is_rare && !conspirator.rng.random_bool(CORRUPTION_PROBABILITY) {
+            return output.push(Action::Send { to, message });
+        }
+        let corrupted =
+            self.corrupt_message(conspirator, &message).unwrap_or_else(|| message.clone());
+        let mut audience = to.list_ids(&conspirator.keyring);
+        if conspirator.rng.random_bool(0.5) {
+            audience.retain(|_| conspirator.rng.random_bool(0.5));
+        }
+        if self.old_messages.len() == MAX_REMEMBERED_COUNT {
+            self.old_messages.pop_front();
+        }
+        self.old_messages.push_back(message.clone());
+        conspirator.send_split(&to, &audience, [message, corrupted], output);
+    }
+
+    fn corrupt_message(
+        &mut self,
+        conspirator: &mut Conspirator,
+        message: &PeerMessage,
+    ) -> Option<PeerMessage> {
+        let mut corrupted = match (message, conspirator.rng.random_range(0..8)) {
+            (_, 0) => self.old_messages.make_contiguous().choose(&mut conspirator.rng)?.clone(),
+            (PeerMessage::Batch(batch), _) => {
+                PeerMessage::Batch(Arc::new(corrupt_batch(conspirator, batch)))
+            }
+            (PeerMessage::Consensus { epoch, message }, 1..6) => {
+                let mut message = message.clone();
+                corrupt_structure(conspirator, &mut message);
+                PeerMessage::Consensus { epoch: *epoch, message }
+            }
+            _ => (0..MAX_ATTEMPT_COUNT).find_map(|_| corrupt_encoding(conspirator, message))?,
+        };
+        match &mut corrupted {
+            PeerMessage::Consensus { message, .. } => conspirator.sign_again(message),
+            PeerMessage::Rejoin(rejoin) => {
+                *rejoin = conspirator.keyring.sign_value(rejoin.value.clone())
+            }
+            _ => {}
+        }
+        Some(corrupted)
+    }
+}
+
+/// Returns a neighbour of `value`, or an extreme.
+fn corrupt_number(conspirator: &mut Conspirator, value: u64) -> u64 {
+    let (above, below) = (value.wrapping_add(1), value.wrapping_sub(1));
+    let candidates = [above, above, below, below, 0, u64::MAX, value.wrapping_add(1 << 40)];
+    candidates[conspirator.rng.random_range(0..candidates.len())]
+}
+
+/// Changes one integer of any message. A small integer is a byte that zeros follow.
+fn corrupt_encoding(conspirator: &mut Conspirator, message: &PeerMessage) -> Option<PeerMessage> {
+    let mut bytes = encode(message);
+    let is_integer = |&index: &usize| bytes[index + 2..index + 8] == [0; 6];
+    let integers: Vec<_> = (0..bytes.len().saturating_sub(7))
+        .filter(is_integer)
+        .filter(|&index| bytes[index] != 0)
+        .collect();
+    match integers.choose(&mut conspirator.rng).filter(|_| conspirator.rng.random_bool(0.75)) {
+        Some(&index) => {
+            let field = bytes[index..].first_chunk_mut()?;
+            *field = corrupt_number(conspirator, u64::from_le_bytes(*field)).to_le_bytes();
+        }
+        None => {
+            let index = conspirator.rng.random_range(0..bytes.len());
+            bytes[index] ^= 1;
+        }
+    }
+    decode(&bytes).ok()
+}
+
+fn corrupt_vote(conspirator: &mut Conspirator, vote: &mut Vote) {
+    match conspirator.rng.random_range(0..5) {
+        0 => vote.view = corrupt_number(conspirator, vote.view),
+        1 => vote.slot = corrupt_number(conspirator, vote.slot),
+        2 => vote.epoch = corrupt_number(conspirator, vote.epoch),
+        3 => vote.digest = conspirator.draw_digest(),
+        _ if vote.kind == VoteKind::Commit => vote.kind = VoteKind::Prepare,
+        _ => vote.kind = VoteKind::Commit,
+    }
+}
+
+fn corrupt_cut(conspirator: &mut Conspirator, cut: &mut Cut) {
+    let lane = conspirator.rng.random_range(0..cut.tips.len().max(1));
+    match (conspirator.rng.random_range(0..8), cut.tips.get_mut(lane)) {
+        (0, Some(tip)) => tip.position = corrupt_number(conspirator, tip.position),
+        (1, Some(tip)) => tip.digest = conspirator.draw_digest(),
+        (2, Some(_)) => cut.tips.swap(0, lane),
+        (3, _) => cut.tips.truncate(lane),
+        (4, _) => cut.tips.push(Tip::default()),
+        (5, _) => cut.proposer = corrupt_number(conspirator, cut.proposer.into()) as u16,
+        _ => cut.closes_epoch ^= true,
+    }
+}
+
+fn remove_random_item<T>(conspirator: &mut Conspirator, items: &mut Vec<T>) {
+    if !items.is_empty() {
+        items.remove(conspirator.rng.random_range(0..items.len()));
+    }
+}
+
+fn corrupt_view_change(conspirator: &mut Conspirator, change: &mut ViewChange) {
+    let report = &mut change.report.value;
+    match conspirator.rng.random_range(0..5) {
+        // A consistent report that hides what the replica has seen.
+        0 | 1 => {
+            (report.locks, change.certificates) = Default::default();
+            (report.votes, change.cuts) = Default::default();
+        }
+        2 => report.votes.iter_mut().for_each(|vote| vote.view = report.view.saturating_sub(1)),
+        3 => report.checkpoint_slot = corrupt_number(conspirator, report.checkpoint_slot),
+        _ => remove_random_item(conspirator, &mut change.cuts),
+    }
+}
+
+fn corrupt_new_view(conspirator: &mut Conspirator, new_view: &mut NewView) {
+    match conspirator.rng.random_range(0..5) {
+        0 => remove_random_item(conspirator, &mut new_view.reports),
+        1 => remove_random_item(conspirator, &mut new_view.certificates),
+        2 => new_view.checkpoint = None,
+        3 => new_view
+            .reports
+            .first()
+            .cloned()
+            .into_iter()
+            .for_each(|first| new_view.reports.fill(first)),
+        _ => {}
+    }
+}
+
+fn corrupt_structure(conspirator: &mut Conspirator, message: &mut Message) {
+    match message {
+        Message::Vote(vote) => corrupt_vote(conspirator, &mut vote.value),
+        Message::Certificate(certificate) => match conspirator.rng.random_range(0..3) {
+            0 => remove_random_item(conspirator, &mut certificate.signatures),
+            1 => certificate.kind = VoteKind::Commit,
+            _ => certificate.ballot.digest = conspirator.draw_digest(),
+        },
+        Message::Decided { digest, .. } => *digest = conspirator.draw_digest(),
+        Message::ViewRequest { view } => *view = corrupt_number(conspirator, *view),
+        Message::ViewChange(change) => corrupt_view_change(conspirator, Arc::make_mut(change)),
+        Message::NewView(new_view) => corrupt_new_view(conspirator, Arc::make_mut(new_view)),
+        Message::Block(block) if conspirator.rng.random_bool(0.2) => {
+            let ChainBlock { vote, parent, .. } = Arc::make_mut(block);
+            (vote.value.slot, *parent) = (1, None);
+        }
+        other => match get_proposal_mut(other) {
+            Some((vote, _)) if conspirator.rng.random_bool(0.4) => {
+                corrupt_vote(conspirator, &mut vote.value)
+            }
+            Some((_, cut)) => corrupt_cut(conspirator, cut),
+            None => {}
+        },
+    }
+}
+
+fn create_false_control(conspirator: &mut Conspirator, batch: &Batch) -> Control {
+    let victim = conspirator.rng.random_range(conspirator.keyring.committee.get_ids());
+    match conspirator.rng.random_range(0..3) {
+        0 => Control::Complaint { epoch: corrupt_number(conspirator, 1), leader: victim },
+        1 => Control::Evidence(Box::new(Evidence::Batches(
+            batch.header.clone(),
+            batch.header.clone(),
+        ))),
+        _ => {
+            let rejoin = Rejoin { incarnation: 0, nonce: conspirator.draw_digest() };
+            Control::Rejoin(wulan_types::Signed {
+                signer: victim,
+                ..conspirator.keyring.sign_value(rejoin)
+            })
+        }
+    }
+}
+
+fn corrupt_batch(conspirator: &mut Conspirator, batch: &Batch) -> Batch {
+    let header = &batch.header.value;
+    let mut parent = Tip { position: header.position.saturating_sub(1), digest: header.parent };
+    let (mut timestamp, mut controls, mut requests) =
+        (header.timestamp, batch.controls.clone(), batch.requests.clone());
+    match conspirator.rng.random_range(0..7) {
+        0 => parent.position = corrupt_number(conspirator, parent.position).min(u64::MAX - 1),
+        1 => parent.digest = conspirator.draw_digest(),
+        2 => timestamp = corrupt_number(conspirator, timestamp),
+        3 => controls = vec![create_false_control(conspirator, batch)],
+        4 => requests.extend(batch.requests.first().cloned()),
+        _ => requests.push(conspirator.create_request(0, false)),
+    }
+    Batch::sign(&conspirator.keyring, parent, timestamp, controls, requests)
+}

@@ -1,0 +1,189 @@
+//! `equivocate`: half of the correct replicas get other proposals, votes and batches.
+//!
+//! Colluders derive the same audience and the same alternative cut from a proposal, so their votes
+//! support each value where it was proposed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::RngExt;
+use wulan_consensus::{Message, compute_block_digest};
+use wulan_replica::{Action, PeerMessage};
+use wulan_types::{
+    Batch, Cut, Digest, Epoch, Recipients, ReplicaId, Slot, Tip, View, Vote, VoteKind, hash_value,
+};
+
+use super::conspirator::{Conspirator, get_proposal_mut};
+
+const MAX_REMEMBERED_COUNT: usize = 256;
+/// A fork closes the lane once it is noticed, so most batches stay unforked.
+const FORK_PROBABILITY: f64 = 0.1;
+const FORK_CONTINUATION_PROBABILITY: f64 = 0.6;
+
+#[derive(Default)]
+pub(super) struct Equivocator {
+    /// The digest that the audience was proposed.
+    alternatives: BTreeMap<(Epoch, View, Slot), Digest>,
+    /// The forks of own batches, by position.
+    forks: BTreeMap<u64, Arc<Batch>>,
+    newest_position: u64,
+}
+
+fn insert_bounded<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: V) {
+    map.insert(key, value);
+    if map.len() > MAX_REMEMBERED_COUNT {
+        map.pop_first();
+    }
+}
+
+fn choose_audience(conspirator: &Conspirator, round: u64) -> Vec<ReplicaId> {
+    conspirator.choose_correct(round / 2, |correct_count| (correct_count + round as usize % 2) / 2)
+}
+
+/// Changes `cut` to another one that is as available.
+fn alter_cut(cut: &mut Cut) {
+    match cut.tips.iter_mut().find(|tip| tip.position > 0) {
+        Some(tip) => *tip = Tip::default(),
+        None => cut.closes_epoch ^= true,
+    }
+}
+
+impl Equivocator {
+    /// Alters the cut of a colluder's proposal, and returns the proposal's vote and the new digest.
+    fn alter_proposal(
+        &mut self,
+        conspirator: &Conspirator,
+        message: &mut Message,
+    ) -> Option<(Vote, Digest)> {
+        let (vote, cut) =
+            get_proposal_mut(message).filter(|(vote, _)| conspirator.is_colluder(vote.signer))?;
+        let vote = vote.value;
+        alter_cut(cut);
+        let mut digest = cut.compute_digest();
+        if let Message::Block(block) = message {
+            digest = compute_block_digest(vote.view, block.parent.as_ref(), &block.cut);
+        }
+        insert_bounded(&mut self.alternatives, (vote.epoch, vote.view, vote.slot), digest);
+        Some((vote, digest))
+    }
+
+    /// Casts every vote at once for both values of a colluder's proposal.
+    pub fn support_proposal(
+        &mut self,
+        conspirator: &mut Conspirator,
+        message: &PeerMessage,
+        output: &mut Vec<Action>,
+    ) {
+        let PeerMessage::Consensus { message: message @ Message::Proposal(proposal), .. } = message
+        else {
+            return;
+        };
+        let Vote { epoch, view, slot, .. } = proposal.vote.value;
+        if !self.alternatives.contains_key(&(epoch, view, slot))
+            && let Some((vote, _)) = self.alter_proposal(conspirator, &mut message.clone())
+        {
+            self.cast_votes(conspirator, vote, &[VoteKind::Prepare, VoteKind::Commit], output);
+        }
+    }
+
+    fn cast_votes(
+        &mut self,
+        conspirator: &mut Conspirator,
+        vote: Vote,
+        kinds: &[VoteKind],
+        output: &mut Vec<Action>,
+    ) {
+        for &kind in kinds {
+            let message = Message::Vote(conspirator.keyring.sign_value(Vote { kind, ..vote }));
+            self.split_message(conspirator, &Recipients::AllPeers, vote.epoch, message, output);
+        }
+    }
+
+    pub fn split_action(
+        &mut self,
+        conspirator: &mut Conspirator,
+        action: Action,
+        output: &mut Vec<Action>,
+    ) {
+        match action {
+            Action::Send { to, message: PeerMessage::Consensus { epoch, message } } => {
+                self.split_message(conspirator, &to, epoch, message, output);
+            }
+            Action::Send { to, message: PeerMessage::Batch(batch) }
+                if batch.id.lane == conspirator.keyring.own_id =>
+            {
+                let fork = self.fork_batch(conspirator, &batch).unwrap_or(batch.clone());
+                let audience = choose_audience(conspirator, batch.id.position / 16);
+                conspirator.send_split(
+                    &to,
+                    &audience,
+                    [batch, fork].map(PeerMessage::Batch),
+                    output,
+                );
+            }
+            other => output.push(other),
+        }
+    }
+
+    fn split_message(
+        &mut self,
+        conspirator: &mut Conspirator,
+        to: &Recipients,
+        epoch: Epoch,
+        message: Message,
+        output: &mut Vec<Action>,
+    ) {
+        let mut alternative = message.clone();
+        let vote = match &mut alternative {
+            Message::Vote(vote) => {
+                let Vote { view, slot, digest, .. } = vote.value;
+                let known = self.alternatives.get(&(epoch, view, slot)).copied();
+                vote.value.digest = known.unwrap_or_else(|| hash_value("alternative", &digest));
+                Some(vote.value)
+            }
+            proposal => {
+                let is_own = get_proposal_mut(proposal)
+                    .is_some_and(|(vote, _)| vote.signer == conspirator.keyring.own_id);
+                is_own
+                    .then(|| self.alter_proposal(conspirator, proposal))
+                    .flatten()
+                    .map(|(vote, _)| vote)
+            }
+        };
+        conspirator.sign_again(&mut alternative);
+        let audience =
+            vote.map_or(Vec::new(), |vote| choose_audience(conspirator, epoch + vote.view));
+        let is_stable_proposal = matches!(message, Message::Proposal(_));
+        let messages =
+            [message, alternative].map(|message| PeerMessage::Consensus { epoch, message });
+        conspirator.send_split(to, &audience, messages, output);
+        if let Some(vote) = vote.filter(|_| is_stable_proposal) {
+            self.cast_votes(conspirator, vote, &[VoteKind::Commit], output);
+        }
+    }
+
+    fn fork_batch(&mut self, conspirator: &mut Conspirator, batch: &Batch) -> Option<Arc<Batch>> {
+        let header = &batch.header.value;
+        if header.position > self.newest_position {
+            self.newest_position = header.position;
+            let (parent, probability) = match self.forks.get(&(header.position - 1)) {
+                Some(fork) => (fork.id.get_tip(), FORK_CONTINUATION_PROBABILITY),
+                None => {
+                    (Tip { position: header.position - 1, digest: header.parent }, FORK_PROBABILITY)
+                }
+            };
+            if conspirator.rng.random_bool(probability) {
+                let requests = batch.requests.iter().rev().cloned().collect();
+                let fork = Batch::sign(
+                    &conspirator.keyring,
+                    parent,
+                    header.timestamp + 1,
+                    Vec::new(),
+                    requests,
+                );
+                insert_bounded(&mut self.forks, header.position, Arc::new(fork));
+            }
+        }
+        self.forks.get(&header.position).cloned()
+    }
+}

@@ -1,0 +1,168 @@
+//! `flood`: valid and invalid traffic of every kind that costs its receiver work.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use wulan_consensus::{Message, Status};
+use wulan_mempool::{FetchRange, Message as MempoolMessage};
+use wulan_replica::{Action, HeightSignature, PeerMessage, TransferRequest};
+use wulan_types::{
+    Batch, BatchId, Height, MILLISECOND, Micros, Recipients, Record, Request, Tip, Vote,
+};
+
+use super::conspirator::Conspirator;
+
+const REMITTANCE_BYTES: usize = 900;
+
+/// How much a flooding replica broadcasts.
+#[derive(Debug, Clone, Copy)]
+pub struct FloodRate {
+    pub interval: Micros,
+    /// The messages in each interval, and the requests in each message that has any.
+    pub message_count: usize,
+}
+
+impl FloodRate {
+    /// 16,000 broadcasts and 50 MB a second for each peer, which is more than a link carries.
+    pub const UNLIMITED: Self = Self { interval: MILLISECOND, message_count: 16 };
+}
+
+pub(super) struct Flooder {
+    pub next_burst_at: Micros,
+    rate: FloodRate,
+    /// Invalid and valid requests. They are reused, so that signing does not limit the rate.
+    requests: [Vec<Request>; 2],
+    newest_vote: Option<Vote>,
+    newest_batch: Option<Arc<Batch>>,
+    foreign_batch: Option<BatchId>,
+    height: Height,
+}
+
+impl Flooder {
+    pub fn new(rate: FloodRate) -> Self {
+        Self {
+            next_burst_at: 0,
+            rate,
+            requests: Default::default(),
+            newest_vote: None,
+            newest_batch: None,
+            foreign_batch: None,
+            height: 0,
+        }
+    }
+
+    pub fn add_traffic(
+        &mut self,
+        now: Micros,
+        conspirator: &mut Conspirator,
+        actions: &mut Vec<Action>,
+    ) {
+        actions.iter().for_each(|action| self.observe_action(conspirator, action));
+        if now < self.next_burst_at {
+            return;
+        }
+        self.next_burst_at = now + self.rate.interval;
+        for (requests, is_valid) in self.requests.iter_mut().zip([false, true]) {
+            requests.resize_with(self.rate.message_count, || {
+                conspirator.create_request(REMITTANCE_BYTES, is_valid)
+            });
+        }
+        let messages =
+            (0..self.rate.message_count).filter_map(|_| self.create_message(conspirator));
+        actions.extend(messages.map(|message| Action::Send { to: Recipients::AllPeers, message }));
+    }
+
+    fn observe_action(&mut self, conspirator: &Conspirator, action: &Action) {
+        match action {
+            Action::Send {
+                message: PeerMessage::Consensus { message: Message::Vote(vote), .. },
+                ..
+            } => {
+                self.newest_vote = Some(vote.value);
+            }
+            Action::Send { message: PeerMessage::Batch(batch), .. }
+                if batch.id.lane == conspirator.keyring.own_id =>
+            {
+                self.newest_batch = Some(batch.clone());
+            }
+            Action::Append(Record::Batch(batch)) if batch.id.lane != conspirator.keyring.own_id => {
+                self.foreign_batch = Some(batch.id);
+            }
+            Action::Certified(block) => self.height = block.certificate.header.height,
+            _ => {}
+        }
+    }
+
+    fn create_message(&self, conspirator: &mut Conspirator) -> Option<PeerMessage> {
+        let (digest, number) = (conspirator.draw_digest(), conspirator.rng.random::<u64>());
+        // Near distances stay within the receivers' windows, and far ones test their limits.
+        let distance = 1 + (number >> conspirator.rng.random_range(20..64));
+        let requests = || self.requests[number as usize % 2].clone();
+        let keyring = &conspirator.keyring;
+        Some(match conspirator.rng.random_range(0..12) {
+            0 => PeerMessage::Batch(self.newest_batch.clone()?),
+            // Far ahead of the real chain, so that it is no evidence of a fork.
+            1 => {
+                let position = self.newest_batch.as_ref()?.id.position + (1 << 24) + (number >> 28);
+                PeerMessage::Batch(Arc::new(Batch::sign(
+                    keyring,
+                    Tip { position, digest },
+                    0,
+                    Vec::new(),
+                    requests(),
+                )))
+            }
+            2 => PeerMessage::Mempool(MempoolMessage::Forward {
+                sequence_number: number,
+                requests: requests(),
+            }),
+            3 => PeerMessage::Mempool(MempoolMessage::Fetch(vec![FetchRange {
+                tip: self.foreign_batch?,
+                above_position: 0,
+            }])),
+            4 => {
+                let known = self.foreign_batch?;
+                let acks = vec![BatchId { position: known.position + distance, digest, ..known }];
+                PeerMessage::Mempool(MempoolMessage::Acks {
+                    acks,
+                    verifiers: Vec::new(),
+                    accepts_forwards: true,
+                })
+            }
+            selector @ (5 | 6) => {
+                let mut vote = self.newest_vote?;
+                *(if selector == 5 { &mut vote.view } else { &mut vote.epoch }) += distance;
+                PeerMessage::Consensus {
+                    epoch: vote.epoch,
+                    message: Message::Vote(keyring.sign_value(vote)),
+                }
+            }
+            7 => {
+                let Vote { epoch, view, .. } = self.newest_vote?;
+                let status = Status {
+                    view,
+                    is_active: false,
+                    is_stalled: true,
+                    committed_slot: 0,
+                    decided_slots: Vec::new(),
+                };
+                PeerMessage::Consensus { epoch, message: Message::Status(status) }
+            }
+            8 => PeerMessage::HeaderSignature(HeightSignature {
+                height: self.height + distance,
+                digest,
+                signature: Default::default(),
+            }),
+            9 => PeerMessage::HandshakeRequest { nonce: digest },
+            10 => PeerMessage::Resume,
+            _ => {
+                let request = TransferRequest::Outlines {
+                    first_height: 1 + number % self.height.max(1),
+                    count: 64,
+                    with_results: true,
+                };
+                PeerMessage::TransferRequest { id: number, request }
+            }
+        })
+    }
+}

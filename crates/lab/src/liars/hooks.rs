@@ -1,0 +1,75 @@
+//! Lies in what the replica signs: slow and censoring leaders.
+
+use std::collections::VecDeque;
+
+use wulan_replica::Hooks;
+use wulan_types::{Cut, Keyring, MILLISECOND, Micros, Tip};
+
+use super::{FaultSet, SharedFaults};
+use crate::scenario::FaultKind;
+
+/// A leader whose cut is withheld asks again sooner than this, so a longer gap means a new term.
+const MAX_ASKING_GAP: Micros = 100 * MILLISECOND;
+
+struct HeldCut {
+    tips: Vec<Tip>,
+    release_at: Micros,
+    asked_at: Micros,
+}
+
+pub(super) struct LyingHooks {
+    keyring: Keyring,
+    faults: SharedFaults,
+    held_cut: Option<HeldCut>,
+    /// The tips that a correct leader would have proposed, oldest first.
+    past_tips: VecDeque<(Micros, Vec<Tip>)>,
+}
+
+impl LyingHooks {
+    pub fn new(keyring: Keyring, faults: SharedFaults) -> Self {
+        Self { keyring, faults, held_cut: None, past_tips: VecDeque::new() }
+    }
+
+    /// Gives the first f correct lanes their tips in `replacement`, or none.
+    fn replace_victim_tips(&self, faults: &FaultSet, tips: &mut [Tip], replacement: &[Tip]) {
+        let committee = &self.keyring.committee;
+        for lane in faults.list_correct(committee).into_iter().take(committee.get_fault_bound()) {
+            tips[usize::from(lane)] =
+                replacement.get(usize::from(lane)).copied().unwrap_or_default();
+        }
+    }
+
+    fn delay_lanes(&mut self, now: Micros, delay: Micros, faults: &FaultSet, tips: &mut [Tip]) {
+        self.past_tips.push_back((now + delay, tips.to_vec()));
+        while self.past_tips.get(1).is_some_and(|(release_at, _)| *release_at <= now) {
+            self.past_tips.pop_front();
+        }
+        let released = self.past_tips.front().filter(|(release_at, _)| *release_at <= now);
+        self.replace_victim_tips(faults, tips, released.map_or(&[], |(_, tips)| tips));
+    }
+
+    /// Returns the tips of `delay` ago, at most once in each `delay`.
+    fn delay_tips(&mut self, now: Micros, delay: Micros, tips: Vec<Tip>) -> Option<Vec<Tip>> {
+        self.held_cut.take_if(|held| now > held.asked_at + MAX_ASKING_GAP);
+        let held =
+            self.held_cut.get_or_insert(HeldCut { tips, release_at: now + delay, asked_at: now });
+        held.asked_at = now;
+        self.held_cut.take_if(|held| now >= held.release_at).map(|held| held.tips)
+    }
+}
+
+impl Hooks for LyingHooks {
+    fn adjust_cut(&mut self, now: Micros, mut cut: Cut) -> Option<Cut> {
+        let faults = self.faults.load_faults();
+        if let Some(delay) = faults.get_delay(FaultKind::SlowLanes) {
+            self.delay_lanes(now, delay, &faults, &mut cut.tips);
+        }
+        if faults.has_fault(FaultKind::Censor) {
+            self.replace_victim_tips(&faults, &mut cut.tips, &[]);
+        }
+        if let Some(delay) = faults.get_delay(FaultKind::SlowLeader) {
+            cut.tips = self.delay_tips(now, delay, cut.tips)?;
+        }
+        Some(cut)
+    }
+}

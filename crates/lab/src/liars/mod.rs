@@ -1,0 +1,139 @@
+//! Lying replicas: wrappers around a correct [`Replica`] that alter its inputs and outputs.
+//! The simulator and real processes run the same code. `docs/simulator.md` lists the behaviours.
+
+mod conspirator;
+mod corruption;
+mod equivocation;
+mod fault_set;
+mod flood;
+mod forgery;
+mod hooks;
+mod process;
+mod vote_delay;
+mod withholding;
+
+use wulan_replica::{Action, Core, Event, PeerMessage, Replica, ReplicaStatus};
+use wulan_types::Micros;
+
+use self::conspirator::Conspirator;
+use self::corruption::Corrupter;
+use self::equivocation::Equivocator;
+use self::flood::Flooder;
+use self::hooks::LyingHooks;
+use self::vote_delay::VoteDelay;
+use crate::scenario::FaultKind;
+
+pub use fault_set::{FaultSet, SharedFaults};
+pub use flood::FloodRate;
+pub use process::run_lying_replica;
+
+/// A replica with the faults of a [`SharedFaults`]. Without faults it is correct.
+pub struct Liar {
+    replica: Replica,
+    shared_faults: SharedFaults,
+    conspirator: Conspirator,
+    vote_delay: VoteDelay,
+    equivocator: Equivocator,
+    corrupter: Corrupter,
+    flooder: Flooder,
+    /// Reactions to the events of this turn.
+    reactions: Vec<Action>,
+}
+
+/// Passes each action through `filter`, which pushes whatever replaces it.
+fn filter_actions(actions: &mut Vec<Action>, mut filter: impl FnMut(Action, &mut Vec<Action>)) {
+    std::mem::take(actions).into_iter().for_each(|action| filter(action, actions));
+}
+
+impl Liar {
+    /// Wraps `replica`. `seed` determines the liar's random choices.
+    pub fn new(
+        mut replica: Replica,
+        faults: SharedFaults,
+        flood_rate: FloodRate,
+        seed: u64,
+    ) -> Self {
+        let keyring = replica.get_keyring().clone();
+        replica.set_hooks(Box::new(LyingHooks::new(keyring.clone(), faults.clone())));
+        Self {
+            replica,
+            conspirator: Conspirator::new(keyring, faults.load_faults(), seed),
+            shared_faults: faults,
+            vote_delay: VoteDelay::default(),
+            equivocator: Equivocator::default(),
+            corrupter: Corrupter::default(),
+            flooder: Flooder::new(flood_rate),
+            reactions: Vec::new(),
+        }
+    }
+}
+
+impl Core for Liar {
+    fn handle_event(&mut self, now: Micros, event: Event) {
+        let conspirator = &mut self.conspirator;
+        if conspirator.has_fault(FaultKind::Censor) && is_request(&event) {
+            return;
+        }
+        if let Event::Peer { from, message } = &event {
+            if conspirator.has_fault(FaultKind::WithholdData) && withholding::is_fetch(message) {
+                return;
+            }
+            if conspirator.has_fault(FaultKind::WithholdData) || conspirator.is_colluder(*from) {
+                withholding::ack_blindly(conspirator, message, &mut self.reactions);
+            }
+            if conspirator.has_fault(FaultKind::Equivocate) {
+                self.equivocator.support_proposal(conspirator, message, &mut self.reactions);
+            }
+        }
+        self.replica.handle_event(now, event);
+    }
+
+    fn poll(&mut self, now: Micros) -> Vec<Action> {
+        let conspirator = &mut self.conspirator;
+        conspirator.faults = self.shared_faults.load_faults();
+        let mut actions = self.replica.poll(now);
+        if conspirator.has_fault(FaultKind::Equivocate) {
+            filter_actions(&mut actions, |action, output| {
+                self.equivocator.split_action(conspirator, action, output)
+            });
+        }
+        if conspirator.has_fault(FaultKind::Corrupt) {
+            filter_actions(&mut actions, |action, output| {
+                self.corrupter.corrupt_action(conspirator, action, output)
+            });
+        }
+        if conspirator.has_fault(FaultKind::WithholdData) {
+            actions.retain_mut(|action| withholding::restrict_action(conspirator, action));
+        }
+        if conspirator.has_fault(FaultKind::WrongReplies) {
+            filter_actions(&mut actions, |action, output| {
+                forgery::forge_action(conspirator, action, output)
+            });
+        }
+        actions.append(&mut self.reactions);
+        self.vote_delay.delay_votes(now, conspirator, &self.replica, &mut actions);
+        if conspirator.has_fault(FaultKind::Flood) {
+            self.flooder.add_traffic(now, conspirator, &mut actions);
+        }
+        actions
+    }
+
+    fn get_deadline(&self) -> Micros {
+        let flood_at =
+            self.conspirator.has_fault(FaultKind::Flood).then_some(self.flooder.next_burst_at);
+        let deadlines = [flood_at, self.vote_delay.get_deadline()];
+        deadlines.into_iter().flatten().fold(self.replica.get_deadline(), Micros::min)
+    }
+
+    fn get_status(&self, now: Micros) -> ReplicaStatus {
+        self.replica.get_status(now)
+    }
+}
+
+fn is_request(event: &Event) -> bool {
+    use wulan_mempool::Message::Forward;
+    matches!(
+        event,
+        Event::Request { .. } | Event::Peer { message: PeerMessage::Mempool(Forward { .. }), .. }
+    )
+}

@@ -1,0 +1,78 @@
+//! `mute`, `slow_votes` and `slow_fast_path`.
+
+use std::collections::BTreeMap;
+
+use wulan_consensus::Message;
+use wulan_replica::{Action, Core, PeerMessage, Replica};
+use wulan_types::{Epoch, Micros, ProtocolKind};
+
+use super::conspirator::Conspirator;
+use crate::scenario::FaultKind;
+
+#[derive(Default)]
+pub(super) struct VoteDelay {
+    /// By release time.
+    held_actions: BTreeMap<Micros, Vec<Action>>,
+    /// The protocols of the newest epochs.
+    protocols: BTreeMap<Epoch, ProtocolKind>,
+}
+
+fn get_vote_epoch(action: &Action) -> Option<Epoch> {
+    let Action::Send { message: PeerMessage::Consensus { epoch, message }, .. } = action else {
+        return None;
+    };
+    match message {
+        Message::Vote(_) | Message::Decided { .. } => Some(*epoch),
+        Message::ChainStatus(status) => (!status.votes.is_empty()).then_some(*epoch),
+        _ => None,
+    }
+}
+
+impl VoteDelay {
+    /// Removes the votes that are withheld from `actions`, and adds those that are due.
+    pub fn delay_votes(
+        &mut self,
+        now: Micros,
+        conspirator: &Conspirator,
+        replica: &Replica,
+        actions: &mut Vec<Action>,
+    ) {
+        let faults = &conspirator.faults;
+        if faults.has_fault(FaultKind::Mute) {
+            actions.retain(|action| get_vote_epoch(action).is_none());
+        }
+        let vote_delay = faults.get_delay(FaultKind::SlowVotes);
+        let fast_path_delay = faults.get_delay(FaultKind::SlowFastPath);
+        if vote_delay.or(fast_path_delay).is_some() {
+            super::filter_actions(actions, |action, output| {
+                let delay = get_vote_epoch(&action).and_then(|epoch| {
+                    vote_delay
+                        .max(fast_path_delay.filter(|_| self.needs_every_vote(now, replica, epoch)))
+                });
+                match delay {
+                    Some(delay) => self.held_actions.entry(now + delay).or_default().push(action),
+                    None => output.push(action),
+                }
+            });
+        }
+        while let Some(entry) = self.held_actions.first_entry().filter(|entry| *entry.key() <= now)
+        {
+            actions.append(&mut entry.remove());
+        }
+    }
+
+    /// Returns whether one late voter takes the protocol of `epoch` off its best path.
+    fn needs_every_vote(&mut self, now: Micros, replica: &Replica, epoch: Epoch) -> bool {
+        if self.protocols.last_key_value().is_none_or(|(&newest, _)| newest < epoch) {
+            let status = replica.get_status(now);
+            self.protocols.retain(|&known, _| known + 2 >= status.epoch);
+            self.protocols.insert(status.epoch, status.protocol);
+        }
+        use ProtocolKind::{CheapBft, Sbft, Zyzzyva};
+        matches!(self.protocols.get(&epoch), Some(Zyzzyva | Sbft | CheapBft))
+    }
+
+    pub fn get_deadline(&self) -> Option<Micros> {
+        self.held_actions.keys().next().copied()
+    }
+}

@@ -1,0 +1,159 @@
+//! `wulan lab simulate`.
+
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use wulan_types::{MAX_REPLICAS, MIN_REPLICAS, Policy};
+
+use super::{DrawOptions, Plan, Sweep, draw_plan, run_plan, run_sweep};
+use crate::report::publish_summary;
+use crate::scenario::{Scenario, ScenarioOptions};
+use crate::summary::{Summary, convert_to_seconds};
+
+/// The arguments of `wulan lab simulate`.
+#[derive(Debug, Clone, clap::Args)]
+pub struct SimulateArguments {
+    /// The scenario file; without one, each seed draws its own
+    pub scenario: Option<PathBuf>,
+    /// The seeds to run; B is excluded
+    #[arg(long, value_name = "A..B", default_value = "0..1", value_parser = parse_seeds)]
+    pub seeds: Range<u64>,
+    /// Where a run of one seed writes summary.json and report.html
+    #[arg(long, value_name = "D", default_value = "target/simulation")]
+    pub output_directory: PathBuf,
+    /// learned, forest, rotate or fixed:<protocol> [default: drawn, or the product's with a scenario]
+    #[arg(long)]
+    pub policy: Option<Policy>,
+    /// Multiplies every rate
+    #[arg(long, default_value_t = 1.0, value_name = "X")]
+    pub rate_scale: f64,
+    /// Replaces the replica count
+    #[arg(long, value_name = "N")]
+    pub replicas: Option<usize>,
+    /// Replaces the terminal count
+    #[arg(long, value_name = "N")]
+    pub terminals: Option<u32>,
+    /// Makes f replicas collude in every drawn run, and never heals them
+    #[arg(long, conflicts_with = "scenario")]
+    pub all_liars: bool,
+    /// The runs in parallel [default: one for each core]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// Stops after this many failed seeds
+    #[arg(long, value_name = "N", default_value = "20")]
+    pub max_failures: NonZeroUsize,
+    /// Prints the plan and every message of one seed to standard error
+    #[arg(long)]
+    pub trace: bool,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>> {
+    let (start, end) = text.split_once("..").context("expected A..B, such as 0..100")?;
+    let seeds = start.trim().parse()?..end.trim().parse()?;
+    ensure!(!seeds.is_empty(), "the range is empty, since B is excluded");
+    Ok(seeds)
+}
+
+impl SimulateArguments {
+    /// Validates the arguments, and returns the function from a seed to its plan.
+    fn create_planner(&self) -> Result<impl Fn(u64) -> Plan + Sync> {
+        let policy = self.policy.unwrap_or(Policy::DEFAULT);
+        let (rate_scale, replicas, terminals) = (self.rate_scale, self.replicas, self.terminals);
+        ensure!(
+            replicas.is_none_or(|count| (MIN_REPLICAS..=MAX_REPLICAS).contains(&count)),
+            "--replicas is {}, expected {MIN_REPLICAS} to {MAX_REPLICAS}",
+            replicas.unwrap_or_default()
+        );
+        let options = ScenarioOptions { policy, rate_scale, replicas, terminals };
+        let scenario = self.scenario.as_deref().map(Scenario::read_file).transpose()?;
+        let scenario = scenario.map(|scenario| options.apply_overrides(scenario)).transpose()?;
+        let draw_options = DrawOptions {
+            replica_count: replicas,
+            policy: self.policy,
+            has_all_liars: self.all_liars,
+        };
+        options.apply_overrides(draw_plan(0, draw_options).scenario)?;
+        Ok(move |seed| match &scenario {
+            Some(scenario) => Plan::from_scenario(scenario.clone(), policy, seed),
+            None => {
+                let plan = draw_plan(seed, draw_options);
+                let scenario =
+                    options.apply_overrides(plan.scenario.clone()).unwrap_or(plan.scenario);
+                Plan { scenario, ..plan }
+            }
+        })
+    }
+
+    /// Returns the command that runs only `seed`.
+    fn format_command(&self, seed: u64) -> String {
+        let words = [
+            self.scenario.as_ref().map(|path| format!("{path:?}")),
+            Some(format!("--seeds {seed}..{}", seed + 1)),
+            self.policy.map(|policy| format!("--policy {policy}")),
+            (self.rate_scale != 1.0).then(|| format!("--rate-scale {}", self.rate_scale)),
+            self.replicas.map(|count| format!("--replicas {count}")),
+            self.terminals.map(|count| format!("--terminals {count}")),
+            self.all_liars.then(|| "--all-liars".into()),
+        ];
+        format!("wulan lab simulate {}", words.into_iter().flatten().collect::<Vec<_>>().join(" "))
+    }
+
+    fn print_sweep(&self, sweep: &Sweep, elapsed_s: f64) {
+        for (seed, violations) in &sweep.failures {
+            println!(
+                "seed {seed} failed: {}\n  repeat with: {}",
+                violations.join("\n  "),
+                self.format_command(*seed)
+            );
+        }
+        let counts = sweep.coverage.counts.iter().map(|(name, count)| format!("{name}={count} "));
+        println!("{}protocol_pairs={}", counts.collect::<String>(), sweep.coverage.switches.len());
+        let (recovery_time, seed) = sweep.slowest_recovery;
+        println!("slowest recovery: {:.2} s, with seed {seed}", convert_to_seconds(recovery_time));
+        let verdict = if sweep.failures.is_empty() { "passed" } else { "failed" };
+        println!(
+            "seeds={} failed={} elapsed_s={elapsed_s:.1} check={verdict}",
+            sweep.run_count,
+            sweep.failures.len()
+        );
+    }
+}
+
+/// Simulates a `scenario` that has the overrides of `options` already.
+pub fn simulate_scenario(
+    scenario: &Scenario,
+    options: &ScenarioOptions,
+    seed: u64,
+) -> Result<Summary> {
+    scenario.validate_contents()?;
+    let summary =
+        run_plan(&Plan::from_scenario(scenario.clone(), options.policy, seed), false).summary;
+    Ok(Summary { rate_scale: options.rate_scale, ..summary })
+}
+
+/// Runs the seeds. Returns success only if every one passed.
+pub fn run_simulate(arguments: SimulateArguments) -> Result<ExitCode> {
+    let (create_plan, seeds) = (arguments.create_planner()?, arguments.seeds.clone());
+    if seeds.end - seeds.start == 1 {
+        let plan = create_plan(seeds.start);
+        if arguments.trace {
+            eprintln!("{plan:?}");
+        }
+        let mut summary = run_plan(&plan, arguments.trace).summary;
+        summary.rate_scale = arguments.rate_scale;
+        if !summary.check.passed {
+            println!("repeat with: {}", arguments.format_command(seeds.start));
+        }
+        return publish_summary(&summary, &arguments.output_directory);
+    }
+    ensure!(!arguments.trace, "--trace needs one seed, but --seeds is {seeds:?}");
+    let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+    let started_at = Instant::now();
+    let sweep = run_sweep(seeds, thread_count.get(), arguments.max_failures.get(), create_plan)?;
+    arguments.print_sweep(&sweep, started_at.elapsed().as_secs_f64());
+    Ok(if sweep.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,237 @@
+//! A log and a [`Store`] in memory. A crash keeps the synced records and a prefix of the others.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use wulan_types::{
+    Batch, BatchId, Block, BlockCertificate, EntryPosition, Height, Micros, Operation, Outcome,
+    Page, PageScope, Record, RequestId, RequestSearch, SnapshotCertificate, StatementRow, Store,
+};
+
+/// A certified block with its batches.
+pub(super) struct StoredBlock {
+    block: Arc<Block>,
+    certificate: BlockCertificate,
+    pub batches: Vec<Arc<Batch>>,
+}
+
+/// One copy of each certified block for all disks, which bounds the memory of long runs.
+pub(super) type Archive = BTreeMap<Height, Arc<StoredBlock>>;
+
+#[derive(Clone, Default)]
+pub(super) struct DiskContents {
+    pub synced_records: Vec<Record>,
+    pub snapshot: Option<SnapshotCertificate>,
+    /// The highest block among the synced records.
+    pub synced_height: Height,
+    unsynced_records: VecDeque<Record>,
+    /// Logged batches and blocks that no certificate covers yet.
+    open_batches: BTreeMap<BatchId, Arc<Batch>>,
+    open_blocks: BTreeMap<Height, Arc<Block>>,
+    history: Archive,
+    chunks: BTreeMap<(Height, u32), Bytes>,
+}
+
+impl DiskContents {
+    /// Appends `record`, or returns why the real store could not index it.
+    pub fn append_record(&mut self, record: Record, archive: &mut Archive) -> Result<(), String> {
+        self.open_record(&record);
+        if let Record::Certificate(certificate) = &record {
+            self.index_block(certificate, archive)?;
+        }
+        self.unsynced_records.push_back(record);
+        Ok(())
+    }
+
+    fn open_record(&mut self, record: &Record) {
+        match record {
+            Record::Batch(batch) => drop(self.open_batches.insert(batch.id, batch.clone())),
+            Record::Block(block) => {
+                drop(self.open_blocks.insert(block.header.height, block.clone()))
+            }
+            _ => {}
+        }
+    }
+
+    fn index_block(
+        &mut self,
+        certificate: &BlockCertificate,
+        archive: &mut Archive,
+    ) -> Result<(), String> {
+        let height = certificate.header.height;
+        let block = (self.open_blocks.remove(&height))
+            .filter(|block| block.header == certificate.header)
+            .ok_or_else(|| format!("logged the certificate of block {height} without the block"))?;
+        let take_batch = |id| {
+            (self.open_batches.remove(id))
+                .ok_or_else(|| format!("logged block {height} without its batch {id:?}"))
+        };
+        let batches = block.batches.iter().map(take_batch).collect::<Result<_, _>>()?;
+        let create_block =
+            || Arc::new(StoredBlock { block, certificate: certificate.clone(), batches });
+        self.history.insert(height, archive.entry(height).or_insert_with(create_block).clone());
+        Ok(())
+    }
+
+    pub fn get_unsynced_count(&self) -> usize {
+        self.unsynced_records.len()
+    }
+
+    /// Returns whether a record that satisfies `predicate` could still be lost.
+    pub fn has_unsynced_record(&self, predicate: impl Fn(&Record) -> bool) -> bool {
+        self.unsynced_records.iter().any(predicate)
+    }
+
+    /// Makes the oldest `record_count` unsynced records durable.
+    pub fn sync_records(&mut self, record_count: usize) {
+        for record in self.unsynced_records.drain(..record_count) {
+            if let Record::Block(block) = &record {
+                self.synced_height = self.synced_height.max(block.header.height);
+            }
+            self.synced_records.push(record);
+        }
+    }
+
+    /// Loses the unsynced records, and rebuilds the index as a restart does.
+    pub fn drop_unsynced_records(&mut self) {
+        for record in std::mem::take(&mut self.unsynced_records) {
+            if let Record::Certificate(certificate) = record {
+                self.history.remove(&certificate.header.height);
+            }
+        }
+        self.open_batches.clear();
+        self.open_blocks.clear();
+        let records = std::mem::take(&mut self.synced_records);
+        records.iter().for_each(|record| self.open_record(record));
+        self.synced_records = records;
+    }
+
+    fn get_snapshot_height(&self) -> Height {
+        self.snapshot.as_ref().map_or(0, |snapshot| snapshot.manifest.height)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Disk(Mutex<DiskContents>);
+
+impl Disk {
+    pub fn lock_contents(&self) -> MutexGuard<'_, DiskContents> {
+        self.0.lock()
+    }
+}
+
+impl Store for Disk {
+    fn read_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)> {
+        let contents = self.0.lock();
+        let stored = contents.history.get(&height)?;
+        Some((stored.block.clone(), stored.certificate.clone()))
+    }
+
+    fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
+        self.0.lock().history.get(&height)?.batches.iter().find(|batch| batch.id == *id).cloned()
+    }
+
+    fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch {
+        let (mut previous_height, mut is_covered) = (0, true);
+        for (&height, stored) in &self.0.lock().history {
+            let entries = &stored.block.entries;
+            if let Some(index) =
+                entries.iter().position(|entry| entry.id == *id && entry.is_execution())
+            {
+                return RequestSearch::Executed(EntryPosition { height, index: index as u32 });
+            }
+            let ledger_time = stored.block.header.ledger_time;
+            is_covered &= height == previous_height + 1 || ledger_time < *window.start();
+            if is_covered && ledger_time > *window.end() {
+                return RequestSearch::Absent;
+            }
+            previous_height = height;
+        }
+        RequestSearch::NotCovered
+    }
+
+    fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page> {
+        let contents = self.0.lock();
+        let is_in_scope = |account| match scope {
+            PageScope::Account(expected) => account == expected,
+            PageScope::Bank(bank) => wulan_types::AccountId { bank, ..account } == account,
+        };
+        let mut page =
+            Page { next: start.max(EntryPosition { height: 1, index: 0 }), ..Page::default() };
+        while page.rows.len() < row_limit as usize
+            && let Some(stored) = contents.history.get(&page.next.height)
+        {
+            let position = page.next;
+            let Some(entry) = stored.block.entries.get(position.index as usize) else {
+                page.next = EntryPosition { height: position.height + 1, index: 0 };
+                continue;
+            };
+            page.next.index += 1;
+            if let (Operation::Transfer { from, to, .. }, Outcome::Settled) =
+                (&entry.operation, entry.outcome)
+                && (is_in_scope(*from) || is_in_scope(*to))
+            {
+                let ledger_time = stored.block.header.ledger_time;
+                page.rows.push(StatementRow { position, ledger_time, entry: entry.clone() });
+            }
+        }
+        page.is_complete = contents.history.range(page.next.height..).next().is_none();
+        Some(page)
+    }
+
+    fn find_missing_heights(&self) -> Option<RangeInclusive<Height>> {
+        let contents = self.0.lock();
+        let newest_height = contents.history.keys().next_back().copied().unwrap_or(0);
+        let top_height = newest_height.max(contents.get_snapshot_height());
+        if contents.history.len() as Height == top_height {
+            return None;
+        }
+        let last = (1..=top_height).rfind(|height| !contents.history.contains_key(height))?;
+        let below = contents.history.range(..last).next_back().map_or(0, |(&height, _)| height);
+        Some(below + 1..=last)
+    }
+
+    fn fill_history(
+        &self,
+        block: Arc<Block>,
+        certificate: BlockCertificate,
+        batches: Vec<Arc<Batch>>,
+    ) -> io::Result<()> {
+        let height = block.header.height;
+        self.0.lock().history.insert(height, Arc::new(StoredBlock { block, certificate, batches }));
+        Ok(())
+    }
+
+    fn write_chunk(&self, height: Height, index: u32, chunk: &[u8]) -> io::Result<()> {
+        self.0.lock().chunks.insert((height, index), Bytes::copy_from_slice(chunk));
+        Ok(())
+    }
+
+    fn read_chunk(&self, height: Height, index: u32) -> Option<Bytes> {
+        self.0.lock().chunks.get(&(height, index)).cloned()
+    }
+
+    fn commit_snapshot(&self, certificate: &SnapshotCertificate) -> io::Result<()> {
+        let contents = &mut *self.0.lock();
+        let (height, previous_height) =
+            (certificate.manifest.height, contents.get_snapshot_height());
+        if height <= previous_height {
+            return Ok(());
+        }
+        if (0..certificate.manifest.chunk_digests.len() as u32)
+            .any(|index| !contents.chunks.contains_key(&(height, index)))
+        {
+            return Err(io::Error::other(format!("snapshot {height} lacks a chunk")));
+        }
+        contents.chunks.retain(|&(owner, _), _| owner >= height || owner == previous_height);
+        // The real log also replays some records that the snapshot covers.
+        if let Some(previous) = contents.snapshot.replace(certificate.clone()) {
+            contents.synced_records.retain(|record| record.is_needed_after(&previous.manifest));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,233 @@
+//! Starts and ends the disruptions of a plan.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::RngExt;
+use wulan_types::ReplicaId;
+
+use super::disk::DiskContents;
+use super::machine::PendingCrash;
+use super::plan::{DisruptionKind, NEVER, Traffic};
+use super::queue::{MachineIndex, WorldEvent};
+use super::world::World;
+use crate::liars::FaultSet;
+use crate::records::FaultRecord;
+use crate::scenario::{Fault, FaultKind, FaultTargets};
+use crate::summary::convert_to_seconds;
+
+#[derive(Default)]
+pub(super) struct DisruptionState {
+    /// The machines that the disruption affects now.
+    targets: Vec<MachineIndex>,
+    /// The disks that a rollback restores, by machine.
+    copies: Vec<DiskContents>,
+}
+
+impl World<'_> {
+    pub fn schedule_disruptions(&mut self) {
+        for (index, disruption) in self.plan.disruptions.iter().enumerate() {
+            if let DisruptionKind::Fault { fault, copy_age } = &disruption.kind
+                && fault.kind == FaultKind::Rollback
+            {
+                let delay = disruption.start.saturating_sub(*copy_age);
+                self.queue.schedule_after(delay, WorldEvent::CopyDisks(index));
+            }
+            self.queue.schedule_after(disruption.start, WorldEvent::StartDisruption(index));
+            if disruption.end != NEVER {
+                self.queue.schedule_after(disruption.end, WorldEvent::EndDisruption(index));
+            }
+        }
+    }
+
+    pub fn copy_disks(&mut self, index: usize) {
+        let copies = self.machines.iter().map(|machine| machine.disk.lock_contents().clone());
+        self.disruption_states[index].copies = copies.collect();
+    }
+
+    pub fn start_disruption(&mut self, index: usize) {
+        match &self.plan.disruptions[index].kind {
+            DisruptionKind::Fault { fault, .. } => self.start_fault(index, fault),
+            DisruptionKind::Partition { sources, targets, traffic } => {
+                for (from, to) in list_pairs(sources, targets) {
+                    // Each copy of a twin has its own side already.
+                    if !self.plan.twins.contains(&from) && !self.plan.twins.contains(&to) {
+                        self.links.get_filters_mut(from, to).insert(index, *traffic);
+                    }
+                }
+            }
+            DisruptionKind::PowerLoss { replicas } => {
+                replicas.iter().for_each(|&id| self.stop_machine(index, id.into(), true));
+            }
+            &DisruptionKind::CrashAtWrite { replica, write_count } => {
+                let crash = PendingCrash { disruption_index: index, write_count };
+                self.machines[usize::from(replica)].pending_crash = Some(crash);
+            }
+            &DisruptionKind::ClockSkew { replica, offset_us } => {
+                self.machines[usize::from(replica)].clock_skew_us += offset_us;
+            }
+            &DisruptionKind::SlowDisk { replica, extra_us } => {
+                self.machines[usize::from(replica)].extra_sync_us += extra_us;
+            }
+            DisruptionKind::TwinAudience { audience } => {
+                self.twin_audience = audience;
+                (0..self.machines.len()).for_each(|machine| self.reconnect_machine(machine));
+            }
+        }
+    }
+
+    pub fn end_disruption(&mut self, index: usize) {
+        let targets = std::mem::take(&mut self.disruption_states[index].targets);
+        match &self.plan.disruptions[index].kind {
+            DisruptionKind::Fault { fault, .. } => self.end_fault(fault.kind, targets),
+            DisruptionKind::Partition { sources, targets, traffic } => {
+                // Progress must not depend on the report of a reconnection.
+                let is_reported = *traffic == Traffic::All && self.rng.random_bool(0.7);
+                for (from, to) in list_pairs(sources, targets) {
+                    self.links.get_filters_mut(from, to).remove(&index);
+                    if is_reported {
+                        self.reconnect_link(from.into(), to);
+                    }
+                }
+            }
+            DisruptionKind::PowerLoss { .. } => self.end_fault(FaultKind::Crash, targets),
+            &DisruptionKind::CrashAtWrite { replica, .. } => {
+                let pending_crash = &mut self.machines[usize::from(replica)].pending_crash;
+                pending_crash.take_if(|crash| crash.disruption_index == index);
+                self.end_fault(FaultKind::Crash, targets);
+            }
+            &DisruptionKind::ClockSkew { replica, offset_us } => {
+                self.machines[usize::from(replica)].clock_skew_us -= offset_us;
+            }
+            &DisruptionKind::SlowDisk { replica, extra_us } => {
+                self.machines[usize::from(replica)].extra_sync_us -= extra_us;
+            }
+            // The last audience stays, so the twins never stop lying.
+            DisruptionKind::TwinAudience { .. } => {}
+        }
+    }
+
+    /// Keeps `machine` down until disruption `index` ends.
+    pub fn stop_machine(&mut self, index: usize, machine: MachineIndex, loses_power: bool) {
+        self.disruption_states[index].targets.push(machine);
+        self.machines[machine].stop_count += 1;
+        self.kill_process(machine, loses_power);
+    }
+
+    /// Returns the leader that most running replicas name.
+    fn find_leader(&self) -> ReplicaId {
+        let mut counts = BTreeMap::<ReplicaId, usize>::new();
+        for status in self.machines.iter().filter_map(|machine| machine.get_status(self.queue.now))
+        {
+            *counts.entry(status.leader).or_default() += 1;
+        }
+        counts.into_iter().max_by_key(|&(_, count)| count).map_or(0, |(leader, _)| leader)
+    }
+
+    fn start_fault(&mut self, index: usize, fault: &Fault) {
+        let replicas = match &fault.replicas {
+            FaultTargets::Leader => vec![self.find_leader()],
+            FaultTargets::List(ids) => ids.clone(),
+        };
+        let disruption = &self.plan.disruptions[index];
+        for replica in replicas {
+            let target = usize::from(replica);
+            self.trace_event(target, format_args!("suffers {}", fault.kind));
+            self.observations.faults.push(FaultRecord {
+                kind: fault.kind,
+                replica,
+                start_s: convert_to_seconds(disruption.start),
+                end_s: convert_to_seconds(disruption.end.min(self.plan.scenario.get_duration())),
+                voting_after_s: None,
+            });
+            if fault.kind.stops_process() {
+                self.stop_machine(index, target, false);
+            } else {
+                self.disruption_states[index].targets.push(target);
+            }
+            let machine = &mut self.machines[target];
+            match fault.kind {
+                FaultKind::Crash => {}
+                FaultKind::Wipe | FaultKind::Rollback => {
+                    let mut contents = self.disruption_states[index]
+                        .copies
+                        .get(target)
+                        .cloned()
+                        .unwrap_or_default();
+                    contents.drop_unsynced_records();
+                    *machine.disk.lock_contents() = contents;
+                    machine.has_lost_disk = true;
+                }
+                FaultKind::Pause => machine.pause_count += 1,
+                FaultKind::Isolate => machine.isolation_count += 1,
+                _ => machine.has_lied = true,
+            }
+        }
+        self.disruption_states[index].copies = Vec::new();
+        self.publish_lies();
+    }
+
+    fn end_fault(&mut self, kind: FaultKind, targets: Vec<MachineIndex>) {
+        for target in targets {
+            let machine = &mut self.machines[target];
+            match kind {
+                FaultKind::Crash | FaultKind::Wipe | FaultKind::Rollback => {
+                    machine.stop_count -= 1;
+                    if machine.stop_count == 0 {
+                        self.start_process(target);
+                    }
+                }
+                FaultKind::Pause => {
+                    machine.pause_count -= 1;
+                    let deferred = machine
+                        .process
+                        .as_mut()
+                        .map(|process| std::mem::take(&mut process.deferred_events));
+                    for event in deferred.into_iter().flatten() {
+                        self.schedule_for_process(0, target, event);
+                    }
+                    self.reconnect_machine(target);
+                }
+                FaultKind::Isolate => {
+                    machine.isolation_count -= 1;
+                    self.reconnect_machine(target);
+                }
+                _ => {}
+            }
+        }
+        self.publish_lies();
+    }
+
+    /// Tells every liar which of its faults are active, and who else lies.
+    fn publish_lies(&self) {
+        let lies: Vec<_> = (self.plan.disruptions.iter().zip(&self.disruption_states))
+            .filter_map(|(disruption, state)| match &disruption.kind {
+                DisruptionKind::Fault { fault, .. } if fault.kind.is_byzantine() => {
+                    Some((fault, &state.targets))
+                }
+                _ => None,
+            })
+            .collect();
+        let colluders: BTreeSet<_> = lies
+            .iter()
+            .flat_map(|(_, targets)| *targets)
+            .map(|&target| target as ReplicaId)
+            .collect();
+        for (index, machine) in self.machines.iter().enumerate() {
+            if let Some(shared) = &machine.faults {
+                let faults = lies.iter().filter(|(_, targets)| targets.contains(&index));
+                let colluders = colluders.iter().copied().collect();
+                shared.store_faults(FaultSet::from_faults(
+                    faults.map(|(fault, _)| *fault),
+                    colluders,
+                ));
+            }
+        }
+    }
+}
+
+fn list_pairs<'a>(
+    sources: &'a [ReplicaId],
+    targets: &'a [ReplicaId],
+) -> impl Iterator<Item = (ReplicaId, ReplicaId)> + 'a {
+    sources.iter().flat_map(|&from| targets.iter().map(move |&to| (from, to)))
+}

@@ -1,0 +1,304 @@
+//! Draws a short, hostile run from a seed. At most f replicas lie or lose their disks, and any
+//! number crash, pause or are cut off.
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use wulan_types::{
+    MILLISECOND, Micros, Parameters, Policy, ProtocolKind, ReplicaId, SECOND,
+    TRANSFER_OVERHEAD_BYTES, VoteKind, get_fault_bound,
+};
+
+use super::plan::{Disruption, DisruptionKind, NEVER, Noise, Plan, Traffic};
+use crate::scenario::{
+    Fault, FaultKind, FaultTargets, LieStrategy, LinkOverride, Phase, Rate, Scenario, WorkloadMix,
+};
+
+const LIES: [FaultKind; 15] = [
+    FaultKind::Equivocate,
+    FaultKind::Equivocate,
+    FaultKind::Equivocate,
+    FaultKind::Corrupt,
+    FaultKind::Corrupt,
+    FaultKind::Mute,
+    FaultKind::SlowLeader,
+    FaultKind::SlowVotes,
+    FaultKind::SlowLanes,
+    FaultKind::SlowFastPath,
+    FaultKind::WithholdData,
+    FaultKind::Censor,
+    FaultKind::LieMetrics,
+    FaultKind::WrongReplies,
+    FaultKind::Flood,
+];
+
+const TRAFFIC_CLASSES: [Traffic; 10] = [
+    Traffic::All,
+    Traffic::All,
+    Traffic::All,
+    Traffic::Consensus,
+    Traffic::Proposals,
+    Traffic::Votes(VoteKind::Prepare),
+    Traffic::Votes(VoteKind::Commit),
+    Traffic::Batches,
+    Traffic::Acks,
+    Traffic::HeaderSignatures,
+];
+
+/// What the command line fixes of a drawn run.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct DrawOptions {
+    pub replica_count: Option<usize>,
+    pub policy: Option<Policy>,
+    /// Makes f replicas collude for the whole run.
+    pub has_all_liars: bool,
+}
+
+struct Drawer {
+    rng: ChaCha8Rng,
+    replica_count: usize,
+    duration: Micros,
+    disruptions: Vec<Disruption>,
+}
+
+/// Returns the plan of `seed`.
+pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
+    let rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut drawer = Drawer { rng, replica_count: 0, duration: 0, disruptions: Vec::new() };
+    drawer.replica_count = options.replica_count.unwrap_or(drawer.choose_item(&[4, 4, 4, 5, 7]));
+    let scenario = drawer.draw_scenario(seed);
+    drawer.duration = scenario.get_duration();
+    let mut parameters = drawer.draw_parameters();
+    parameters.policy = options.policy.unwrap_or(parameters.policy);
+    let twins = drawer.add_faulty_replicas(options.has_all_liars);
+    for _ in 0..drawer.choose_item(&[0, 1, 2, 3, 5, 8, 12]) {
+        drawer.add_benign_disruption();
+    }
+    Plan {
+        seed,
+        scenario,
+        parameters,
+        noise: drawer.draw_noise(),
+        skips_startup: drawer.rng.random_bool(0.2),
+        disruptions: drawer.disruptions,
+        twins,
+    }
+}
+
+impl Drawer {
+    fn choose_item<T: Copy>(&mut self, items: &[T]) -> T {
+        *items.choose(&mut self.rng).expect("items is not empty")
+    }
+
+    fn draw_replicas(&mut self, count: usize) -> Vec<ReplicaId> {
+        let mut ids: Vec<_> = (0..self.replica_count as ReplicaId).collect();
+        ids.shuffle(&mut self.rng);
+        ids.truncate(count);
+        ids
+    }
+
+    fn draw_subset(&mut self) -> Vec<ReplicaId> {
+        let count = self.rng.random_range(1..=self.replica_count);
+        self.draw_replicas(count)
+    }
+
+    fn draw_scenario(&mut self, seed: u64) -> Scenario {
+        let mut near = self.draw_replicas(self.replica_count);
+        let far = near.split_off(self.rng.random_range(1..self.replica_count));
+        let phases =
+            (0..self.rng.random_range(1..=3)).map(|index| self.draw_phase(index)).collect();
+        Scenario {
+            name: "drawn".into(),
+            seed,
+            replicas: self.replica_count,
+            terminals: 3 * self.replica_count as u32,
+            accounts: 4 * self.replica_count as u32,
+            request_bytes: TRANSFER_OVERHEAD_BYTES + self.choose_item(&[0, 0, 0, 100, 4_000]),
+            workload: WorkloadMix {
+                account_zipf: 1.0,
+                bank_zipf: self.choose_item(&[0.0, 1.0, 3.0]),
+                retry_fraction: 0.15,
+                read_fraction: 0.2,
+                overdraft_fraction: 0.05,
+            },
+            sites: [("near".into(), near), ("far".into(), far)].into(),
+            phases,
+        }
+    }
+
+    fn draw_phase(&mut self, index: usize) -> Phase {
+        let rtt_ms = self.choose_item(&[1.0, 5.0, 5.0, 20.0, 20.0, 60.0, 200.0]);
+        let far_link = self.rng.random_bool(0.3).then(|| LinkOverride {
+            between: ["near".into(), "far".into()],
+            rtt_ms: Some(self.choose_item(&[30.0, 100.0, 300.0])),
+            jitter_ms: None,
+            loss_percent: None,
+        });
+        Phase {
+            name: format!("phase_{index}"),
+            duration_s: self.rng.random_range(0.6..2.4),
+            rate: Rate::Constant(self.choose_item(&[2.0, 20.0, 20.0, 50.0, 50.0, 150.0])),
+            rtt_ms,
+            jitter_ms: rtt_ms * self.choose_item(&[0.0, 0.1, 1.0, 3.0]),
+            loss_percent: self.choose_item(&[0.0, 0.0, 2.0]),
+            bandwidth_mbit: None,
+            links: far_link.into_iter().collect(),
+            faults: Vec::new(),
+        }
+    }
+
+    fn draw_parameters(&mut self) -> Parameters {
+        let fixed = Policy::Fixed(self.choose_item(&ProtocolKind::ALL));
+        let policy = match self.rng.random_range(0..16) {
+            0..6 => Policy::Rotate,
+            6..12 => fixed,
+            12 => Policy::WaitingZyzzyva,
+            13 => Policy::Forest,
+            _ => Policy::Learned,
+        };
+        Parameters {
+            policy,
+            validity_after_us: self.choose_item(&[2, 30, 30]) * SECOND,
+            duplicate_grace_us: self.choose_item(&[1, 5]) * SECOND,
+            epoch_duration_us: self.choose_item(&[20, 100, 250, 500]) * MILLISECOND,
+            snapshot_interval_us: self.choose_item(&[200, 1_000, 15_000]) * MILLISECOND,
+            lane_closure_us: self.choose_item(&[300, 1_500]) * MILLISECOND,
+            ..Parameters::default()
+        }
+    }
+
+    fn draw_noise(&mut self) -> Noise {
+        Noise {
+            tick_us: self.choose_item(&[250, 1_000, 2_000]),
+            mean_sync_us: self.choose_item(&[400, 400, 4_000, 20_000]),
+            mean_verification_us: self.choose_item(&[150, 150, 5_000]),
+            mean_job_us: self.choose_item(&[2, 2, 100]) * MILLISECOND,
+            drop_fraction: self.choose_item(&[0.0, 0.0, 0.0, 0.005, 0.03, 0.15]),
+            duplicate_fraction: self.choose_item(&[0.0, 0.02]),
+            straggler_fraction: self.choose_item(&[0.0, 0.0, 0.01, 0.1]),
+        }
+    }
+
+    fn draw_length(&mut self) -> Micros {
+        let limit = self.choose_item(&[20, 200, 1_000, 1_000, 3_000]) * MILLISECOND;
+        self.rng.random_range(limit / 4..=limit)
+    }
+
+    /// Adds `kind` for a random interval within the phases.
+    fn add_disruption(&mut self, kind: DisruptionKind) {
+        let start = self.rng.random_range(0..self.duration);
+        let end = (start + self.draw_length()).min(self.duration);
+        self.disruptions.push(Disruption { start, end, kind });
+    }
+
+    fn draw_fault(&mut self, kind: FaultKind, replicas: FaultTargets) -> DisruptionKind {
+        use LieStrategy::{Extreme, ForceWorst, Freeze, Thrash};
+        let fault = Fault {
+            delay_ms: kind.has_delay().then(|| self.choose_item(&[5.0, 30.0, 150.0, 600.0])),
+            strategy: (kind == FaultKind::LieMetrics)
+                .then(|| self.choose_item(&[ForceWorst, Thrash, Freeze, Extreme])),
+            ..Fault::new(kind, replicas)
+        };
+        DisruptionKind::Fault { fault, copy_age: self.draw_length() }
+    }
+
+    /// Makes up to f replicas faulty, and returns those that are twins.
+    fn add_faulty_replicas(&mut self, has_all_liars: bool) -> Vec<ReplicaId> {
+        let faulty = self.draw_replicas(get_fault_bound(self.replica_count));
+        let mut groups: [Vec<_>; 4] = Default::default();
+        let roles: &[usize] =
+            if has_all_liars { &[0, 0, 0, 1] } else { &[0, 0, 0, 0, 1, 1, 2, 2, 3, 4] };
+        let (common_role, is_mixed) = (self.choose_item(roles), self.rng.random_bool(0.3));
+        for id in faulty {
+            let role = if is_mixed { self.choose_item(roles) } else { common_role };
+            groups.get_mut(role).into_iter().for_each(|group| group.push(id));
+        }
+        let [liars, twins, forgetful, dead] = groups;
+        if !liars.is_empty() {
+            self.add_lies(&liars, has_all_liars);
+        }
+        if !twins.is_empty() {
+            self.add_twin_audiences();
+        }
+        for id in forgetful {
+            for _ in 0..self.rng.random_range(1..=2) {
+                let kind = self.choose_item(&[FaultKind::Wipe, FaultKind::Rollback]);
+                let kind = self.draw_fault(kind, FaultTargets::List(vec![id]));
+                self.add_disruption(kind);
+            }
+        }
+        for id in dead {
+            let kind = self.draw_fault(FaultKind::Crash, FaultTargets::List(vec![id]));
+            let start = self.rng.random_range(0..self.duration);
+            self.disruptions.push(Disruption { start, end: NEVER, kind });
+        }
+        twins
+    }
+
+    fn add_lies(&mut self, liars: &[ReplicaId], is_permanent: bool) {
+        for _ in 0..self.rng.random_range(1..=3) {
+            let kind = self.choose_item(&LIES);
+            let kind = self.draw_fault(kind, FaultTargets::List(liars.to_vec()));
+            // A late start lets a liar become the leader first.
+            let start = self.rng.random_range(0..self.duration) * self.rng.random_range(0..=1);
+            let end = self.choose_item(&[self.duration, NEVER]);
+            let (start, end) = if is_permanent { (start / 4, NEVER) } else { (start, end) };
+            self.disruptions.push(Disruption { start, end, kind });
+        }
+    }
+
+    fn add_twin_audiences(&mut self) {
+        let mut start = self.rng.random_range(0..self.duration / 2);
+        while start < self.duration {
+            let end = (start + self.draw_length()).min(self.duration);
+            let count = (self.replica_count + self.rng.random_range(0..=1)) / 2;
+            let audience = self.draw_replicas(count);
+            if self.rng.random_bool(0.5) {
+                let others: Vec<_> = (0..self.replica_count as ReplicaId)
+                    .filter(|id| !audience.contains(id))
+                    .collect();
+                for (sources, targets) in [(&audience, &others), (&others, &audience)] {
+                    let (sources, targets) = (sources.clone(), targets.clone());
+                    let kind =
+                        DisruptionKind::Partition { sources, targets, traffic: Traffic::Consensus };
+                    self.disruptions.push(Disruption { start, end, kind });
+                }
+            }
+            let kind = DisruptionKind::TwinAudience { audience };
+            self.disruptions.push(Disruption { start, end, kind });
+            start = end;
+        }
+    }
+
+    fn add_benign_disruption(&mut self) {
+        let replica = self.draw_replicas(1)[0];
+        let kind = match self.rng.random_range(0..16) {
+            0..5 => DisruptionKind::Partition {
+                sources: self.draw_subset(),
+                targets: self.draw_subset(),
+                traffic: self.choose_item(&TRAFFIC_CLASSES),
+            },
+            5..8 => {
+                DisruptionKind::CrashAtWrite { replica, write_count: self.rng.random_range(1..20) }
+            }
+            8 => DisruptionKind::PowerLoss { replicas: self.draw_replicas(self.replica_count) },
+            9 => DisruptionKind::PowerLoss { replicas: self.draw_subset() },
+            10 => {
+                let offset_us = self.draw_length() as i64 * self.choose_item(&[-1, 1]);
+                DisruptionKind::ClockSkew { replica, offset_us }
+            }
+            11 => DisruptionKind::SlowDisk { replica, extra_us: self.draw_length() / 4 },
+            selector => {
+                let kind =
+                    self.choose_item(&[FaultKind::Crash, FaultKind::Pause, FaultKind::Isolate]);
+                let targets = match selector {
+                    12 => FaultTargets::List(self.draw_subset()),
+                    13 => FaultTargets::List(vec![replica]),
+                    _ => FaultTargets::Leader,
+                };
+                self.draw_fault(kind, targets)
+            }
+        };
+        self.add_disruption(kind);
+    }
+}

@@ -1,0 +1,367 @@
+//! Drives a replica as the node does: events in, actions out.
+
+use std::rc::Rc;
+
+use rand::RngExt;
+use wulan_client::ConnectionFailure;
+use wulan_replica::{Action, Core, Event, PeerMessage, Recovery, ReplicaConfig, Setup};
+use wulan_types::{
+    ClientMessage, Digest, Environment, LinkMeasurement, MILLISECOND, Micros, Recipients, Record,
+    ReplicaId, Request, SECOND, ServerMessage,
+};
+
+use super::invariants::require;
+use super::machine::Process;
+use super::queue::{MachineIndex, ProcessEvent, TerminalEvent};
+use super::world::{UNIX_START, Verdict, World};
+use crate::liars::{FloodRate, Liar};
+use crate::workload::TerminalIndex;
+
+const MEASUREMENT_INTERVAL: Micros = 50 * MILLISECOND;
+/// A link counts as disconnected after this long without an answer.
+const LINK_TIMEOUT: Micros = SECOND;
+const MAX_STRAGGLER_DELAY: Micros = SECOND / 2;
+/// The simulator has no model of CPU time.
+const CPU_PERMILLE: u16 = 200;
+/// Virtual time has no "as fast as it can".
+const FLOOD_RATE: FloodRate = FloodRate { interval: 20 * MILLISECOND, message_count: 4 };
+
+impl World<'_> {
+    /// Recovers a replica from the machine's disk.
+    pub fn start_process(&mut self, index: MachineIndex) {
+        self.trace_event(index, format_args!("starts"));
+        let machine = &mut self.machines[index];
+        let setup = Setup {
+            genesis: self.keys.genesis.clone(),
+            keyring: self.keys.create_keyring(machine.id),
+            config: ReplicaConfig::default(),
+            nonce: Digest(self.rng.random()),
+        };
+        let snapshot = machine.disk.lock_contents().snapshot.clone();
+        let mut recovery = Recovery::new(setup, snapshot, &machine.disk);
+        let records = machine.disk.lock_contents().synced_records.clone();
+        records.into_iter().for_each(|record| recovery.replay_record(record));
+        let (replica, liar_seed) = (recovery.finish(0, false), self.rng.random());
+        let core: Box<dyn Core> = match &machine.faults {
+            Some(faults) => Box::new(Liar::new(replica, faults.clone(), FLOOD_RATE, liar_seed)),
+            None => Box::new(replica),
+        };
+        let replica_count = self.plan.scenario.replicas;
+        machine.process = Some(Process {
+            core,
+            started_at: self.queue.now,
+            wake_at: 0,
+            appended_count: 0,
+            synced_count: 0,
+            is_syncing: false,
+            links: vec![LinkMeasurement::default(); replica_count],
+            reached_at: vec![0; replica_count],
+            deferred_events: Vec::new(),
+            connections: Default::default(),
+        });
+        self.measure_environment(index);
+        self.reconnect_machine(index);
+    }
+
+    /// Ends the process. Unless `loses_power`, a random prefix of the unsynced records survives.
+    pub fn kill_process(&mut self, index: MachineIndex, loses_power: bool) {
+        self.trace_event(index, format_args!("crashes"));
+        let machine = &mut self.machines[index];
+        (machine.past_view_change_count, machine.past_rollback_count) =
+            machine.count_view_changes_and_rollbacks(self.queue.now);
+        let Some(process) = machine.process.take() else { return };
+        machine.generation += 1;
+        let mut disk = machine.disk.lock_contents();
+        let surviving_count = self.rng.random_range(0..=disk.get_unsynced_count());
+        disk.sync_records(if loses_power { 0 } else { surviving_count });
+        disk.drop_unsynced_records();
+        drop(disk);
+        let (from, failure) = (machine.id, ConnectionFailure::Closed);
+        for terminal in process.connections.into_keys() {
+            self.send_to_terminal(from, terminal, TerminalEvent::Disconnect { from, failure });
+        }
+    }
+
+    /// Reports new links between `index` and all its reachable peers.
+    pub fn reconnect_machine(&mut self, index: MachineIndex) {
+        self.keys.committee.get_ids().for_each(|peer| self.reconnect_link(index, peer));
+    }
+
+    /// Reports a new link to both its ends, after a handshake.
+    pub fn reconnect_link(&mut self, index: MachineIndex, peer: ReplicaId) {
+        let id = self.machines[index].id;
+        if let Some(target) = self.find_reachable_peer(index, peer).filter(|_| peer != id) {
+            let delay = self.links.get_link(id, peer).round_trip_us;
+            for (machine, other) in [(index, peer), (target, id)] {
+                let event = ProcessEvent::Pass(Box::new(Event::Connected(other)));
+                self.schedule_for_process(delay, machine, event);
+            }
+        }
+    }
+
+    fn find_reachable_peer(&self, index: MachineIndex, peer: ReplicaId) -> Option<MachineIndex> {
+        let machine = &self.machines[index];
+        self.find_peer_machine(index, peer).filter(|&target| {
+            machine.is_reachable()
+                && self.machines[target].is_reachable()
+                && !self.links.is_severed(machine.id, peer)
+                && !self.links.is_severed(peer, machine.id)
+        })
+    }
+
+    fn measure_environment(&mut self, index: MachineIndex) {
+        let (now, id) = (self.queue.now, self.machines[index].id);
+        let is_reachable: Vec<_> = (self.keys.committee.get_ids())
+            .map(|peer| peer == id || self.find_reachable_peer(index, peer).is_some())
+            .collect();
+        let machine = &mut self.machines[index];
+        let Some(process) = &mut machine.process else { return };
+        for (peer, measurement) in (0..).zip(&mut process.links) {
+            let reached_at = &mut process.reached_at[usize::from(peer)];
+            if is_reachable[usize::from(peer)] {
+                let link = self.links.get_link(id, peer);
+                let sample = link.round_trip_us + link.jitter_us / 2;
+                let previous =
+                    if measurement.is_connected { measurement.round_trip_us } else { sample };
+                *reached_at = now;
+                *measurement = LinkMeasurement {
+                    is_connected: true,
+                    round_trip_us: previous.midpoint(sample),
+                    loss_ppm: (link.loss_fraction * 1e6) as u32,
+                };
+            }
+            measurement.is_connected &= now < *reached_at + LINK_TIMEOUT;
+        }
+        let environment = Environment {
+            links: process.links.clone(),
+            cpu_permille: CPU_PERMILLE,
+            sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
+            clock_offset_us: (UNIX_START + process.started_at) as i64 + machine.clock_skew_us,
+            is_disk_full: false,
+        };
+        process.core.handle_event(now - process.started_at, Event::Environment(environment));
+        machine.needs_turn = true;
+        self.schedule_for_process(MEASUREMENT_INTERVAL, index, ProcessEvent::Measure);
+    }
+
+    pub fn handle_process_event(&mut self, index: MachineIndex, event: ProcessEvent) -> Verdict {
+        let (now, machine) = (self.queue.now, &mut self.machines[index]);
+        let Some(process) = &mut machine.process else { return Ok(()) };
+        if machine.pause_count > 0 {
+            process.deferred_events.push(event);
+            return Ok(());
+        }
+        let event = match event {
+            ProcessEvent::Deliver { from, message } => {
+                Event::Peer { from, message: Rc::unwrap_or_clone(message) }
+            }
+            ProcessEvent::Submit { terminal, message } => match *message {
+                ClientMessage::Request(request) => {
+                    Event::Request { connection: terminal.into(), request }
+                }
+                ClientMessage::Query(signed) => {
+                    let digest = signed.create_check(&self.keys.committee.cluster_id).digest;
+                    Event::Query { connection: terminal.into(), digest, query: signed.query }
+                }
+            },
+            ProcessEvent::Pass(event) => *event,
+            ProcessEvent::FinishSync { record_count } => {
+                let new_count =
+                    record_count - std::mem::replace(&mut process.synced_count, record_count);
+                machine.disk.lock_contents().sync_records(new_count as usize);
+                process.is_syncing = false;
+                Event::Synced { record_count }
+            }
+            ProcessEvent::FinishJob(job) => {
+                let describe_error =
+                    |error| format!("a job of replica {} failed: {error}", machine.id);
+                Event::JobFinished(job.run(&machine.disk).map_err(describe_error)?)
+            }
+            ProcessEvent::Measure => {
+                self.measure_environment(index);
+                return Ok(());
+            }
+            ProcessEvent::Wake => {
+                machine.needs_turn |= now >= process.wake_at;
+                return Ok(());
+            }
+        };
+        process.core.handle_event(now - process.started_at, event);
+        machine.needs_turn = true;
+        Ok(())
+    }
+
+    /// Polls the replica, performs its actions, and crashes it if a crash waits for this turn.
+    pub fn run_turn(&mut self, index: MachineIndex) -> Verdict {
+        let (now, machine) = (self.queue.now, &mut self.machines[index]);
+        let Some(process) = &mut machine.process else { return Ok(()) };
+        let mut actions = process.core.poll(now - process.started_at);
+        let deadline = process.started_at + process.core.get_deadline();
+        let needs_timer =
+            std::mem::replace(&mut process.wake_at, deadline) != deadline || deadline <= now;
+        let crash = machine.pending_crash.take_if(|crash| {
+            let write_count =
+                actions.iter().filter(|action| matches!(action, Action::Append(_))).count();
+            crash.write_count = crash.write_count.saturating_sub(write_count);
+            crash.write_count == 0
+        });
+        if crash.is_some() && self.rng.random_bool(0.5) {
+            actions.truncate(self.rng.random_range(0..=actions.len()));
+        }
+        actions.into_iter().try_for_each(|action| self.perform_action(index, action))?;
+        if needs_timer {
+            self.schedule_for_process(deadline.saturating_sub(now), index, ProcessEvent::Wake);
+        }
+        self.start_sync(index);
+        if let Some(crash) = crash {
+            self.stop_machine(crash.disruption_index, index, false);
+        }
+        Ok(())
+    }
+
+    fn start_sync(&mut self, index: MachineIndex) {
+        let machine = &mut self.machines[index];
+        let Some(process) = &mut machine.process else { return };
+        if !process.is_syncing && process.appended_count > process.synced_count {
+            process.is_syncing = true;
+            let event = ProcessEvent::FinishSync { record_count: process.appended_count };
+            let delay = machine.extra_sync_us + self.draw_duration(self.plan.noise.mean_sync_us);
+            self.schedule_for_process(delay, index, event);
+        }
+    }
+
+    fn perform_action(&mut self, index: MachineIndex, action: Action) -> Verdict {
+        match action {
+            Action::Send { to, message } => self.send_message(index, &to, message)?,
+            Action::Append(record) => self.append_record(index, record)?,
+            Action::VerifyBatch(batch) => {
+                let is_valid = batch.verify_signatures(&self.keys.committee);
+                self.finish_verification(index, Event::BatchVerified { id: batch.id, is_valid });
+            }
+            Action::VerifyForward { from, mut requests } => {
+                requests.retain(|request| self.verify_request(request));
+                self.finish_verification(index, Event::ForwardVerified { from, requests });
+            }
+            Action::Reply { connection, message } => self.send_reply(index, connection, message),
+            Action::Receipts { block, recipients } => {
+                for (connection, entry_index) in recipients {
+                    let receipt =
+                        block.create_receipt(entry_index).ok_or("names a missing entry")?;
+                    self.send_reply(index, connection, ServerMessage::Receipt(Box::new(receipt)));
+                }
+            }
+            Action::Certified(certified) => {
+                self.trace_event(index, format_args!("certifies {:?}", certified.block.header));
+                let block = self.invariants.check_block(&certified.block)?;
+                self.machines[index].history.push((self.queue.now, block));
+            }
+            Action::Run(job) => {
+                let delay = self.draw_duration(self.plan.noise.mean_job_us);
+                self.schedule_for_process(delay, index, ProcessEvent::FinishJob(Box::new(job)));
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_request(&self, request: &Request) -> bool {
+        let (committee, mut checks) = (&self.keys.committee, Vec::new());
+        request.add_checks(&committee.cluster_id, &mut checks)
+            && committee.scheme.verify_all(&checks)
+    }
+
+    fn finish_verification(&mut self, index: MachineIndex, event: Event) {
+        let delay = self.draw_duration(self.plan.noise.mean_verification_us);
+        self.schedule_for_process(delay, index, ProcessEvent::Pass(Box::new(event)));
+    }
+
+    fn append_record(&mut self, index: MachineIndex, mut record: Record) -> Verdict {
+        let machine = &mut self.machines[index];
+        match &mut record {
+            Record::Block(block) => *block = self.invariants.check_block(block)?,
+            Record::Standing { is_rejoining: true } => require!(
+                machine.has_lied || machine.has_lost_disk,
+                "found that its intact disk lacks a statement that it had sent"
+            ),
+            _ => {}
+        }
+        machine.process.iter_mut().for_each(|process| process.appended_count += 1);
+        let archived_count = self.archive.len();
+        machine.disk.lock_contents().append_record(record, &mut self.archive)?;
+        let new_blocks = self.archive.values().rev().take(self.archive.len() - archived_count);
+        new_blocks
+            .flat_map(|stored| &stored.batches)
+            .try_for_each(|batch| self.invariants.check_batch(batch))
+    }
+
+    fn send_reply(&mut self, index: MachineIndex, connection: u64, message: ServerMessage) {
+        let machine = &self.machines[index];
+        if machine.isolation_count == 0 {
+            let from = machine.id;
+            if let ServerMessage::Refusal { reason, .. } = &message {
+                self.trace_event(index, format_args!("refuses terminal {connection}: {reason}"));
+            }
+            let event = TerminalEvent::Receive { from, message: Box::new(message) };
+            self.send_to_terminal(from, connection as TerminalIndex, event);
+        }
+    }
+
+    fn send_message(
+        &mut self,
+        index: MachineIndex,
+        to: &Recipients,
+        message: PeerMessage,
+    ) -> Verdict {
+        self.trace_event(index, format_args!("sends to {to:?}: {message:?}"));
+        let machine = &self.machines[index];
+        let from = machine.id;
+        if !machine.has_lied {
+            self.invariants.observe_message(self.queue.now, &message);
+        }
+        if !machine.has_lied && !machine.has_lost_disk {
+            self.invariants.check_message(from, &machine.disk.lock_contents(), &message)?;
+        }
+        if machine.isolation_count > 0 {
+            return Ok(());
+        }
+        let (message, ids) = (Rc::new(message), self.keys.committee.get_ids());
+        let mut send_copy = |peer| {
+            if peer != from && ids.contains(&peer) {
+                self.transmit_message(index, peer, &message);
+            }
+        };
+        match to {
+            Recipients::AllPeers => ids.clone().for_each(&mut send_copy),
+            Recipients::One(peer) => send_copy(*peer),
+            Recipients::Many(peers) => peers.iter().copied().for_each(send_copy),
+        }
+        Ok(())
+    }
+
+    fn transmit_message(
+        &mut self,
+        index: MachineIndex,
+        peer: ReplicaId,
+        message: &Rc<PeerMessage>,
+    ) {
+        let (from, noise) = (self.machines[index].id, &self.plan.noise);
+        let is_listening = |&target: &MachineIndex| {
+            self.machines[target].process.is_some() && self.machines[target].isolation_count == 0
+        };
+        let Some(target) = self.find_peer_machine(index, peer).filter(is_listening) else { return };
+        if self.draw_mishap(noise.drop_fraction) {
+            return;
+        }
+        for _ in 0..1 + usize::from(self.draw_mishap(noise.duplicate_fraction)) {
+            let delay = self.links.draw_delay(&mut self.rng, self.queue.now, (from, peer), message);
+            let Some(mut delay) = delay else { return };
+            if self.draw_mishap(noise.straggler_fraction) {
+                delay += self.rng.random_range(0..MAX_STRAGGLER_DELAY);
+            }
+            self.schedule_for_process(
+                delay,
+                target,
+                ProcessEvent::Deliver { from, message: message.clone() },
+            );
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! Properties that are checked as each action happens, so that a failure stops at its cause.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use wulan_consensus::Message;
+use wulan_learner::Learner;
+use wulan_replica::PeerMessage;
+use wulan_types::{
+    Batch, Block, Committee, Digest, EntryPosition, Epoch, EpochConfiguration, Genesis, Height,
+    Micros, Record, ReplicaId, RequestId, Signable, Slot, View, Vote, VoteKind,
+};
+
+use super::disk::DiskContents;
+
+/// Statements are forgotten this many epochs, or batches, after the signer's newest.
+const KEPT_EPOCH_COUNT: Epoch = 8;
+const KEPT_BATCH_COUNT: usize = 1_024;
+
+/// Fails with a formatted message unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($message:tt)*) => {
+        if !$condition {
+            return Err(format!($($message)*));
+        }
+    };
+}
+pub(super) use require;
+
+/// What one correct replica has signed.
+#[derive(Default)]
+struct Statements {
+    batches: BTreeMap<u64, Digest>,
+    votes: BTreeMap<(Epoch, Slot, View, VoteKind), Digest>,
+}
+
+/// When a slot was first proposed, and by whom.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FirstProposal {
+    /// Since the start of the simulation.
+    pub sent_at: Micros,
+    pub leader: ReplicaId,
+}
+
+pub(super) struct Invariants {
+    committee: Arc<Committee>,
+    /// The one chain, with each header's digest. It grows when any replica executes a block.
+    pub chain: Vec<(Arc<Block>, Digest)>,
+    pub executions: HashMap<RequestId, EntryPosition>,
+    pub proposals: BTreeMap<(Epoch, Slot), FirstProposal>,
+    /// By epoch.
+    configurations: Vec<EpochConfiguration>,
+    /// The decision slot of the chain's last epoch.
+    decision_slot: Option<Slot>,
+    statements: Vec<Statements>,
+}
+
+fn check_unique<K: Ord + std::fmt::Debug>(
+    statements: &mut BTreeMap<K, Digest>,
+    key: K,
+    digest: Digest,
+) -> Result<(), String> {
+    match statements.entry(key) {
+        Entry::Vacant(entry) => drop(entry.insert(digest)),
+        Entry::Occupied(entry) => {
+            let (key, first) = (entry.key(), entry.get());
+            require!(*first == digest, "signed both {first:?} and {digest:?} for {key:?}");
+        }
+    }
+    Ok(())
+}
+
+impl Invariants {
+    pub fn new(genesis: &Genesis, committee: Arc<Committee>) -> Self {
+        Self {
+            statements: committee.get_ids().map(|_| Statements::default()).collect(),
+            committee,
+            chain: Vec::new(),
+            executions: HashMap::new(),
+            proposals: BTreeMap::new(),
+            configurations: vec![Learner::new(genesis).get_configuration().clone()],
+            decision_slot: None,
+        }
+    }
+
+    pub fn get_block(&self, height: Height) -> Option<&(Arc<Block>, Digest)> {
+        self.chain.get(height.checked_sub(1)? as usize)
+    }
+
+    /// Checks a block that a replica has executed as committed, and returns the chain's copy.
+    pub fn check_block(&mut self, block: &Arc<Block>) -> Result<Arc<Block>, String> {
+        let header = &block.header;
+        if let Some((known, _)) = self.get_block(header.height) {
+            let other = &known.header;
+            require!(
+                other == header,
+                "executed {header:?}, but another replica executed {other:?}"
+            );
+            return Ok(known.clone());
+        }
+        self.check_successor(block)?;
+        for (index, entry) in (0..).zip(&block.entries).filter(|(_, entry)| entry.is_execution()) {
+            let position = EntryPosition { height: header.height, index };
+            let earlier = self.executions.insert(entry.id, position);
+            require!(earlier.is_none(), "executed {} at {earlier:?} and at {position:?}", entry.id);
+        }
+        self.chain.push((block.clone(), header.compute_digest(&self.committee.cluster_id)));
+        Ok(block.clone())
+    }
+
+    /// Checks that `block` extends the chain, and that its slot is not void.
+    fn check_successor(&mut self, block: &Block) -> Result<(), String> {
+        let header = &block.header;
+        let expected = match self.chain.last().map(|(parent, digest)| (&parent.header, *digest)) {
+            None => (1, self.committee.cluster_id, 0, 1),
+            Some((parent, digest)) if parent.ends_epoch => {
+                (parent.height + 1, digest, parent.epoch + 1, 1)
+            }
+            Some((parent, digest)) => (parent.height + 1, digest, parent.epoch, parent.slot + 1),
+        };
+        let actual = (header.height, header.parent, header.epoch, header.slot);
+        require!(
+            actual == expected,
+            "executed (height, parent, epoch, slot) {actual:?}, expected {expected:?}"
+        );
+        let Some(configuration) = self.configurations.get(header.epoch as usize) else {
+            return Err(format!("executed a block of the undecided epoch {}", header.epoch));
+        };
+        let EpochConfiguration { protocol, block_count, overlap, .. } = *configuration;
+        require!(header.protocol == protocol, "executed {header:?}, expected protocol {protocol}");
+        let mut must_end = self.decision_slot.is_some() && block.cut.closes_epoch;
+        if let Some(record) = &block.decision {
+            let earlier = self.decision_slot.replace(header.slot);
+            require!(earlier.is_none(), "decided twice in epoch {}", header.epoch);
+            self.configurations.push(record.decision.configuration.clone());
+            must_end |= !record.input.alarms.is_empty();
+        }
+        must_end |= header.slot
+            >= self.decision_slot.map_or(block_count, |slot| block_count.min(slot + overlap));
+        require!(
+            header.ends_epoch || !must_end,
+            "continues the epoch into void slots after {header:?}"
+        );
+        if header.ends_epoch {
+            self.decision_slot = None;
+        }
+        Ok(())
+    }
+
+    /// Checks that an executed batch carries only valid signatures.
+    pub fn check_batch(&self, batch: &Batch) -> Result<(), String> {
+        require!(
+            batch.verify_signatures(&self.committee),
+            "executed {batch:?} with an invalid signature"
+        );
+        Ok(())
+    }
+
+    /// Records the first proposal of each slot.
+    pub fn observe_message(&mut self, now: Micros, message: &PeerMessage) {
+        let vote = match message {
+            PeerMessage::Consensus { message: Message::Proposal(proposal), .. } => &proposal.vote,
+            PeerMessage::Consensus { message: Message::Block(block), .. } => &block.vote,
+            _ => return,
+        };
+        let proposal = FirstProposal { sent_at: now, leader: vote.signer };
+        self.proposals.entry((vote.value.epoch, vote.value.slot)).or_insert(proposal);
+    }
+
+    /// Checks a message of a replica that neither lies nor has lost its disk.
+    pub fn check_message(
+        &mut self,
+        sender: ReplicaId,
+        disk: &DiskContents,
+        message: &PeerMessage,
+    ) -> Result<(), String> {
+        match message {
+            PeerMessage::Batch(batch) if batch.id.lane == sender => {
+                let is_batch =
+                    |record: &Record| matches!(record, Record::Batch(own) if own.id == batch.id);
+                let batches = &mut self.statements[usize::from(sender)].batches;
+                let is_first = !batches.contains_key(&batch.id.position);
+                require!(
+                    !is_first || !disk.has_unsynced_record(is_batch),
+                    "sent {batch:?} before its sync"
+                );
+                if batches.len() > KEPT_BATCH_COUNT {
+                    batches.pop_first();
+                }
+                check_unique(batches, batch.id.position, batch.id.digest)
+            }
+            PeerMessage::HeaderSignature(signature) => {
+                let height = signature.height;
+                let expected = self.get_block(height).map(|(_, digest)| *digest);
+                require!(
+                    expected == Some(signature.digest),
+                    "signed a header at height {height} that is not committed"
+                );
+                require!(height <= disk.synced_height, "signed header {height} before its sync");
+                Ok(())
+            }
+            PeerMessage::Consensus { message, .. } => {
+                let votes = match message {
+                    Message::Proposal(proposal) => std::slice::from_ref(&proposal.vote),
+                    Message::Block(block) => std::slice::from_ref(&block.vote),
+                    Message::Vote(vote) => std::slice::from_ref(vote),
+                    Message::ChainStatus(status) => &status.votes,
+                    _ => &[],
+                };
+                let mut own_votes = votes.iter().filter(|vote| vote.signer == sender);
+                own_votes.try_for_each(|vote| self.check_vote(sender, &vote.value))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_vote(&mut self, signer: ReplicaId, vote: &Vote) -> Result<(), String> {
+        let votes = &mut self.statements[usize::from(signer)].votes;
+        while votes.first_key_value().is_some_and(|(key, _)| key.0 + KEPT_EPOCH_COUNT < vote.epoch)
+        {
+            votes.pop_first();
+        }
+        check_unique(votes, (vote.epoch, vote.slot, vote.view, vote.kind), vote.digest)
+    }
+}

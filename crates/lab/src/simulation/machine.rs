@@ -1,0 +1,80 @@
+//! One simulated machine: its disk, its clock, and the replica process that it runs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use wulan_replica::{Core, ReplicaStatus};
+use wulan_types::{Block, LinkMeasurement, Micros, ReplicaId};
+
+use super::disk::Disk;
+use super::queue::ProcessEvent;
+use crate::liars::SharedFaults;
+use crate::workload::TerminalIndex;
+
+/// What a crash loses.
+pub(super) struct Process {
+    pub core: Box<dyn Core>,
+    /// The zero of the process's monotonic clock.
+    pub started_at: Micros,
+    pub wake_at: Micros,
+    pub appended_count: u64,
+    pub synced_count: u64,
+    pub is_syncing: bool,
+    pub links: Vec<LinkMeasurement>,
+    /// When each peer was last reachable.
+    pub reached_at: Vec<Micros>,
+    /// The events that arrived during a pause.
+    pub deferred_events: Vec<ProcessEvent>,
+    /// The open connections, with the time at which each completes its handshake.
+    pub connections: BTreeMap<TerminalIndex, Micros>,
+}
+
+/// A crash that waits for a write.
+pub(super) struct PendingCrash {
+    pub disruption_index: usize,
+    pub write_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Machine {
+    pub id: ReplicaId,
+    pub process: Option<Process>,
+    /// Counts the machine's crashes.
+    pub generation: u32,
+    pub disk: Disk,
+    /// How many active disruptions stop, pause and isolate the machine.
+    pub stop_count: u32,
+    pub pause_count: u32,
+    pub isolation_count: u32,
+    pub pending_crash: Option<PendingCrash>,
+    pub clock_skew_us: i64,
+    pub extra_sync_us: Micros,
+    /// `None` if the plan never makes the replica lie.
+    pub faults: Option<SharedFaults>,
+    pub has_lied: bool,
+    pub has_lost_disk: bool,
+    pub needs_turn: bool,
+    /// Every certified block, with its time.
+    pub history: Vec<(Micros, Arc<Block>)>,
+    /// The totals of the processes that have crashed.
+    pub past_view_change_count: u64,
+    pub past_rollback_count: u64,
+}
+
+impl Machine {
+    /// Returns whether the machine sends and answers packets.
+    pub fn is_reachable(&self) -> bool {
+        self.process.is_some() && self.pause_count == 0 && self.isolation_count == 0
+    }
+
+    pub fn get_status(&self, now: Micros) -> Option<ReplicaStatus> {
+        self.process.as_ref().map(|process| process.core.get_status(now - process.started_at))
+    }
+
+    /// Returns the view changes and the rollbacks of all of the machine's processes.
+    pub fn count_view_changes_and_rollbacks(&self, now: Micros) -> (u64, u64) {
+        let (view_change_count, rollback_count) = (self.get_status(now))
+            .map_or((0, 0), |status| (status.view_change_count, status.rollback_count));
+        (self.past_view_change_count + view_change_count, self.past_rollback_count + rollback_count)
+    }
+}

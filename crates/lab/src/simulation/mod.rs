@@ -1,0 +1,25 @@
+//! The deterministic simulator: the production replica and terminal on virtual time, network and
+//! disk. A [`Plan`] determines a run exactly. `docs/simulator.md` describes the model.
+
+mod command;
+mod disk;
+mod disruptions;
+mod draw;
+mod driver;
+mod invariants;
+mod links;
+mod machine;
+mod outcome;
+mod plan;
+mod progress;
+mod queue;
+mod sweep;
+mod terminals;
+mod world;
+
+pub use command::{SimulateArguments, run_simulate, simulate_scenario};
+pub use draw::{DrawOptions, draw_plan};
+pub use invariants::FirstProposal;
+pub use outcome::{Coverage, RunOutcome, run_plan};
+pub use plan::{Disruption, DisruptionKind, NEVER, Noise, Plan, Traffic};
+pub use sweep::{Sweep, run_sweep};

@@ -1,0 +1,191 @@
+//! Runs a plan, and passes its history to the lab's checker.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use wulan_types::{Block, Control, Epoch, Micros, ProtocolKind, Slot};
+
+use super::invariants::FirstProposal;
+use super::plan::Plan;
+use super::world::World;
+use crate::host_summary::HostSummary;
+use crate::records::{BlockRecord, RecordStream, ReplicaHistory, RunDescription};
+use crate::summary::{Summary, convert_to_seconds};
+
+/// The packet size that the link model assumes.
+const PACKET_BYTES: usize = 1_450;
+
+/// How often runs reached the situations that the simulator exists to test.
+#[derive(Debug, Clone, Default)]
+pub struct Coverage {
+    /// Counts by name.
+    pub counts: BTreeMap<&'static str, u64>,
+    /// The protocols of consecutive epochs.
+    pub switches: BTreeSet<(ProtocolKind, ProtocolKind)>,
+}
+
+impl Coverage {
+    /// Adds all of `other`.
+    pub fn merge_coverage(&mut self, other: &Self) {
+        other
+            .counts
+            .iter()
+            .for_each(|(name, count)| *self.counts.entry(name).or_default() += count);
+        self.switches.extend(&other.switches);
+    }
+}
+
+/// The result of one run.
+pub struct RunOutcome {
+    /// `summary.check` holds the verdict of the invariants, the progress check and the checker.
+    pub summary: Summary,
+    pub coverage: Coverage,
+    /// Equal for two runs of one plan.
+    pub fingerprint: u64,
+    /// The start of the first phase, since the start of the simulation.
+    pub started_at: Micros,
+    /// From the healing until the progress check passed.
+    pub recovery_time: Micros,
+    pub chain: Vec<Arc<Block>>,
+    pub proposals: BTreeMap<(Epoch, Slot), FirstProposal>,
+}
+
+/// Runs `plan`. A panic of a replica counts as a violation. `is_traced` prints every message.
+pub fn run_plan(plan: &Plan, is_traced: bool) -> RunOutcome {
+    let mut world = World::new(plan, is_traced);
+    let verdict = catch_unwind(AssertUnwindSafe(|| world.run_events())).unwrap_or_else(|panic| {
+        // A replica that has panicked may do so again when it is asked for its status.
+        world.machines.iter_mut().for_each(|machine| machine.process = None);
+        let message = panic.downcast_ref::<String>().map(String::as_str);
+        Err(format!("panic: {}", message.or(panic.downcast_ref::<&str>().copied()).unwrap_or("")))
+    });
+    let elapsed_s = convert_to_seconds(world.queue.now);
+    let failure = verdict.err().map(|problem| format!("at {elapsed_s:.6} s: {problem}"));
+    let mut summary = world.create_summary();
+    if let Some(failure) = failure {
+        // The checker's findings in a history that was cut short would hide the cause.
+        summary.check.violations = vec![failure];
+        summary.check.passed = false;
+    }
+    world.invariants.chain.last().map(|(_, digest)| digest).hash(&mut world.schedule_hasher);
+    RunOutcome {
+        summary,
+        coverage: world.measure_coverage(),
+        fingerprint: world.schedule_hasher.finish(),
+        started_at: world.started_at,
+        recovery_time: world.get_recovery_time(),
+        chain: world.invariants.chain.into_iter().map(|(block, _)| block).collect(),
+        proposals: world.invariants.proposals,
+    }
+}
+
+fn create_block_record(certified_at: Micros, block: &Block, has_entries: bool) -> BlockRecord {
+    BlockRecord {
+        certified_at,
+        header: block.header.clone(),
+        proposer: (!block.cut.tips.is_empty()).then_some(block.cut.proposer),
+        decision: block.decision.clone(),
+        entries: has_entries.then(|| block.entries.clone()),
+        net_positions: has_entries.then(|| block.net_positions.clone()),
+    }
+}
+
+impl World<'_> {
+    fn create_summary(&self) -> Summary {
+        let run = RunDescription {
+            scenario: self.plan.scenario.clone(),
+            policy: self.plan.parameters.policy,
+            rate_scale: 1.0,
+            packet_bytes: PACKET_BYTES,
+            is_simulated: true,
+            host_count: 1,
+            started_at: self.started_at,
+        };
+        let requests: RecordStream<_> = Box::new(self.terminals.records.iter().cloned().map(Ok));
+        let observations = self.observations.clone();
+        let host = HostSummary::new(
+            &run,
+            &self.keys.genesis,
+            0,
+            self.list_histories(),
+            vec![requests],
+            observations,
+        );
+        Summary::from_hosts(vec![host]).expect("a simulation is the only host of its run")
+    }
+
+    /// Returns the history of each running correct replica. The first also stands in for the
+    /// blocks that it skipped, which the invariants have compared with every replica's.
+    fn list_histories(&self) -> Vec<ReplicaHistory<'_>> {
+        let correct =
+            self.machines.iter().filter(|machine| !machine.has_lied && machine.stop_count == 0);
+        let histories = correct.enumerate().map(|(rank, machine)| {
+            let (chain, mut exported_height) = (&self.invariants.chain, 0);
+            let blocks = machine.history.iter().flat_map(move |(certified_at, block)| {
+                let height = block.header.height as usize;
+                let is_exported = rank == 0 && height > exported_height;
+                let first_index = if is_exported { exported_height } else { height - 1 };
+                exported_height = exported_height.max(height);
+                let blocks = chain[first_index..height].iter();
+                blocks.map(move |(block, _)| {
+                    Ok(create_block_record(*certified_at, block, is_exported))
+                })
+            });
+            ReplicaHistory { replica_id: machine.id, blocks: Box::new(blocks) }
+        });
+        histories.collect()
+    }
+
+    fn measure_coverage(&self) -> Coverage {
+        let blocks = || self.invariants.chain.iter().map(|(block, _)| &**block);
+        let controls = || {
+            let batches = self.archive.values().flat_map(|stored| &stored.batches);
+            batches.flat_map(|batch| &batch.controls)
+        };
+        let totals = self
+            .machines
+            .iter()
+            .map(|machine| machine.count_view_changes_and_rollbacks(self.queue.now));
+        let (view_change_counts, rollback_counts): (Vec<_>, Vec<_>) = totals.unzip();
+        let jumps = self.machines.iter().flat_map(|machine| machine.history.windows(2));
+        let counts = [
+            ("events", self.event_count as usize),
+            ("blocks", blocks().count()),
+            ("executions", self.invariants.executions.len()),
+            ("epochs", blocks().filter(|block| block.header.ends_epoch).count()),
+            ("emptied_slots", blocks().filter(|block| block.cut.tips.is_empty()).count()),
+            (
+                "alarms",
+                blocks()
+                    .flat_map(|block| &block.decision)
+                    .map(|record| record.input.alarms.len())
+                    .sum(),
+            ),
+            (
+                "evidence_records",
+                controls().filter(|control| matches!(control, Control::Evidence(_))).count(),
+            ),
+            (
+                "rejoin_records",
+                controls().filter(|control| matches!(control, Control::Rejoin(_))).count(),
+            ),
+            ("view_changes", view_change_counts.into_iter().max().unwrap_or(0) as usize),
+            ("rollbacks", rollback_counts.into_iter().sum::<u64>() as usize),
+            ("crashes", self.machines.iter().map(|machine| machine.generation as usize).sum()),
+            (
+                "snapshot_jumps",
+                jumps.filter(|pair| pair[1].1.header.height > pair[0].1.header.height + 1).count(),
+            ),
+            ("proven_absences", self.terminals.absent_ids.len()),
+        ];
+        let boundaries = blocks().zip(blocks().skip(1)).filter(|(last, _)| last.header.ends_epoch);
+        Coverage {
+            counts: counts.into_iter().map(|(name, count)| (name, count as u64)).collect(),
+            switches: boundaries
+                .map(|(last, first)| (last.header.protocol, first.header.protocol))
+                .collect(),
+        }
+    }
+}

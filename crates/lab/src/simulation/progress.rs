@@ -1,0 +1,186 @@
+//! The stages of a run, and the demand for progress after the healing.
+
+use wulan_replica::{ReplicaStatus, Standing};
+use wulan_types::{Epoch, MILLISECOND, Micros, SECOND};
+
+use super::invariants::require;
+use super::queue::WorldEvent;
+use super::world::{Verdict, World};
+use crate::records::{Answer, ProcessUsage};
+use crate::summary::convert_to_seconds;
+
+const CHECK_INTERVAL: Micros = 50 * MILLISECOND;
+/// The time for the start-up, and for all stages after the last phase.
+pub const PROGRESS_TIMEOUT: Micros = 60 * SECOND;
+const MAX_LOOKUP_COUNT: usize = 6;
+
+pub(super) enum Stage {
+    Startup,
+    Phases,
+    /// Waits until all submissions have ended and all correct replicas are ready.
+    Recovery,
+    /// Waits until every correct replica has saved a new request, and has seen every correct
+    /// lane advance and a whole epoch pass.
+    Probing {
+        epoch: Epoch,
+        lane_positions: Vec<u64>,
+        first_record_index: usize,
+    },
+    Finished,
+}
+
+fn describe_status(status: &ReplicaStatus) -> String {
+    let ReplicaStatus { replica_id, standing, is_ready, epoch, protocol, view, leader, .. } =
+        status;
+    let (executed, certified) = (status.executed_height, status.certified_height);
+    format!(
+        "\n  replica {replica_id}: {standing:?}, is_ready {is_ready}, epoch {epoch} ({protocol}), view {view}, leader {leader}, executed {executed}, certified {certified}"
+    )
+}
+
+impl World<'_> {
+    /// Starts the phase at `index`, or the healing after the last one.
+    pub fn start_phase(&mut self, index: usize) {
+        if let Some(phase_index) = index.checked_sub(1) {
+            self.record_view_changes(phase_index);
+        }
+        if index == self.plan.scenario.phases.len() {
+            self.stage = Stage::Recovery;
+        } else {
+            self.links.start_phase(&self.plan.scenario, index);
+        }
+    }
+
+    fn record_view_changes(&mut self, phase_index: usize) {
+        for machine in &self.machines[..self.plan.scenario.replicas] {
+            let replica_id = Some(machine.id);
+            let usage = &mut self.observations.usage;
+            let earlier = usage.iter().filter(|usage| usage.replica_id == replica_id);
+            let view_changes = machine.count_view_changes_and_rollbacks(self.queue.now).0
+                - earlier.map(|usage| usage.view_changes).sum::<u64>();
+            usage.push(ProcessUsage {
+                replica_id,
+                phase_index,
+                view_changes,
+                ..Default::default()
+            });
+        }
+    }
+
+    fn start_phases(&mut self) {
+        (self.stage, self.started_at) = (Stage::Phases, self.queue.now);
+        for (index, interval) in self.plan.scenario.list_phase_intervals().into_iter().enumerate() {
+            self.queue.schedule_after(interval.end, WorldEvent::StartPhase(index + 1));
+        }
+        self.schedule_disruptions();
+        self.schedule_next_arrival();
+    }
+
+    /// Returns the time since the end of the last phase.
+    pub fn get_recovery_time(&self) -> Micros {
+        self.queue.now.saturating_sub(self.started_at + self.plan.scenario.get_duration())
+    }
+
+    /// Returns the status of every running replica that has never lied.
+    fn list_correct_statuses(&self) -> Vec<ReplicaStatus> {
+        let correct = self.machines.iter().filter(|machine| !machine.has_lied);
+        correct.filter_map(|machine| machine.get_status(self.queue.now)).collect()
+    }
+
+    pub fn check_progress(&mut self) -> Verdict {
+        self.queue.schedule_after(CHECK_INTERVAL, WorldEvent::CheckProgress);
+        self.record_recoveries();
+        if matches!(self.stage, Stage::Phases) {
+            return Ok(());
+        }
+        let statuses = self.list_correct_statuses();
+        let open_count = self.terminals.count_open_submissions();
+        let is_settled = open_count == 0 && statuses.iter().all(|status| status.is_ready);
+        let mut waiting_time = self.get_recovery_time();
+        match &self.stage {
+            Stage::Startup if is_settled || self.plan.skips_startup => self.start_phases(),
+            Stage::Startup => waiting_time = self.queue.now,
+            Stage::Recovery if is_settled => self.start_probing(&statuses)?,
+            Stage::Probing { epoch, lane_positions, first_record_index } if is_settled => {
+                let probes = &self.terminals.records[*first_record_index..];
+                let has_advanced = |status: &ReplicaStatus| {
+                    let has_lane_advanced = |owner: &ReplicaStatus| {
+                        let lane = usize::from(owner.replica_id);
+                        status.members[lane].lane_position > lane_positions[lane]
+                    };
+                    let is_certified = |answer| matches!(answer, Answer::Receipt { position, .. } if position.height <= status.certified_height);
+                    status.epoch >= epoch + 2
+                        && statuses.iter().all(has_lane_advanced)
+                        && probes.iter().all(|probe| is_certified(probe.answer))
+                };
+                if probes.iter().any(|probe| !matches!(probe.answer, Answer::Receipt { .. })) {
+                    self.stage = Stage::Recovery;
+                } else if statuses.iter().all(has_advanced) {
+                    self.stage = Stage::Finished;
+                    return self.check_absences();
+                }
+            }
+            _ => {}
+        }
+        require!(
+            waiting_time < PROGRESS_TIMEOUT,
+            "stall: no progress for {} s, with {open_count} open submissions{}",
+            PROGRESS_TIMEOUT / SECOND,
+            statuses.iter().map(describe_status).collect::<String>()
+        );
+        Ok(())
+    }
+
+    fn start_probing(&mut self, statuses: &[ReplicaStatus]) -> Verdict {
+        let get_position = |lane: usize| {
+            statuses.iter().map(|status| status.members[lane].lane_position).max().unwrap_or(0)
+        };
+        let records = &self.terminals.records;
+        self.stage = Stage::Probing {
+            epoch: statuses.iter().map(|status| status.epoch).max().unwrap_or(0),
+            lane_positions: (0..self.plan.scenario.replicas).map(get_position).collect(),
+            first_record_index: records.len(),
+        };
+        // The oldest request, and those without a final execution.
+        let lookups: Vec<_> = (0..records.len())
+            .filter(|&index| index == 0 || !is_executed(records[index].answer))
+            .take(MAX_LOOKUP_COUNT)
+            .collect();
+        lookups.into_iter().try_for_each(|index| self.submit_lookup(index))?;
+        statuses.iter().try_for_each(|status| self.submit_probe(status.replica_id))
+    }
+
+    fn check_absences(&self) -> Verdict {
+        for id in &self.terminals.absent_ids {
+            let position = self.invariants.executions.get(id);
+            require!(
+                position.is_none(),
+                "a lookup proved {id} absent, but it executed at {position:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Notes how long each replica took to vote again after an outage.
+    fn record_recoveries(&mut self) {
+        let elapsed_s = convert_to_seconds(self.queue.now - self.started_at);
+        for fault in &mut self.observations.faults {
+            if !fault.kind.is_byzantine()
+                && fault.voting_after_s.is_none()
+                && elapsed_s > fault.end_s
+            {
+                let status = self.machines[usize::from(fault.replica)].get_status(self.queue.now);
+                if status
+                    .is_some_and(|status| status.standing == Standing::Voting && status.is_ready)
+                {
+                    fault.voting_after_s = Some(elapsed_s - fault.end_s);
+                }
+            }
+        }
+    }
+}
+
+fn is_executed(answer: Answer) -> bool {
+    use wulan_types::{Outcome, Rejection};
+    matches!(answer, Answer::Receipt { outcome, .. } if outcome != Outcome::Rejected(Rejection::Expired))
+}

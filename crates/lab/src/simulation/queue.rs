@@ -1,0 +1,97 @@
+//! Virtual time: events in order of time, and in order of scheduling within one tick.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use wulan_client::{ConnectionFailure, Ticket};
+use wulan_replica::{Event, Job, PeerMessage};
+use wulan_types::{ClientMessage, Micros, ReplicaId, ServerMessage};
+
+use crate::workload::{Arrival, TerminalIndex};
+
+/// Index of a machine. Machine `i` below n runs replica `i`, and the others run twins.
+pub(super) type MachineIndex = usize;
+
+/// What happens to one process of a replica.
+pub(super) enum ProcessEvent {
+    Deliver { from: ReplicaId, message: Rc<PeerMessage> },
+    Submit { terminal: TerminalIndex, message: Box<ClientMessage> },
+    Pass(Box<Event>),
+    FinishSync { record_count: u64 },
+    FinishJob(Box<Job>),
+    Measure,
+    Wake,
+}
+
+/// What happens to one terminal.
+pub(super) enum TerminalEvent {
+    /// The last of the scheduled arrivals schedules the next ones.
+    Arrive {
+        arrival: Box<Arrival>,
+        is_last: bool,
+    },
+    /// Submits the bytes of an earlier request again.
+    Repeat {
+        record_index: usize,
+        replica: ReplicaId,
+    },
+    Timer(Ticket),
+    Receive {
+        from: ReplicaId,
+        message: Box<ServerMessage>,
+    },
+    Disconnect {
+        from: ReplicaId,
+        failure: ConnectionFailure,
+    },
+}
+
+pub(super) enum WorldEvent {
+    /// Lost unless the machine still runs the process of `generation`.
+    Process {
+        machine: MachineIndex,
+        generation: u32,
+        event: ProcessEvent,
+    },
+    Terminal {
+        terminal: TerminalIndex,
+        event: TerminalEvent,
+    },
+    StartPhase(usize),
+    StartDisruption(usize),
+    EndDisruption(usize),
+    /// Takes the copies that a rollback restores.
+    CopyDisks(usize),
+    CheckProgress,
+}
+
+pub(super) struct EventQueue {
+    pub now: Micros,
+    tick: Micros,
+    buckets: BTreeMap<Micros, Vec<WorldEvent>>,
+    spare_buckets: Vec<Vec<WorldEvent>>,
+}
+
+impl EventQueue {
+    pub fn new(tick: Micros) -> Self {
+        Self { now: 0, tick, buckets: BTreeMap::new(), spare_buckets: Vec::new() }
+    }
+
+    /// Schedules `event` for the first future tick at or after `time`.
+    pub fn schedule_at(&mut self, time: Micros, event: WorldEvent) {
+        let time = time.max(self.now + 1).next_multiple_of(self.tick);
+        let create_bucket = || self.spare_buckets.pop().unwrap_or_default();
+        self.buckets.entry(time).or_insert_with(create_bucket).push(event);
+    }
+
+    pub fn schedule_after(&mut self, delay: Micros, event: WorldEvent) {
+        self.schedule_at(self.now + delay, event);
+    }
+
+    /// Advances to the next tick that has events, and swaps them into the empty `events`.
+    pub fn advance_time(&mut self, events: &mut Vec<WorldEvent>) {
+        let (time, bucket) = self.buckets.pop_first().expect("the progress check is always due");
+        self.now = time;
+        self.spare_buckets.push(std::mem::replace(events, bucket));
+    }
+}

@@ -1,0 +1,279 @@
+//! Drives the production [`Terminal`] with the workload's arrivals, and records what it sees.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use wulan_client::{Cluster, Completion, ConnectionFailure, Output, Terminal, Ticket};
+use wulan_types::testing::{HashScheme, TestCluster};
+use wulan_types::{
+    ClientMessage, EntryPosition, Micros, Operation, QueryKind, ReplicaId, Request, RequestId,
+    SECOND,
+};
+
+use super::invariants::require;
+use super::queue::{ProcessEvent, TerminalEvent, WorldEvent};
+use super::world::{UNIX_START, Verdict, World};
+use crate::records::{Answer, RequestRecord};
+use crate::workload::{Arrivals, TerminalIndex, Workload};
+
+/// How long after its expiry a terminal still waits for a request, as the real client does.
+const EXPIRY_MARGIN: Micros = 5 * SECOND;
+const LOOKUP_TIMEOUT: Micros = 2 * SECOND;
+
+enum Pending {
+    Request { record_index: usize, request: Request },
+    Lookup(RequestId),
+}
+
+pub(super) struct Terminals {
+    pub workload: Arc<Workload>,
+    pub records: Vec<RequestRecord>,
+    /// The ids that a lookup has proved never to execute.
+    pub absent_ids: Vec<RequestId>,
+    cluster: Arc<Cluster>,
+    arrivals: Arrivals,
+    remittance: Vec<u8>,
+    /// Created on first use.
+    terminals: Vec<Option<Box<Terminal>>>,
+    pending: BTreeMap<(TerminalIndex, Ticket), Pending>,
+    /// The requests that are due for a deliberate retry, by record index.
+    repeats: BTreeMap<usize, Request>,
+}
+
+impl Terminals {
+    pub fn new(workload: Arc<Workload>, keys: &TestCluster) -> Self {
+        let indexes = 0..workload.get_scenario().terminals;
+        Self {
+            records: Vec::new(),
+            absent_ids: Vec::new(),
+            cluster: Cluster::with_scheme(keys.genesis.clone(), Arc::new(HashScheme))
+                .expect("a workload creates a valid genesis"),
+            arrivals: workload.create_arrivals(indexes.clone().collect()),
+            remittance: vec![0; workload.get_remittance_length()],
+            terminals: indexes.map(|_| None).collect(),
+            pending: BTreeMap::new(),
+            repeats: BTreeMap::new(),
+            workload,
+        }
+    }
+
+    fn get_terminal(&mut self, index: TerminalIndex) -> &mut Terminal {
+        self.terminals[index as usize].get_or_insert_with(|| {
+            let signer = self.workload.create_signer(&HashScheme, index);
+            Box::new(Terminal::new(self.cluster.clone(), signer, self.workload.get_bank(index)))
+        })
+    }
+
+    /// Returns the number of submissions that are in flight or due.
+    pub fn count_open_submissions(&self) -> usize {
+        self.pending.len() + self.repeats.len()
+    }
+}
+
+impl World<'_> {
+    pub fn schedule_next_arrival(&mut self) {
+        // Arrivals of one tick are scheduled together, since an event cannot join the current tick.
+        let tick = self.plan.noise.tick_us;
+        for arrival in self.terminals.arrivals.by_ref() {
+            let (terminal, due_at) = (arrival.terminal, self.started_at + arrival.due);
+            let is_last = due_at > self.queue.now + tick;
+            let event = TerminalEvent::Arrive { arrival: Box::new(arrival), is_last };
+            self.queue.schedule_at(due_at, WorldEvent::Terminal { terminal, event });
+            if is_last {
+                return;
+            }
+        }
+    }
+
+    pub fn handle_terminal_event(&mut self, index: TerminalIndex, event: TerminalEvent) -> Verdict {
+        let now = self.queue.now;
+        match event {
+            TerminalEvent::Arrive { arrival, is_last } => {
+                let request = self.sign_request(index, arrival.operation);
+                if let Some(retry) = arrival.retry {
+                    let record_index = self.terminals.records.len();
+                    self.terminals.repeats.insert(record_index, request.clone());
+                    let event = TerminalEvent::Repeat { record_index, replica: retry.replica };
+                    self.queue.schedule_after(
+                        retry.delay,
+                        WorldEvent::Terminal { terminal: index, event },
+                    );
+                }
+                let record =
+                    RequestRecord::new(index, &request, self.started_at + arrival.due, now);
+                self.submit_request(record, request, None);
+                if is_last {
+                    self.schedule_next_arrival();
+                }
+            }
+            TerminalEvent::Repeat { record_index, replica } => {
+                let request =
+                    self.terminals.repeats.remove(&record_index).expect("the repeat is due");
+                let sent_at = self.terminals.records[record_index].sent_at;
+                let record = RequestRecord {
+                    is_retry: true,
+                    ..RequestRecord::new(index, &request, now, sent_at)
+                };
+                self.submit_request(record, request, Some(replica));
+            }
+            TerminalEvent::Timer(ticket) => {
+                self.terminals.get_terminal(index).handle_timer(now, ticket);
+                self.schedule_timer(index, ticket);
+            }
+            TerminalEvent::Receive { from, message } => {
+                self.terminals.get_terminal(index).handle_message(now, from, *message);
+            }
+            TerminalEvent::Disconnect { from, failure } => {
+                self.terminals.get_terminal(index).handle_disconnected(now, from, failure);
+            }
+        }
+        self.flush_terminal(index)
+    }
+
+    fn sign_request(&mut self, index: TerminalIndex, operation: Operation) -> Request {
+        let remittance = std::mem::take(&mut self.terminals.remittance);
+        let terminal = self.terminals.get_terminal(index);
+        let request = terminal.sign_request(UNIX_START + self.queue.now, operation, &remittance);
+        self.terminals.remittance = remittance;
+        request.expect("a valid scenario has a valid request size")
+    }
+
+    fn submit_request(
+        &mut self,
+        record: RequestRecord,
+        request: Request,
+        replica: Option<ReplicaId>,
+    ) {
+        let (index, timeout) =
+            (record.terminal, self.plan.parameters.validity_after_us + EXPIRY_MARGIN);
+        let terminal = self.terminals.get_terminal(index);
+        let ticket = terminal.submit_request(self.queue.now, request.clone(), replica, timeout);
+        let record_index = self.terminals.records.len();
+        self.terminals.records.push(record);
+        self.terminals.pending.insert((index, ticket), Pending::Request { record_index, request });
+        self.schedule_timer(index, ticket);
+    }
+
+    /// Submits a read to `replica`. It is checked, but not counted as offered.
+    pub fn submit_probe(&mut self, replica: ReplicaId) -> Verdict {
+        let (index, now) = (0, self.queue.now);
+        let account =
+            wulan_types::AccountId { bank: self.terminals.workload.get_bank(index), number: 0 };
+        let request = self.sign_request(index, Operation::Balance { account });
+        let record =
+            RequestRecord { is_retry: true, ..RequestRecord::new(index, &request, now, now) };
+        self.submit_request(record, request, Some(replica));
+        self.flush_terminal(index)
+    }
+
+    /// Looks up the request of a record.
+    pub fn submit_lookup(&mut self, record_index: usize) -> Verdict {
+        let RequestRecord { terminal: index, created_at, .. } =
+            self.terminals.records[record_index];
+        let signer = self.terminals.workload.create_signer(&HashScheme, index);
+        let (id, now) =
+            (RequestId { terminal: signer.get_public_key(), created_at }, self.queue.now);
+        let terminal = self.terminals.get_terminal(index);
+        let ticket =
+            terminal.submit_query(now, UNIX_START + now, QueryKind::Lookup { id }, LOOKUP_TIMEOUT);
+        self.terminals.pending.insert((index, ticket), Pending::Lookup(id));
+        self.schedule_timer(index, ticket);
+        self.flush_terminal(index)
+    }
+
+    fn schedule_timer(&mut self, terminal: TerminalIndex, ticket: Ticket) {
+        if let Some(deadline) = self.terminals.get_terminal(terminal).get_deadline(ticket) {
+            let event = TerminalEvent::Timer(ticket);
+            self.queue.schedule_at(deadline, WorldEvent::Terminal { terminal, event });
+        }
+    }
+
+    fn flush_terminal(&mut self, index: TerminalIndex) -> Verdict {
+        for output in self.terminals.get_terminal(index).drain_outputs().collect::<Vec<_>>() {
+            match output {
+                Output::Send { replica, message } => self.send_to_replica(index, replica, message),
+                Output::Complete { ticket, completion } => {
+                    let pending = self.terminals.pending.remove(&(index, ticket));
+                    self.record_completion(pending.expect("a ticket completes once"), completion)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn record_completion(&mut self, pending: Pending, completion: Completion) -> Verdict {
+        if let Completion::Receipt(receipt) = &completion {
+            require!(
+                receipt.verify_proof(&self.keys.committee),
+                "a terminal accepted an invalid receipt"
+            );
+        }
+        match (pending, completion) {
+            (Pending::Request { record_index, request }, completion) => {
+                let record = &mut self.terminals.records[record_index];
+                record.answered_at = self.queue.now;
+                record.answer = match completion {
+                    Completion::Receipt(receipt) => {
+                        Answer::from_receipt(&request, &receipt, &self.keys.committee.cluster_id)
+                    }
+                    Completion::Refused(reason) => Answer::Refused(reason),
+                    _ => Answer::Unanswered,
+                };
+            }
+            (Pending::Lookup(id), Completion::Receipt(receipt)) => {
+                let height = receipt.certificate.header.height;
+                let position = EntryPosition { height, index: receipt.proof.index };
+                let expected = self.invariants.executions.get(&id);
+                require!(
+                    expected == Some(&position),
+                    "a lookup found {id} at {position:?}, expected {expected:?}"
+                );
+            }
+            (Pending::Lookup(id), Completion::Absent(_)) => self.terminals.absent_ids.push(id),
+            (Pending::Lookup(_), _) => {}
+        }
+        Ok(())
+    }
+
+    fn get_terminal_delay(&self, terminal: TerminalIndex, replica: ReplicaId) -> Micros {
+        self.links.get_link(self.terminals.workload.get_bank(terminal), replica).round_trip_us / 2
+    }
+
+    pub fn send_to_terminal(
+        &mut self,
+        from: ReplicaId,
+        terminal: TerminalIndex,
+        event: TerminalEvent,
+    ) {
+        let delay = self.get_terminal_delay(terminal, from);
+        self.queue.schedule_after(delay, WorldEvent::Terminal { terminal, event });
+    }
+
+    fn send_to_replica(
+        &mut self,
+        terminal: TerminalIndex,
+        replica: ReplicaId,
+        message: ClientMessage,
+    ) {
+        let (now, delay) = (self.queue.now, self.get_terminal_delay(terminal, replica));
+        let bank = usize::from(self.terminals.workload.get_bank(terminal));
+        let target = self.find_peer_machine(bank, replica).unwrap_or(replica.into());
+        let machine = &mut self.machines[target];
+        match &mut machine.process {
+            _ if machine.isolation_count > 0 => {}
+            Some(process) => {
+                // TCP and TLS take two round trips.
+                let ready_at = *process.connections.entry(terminal).or_insert(now + 4 * delay);
+                let event = ProcessEvent::Submit { terminal, message: Box::new(message) };
+                self.schedule_for_process(ready_at.saturating_sub(now) + delay, target, event);
+            }
+            None => {
+                let event = TerminalEvent::Disconnect {
+                    from: replica,
+                    failure: ConnectionFailure::Unreachable,
+                };
+                self.queue.schedule_after(2 * delay, WorldEvent::Terminal { terminal, event });
+            }
+        }
+    }
+}
