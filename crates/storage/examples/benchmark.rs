@@ -113,6 +113,8 @@ fn append_records(
             thread::Builder::new().name("snapshots".into()).spawn_scoped(scope, move || {
                 let chunks = vec![vec![1; 1 << 20]; arguments.chunk_count];
                 let mut snapshot = create_snapshot(1, &chunks);
+                // The batches repeat, so no snapshot may cover their positions.
+                snapshot.manifest.lane_positions.fill(0);
                 for height in snapshot_heights {
                     (0..)
                         .zip(&chunks)

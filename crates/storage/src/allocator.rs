@@ -15,8 +15,8 @@ use crate::files::{
 use crate::layout::{Layout, SegmentId};
 use crate::segment_writer::SegmentWriter;
 
-/// The most pruned segments that wait for reuse. Pruning frees a snapshot interval's worth at once.
-const MAX_RECYCLED_SEGMENTS: usize = 64;
+/// Bounds the pruned segments that wait for reuse. Pruning frees a snapshot interval's worth at once.
+const MAX_RECYCLED_BYTES: u64 = 4 << 30;
 
 pub(crate) struct Allocator {
     layout: Layout,
@@ -92,7 +92,9 @@ impl Allocator {
         let metadata = fs::metadata(&path).with_path(&path)?;
         // Overwriting a file with another link would destroy a backup.
         let is_reusable = metadata.len() >= self.segment_bytes && metadata.nlink() == 1;
-        if !is_reusable || self.recycled_paths.lock().len() >= MAX_RECYCLED_SEGMENTS {
+        if !is_reusable
+            || self.recycled_paths.lock().len() as u64 * self.segment_bytes >= MAX_RECYCLED_BYTES
+        {
             return fs::remove_file(&path).with_path(&path);
         }
         let recycled_path = self.layout.get_recycled_directory().join(segment.to_string());

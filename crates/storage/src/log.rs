@@ -13,9 +13,9 @@ use wulan_types::{Batch, Record, SnapshotManifest};
 use crate::background::Workers;
 use crate::catalog::CertifiedHeight;
 use crate::frame::{FrameKind, encode_record};
-use crate::layout::{FileId, Location, SegmentId};
+use crate::layout::{FileId, Location};
 use crate::segment_writer::SegmentWriter;
-use crate::tracker::Tracker;
+use crate::tracker::{Checkpoint, Tracker};
 use crate::{Storage, StorageError};
 
 /// Bounds the time for which a backlog delays the first acknowledgement.
@@ -26,13 +26,6 @@ const LAZY_SYNC_DELAY: Duration = Duration::from_millis(5);
 const SYNC_POINT_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) type SyncCallback = Box<dyn Fn(Result<u64, StorageError>) + Send>;
-
-/// What the log still holds for recovery once a snapshot is committed.
-pub(crate) struct Checkpoint {
-    pub replay_segment: SegmentId,
-    /// Unexecuted batches from before the previous snapshot. They would hold back pruning forever.
-    pub stale_batches: Vec<Location>,
-}
 
 pub(crate) enum Command {
     Append(Vec<Record>),
@@ -66,7 +59,6 @@ impl Log {
         let writer = LogWriter {
             storage: storage.clone(),
             allocator_thread: workers.allocator.get_thread(),
-            checkpoint_segment: active.segment,
             tracker,
             active,
             on_synced,
@@ -128,8 +120,6 @@ struct LogWriter {
     on_synced: SyncCallback,
     /// Certificates in the unwritten group.
     certified_heights: Vec<CertifiedHeight>,
-    /// The segment that was active at the previous snapshot.
-    checkpoint_segment: SegmentId,
     written_count: u64,
     synced_count: u64,
     sync_deadline: Option<Instant>,
@@ -288,10 +278,7 @@ impl LogWriter {
         // A successor that this sync starts does not hold a durable `Standing` yet.
         let synced_segment = self.active.segment;
         self.sync_group()?;
-        let replay_segment = self.tracker.apply_snapshot(snapshot).unwrap_or(synced_segment);
-        let stale_batches = self.tracker.find_batches_before(self.checkpoint_segment);
-        self.checkpoint_segment = synced_segment;
-        Ok(Checkpoint { replay_segment, stale_batches })
+        Ok(self.tracker.apply_snapshot(snapshot, synced_segment))
     }
 
     fn finish_log(&mut self) -> io::Result<()> {

@@ -1,6 +1,7 @@
-//! Request lookups and statement pages. Each call does a bounded amount of work.
+//! Request lookups and statement pages. Each call takes a bounded time.
 
 use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
 
 use wulan_types::{
     Block, Entry, EntryPosition, Height, MAX_PAGE_ROWS, Micros, Page, PageScope, RequestId,
@@ -12,12 +13,10 @@ use crate::catalog::Coverage;
 use crate::key_index::get_moved_accounts;
 use crate::layout::{get_bucket, get_bucket_heights};
 
-// Work is counted in decoded entries. The other two costs are their equivalents.
-const BLOCK_COST: usize = 300;
-const BUCKET_COST: usize = 500;
-const PAGE_BUDGET: usize = 150_000;
+/// A page ends early after this time, once it has made progress.
+const PAGE_TIMEOUT: Duration = Duration::from_millis(20);
 /// Enough to search a whole validity window whose key files are lost.
-const LOOKUP_BUDGET: usize = 20_000_000;
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn is_in_scope(entry: &Entry, scope: PageScope) -> bool {
     get_moved_accounts(entry).any(|account| match scope {
@@ -67,7 +66,7 @@ impl Storage {
         let run_start = (first - 1).max(1);
         let mut is_covered =
             coverage.contains_height(run_start) && coverage.find_run_end(run_start) >= end;
-        let (key, mut cost) = (self.key_index.hash_request(id), 0);
+        let (key, started_at) = (self.key_index.hash_request(id), Instant::now());
         for bucket in get_bucket(first)..=get_bucket(end - 1) {
             let candidates = self.key_index.find_candidates(bucket, key, &coverage);
             for height in candidates.into_iter().filter(|height| (first..end).contains(height)) {
@@ -83,10 +82,8 @@ impl Storage {
                         index: index as u32,
                     }));
                 }
-                cost += BLOCK_COST + block.entries.len();
             }
-            cost += BUCKET_COST;
-            if cost > LOOKUP_BUDGET {
+            if started_at.elapsed() > LOOKUP_TIMEOUT {
                 return None;
             }
         }
@@ -111,14 +108,15 @@ impl Storage {
         }
         let row_limit = row_limit.clamp(1, MAX_PAGE_ROWS) as usize;
         let last_height = coverage.find_run_end(start.height);
-        let (key, mut cost) = (self.key_index.hash_scope(scope), 0);
-        while page.next.height <= last_height && cost < PAGE_BUDGET {
+        let (key, started_at) = (self.key_index.hash_scope(scope), Instant::now());
+        let is_overdue = |page: &Page| page.next != start && started_at.elapsed() > PAGE_TIMEOUT;
+        while page.next.height <= last_height && !is_overdue(&page) {
             let bucket = get_bucket(page.next.height);
             let heights = page.next.height..=last_height.min(*get_bucket_heights(bucket).end());
             let candidates = self.key_index.find_candidates(bucket, key, &coverage);
             for height in candidates.into_iter().filter(|height| heights.contains(height)) {
                 page.next = page.next.max(get_block_start(height));
-                if cost >= PAGE_BUDGET {
+                if is_overdue(&page) {
                     return Some(page);
                 }
                 let Some(block) = self.read_block_only(height) else {
@@ -127,10 +125,8 @@ impl Storage {
                 if !append_rows(&mut page, &block, scope, row_limit) {
                     return Some(page);
                 }
-                cost += BLOCK_COST + block.entries.len();
             }
             page.next = get_block_start(heights.end() + 1);
-            cost += BUCKET_COST;
         }
         page.is_complete = page.next.height > coverage.newest_height;
         Some(page)

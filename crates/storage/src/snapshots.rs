@@ -6,14 +6,14 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use wulan_types::{Height, SnapshotCertificate};
+use wulan_types::{Height, SnapshotCertificate, SnapshotManifest};
 
 use crate::Storage;
 use crate::catalog::{CertifiedHeight, clip_ranges};
 use crate::error::PathContext;
 use crate::files::{create_parents, list_numbered_entries, sync_parent, sync_path};
 use crate::frame::{FrameGroup, FrameKind, Marker, decode_batch, read_frame};
-use crate::layout::Location;
+use crate::layout::SegmentId;
 use crate::log::Command;
 use crate::manifest::{Manifest, StoredSnapshot};
 
@@ -105,10 +105,7 @@ impl Storage {
             return Ok(());
         }
         self.sync_snapshot_directory(height, chunk_count)?;
-
-        let (reply, replies) = crossbeam_channel::bounded(1);
-        self.send_command(Command::Checkpoint(certificate.manifest.clone(), reply))?;
-        let checkpoint = replies.recv().map_err(|_| io::Error::other("the log has stopped"))?;
+        let replay_segment = self.advance_replay_segment(&certificate.manifest)?;
 
         self.catalog.publish_heights([CertifiedHeight { height, stored: None }]);
         updated.durable_height = updated.durable_height.max(height);
@@ -117,8 +114,7 @@ impl Storage {
         self.index_new_blocks()?;
         self.catalog.sync_slots()?;
 
-        let (old_segment, replay_segment) =
-            (manifest.get_replay_segment(), checkpoint.replay_segment);
+        let old_segment = manifest.get_replay_segment();
         self.settled_bytes.fetch_add(self.sum_segment_bytes(old_segment..replay_segment)?, Relaxed);
         self.subtract_settled_bytes(self.sum_segment_bytes(replay_segment..old_segment)?);
         updated.settled_bytes = self.settled_bytes.load(Relaxed);
@@ -129,8 +125,7 @@ impl Storage {
         self.damaged_snapshots.lock().clear();
 
         self.measure_live_bytes(&manifest)?;
-        self.delete_snapshots(&manifest, height)?;
-        self.relocate_batches(&checkpoint.stale_batches)
+        self.delete_snapshots(&manifest, height)
     }
 
     fn sync_snapshot_directory(&self, height: Height, chunk_count: u32) -> io::Result<()> {
@@ -164,14 +159,19 @@ impl Storage {
         Ok(())
     }
 
-    fn relocate_batches(&self, locations: &[Location]) -> io::Result<()> {
-        for &location in locations {
-            match self.layout.read_payload(location, FrameKind::Batch).and_then(decode_batch) {
-                Ok(batch) => self.send_command(Command::Relocate(batch))?,
-                Err(error) => tracing::error!(%error, "an unexecuted batch is unreadable"),
-            }
+    /// Syncs the log, moves stale batches to its end, and returns where recovery from `snapshot` starts.
+    fn advance_replay_segment(&self, snapshot: &SnapshotManifest) -> io::Result<SegmentId> {
+        let request_checkpoint = || {
+            let (reply, replies) = crossbeam_channel::bounded(1);
+            self.send_command(Command::Checkpoint(snapshot.clone(), reply))?;
+            replies.recv().map_err(|_| io::Error::other("the log has stopped"))
+        };
+        for location in request_checkpoint()?.stale_batches {
+            // A failure means that an acknowledged batch is lost. The next start reports that as damage.
+            let batch = decode_batch(self.layout.read_payload(location, FrameKind::Batch)?)?;
+            self.send_command(Command::Relocate(batch))?;
         }
-        Ok(())
+        Ok(request_checkpoint()?.replay_segment)
     }
 }
 

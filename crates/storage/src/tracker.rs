@@ -19,6 +19,13 @@ struct PendingBlock {
     first_segment: SegmentId,
 }
 
+/// What recovery from a snapshot needs of the log.
+pub(crate) struct Checkpoint {
+    pub replay_segment: SegmentId,
+    /// Unexecuted batches that alone hold back `replay_segment`. Some never execute.
+    pub stale_batches: Vec<Location>,
+}
+
 #[derive(Default)]
 pub(crate) struct Tracker {
     /// Batches that no block has executed or superseded.
@@ -109,8 +116,12 @@ impl Tracker {
         *pinned = segment.min(*pinned);
     }
 
-    /// Forgets what `snapshot` covers, and returns the first segment with a record that it does not.
-    pub fn apply_snapshot(&mut self, snapshot: &SnapshotManifest) -> Option<SegmentId> {
+    /// Forgets what `snapshot` covers. Recovery needs at least the segments from `synced_segment` on.
+    pub fn apply_snapshot(
+        &mut self,
+        snapshot: &SnapshotManifest,
+        synced_segment: SegmentId,
+    ) -> Checkpoint {
         self.batches.retain(|id, _| {
             let executed = snapshot.lane_positions.get(usize::from(id.lane));
             executed.is_some_and(|&executed| id.position > executed)
@@ -118,18 +129,12 @@ impl Tracker {
         self.blocks.retain(|&height, _| height > snapshot.height);
         self.height_segments.retain(|&height, _| height > snapshot.height);
         self.epoch_segments.retain(|&epoch, _| epoch >= snapshot.next_epoch);
-        let batch_segments = self.batches.values().filter_map(Location::get_segment);
-        self.height_segments
-            .values()
-            .chain(self.epoch_segments.values())
-            .copied()
-            .chain(batch_segments)
-            .min()
-    }
-
-    /// Returns the unexecuted batches that lie before `segment`.
-    pub fn find_batches_before(&self, segment: SegmentId) -> Vec<Location> {
-        let is_older = |location: &&Location| location.get_segment() < Some(segment);
-        self.batches.values().filter(is_older).copied().collect()
+        let needed_segments = self.height_segments.values().chain(self.epoch_segments.values());
+        let needed_segment = needed_segments.copied().fold(synced_segment, u64::min);
+        let is_stale = |location: &Location| location.get_segment() < Some(needed_segment);
+        let stale_batches: Vec<_> = self.batches.values().copied().filter(is_stale).collect();
+        let replay_segment =
+            stale_batches.iter().filter_map(Location::get_segment).fold(needed_segment, u64::min);
+        Checkpoint { replay_segment, stale_batches }
     }
 }

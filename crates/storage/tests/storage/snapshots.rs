@@ -28,6 +28,26 @@ fn replays_only_what_follows_the_snapshot_and_reads_no_older_segment() {
 }
 
 #[test]
+fn an_unexecuted_batch_does_not_hold_back_the_start_of_replay() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(100), create_config(8192));
+    let late_block = chain.create_block(51);
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_and_sync(late_block.batches.iter().cloned().map(Record::Batch).collect());
+    harness.append_blocks(&chain, 1..=50);
+    harness.commit_snapshot(50);
+    drop(harness);
+    std::fs::remove_file(&find_files(directory.path(), "log")[0]).unwrap();
+
+    let mut harness = Harness::open(directory.path(), &config);
+    assert_eq!((harness.recovered.records.len(), harness.recovered.is_damaged), (2, false));
+    harness.append_and_sync(vec![
+        Record::Block(late_block.block),
+        Record::Certificate(late_block.certificate),
+    ]);
+    harness.assert_stored(&chain, 51..=51);
+}
+
+#[test]
 fn keeps_two_snapshots_and_ignores_an_older_one() {
     let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
     let mut harness = Harness::open(directory.path(), &create_config(8192));
