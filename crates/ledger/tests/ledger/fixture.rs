@@ -1,0 +1,107 @@
+use wulan_ledger::{BlockExecution, Ledger};
+use wulan_types::testing::TestCluster;
+use wulan_types::*;
+
+pub const BANK_COUNT: ReplicaId = 4;
+pub const START_TIME: Micros = 1_000 * SECOND;
+
+/// A key of the test cluster: its role, bank and index.
+pub type KeyName = (&'static str, ReplicaId, u32);
+
+pub fn create_account(bank: ReplicaId, number: u32) -> AccountId {
+    AccountId { bank, number }
+}
+
+pub fn create_transfer(from: (ReplicaId, u32), to: (ReplicaId, u32), amount: u64) -> Operation {
+    let (from, to) = (create_account(from.0, from.1), create_account(to.0, to.1));
+    Operation::Transfer { from, to, amount }
+}
+
+pub fn encode_ledger(ledger: &Ledger) -> Vec<Vec<u8>> {
+    ledger.create_snapshot().encode_chunks().collect()
+}
+
+pub fn restore_ledger(genesis: &Genesis, chunks: Vec<Vec<u8>>) -> Result<Ledger, DecodeError> {
+    Ledger::restore(genesis, chunks.into_iter().map(Into::into))
+}
+
+pub struct Fixture {
+    pub cluster: TestCluster,
+    pub ledger: Ledger,
+    pub height: Height,
+    pub time: Micros,
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        Self::from_cluster(TestCluster::new(BANK_COUNT.into()))
+    }
+
+    pub fn from_cluster(cluster: TestCluster) -> Self {
+        Self {
+            ledger: Ledger::from_genesis(&cluster.genesis),
+            cluster,
+            height: 0,
+            time: START_TIME,
+        }
+    }
+
+    pub fn get_key(&self, (role, bank, index): KeyName) -> PublicKey {
+        self.cluster.create_signer(role, bank, index).get_public_key()
+    }
+
+    pub fn sign_request(&self, key: KeyName, created_at: Micros, operation: Operation) -> Request {
+        let signer = self.cluster.create_signer(key.0, key.1, key.2);
+        Request::sign(&*signer, &self.cluster.committee.cluster_id, created_at, operation, &[])
+            .unwrap()
+    }
+
+    pub fn approve_proposal(&self, proposal: ConsortiumProposal, keys: &[KeyName]) -> Operation {
+        let digest = proposal.compute_digest(&self.cluster.committee.cluster_id);
+        let approvals = keys.iter().map(|&(role, bank, index)| {
+            let signer = self.cluster.create_signer(role, bank, index);
+            Approval { key: signer.get_public_key(), signature: signer.sign_digest(&digest) }
+        });
+        Operation::Consortium(Box::new(ConsortiumRequest {
+            proposal,
+            approvals: approvals.collect(),
+        }))
+    }
+
+    pub fn commit_requests(&mut self, requests: &[Request]) -> BlockExecution {
+        self.height += 1;
+        let execution = self.ledger.execute_block(self.height, self.time, requests.iter());
+        self.ledger.commit_block();
+        execution
+    }
+
+    pub fn run_operation(&mut self, key: KeyName, operation: Operation) -> Outcome {
+        self.time += 1;
+        let request = self.sign_request(key, self.time, operation);
+        self.commit_requests(&[request]).entries[0].outcome
+    }
+
+    pub fn run_transfer(
+        &mut self,
+        from: (ReplicaId, u32),
+        to: (ReplicaId, u32),
+        amount: u64,
+    ) -> Outcome {
+        self.run_operation(("terminal", from.0, 0), create_transfer(from, to, amount))
+    }
+
+    pub fn run_bank_action(&mut self, bank: ReplicaId, action: BankAction) -> Outcome {
+        self.run_operation(("admin", bank, 0), Operation::Bank(Box::new(action)))
+    }
+
+    pub fn run_consortium_action(&mut self, action: ConsortiumAction) -> Outcome {
+        let proposal = ConsortiumProposal { action, nonce: self.time, expires_at: Micros::MAX };
+        let operation = self.approve_proposal(proposal, &[0, 1, 2].map(|bank| ("admin", bank, 0)));
+        self.run_operation(("admin", 3, 0), operation)
+    }
+
+    pub fn read_balance(&mut self, bank: ReplicaId, number: u32) -> Outcome {
+        let account = create_account(bank, number);
+        self.run_operation(("terminal", bank, 0), Operation::Balance { account })
+    }
+}

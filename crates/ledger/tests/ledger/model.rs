@@ -1,0 +1,209 @@
+//! The specification in plain maps. It never forgets an id, and a rollback replaces it with a clone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wulan_ledger::BlockExecution;
+use wulan_types::Rejection::*;
+use wulan_types::*;
+
+#[derive(Clone, Default)]
+pub struct Model {
+    parameters: Parameters,
+    pub balances: BTreeMap<AccountId, u64>,
+    frozen: BTreeSet<AccountId>,
+    admins: BTreeMap<PublicKey, ReplicaId>,
+    pub owners: BTreeMap<PublicKey, ReplicaId>,
+    pub revoked: BTreeSet<PublicKey>,
+    net_positions: Vec<i128>,
+    caps: BTreeMap<ReplicaId, Option<u64>>,
+    proposals: Vec<ConsortiumProposal>,
+    rules: ProtocolRules,
+    pub executions: BTreeMap<RequestId, (Digest, Height)>,
+    time: Micros,
+}
+
+fn find_rejection(checks: &[(bool, Rejection)]) -> Result<(), Rejection> {
+    checks.iter().find(|(is_violated, _)| *is_violated).map_or(Ok(()), |check| Err(check.1))
+}
+
+impl Model {
+    pub fn new(genesis: &Genesis) -> Self {
+        let mut model = Self { parameters: genesis.parameters.clone(), ..Self::default() };
+        for (bank, member) in (0..).zip(&genesis.members) {
+            model.net_positions.push(0);
+            model.admins.insert(member.admin_key, bank);
+            model
+                .owners
+                .extend(member.terminals.iter().chain([&member.admin_key]).map(|key| (*key, bank)));
+            for range in &member.accounts {
+                let accounts = (0..range.count)
+                    .map(|offset| AccountId { bank, number: range.first_number + offset });
+                model.balances.extend(accounts.map(|account| (account, range.balance)));
+            }
+        }
+        model
+    }
+
+    pub fn is_covered(&self, id: &RequestId) -> bool {
+        id.created_at + self.parameters.validity_after_us + self.parameters.duplicate_grace_us
+            >= self.time
+    }
+
+    pub fn execute_block(
+        &mut self,
+        height: Height,
+        time: Micros,
+        requests: &[Request],
+    ) -> BlockExecution {
+        self.time = time;
+        let (mut entries, mut refusals) = (Vec::new(), Vec::new());
+        for request in requests {
+            match self.execute_request(height, request) {
+                Ok(outcome) => entries.extend(outcome.map(|outcome| Entry {
+                    id: request.id,
+                    request_digest: request.digest,
+                    operation: request.operation.clone(),
+                    outcome,
+                })),
+                Err(refusal) => refusals.push((request.digest, refusal)),
+            }
+        }
+        let (net_positions, protocol_rules) = (self.net_positions.clone(), self.rules.clone());
+        BlockExecution { entries, refusals, net_positions, protocol_rules }
+    }
+
+    fn execute_request(
+        &mut self,
+        height: Height,
+        request: &Request,
+    ) -> Result<Option<Outcome>, Refusal> {
+        let id = request.id;
+        let bank = *self.owners.get(&id.terminal).ok_or(Refusal::UnknownTerminal)?;
+        let executed_digest = self.executions.get(&id).map(|execution| execution.0);
+        if !self.is_covered(&id) {
+            Err(Refusal::TooOld)
+        } else if executed_digest == Some(request.digest) {
+            Ok(None)
+        } else if self.revoked.contains(&id.terminal) {
+            Err(Refusal::UnknownTerminal)
+        } else if executed_digest.is_some() {
+            Ok(Some(Outcome::Rejected(Conflict)))
+        } else if self.time + self.parameters.validity_before_us < id.created_at {
+            Err(Refusal::TooEarly)
+        } else if self.time > id.created_at + self.parameters.validity_after_us {
+            Ok(Some(Outcome::Rejected(Expired)))
+        } else {
+            self.executions.insert(id, (request.digest, height));
+            Ok(Some(self.apply_request(bank, request).unwrap_or_else(Outcome::Rejected)))
+        }
+    }
+
+    fn apply_request(&mut self, bank: ReplicaId, request: &Request) -> Result<Outcome, Rejection> {
+        match &request.operation {
+            &Operation::Transfer { from, to, amount } => {
+                let cap = self.caps.get(&bank).copied().flatten().filter(|_| from.bank != to.bank);
+                let debit = i128::from(amount) - self.net_positions[usize::from(bank)];
+                find_rejection(&[
+                    (from.bank != bank, NotAuthorized),
+                    (amount == 0, InvalidAmount),
+                    (from == to, SameAccount),
+                    (
+                        !self.balances.contains_key(&from) || !self.balances.contains_key(&to),
+                        UnknownAccount,
+                    ),
+                    (self.frozen.contains(&from) || self.frozen.contains(&to), AccountFrozen),
+                    (self.balances.get(&from) < Some(&amount), InsufficientFunds),
+                    (cap.is_some_and(|cap| debit > cap.into()), DebitCapExceeded),
+                ])?;
+                self.balances.insert(from, self.balances[&from] - amount);
+                self.balances.insert(to, self.balances[&to] + amount);
+                self.net_positions[usize::from(from.bank)] -= i128::from(amount);
+                self.net_positions[usize::from(to.bank)] += i128::from(amount);
+                Ok(Outcome::Settled)
+            }
+            Operation::Balance { account } if account.bank == bank => {
+                Ok(Outcome::Balance(*self.balances.get(account).ok_or(UnknownAccount)?))
+            }
+            Operation::Bank(action) if self.admins.contains_key(&request.id.terminal) => {
+                self.apply_bank_action(bank, action).map(|()| Outcome::Applied)
+            }
+            Operation::Consortium(action) if self.admins.contains_key(&request.id.terminal) => {
+                self.apply_consortium_request(action).map(|()| Outcome::Applied)
+            }
+            _ => Err(NotAuthorized),
+        }
+    }
+
+    fn apply_bank_action(&mut self, bank: ReplicaId, action: &BankAction) -> Result<(), Rejection> {
+        match *action {
+            BankAction::OpenAccount { account } => {
+                let exists = self.balances.contains_key(&account);
+                find_rejection(&[(account.bank != bank, NotAuthorized), (exists, AlreadyExists)])?;
+                self.balances.insert(account, 0);
+            }
+            BankAction::SetFrozen { account, is_frozen } => {
+                let exists = self.balances.contains_key(&account);
+                find_rejection(&[
+                    (account.bank != bank, NotAuthorized),
+                    (!exists, UnknownAccount),
+                ])?;
+                self.frozen.remove(&account);
+                self.frozen.extend(is_frozen.then_some(account));
+            }
+            BankAction::EnrolTerminal { terminal } => {
+                let is_taken = (self.owners.get(&terminal))
+                    .is_some_and(|&owner| owner != bank || !self.revoked.contains(&terminal));
+                find_rejection(&[(is_taken, AlreadyExists)])?;
+                self.owners.insert(terminal, bank);
+                self.revoked.remove(&terminal);
+            }
+            BankAction::RevokeTerminal { terminal } => {
+                let owner = *self.owners.get(&terminal).ok_or(InvalidArgument)?;
+                find_rejection(&[(
+                    owner != bank || self.admins.contains_key(&terminal),
+                    NotAuthorized,
+                )])?;
+                self.revoked.insert(terminal);
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_consortium_request(&mut self, request: &ConsortiumRequest) -> Result<(), Rejection> {
+        let has_approved =
+            |key: &&PublicKey| request.approvals.iter().any(|approval| approval.key == **key);
+        find_rejection(&[
+            (
+                self.admins.keys().filter(has_approved).count() < get_quorum(self.admins.len()),
+                InsufficientApprovals,
+            ),
+            (self.proposals.contains(&request.proposal), AlreadyExists),
+            (self.time > request.proposal.expires_at, ProposalExpired),
+        ])?;
+        match request.proposal.action.clone() {
+            ConsortiumAction::Issue { account, amount } => {
+                let supply = self.balances.values().sum::<u64>();
+                find_rejection(&[(amount == 0, InvalidAmount)])?;
+                let balance = self.balances.get_mut(&account).ok_or(UnknownAccount)?;
+                supply.checked_add(amount).ok_or(InvalidAmount)?;
+                *balance += amount;
+            }
+            ConsortiumAction::Withdraw { account, amount } => {
+                find_rejection(&[(amount == 0, InvalidAmount)])?;
+                let balance = self.balances.get_mut(&account).ok_or(UnknownAccount)?;
+                *balance = balance.checked_sub(amount).ok_or(InsufficientFunds)?;
+            }
+            ConsortiumAction::SetDebitCap { bank, cap } => {
+                find_rejection(&[(usize::from(bank) >= self.admins.len(), InvalidArgument)])?;
+                self.caps.insert(bank, cap);
+            }
+            ConsortiumAction::SetProtocolRules(rules) => {
+                let is_barred = rules.pinned.is_some_and(|pinned| rules.barred.contains(&pinned));
+                find_rejection(&[(is_barred, InvalidArgument)])?;
+                self.rules = rules;
+            }
+        }
+        self.proposals.push(request.proposal.clone());
+        Ok(())
+    }
+}

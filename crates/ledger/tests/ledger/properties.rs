@@ -1,0 +1,186 @@
+//! Random blocks, commits, rollbacks and restores, compared with the model.
+
+use std::collections::VecDeque;
+
+use proptest::prelude::*;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use wulan_ledger::Ledger;
+use wulan_types::testing::TestCluster;
+use wulan_types::*;
+
+use crate::fixture::*;
+use crate::model::Model;
+
+const AMOUNTS: [u64; 8] =
+    [0, 1, 999, 400_000, TestCluster::BALANCE, TestCluster::BALANCE + 1, 1 << 63, u64::MAX];
+
+/// Draws from small ranges, so that keys, accounts, ids and proposals collide.
+struct Generator<'a> {
+    random: ChaCha8Rng,
+    fixture: &'a Fixture,
+    earlier_requests: Vec<Request>,
+}
+
+impl Generator<'_> {
+    fn draw_item<T: Clone>(&mut self, items: &[T]) -> T {
+        items.choose(&mut self.random).unwrap().clone()
+    }
+
+    fn draw_key(&mut self, bank: ReplicaId) -> KeyName {
+        let (role, index) =
+            self.draw_item(&[("admin", 0), ("terminal", 0), ("terminal", 1), ("terminal", 9)]);
+        (role, bank, index)
+    }
+
+    fn draw_bank(&mut self, usual_bank: ReplicaId) -> ReplicaId {
+        if self.random.random_bool(0.8) {
+            usual_bank
+        } else {
+            self.random.random_range(0..=BANK_COUNT)
+        }
+    }
+
+    fn draw_account(&mut self, usual_bank: ReplicaId) -> AccountId {
+        create_account(self.draw_bank(usual_bank), self.draw_item(&[0, 1, 7, 7, 8, u32::MAX]))
+    }
+
+    fn draw_operation(&mut self, bank: ReplicaId) -> Operation {
+        let (account, amount) = (self.draw_account(bank), self.draw_item(&AMOUNTS));
+        let key_bank = self.draw_bank(bank);
+        let terminal = self.fixture.get_key(self.draw_key(key_bank));
+        let bank_action = match self.random.random_range(0..16) {
+            0 => BankAction::OpenAccount { account },
+            1 => BankAction::SetFrozen { account, is_frozen: self.random.random_bool(0.3) },
+            2 | 3 => BankAction::EnrolTerminal { terminal },
+            4 => BankAction::RevokeTerminal { terminal },
+            5..8 => return self.draw_consortium_request(account, amount),
+            8 => return Operation::Balance { account },
+            _ => {
+                let other_bank = self.random.random_range(0..BANK_COUNT);
+                return Operation::Transfer {
+                    from: account,
+                    to: self.draw_account(other_bank),
+                    amount,
+                };
+            }
+        };
+        Operation::Bank(Box::new(bank_action))
+    }
+
+    fn draw_consortium_request(&mut self, account: AccountId, amount: u64) -> Operation {
+        let rules = ProtocolRules {
+            pinned: self.draw_item(&[None, Some(ProtocolKind::Pbft)]),
+            barred: vec![self.draw_item(&ProtocolKind::ALL[..2])],
+        };
+        let cap = self.draw_item(&[None, Some(amount)]);
+        let action = self.draw_item(&[
+            ConsortiumAction::Issue { account, amount },
+            ConsortiumAction::Withdraw { account, amount },
+            ConsortiumAction::SetDebitCap { bank: account.bank, cap },
+            ConsortiumAction::SetProtocolRules(rules),
+        ]);
+        let expires_at = self.draw_item(&[START_TIME + 60 * SECOND, Micros::MAX]);
+        let keys = [0, 1, 2, 3].map(|bank| match self.random.random_bool(0.7) {
+            true => ("admin", bank, 0),
+            false => self.draw_key(0),
+        });
+        self.fixture.approve_proposal(ConsortiumProposal { action, nonce: 0, expires_at }, &keys)
+    }
+
+    fn draw_request(&mut self, time: Micros) -> Request {
+        if self.random.random_bool(0.2)
+            && let Some(request) = self.earlier_requests.choose(&mut self.random)
+        {
+            return request.clone();
+        }
+        let bank = self.random.random_range(0..BANK_COUNT);
+        // Whole seconds meet the edges of the validity window exactly.
+        let created_at = time + 12 * SECOND - self.random.random_range(0..50) * SECOND;
+        let (key, operation) = (self.draw_key(bank), self.draw_operation(bank));
+        let request = self.fixture.sign_request(key, created_at, operation);
+        self.earlier_requests.push(request.clone());
+        request
+    }
+}
+
+struct ModelBlock {
+    height: Height,
+    time: Micros,
+    requests: Vec<Request>,
+    model: Model,
+}
+
+fn assert_same_reads(ledger: &Ledger, model: &Model, requests: &[Request]) {
+    for id in requests.iter().map(|request| request.id) {
+        let execution = model.executions.get(&id).filter(|_| model.is_covered(&id));
+        assert_eq!(ledger.find_execution(&id), execution.map(|execution| execution.1));
+        let owner = model.owners.get(&id.terminal).copied();
+        assert_eq!(ledger.get_owner(&id.terminal), owner);
+        assert_eq!(
+            ledger.get_bank(&id.terminal),
+            owner.filter(|_| !model.revoked.contains(&id.terminal))
+        );
+    }
+}
+
+fn run_history(seed: u64) {
+    let fixture = Fixture::new();
+    let genesis = &fixture.cluster.genesis;
+    let random = ChaCha8Rng::seed_from_u64(seed);
+    let mut generator = Generator { random, fixture: &fixture, earlier_requests: Vec::new() };
+    let mut ledger = Ledger::from_genesis(genesis);
+    // This one sees only committed blocks, and is never restored.
+    let mut plain_ledger = Ledger::from_genesis(genesis);
+    let mut committed = ModelBlock {
+        height: 0,
+        time: START_TIME,
+        requests: Vec::new(),
+        model: Model::new(genesis),
+    };
+    let mut uncommitted = VecDeque::<ModelBlock>::new();
+    for _ in 0..150 {
+        match generator.random.random_range(0..10) {
+            0..4 => {
+                let parent = uncommitted.back().unwrap_or(&committed);
+                let (height, mut model) = (parent.height + 1, parent.model.clone());
+                let time = parent.time + generator.draw_item(&[0, 1, 1, 2, 5, 20]) * SECOND;
+                let requests: Vec<_> = (0..20).map(|_| generator.draw_request(time)).collect();
+                let expected = model.execute_block(height, time, &requests);
+                assert_eq!(ledger.execute_block(height, time, requests.iter()), expected);
+                assert_eq!(expected.net_positions.iter().sum::<i128>(), 0);
+                uncommitted.push_back(ModelBlock { height, time, requests, model });
+            }
+            4..9 => {
+                ledger.commit_block();
+                if let Some(block) = uncommitted.pop_front() {
+                    plain_ledger.execute_block(block.height, block.time, block.requests.iter());
+                    plain_ledger.commit_block();
+                    committed = block;
+                }
+            }
+            _ => {
+                ledger.roll_back();
+                uncommitted.clear();
+                assert_same_reads(&ledger, &committed.model, &generator.earlier_requests);
+                let chunks = encode_ledger(&ledger);
+                assert!(chunks == encode_ledger(&plain_ledger), "the snapshots differ");
+                if generator.random.random_bool(0.3) {
+                    ledger = restore_ledger(genesis, chunks).unwrap();
+                }
+            }
+        }
+    }
+    let model = &uncommitted.back().unwrap_or(&committed).model;
+    assert_same_reads(&ledger, model, &generator.earlier_requests);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 150, max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    #[test]
+    fn ledger_matches_the_model(seed: u64) {
+        run_history(seed);
+    }
+}

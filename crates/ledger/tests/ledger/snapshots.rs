@@ -1,0 +1,86 @@
+use std::sync::Arc;
+
+use wulan_types::testing::{HashScheme, TestCluster};
+use wulan_types::*;
+
+use crate::fixture::*;
+
+fn create_large_fixture() -> Fixture {
+    let mut genesis = Genesis::clone(&TestCluster::new(BANK_COUNT.into()).genesis);
+    for member in &mut genesis.members {
+        member.accounts = vec![
+            AccountRange { first_number: 1 << 31, count: 1 << 31, balance: 3 },
+            AccountRange { first_number: 0, count: 100_000, balance: 1_000 },
+        ];
+    }
+    genesis.validate_contents().unwrap();
+    Fixture::from_cluster(TestCluster::from_genesis(genesis, Arc::new(HashScheme)))
+}
+
+fn create_transfers(fixture: &Fixture, count: u32) -> Vec<Request> {
+    let create_request = |index: u32| {
+        let operation = create_transfer((0, index % 100_000), (1, index * 7 % 100_000), 1);
+        fixture.sign_request(("terminal", 0, 0), fixture.time + u64::from(index), operation)
+    };
+    (0..count).map(create_request).collect()
+}
+
+#[test]
+fn billions_of_untouched_accounts_take_no_space() {
+    let mut fixture = create_large_fixture();
+    assert_eq!(fixture.run_transfer((0, u32::MAX), (3, u32::MAX), 2), Outcome::Settled);
+    assert_eq!(fixture.read_balance(0, 100_000), Outcome::Rejected(Rejection::UnknownAccount));
+    let chunks = encode_ledger(&fixture.ledger);
+    assert!(chunks.concat().len() < 2_000);
+    fixture.ledger = restore_ledger(&fixture.cluster.genesis, chunks).unwrap();
+    assert_eq!(
+        [0, 2, 3].map(|bank| fixture.read_balance(bank, u32::MAX)),
+        [1, 3, 5].map(Outcome::Balance)
+    );
+}
+
+#[test]
+fn large_snapshot_is_isolated_chunked_and_restorable() {
+    let mut fixture = create_large_fixture();
+    let requests = create_transfers(&fixture, 120_000);
+    assert_eq!(fixture.commit_requests(&requests).entries.len(), requests.len());
+    let (snapshot, chunks) = (fixture.ledger.create_snapshot(), encode_ledger(&fixture.ledger));
+    assert!(chunks.len() > 1 && chunks.iter().all(|chunk| chunk.len() <= MAX_CHUNK_BYTES));
+
+    fixture.time += SECOND;
+    let later_requests = create_transfers(&fixture, 5_000);
+    fixture.ledger.execute_block(2, fixture.time + 34 * SECOND, [].iter());
+    fixture.ledger.roll_back();
+    fixture.ledger.execute_block(2, fixture.time, later_requests.iter());
+    assert!(snapshot.encode_chunks().eq(chunks.clone()), "a later block changed the snapshot");
+    fixture.ledger.roll_back();
+    assert!(encode_ledger(&fixture.ledger) == chunks, "the rollback left a trace");
+
+    let genesis = fixture.cluster.genesis.clone();
+    assert!(restore_ledger(&genesis, chunks[..chunks.len() - 1].to_vec()).is_err());
+    assert!(restore_ledger(&genesis, vec![chunks[0][..100].to_vec()]).is_err());
+    assert!(restore_ledger(&TestCluster::new(4).genesis, chunks.clone()).is_err());
+    fixture.ledger = restore_ledger(&genesis, chunks).unwrap();
+    assert_eq!(fixture.commit_requests(&requests).entries, []);
+    assert_eq!(fixture.commit_requests(&later_requests).entries.len(), later_requests.len());
+}
+
+#[test]
+fn pruning_keeps_every_covered_id() {
+    let mut fixture = create_large_fixture();
+    let mut blocks = Vec::new();
+    for _ in 0..60 {
+        fixture.time += SECOND;
+        blocks.push(create_transfers(&fixture, 700));
+        fixture.commit_requests(blocks.last().unwrap());
+    }
+    for (height, requests) in (1..).zip(&blocks) {
+        let expected = (height >= 60 - 35).then_some(height);
+        assert!(
+            requests.iter().all(|request| fixture.ledger.find_execution(&request.id) == expected)
+        );
+    }
+    let restored =
+        restore_ledger(&fixture.cluster.genesis, encode_ledger(&fixture.ledger)).unwrap();
+    assert!(encode_ledger(&restored) == encode_ledger(&fixture.ledger));
+}
