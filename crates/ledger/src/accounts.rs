@@ -53,6 +53,22 @@ impl Accounts {
         }
     }
 
+    /// Loads the balances of `accounts` into the cache.
+    pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId>) {
+        let mut indexes = Vec::with_capacity(accounts.size_hint().0);
+        let mut opened_keys = Vec::new();
+        for account in accounts {
+            match self.find_genesis_account(account) {
+                Some((index, _)) => indexes.push(index),
+                None => opened_keys.push(pack_account(account)),
+            }
+        }
+        let rows = self.opened.prefetch_rows(opened_keys.iter());
+        indexes.extend(rows.iter().flatten().map(|&row| self.genesis_count + row as usize));
+        indexes.iter().for_each(|&index| self.balance_offsets.prefetch_element(index));
+    }
+
+    #[inline(always)]
     pub fn find_account(&self, account: AccountId) -> Option<Account> {
         let (index, genesis_balance) = self.find_genesis_account(account).or_else(|| {
             let (row, ()) = self.opened.find_row(&pack_account(account))?;
@@ -62,6 +78,7 @@ impl Accounts {
         Some(Account { index, balance, genesis_balance })
     }
 
+    #[inline(always)]
     fn find_genesis_account(&self, account: AccountId) -> Option<(usize, u64)> {
         let ranges = self.genesis_ranges.get(usize::from(account.bank))?;
         let end = ranges.partition_point(|(range, _)| range.first_number <= account.number);

@@ -28,6 +28,7 @@ fn widen_hash(bits: u32) -> u64 {
 
 impl HashIndex {
     /// Returns the first result of `match_row` for a row with this hash.
+    #[inline]
     pub fn find_row<T>(&self, hash: u64, match_row: impl Fn(u32) -> Option<T>) -> Option<T> {
         let (shard, bits) = split_hash(hash);
         self.shards[shard]

@@ -3,12 +3,15 @@
 use std::collections::VecDeque;
 
 use wulan_types::{
-    Digest, Entry, Genesis, Height, Micros, Outcome, Parameters, ProtocolRules, PublicKey, Refusal,
-    Rejection, ReplicaId, Request, RequestId,
+    Digest, Entry, Genesis, Height, Micros, Operation, Outcome, Parameters, ProtocolRules,
+    PublicKey, Refusal, Rejection, ReplicaId, Request, RequestId,
 };
 
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
 use crate::state::{Authority, Role, State, Totals, Undo};
+
+/// Few enough requests that their state stays in the first-level cache.
+const PREFETCH_LENGTH: usize = 64;
 
 /// The result of one block.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -81,7 +84,10 @@ impl Ledger {
         self.state.undo_log.reserve(2 * requests.len());
         let mut entries = Vec::with_capacity(requests.len());
         let mut refusals = Vec::new();
-        for request in requests {
+        for (index, request) in requests.iter().enumerate() {
+            if index % PREFETCH_LENGTH == 0 {
+                self.prefetch_state(&requests[index..requests.len().min(index + PREFETCH_LENGTH)]);
+            }
             match self.execute_request(height, request) {
                 Ok(Some(outcome)) => entries.push(Entry {
                     id: request.id,
@@ -107,6 +113,23 @@ impl Ledger {
             net_positions: totals.banks.iter().map(|bank| bank.net_position).collect(),
             protocol_rules: totals.protocol_rules.clone(),
         }
+    }
+
+    /// Reads what `requests` will need in short independent loops, so that cache misses overlap.
+    fn prefetch_state(&self, requests: &[&Request]) {
+        let key_rows =
+            self.state.keys.prefetch_rows(requests.iter().map(|request| &request.id.terminal));
+        for (request, key_row) in requests.iter().zip(key_rows) {
+            let created_at = request.id.created_at;
+            std::hint::black_box(
+                key_row.map(|row| self.duplicates.find_execution(row, created_at)),
+            );
+        }
+        let transfers = requests.iter().filter_map(|request| match request.operation {
+            Operation::Transfer { from, to, .. } => Some([from, to]),
+            _ => None,
+        });
+        self.state.accounts.prefetch_accounts(transfers.flatten());
     }
 
     /// Returns no outcome for a repeat of an executed request.

@@ -50,6 +50,7 @@ impl State {
         }
     }
 
+    #[inline(always)]
     fn get_account(&self, account: AccountId) -> Result<Account, Rejection> {
         self.accounts.find_account(account).ok_or(Rejection::UnknownAccount)
     }

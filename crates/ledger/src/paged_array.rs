@@ -16,12 +16,21 @@ pub(crate) struct PagedArray<T> {
 }
 
 impl<T: Copy + Default> PagedArray<T> {
-    pub fn get_element(&self, index: usize) -> T {
+    fn find_page(&self, index: usize) -> Option<&Arc<Page<T>>> {
         let page_index = index / PAGE_LENGTH;
-        self.directories
-            .get(page_index / DIRECTORY_LENGTH)
-            .and_then(|directory| directory.as_ref()?[page_index % DIRECTORY_LENGTH].as_ref())
-            .map_or_else(T::default, |page| page[index % PAGE_LENGTH])
+        let directory = self.directories.get(page_index / DIRECTORY_LENGTH)?.as_ref()?;
+        directory[page_index % DIRECTORY_LENGTH].as_ref()
+    }
+
+    pub fn get_element(&self, index: usize) -> T {
+        self.find_page(index).map_or_else(T::default, |page| page[index % PAGE_LENGTH])
+    }
+
+    /// Loads an element and its page's reference count into the cache.
+    pub fn prefetch_element(&self, index: usize) {
+        if let Some(page) = self.find_page(index) {
+            std::hint::black_box((page[index % PAGE_LENGTH], Arc::strong_count(page)));
+        }
     }
 
     pub fn set_element(&mut self, index: usize, value: T) {

@@ -34,6 +34,7 @@ pub(crate) struct Registry<K, V> {
 
 impl<K: Copy + Default + Eq + Hash, V: Copy + Default> Registry<K, V> {
     /// Returns the row number and the value of `key`.
+    #[inline]
     pub fn find_row(&self, key: &K) -> Option<(u32, V)> {
         if self.rows.row_count == 0 {
             return None;
@@ -42,6 +43,17 @@ impl<K: Copy + Default + Eq + Hash, V: Copy + Default> Registry<K, V> {
             let (row_key, value) = self.rows.array.get_element(row as usize);
             (row_key == *key).then_some((row, value))
         })
+    }
+
+    /// Loads the rows of `keys` into the cache, and returns their probable row numbers.
+    pub fn prefetch_rows<'a>(&self, keys: impl Iterator<Item = &'a K>) -> Vec<Option<u32>>
+    where
+        K: 'a,
+    {
+        let hashes: Vec<_> = keys.map(|key| self.hasher.hash_one(key)).collect();
+        let rows: Vec<_> = hashes.iter().map(|&hash| self.index.find_row(hash, Some)).collect();
+        rows.iter().flatten().for_each(|&row| self.rows.array.prefetch_element(row as usize));
+        rows
     }
 
     pub fn set_value(&mut self, key: K, value: V) -> Change<V> {
