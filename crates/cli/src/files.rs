@@ -14,12 +14,12 @@ use wulan_types::{Ed25519, Genesis, PublicKey, SignatureScheme, Signer};
 pub struct GenesisFile {
     /// The cluster's genesis
     #[arg(long = "genesis", env = "WULAN_GENESIS", value_name = "FILE")]
-    path: PathBuf,
+    genesis_path: PathBuf,
 }
 
 impl GenesisFile {
     pub fn read_genesis(&self) -> Result<Genesis> {
-        read_genesis_file(&self.path)
+        read_genesis_file(&self.genesis_path)
     }
 }
 

@@ -118,3 +118,8 @@ fn main() -> ExitCode {
         Exit::Error.into()
     })
 }
+
+#[test]
+fn the_argument_definitions_are_consistent() {
+    <Arguments as clap::CommandFactory>::command().debug_assert();
+}

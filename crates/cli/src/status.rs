@@ -2,12 +2,16 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use wulan_node::{Home, NodeConfig, NodeStatus, fetch_status};
 
 use crate::output::{Exit, Printer, format_milliseconds, format_table, format_time};
+use crate::terminal::parse_seconds;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 pub struct StatusArguments {
@@ -17,6 +21,9 @@ pub struct StatusArguments {
     /// The replica's operator address [default: that of --home, or else 127.0.0.1:7402]
     #[arg(long, value_name = "IP:PORT")]
     address: Option<SocketAddr>,
+    /// Wait up to this long for the replica to be ready, and fail if it is not
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    wait: Option<Duration>,
 }
 
 pub async fn run_status(arguments: StatusArguments, printer: Printer) -> Result<Exit> {
@@ -25,9 +32,26 @@ pub async fn run_status(arguments: StatusArguments, printer: Printer) -> Result<
         (None, Some(directory)) => Home::read_config(directory)?.operator_listen_address,
         (None, None) => NodeConfig::default().operator_listen_address,
     };
-    let status = fetch_status(address).await?;
+    let status = match arguments.wait {
+        Some(duration) => wait_until_ready(address, duration).await?,
+        None => fetch_status(address).await?,
+    };
     printer.print_result(&status, &format_status(&status, address));
     Ok(Exit::Success)
+}
+
+pub async fn wait_until_ready(address: SocketAddr, timeout: Duration) -> Result<NodeStatus> {
+    let started_at = Instant::now();
+    loop {
+        let result = fetch_status(address).await.and_then(|status| {
+            ensure!(status.replica.is_ready, "its standing is {:?}", status.replica.standing);
+            Ok(status)
+        });
+        if result.is_ok() || started_at.elapsed() >= timeout {
+            return result.with_context(|| format!("the replica is not ready after {timeout:?}"));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 fn format_status(status: &NodeStatus, address: SocketAddr) -> String {

@@ -10,21 +10,20 @@ use clap::Args;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
-use wulan_node::{
-    Home, NodeConfig, TerminationSignals, create_home, fetch_status, read_genesis_file,
-};
+use wulan_node::{Home, NodeConfig, TerminationSignals, create_home, read_genesis_file};
 use wulan_types::{AccountRange, Genesis, MAX_REPLICAS, MIN_REPLICAS, Parameters, Policy};
 
 use crate::files::{create_key_file, write_json_file};
 use crate::output::{Exit, Printer};
 use crate::setup::create_member;
+use crate::status::wait_until_ready;
 
 const SAMPLE_ACCOUNTS: AccountRange =
     AccountRange { first_number: 0, count: 1_000, balance: 100_000_000 };
 /// Below the ports that the kernel gives to outgoing connections, which could take one over
 /// between two runs.
 const PORT_RANGE: std::ops::Range<u16> = 10_000..32_000;
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -161,20 +160,12 @@ impl ReplicaProcess {
         ))
     }
 
-    async fn wait_until_ready(&mut self, deadline: Instant) -> Result<()> {
-        loop {
-            let status = fetch_status(self.operator_address).await;
-            sleep(POLL_INTERVAL).await;
-            if let Some(description) = self.describe_exit() {
-                bail!(description);
-            } else if status.is_ok_and(|status| status.replica.is_ready) {
-                return Ok(());
+    async fn wait_for_start(&mut self) -> Result<()> {
+        tokio::select! {
+            result = wait_until_ready(self.operator_address, START_TIMEOUT) => {
+                result.map(drop).with_context(|| format!("see {}", self.log_path.display()))
             }
-            ensure!(
-                Instant::now() < deadline,
-                "a replica is not ready after {START_TIMEOUT:?}; see {}",
-                self.log_path.display()
-            );
+            _ = self.child.wait() => bail!(self.describe_exit().unwrap_or_default()),
         }
     }
 }
@@ -186,13 +177,12 @@ async fn supervise_replicas(
     directory: &Path,
     printer: Printer,
 ) -> Result<()> {
-    let deadline = Instant::now() + START_TIMEOUT;
     for process in processes.iter_mut() {
-        process.wait_until_ready(deadline).await?;
+        process.wait_for_start().await?;
     }
     print_instructions(processes, directory, printer);
     while !processes.is_empty() {
-        sleep(10 * POLL_INTERVAL).await;
+        sleep(POLL_INTERVAL).await;
         processes.retain_mut(|process| {
             process.describe_exit().inspect(|description| printer.print_note(description)).is_none()
         });

@@ -1,0 +1,112 @@
+//! Runs commands and local clusters in a temporary directory.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use serde::Deserialize;
+use serde_json::Value;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_wulan");
+const TEST_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// A child in its own process group. Dropping it kills the child's children too.
+pub struct ProcessGroup(pub Child);
+
+impl ProcessGroup {
+    pub fn spawn_command(command: &mut Command) -> Self {
+        Self(command.process_group(0).spawn().unwrap())
+    }
+
+    pub fn wait_for_exit(&mut self) -> Option<i32> {
+        wait_until("the process has ended", || self.0.try_wait().unwrap().is_some());
+        self.0.wait().unwrap().code()
+    }
+}
+
+impl Drop for ProcessGroup {
+    fn drop(&mut self) {
+        let _ = kill_process_group(Pid::from_child(&self.0), Signal::KILL);
+        let _ = self.0.wait();
+    }
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let started_at = Instant::now();
+    while !condition() {
+        assert!(started_at.elapsed() < TEST_TIMEOUT, "timeout before {description}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// The defaults name bank 0 of a testnet in `directory`. `arguments` is split at whitespace.
+fn create_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.current_dir(directory).args(arguments.split_whitespace()).arg("--json");
+    command.env("WULAN_GENESIS", "genesis.json").env("WULAN_KEY", "bank-0/terminal.key");
+    command.env("WULAN_HOME", "bank-0").env_remove("WULAN_REPLICA");
+    command
+}
+
+/// Checks the exit code, and returns the last line of JSON.
+#[track_caller]
+pub fn run_wulan(directory: &Path, arguments: &str, expected_code: i32) -> Value {
+    let output = create_command(directory, arguments).output().unwrap();
+    let (stdout, stderr) =
+        (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert_eq!(output.status.code(), Some(expected_code), "wulan {arguments}\n{stdout}{stderr}");
+    stdout.lines().last().map_or(Value::Null, |line| serde_json::from_str(line).unwrap())
+}
+
+#[track_caller]
+pub fn expect_error(directory: &Path, arguments: &str, expected: &str) {
+    let result = run_wulan(directory, arguments, 1);
+    assert!(result["error"].as_str().unwrap().contains(expected), "{result}");
+}
+
+#[derive(Deserialize)]
+pub struct TestnetDescription {
+    pub operator_addresses: Vec<SocketAddr>,
+    process_ids: Vec<i32>,
+}
+
+/// A running `wulan testnet` with four replicas.
+pub struct Testnet {
+    process: ProcessGroup,
+    pub description: TestnetDescription,
+}
+
+impl Testnet {
+    /// Returns once every replica is ready.
+    pub fn start_cluster(directory: &Path) -> Self {
+        let mut command = create_command(directory, "testnet --directory .");
+        let mut process = ProcessGroup::spawn_command(command.stdout(Stdio::piped()));
+        let line =
+            BufReader::new(process.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        Self { process, description: serde_json::from_str(&line).expect(&line) }
+    }
+
+    pub fn send_signal(&self, bank: usize, signal: Signal) {
+        kill_process(Pid::from_raw(self.description.process_ids[bank]).unwrap(), signal).unwrap();
+    }
+
+    pub fn stop_cluster(mut self) {
+        kill_process(Pid::from_child(&self.process.0), Signal::TERM).unwrap();
+        assert_eq!(self.process.wait_for_exit(), Some(0));
+    }
+
+    /// Returns the status code and the body of a GET on bank 0's operator port.
+    pub fn fetch_page(&self, path: &str) -> (u16, String) {
+        let mut socket = TcpStream::connect(self.description.operator_addresses[0]).unwrap();
+        write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        let mut response = String::new();
+        socket.read_to_string(&mut response).unwrap();
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        (head.split(' ').nth(1).unwrap().parse().unwrap(), body.into())
+    }
+}

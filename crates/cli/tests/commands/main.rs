@@ -1,0 +1,9 @@
+//! Tests that run the `wulan` binary as a user would.
+
+#![allow(clippy::unwrap_used)]
+
+mod deployment;
+mod harness;
+mod operator;
+mod payments;
+mod setup;

@@ -1,0 +1,81 @@
+//! An operator's endpoints and commands against a testnet.
+
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::harness::{Testnet, expect_error, run_wulan, wait_until};
+
+#[test]
+fn readiness_follows_the_cluster_and_liveness_does_not() {
+    let directory = tempfile::tempdir().unwrap();
+    let testnet = Testnet::start_cluster(directory.path());
+    let get_margin = || run_wulan(directory.path(), "status", 0)["fault_margin"].as_i64().unwrap();
+    wait_until("the margin is 1", || get_margin() == 1);
+    [2, 3].into_iter().for_each(|bank| testnet.send_signal(bank, Signal::STOP));
+    wait_until("readiness fails", || testnet.fetch_page("/ready").0 == 503);
+    wait_until("the margin is -1", || get_margin() == -1);
+    assert_eq!(testnet.fetch_page("/live").0, 200);
+    assert!(testnet.fetch_page("/metrics").1.contains("\nwulan_ready 0\n"));
+    expect_error(directory.path(), "status --wait 0.1", "not ready");
+    [2, 3].into_iter().for_each(|bank| testnet.send_signal(bank, Signal::CONT));
+    wait_until("readiness returns", || testnet.fetch_page("/ready").0 == 200);
+}
+
+#[test]
+fn the_alert_rules_name_existing_metrics() {
+    let directory = tempfile::tempdir().unwrap();
+    let testnet = Testnet::start_cluster(directory.path());
+    run_wulan(directory.path(), "statement 1-1 --replica 0", 4);
+    let (_, metrics) = testnet.fetch_page("/metrics");
+    let words = include_str!("../../../../deploy/alerts.yml")
+        .split(|character: char| !character.is_ascii_lowercase() && character != '_');
+    let names: Vec<_> = words.filter(|word| word.starts_with("wulan_")).collect();
+    assert!(names.len() >= 10);
+    for name in names {
+        assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");
+    }
+}
+
+#[test]
+fn audit_and_explain_read_every_decision() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_cluster(path);
+    wait_until("epoch 4 is decided", || run_wulan(path, "status", 0)["epoch"].as_u64() >= Some(4));
+    testnet.stop_cluster();
+    assert!(run_wulan(path, "audit", 0)["decision_count"].as_u64() >= Some(3));
+    for epoch in 1..=3 {
+        let record = run_wulan(path, &format!("explain {epoch}"), 0);
+        assert_eq!(record["decision"]["configuration"]["epoch"], epoch);
+    }
+    expect_error(path, "explain 0", "the genesis fixes");
+    expect_error(path, "explain 1000000", "not yet made");
+}
+
+/// Needs `chromium` on the path, or its location in `CHROMIUM`.
+#[test]
+#[ignore = "needs Chromium"]
+fn the_dashboard_renders_in_a_browser() {
+    let directory = tempfile::tempdir().unwrap();
+    let testnet = Testnet::start_cluster(directory.path());
+    wait_until("the timeline has a sample and a decision", || {
+        let (_, timeline) = testnet.fetch_page("/timeline");
+        timeline.contains("executed_per_s") && timeline.contains("reason")
+    });
+    let output = Command::new(std::env::var_os("CHROMIUM").unwrap_or("chromium".into()))
+        .args(["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"])
+        .args(["--disable-background-networking", "--disable-component-update"])
+        .args(rustix::process::geteuid().is_root().then_some("--no-sandbox"))
+        .arg(format!("--user-data-dir={}", directory.path().join("browser").display()))
+        .args(["--virtual-time-budget=900", "--dump-dom"])
+        .arg(format!("http://{}/", testnet.description.operator_addresses[0]))
+        .output()
+        .unwrap();
+    let page = String::from_utf8_lossy(&output.stdout);
+    for expected in
+        ["Wulan · bank-0", "Further faults tolerated", "bank-3", "<path", "class=\"protocol\""]
+    {
+        assert!(page.contains(expected), "no {expected:?} in\n{page}");
+    }
+}

@@ -1,0 +1,84 @@
+//! A terminal's commands against a testnet.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Testnet, expect_error, run_wulan};
+
+fn list_amounts(page: &Value) -> Vec<u64> {
+    let get_amount =
+        |row: &Value| row["entry"]["operation"]["transfer"]["amount"].as_u64().unwrap();
+    page["rows"].as_array().unwrap().iter().map(get_amount).collect()
+}
+
+#[test]
+fn each_result_has_its_exit_code() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_cluster(path);
+    let settled = run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 7 --receipt r.json", 0);
+    assert_eq!(run_wulan(path, "verify-receipt r.json", 0), settled);
+    expect_error(
+        path,
+        "transfer --from 0-1 --to 1-1 --amount 7 --receipt r.json",
+        "never overwritten",
+    );
+    run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 12.50", 2);
+
+    for (field, value) in
+        [("/proof/entry/operation/transfer/amount", 700), ("/certificate/header/height", 0)]
+    {
+        let mut forged = settled["receipt"].clone();
+        *forged.pointer_mut(field).unwrap() = value.into();
+        fs::write(path.join("forged.json"), forged.to_string()).unwrap();
+        assert_eq!(run_wulan(path, "verify-receipt forged.json", 6)["status"], "invalid");
+    }
+    for (arguments, exit_code, expected) in [
+        ("transfer --from 0-1 --to 1-1 --amount 100000000", 3, "insufficient_funds"),
+        ("transfer --from 1-1 --to 0-1 --amount 1", 3, "not_authorized"),
+        ("balance 1-1", 3, "not_authorized"),
+        ("statement 1-1", 4, "not_authorized"),
+    ] {
+        assert_eq!(run_wulan(path, arguments, exit_code)["code"], expected, "{arguments}");
+    }
+    run_wulan(path, "admin freeze 0-1 --key bank-0/admin.key", 0);
+    assert_eq!(
+        run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 1", 3)["code"],
+        "account_frozen"
+    );
+    run_wulan(path, "admin unfreeze 0-1 --key bank-0/admin.key", 0);
+    assert_eq!(run_wulan(path, "balance 0-1", 0)["balance"], 99_999_993);
+
+    (0..4).for_each(|bank| testnet.send_signal(bank, Signal::STOP));
+    let unknown = run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 1 --timeout 0.3", 5);
+    assert!(unknown["request_id"].is_string());
+}
+
+#[test]
+fn history_is_paged_and_survives_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_cluster(path);
+    let pay = |amount| {
+        run_wulan(path, &format!("transfer --from 0-{amount} --to 2-1 --amount {amount}"), 0)
+    };
+    let payments = [1, 2, 3].map(pay);
+    testnet.stop_cluster();
+
+    expect_error(path, "testnet --directory . --replicas 7", "holds a cluster with --replicas 4");
+    let _testnet = Testnet::start_cluster(path);
+    let lookup =
+        run_wulan(path, &format!("lookup {}", payments[0]["request_id"].as_str().unwrap()), 0);
+    assert_eq!(lookup["receipt"]["proof"], payments[0]["receipt"]["proof"]);
+
+    let first_page = run_wulan(path, "feed 0 --limit 2", 0);
+    assert_eq!(list_amounts(&first_page), [1, 2]);
+    let start = first_page["next"].as_str().unwrap();
+    assert_eq!(list_amounts(&run_wulan(path, &format!("feed 0 --start {start}"), 0)), [3]);
+    assert_eq!(list_amounts(&run_wulan(path, "statement 0-2", 0)), [2]);
+    let height = &payments[1]["receipt"]["certificate"]["header"]["height"];
+    let positions = run_wulan(path, &format!("net-positions --height {height}"), 0);
+    assert_eq!(positions["positions"], json!([-3, 0, 3, 0]));
+}
