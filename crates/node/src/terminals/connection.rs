@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use wulan_types::{ClientMessage, Digest, Height, Refusal};
 
@@ -20,6 +20,10 @@ const LISTEN_BACKLOG: u32 = 8_192;
 const FRAME_BUDGET_BYTES: usize = 64 * 1024 * 1024;
 /// Replies are encoded and written in chunks of about this size.
 const WRITE_CHUNK_BYTES: usize = 48 * 1024;
+/// 5,000 new connections a second. This bounds the CPU that handshakes take from established
+/// terminals, and gives a new terminal seconds to show its key before a flood can evict it.
+const ACCEPTS_PER_INTERVAL: u64 = 50;
+const ACCEPT_INTERVAL: Duration = Duration::from_millis(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Opens a listener that a restarted process can bind again at once.
@@ -39,7 +43,12 @@ pub(crate) async fn serve_client_port(
     config: ClientPortConfig,
 ) {
     let port = Arc::new(ClientPort::new(gateway, &config));
-    loop {
+    let mut accept_timer = interval(ACCEPT_INTERVAL);
+    accept_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    for accept_index in 0u64.. {
+        if accept_index.is_multiple_of(ACCEPTS_PER_INTERVAL) {
+            accept_timer.tick().await;
+        }
         match listener.accept().await {
             Ok(_) if port.gateway.is_isolated() => {}
             Ok((socket, address)) => {
