@@ -7,7 +7,9 @@ use wulan_types::{
 
 use crate::rate::{Nanos, compute_cost};
 
-pub(crate) const MEBIBYTE: usize = 1024 * 1024;
+const MEBIBYTE: usize = 1024 * 1024;
+/// The response to one fetch range ends with the batch that crosses this weight.
+pub(crate) const MAX_RESPONSE_WEIGHT: usize = 2 * MEBIBYTE;
 /// The memory charged for a batch beside its payload. It also bounds the count of empty batches.
 const BATCH_OVERHEAD_BYTES: usize = 1024;
 

@@ -41,8 +41,10 @@ impl CongestionControl {
             self.window = None;
         }
         if let Some(window) = &mut self.window {
-            // By Little's law this window holds the latency at `max_latency`, and keeps the pipeline full.
-            let drained = self.executed_weight.get_rate(now).saturating_mul(max_latency) / SECOND;
+            // By Little's law this window holds the latency at the target, and keeps the pipeline full.
+            let target_latency = base_latency + max_queueing_delay / 2;
+            let drained =
+                self.executed_weight.get_rate(now).saturating_mul(target_latency) / SECOND;
             let send_window = context.limits.send_window;
             let in_flight = (send_window as u64).saturating_mul(context.timing.round_trip) / SECOND;
             let min_window = send_window / MIN_WINDOW_DIVISOR + in_flight as usize;

@@ -5,15 +5,13 @@ use std::sync::Arc;
 
 use wulan_types::{Batch, BatchId, MILLISECOND, Micros, ReplicaId, SECOND, Tip};
 
-use crate::config::MEBIBYTE;
+use crate::config::MAX_RESPONSE_WEIGHT;
 use crate::context::Context;
-use crate::lane::{Lane, MissingBatch, Need};
+use crate::lane::{Lane, MissingBatch, Need, Response};
 use crate::rate::{Throttle, compute_cost};
 use crate::recent_batches::RecentBatches;
 use crate::{FetchRange, Message};
 
-/// The response to one range ends with the batch that crosses this weight.
-pub const MAX_RESPONSE_WEIGHT: usize = 2 * MEBIBYTE;
 pub const MAX_RANGES_PER_MESSAGE: usize = 256;
 /// How far a requester may run ahead of `fetch_bytes_per_s`.
 pub const FETCH_BURST: Micros = SECOND;
@@ -21,6 +19,11 @@ const STAGING_WEIGHT: usize = 2 * MAX_RESPONSE_WEIGHT;
 const STAGING_DURATION: Micros = 5 * SECOND;
 /// The attempts after which a batch that only a proposal names is forgotten.
 const MAX_UNREFERENCED_ATTEMPTS: u32 = 3;
+/// A fetch without a proven source goes to several peers. The rate limit keeps a replica that
+/// closes a large gap from downloading it several times.
+const HEDGED_SOURCE_COUNT: usize = 3;
+const HEDGED_FETCHES_PER_S: u64 = 200;
+const HEDGING_BURST: Micros = 100 * MILLISECOND;
 const MIN_RELIABILITY: i8 = -8;
 /// How often a lane without room looks again at what it needs.
 const FULL_WINDOW_RETRY_INTERVAL: Micros = 50 * MILLISECOND;
@@ -28,7 +31,8 @@ const FULL_WINDOW_RETRY_INTERVAL: Micros = 50 * MILLISECOND;
 struct Source {
     /// Positive if the peer has been delivering, negative if it has been failing.
     reliability: i8,
-    asked_at: Micros,
+    /// The value of `Fetcher::request_count` when the peer was last asked.
+    request_number: u64,
     /// Mirrors the peer's quota.
     throttle: Throttle,
     /// Batches that a digest does not link to a needed one yet, or that exceeded a window.
@@ -38,17 +42,24 @@ struct Source {
 pub struct Fetcher {
     sources: Vec<Source>,
     requests: BTreeMap<ReplicaId, Vec<FetchRange>>,
+    request_count: u64,
+    hedging: Throttle,
 }
 
 impl Fetcher {
     pub fn new(replica_count: usize) -> Self {
         let sources = (0..replica_count).map(|_| Source {
             reliability: 0,
-            asked_at: 0,
+            request_number: 0,
             throttle: Throttle::new(FETCH_BURST / 2),
             staged: RecentBatches::new(STAGING_WEIGHT),
         });
-        Self { sources: sources.collect(), requests: BTreeMap::new() }
+        Self {
+            sources: sources.collect(),
+            requests: BTreeMap::new(),
+            request_count: 0,
+            hedging: Throttle::new(HEDGING_BURST),
+        }
     }
 
     pub fn get_staged_weight(&self) -> usize {
@@ -123,14 +134,16 @@ impl Fetcher {
         missing.sources = self.choose_sources(context, lane.owner, missing);
         missing.fetch_at = context.now + context.timing.get_fetch_timeout(missing.attempt_count);
         missing.attempt_count = missing.attempt_count.saturating_add(1);
+        missing.response = Response { above_position: range.above_position, weight: 0 };
         for &peer in &missing.sources {
-            self.sources[usize::from(peer)].asked_at = context.now;
+            self.request_count += 1;
+            self.sources[usize::from(peer)].request_number = self.request_count;
             self.requests.entry(peer).or_default().push(range);
         }
     }
 
     fn choose_sources(
-        &self,
+        &mut self,
         context: &Context,
         owner: ReplicaId,
         missing: &MissingBatch,
@@ -156,12 +169,14 @@ impl Fetcher {
                 !context.is_connected(peer),
                 missing.sources.contains(&peer),
                 preference,
-                source.asked_at,
+                source.request_number,
             )
         });
         let is_proven =
             peers.first().is_some_and(|&peer| self.sources[usize::from(peer)].reliability > 0);
-        peers.truncate(if missing.attempt_count == 0 && is_proven { 1 } else { 3 });
+        let is_hedged = (missing.attempt_count > 0 || !is_proven)
+            && self.hedging.admit_cost(context.now, compute_cost(1, HEDGED_FETCHES_PER_S));
+        peers.truncate(if is_hedged { HEDGED_SOURCE_COUNT } else { 1 });
         peers
     }
 

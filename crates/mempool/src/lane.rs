@@ -17,7 +17,7 @@ use wulan_types::{
     Tip,
 };
 
-pub use self::missing::{MissingBatch, Need};
+pub use self::missing::{MissingBatch, Need, Response};
 pub use self::ordering::OrderingState;
 pub use self::pipeline::{Durability, Validity};
 use crate::config::compute_batch_weight;
@@ -161,9 +161,8 @@ impl Lane {
     ) -> Option<&mut HeldBatch> {
         let tip = batch.id.get_tip();
         if self.is_pending(tip) && !self.batches.contains_key(&tip) {
-            let parent = get_parent_tip(&batch);
-            self.store_batch(context, batch);
-            self.resolve_missing(context, tip, parent);
+            self.store_batch(context, batch.clone());
+            self.resolve_missing(context, &batch);
         }
         self.batches.get_mut(&tip)
     }

@@ -1,9 +1,10 @@
 //! Batches that are known by digest but not held.
 
 use fixedbitset::FixedBitSet;
-use wulan_types::{Micros, ReplicaId, Tip};
+use wulan_types::{Batch, Micros, ReplicaId, Tip};
 
-use super::{Lane, get_tip_range};
+use super::{Lane, get_parent_tip, get_tip_range};
+use crate::config::{MAX_RESPONSE_WEIGHT, compute_batch_weight};
 use crate::context::Context;
 
 /// How many acks for missing batches are kept for each lane and peer.
@@ -22,6 +23,14 @@ pub enum Need {
     Committed,
 }
 
+/// The progress of the response that should deliver a missing batch.
+#[derive(Clone, Copy, Default)]
+pub struct Response {
+    pub above_position: u64,
+    /// The weight of the descendants that it has already delivered.
+    pub weight: usize,
+}
+
 pub struct MissingBatch {
     pub acks: FixedBitSet,
     pub need: Option<Need>,
@@ -30,6 +39,7 @@ pub struct MissingBatch {
     pub attempt_count: u32,
     /// The peers asked in the newest attempt.
     pub sources: Vec<ReplicaId>,
+    pub response: Response,
 }
 
 impl MissingBatch {
@@ -60,6 +70,7 @@ impl Lane {
             fetch_at: Micros::MAX,
             attempt_count: 0,
             sources: Vec::new(),
+            response: Response::default(),
         })
     }
 
@@ -124,15 +135,16 @@ impl Lane {
         }
     }
 
-    /// Passes what was known about the newly held batch `tip` on to it and to its `parent`.
-    pub(super) fn resolve_missing(&mut self, context: &mut Context, tip: Tip, parent: Tip) {
+    /// Passes what was known about the newly held `batch` on to it and to its parent.
+    pub(super) fn resolve_missing(&mut self, context: &mut Context, batch: &Batch) {
+        let (tip, parent) = (batch.id.get_tip(), get_parent_tip(batch));
         let resolved = self.missing.remove(&tip);
         let need = resolved.as_ref().and_then(|missing| missing.need).unwrap_or(Need::Announced);
         if self.is_pending(parent) && !self.batches.contains_key(&parent) {
             self.track_missing(context, parent).has_child = true;
             self.require_batch(context, parent, need);
             if let Some(resolved) = &resolved {
-                self.inherit_fetch(resolved, parent);
+                self.continue_fetch(context.now, resolved, batch);
             }
         } else if need == Need::Proposed {
             self.await_tip(context, parent);
@@ -145,16 +157,22 @@ impl Lane {
         }
     }
 
-    /// Leaves `parent` to the fetch of its child, whose response may still be arriving.
-    fn inherit_fetch(&mut self, child: &MissingBatch, parent: Tip) {
-        if child.sources.is_empty() {
+    /// Leaves the parent of the fetched `batch` to the same response, or fetches it at once if that
+    /// response ends with `batch`.
+    fn continue_fetch(&mut self, now: Micros, fetched: &MissingBatch, batch: &Batch) {
+        let parent_tip = get_parent_tip(batch);
+        let Some(parent) = self.missing.get_mut(&parent_tip) else { return };
+        if fetched.sources.is_empty() || !parent.sources.is_empty() {
             return;
         }
-        if let Some(missing) =
-            self.missing.get_mut(&parent).filter(|entry| entry.sources.is_empty())
-        {
-            missing.fetch_at = missing.fetch_at.max(child.fetch_at);
-            missing.sources.clone_from(&child.sources);
+        let weight = fetched.response.weight + compute_batch_weight(batch);
+        if weight < MAX_RESPONSE_WEIGHT && parent_tip.position > fetched.response.above_position {
+            parent.fetch_at = parent.fetch_at.max(fetched.fetch_at);
+            parent.sources.clone_from(&fetched.sources);
+            parent.response = Response { weight, ..fetched.response };
+        } else {
+            parent.fetch_at = now;
+            self.fetch_at = now;
         }
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use wulan_types::{Batch, BatchId, Micros, Observation, Recipients, ReplicaId, SECOND, Tip};
 
 use super::Mempool;
-use crate::config::compute_batch_weight;
-use crate::fetcher::{MAX_RANGES_PER_MESSAGE, MAX_RESPONSE_WEIGHT};
+use crate::config::{MAX_RESPONSE_WEIGHT, compute_batch_weight};
+use crate::fetcher::MAX_RANGES_PER_MESSAGE;
 use crate::lane::{Durability, Need, Validity, get_parent_tip};
 use crate::rate::compute_cost;
 use crate::{FetchRange, Output};

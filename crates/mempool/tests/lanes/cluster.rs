@@ -1,0 +1,467 @@
+//! Mempools on a virtual network, with an idealized consensus: a cut commits once a quorum's
+//! `check_cut` accepts it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use wulan_mempool::{LaneProgress, Mempool, MempoolConfig, Message, Output};
+use wulan_types::testing::TestCluster;
+use wulan_types::{
+    AccountId, Batch, BatchId, Cut, Environment, Evidence, LinkMeasurement, MILLISECOND, Micros,
+    Observation, Operation, ReplicaId, Request, SECOND, Signer, Tip, TipMode,
+};
+
+const TICK: Micros = MILLISECOND;
+const BLOCK_INTERVAL: Micros = 10 * MILLISECOND;
+const MAX_OPEN_SLOTS: usize = 64;
+const SYNC_DURATION: Micros = MILLISECOND;
+
+#[derive(Clone)]
+pub enum Packet {
+    Message(Message),
+    Batch(Arc<Batch>),
+}
+
+enum Event {
+    Packet(ReplicaId, Packet),
+    Synced(Arc<Batch>),
+    Verified(BatchId, bool),
+    ForwardVerified(ReplicaId, Vec<Request>),
+}
+
+/// Decides from the sender, the receiver and the packet whether to drop it.
+pub type DropRule = Box<dyn Fn(ReplicaId, ReplicaId, &Packet) -> bool>;
+
+struct Slot {
+    cut: Cut,
+    visible_at: Micros,
+    voters: BTreeSet<ReplicaId>,
+    committed_at: Option<Micros>,
+}
+
+#[derive(Default)]
+pub struct Counters {
+    pub verified_requests: usize,
+    pub forwarded_requests: usize,
+    pub sealed_requests: usize,
+    pub fetched_batches: usize,
+    pub ack_messages: usize,
+    pub ack_entries: usize,
+    pub turns: usize,
+    pub busy_time: Duration,
+    pub peak_memory_bytes: usize,
+}
+
+pub struct Replica {
+    pub mempool: Mempool,
+    pub is_up: bool,
+    /// Requests offered here in each second.
+    pub rate: u64,
+    pub executed: Vec<Tip>,
+    pub evidence: Vec<Evidence>,
+    pub counters: Counters,
+    disk: Vec<Arc<Batch>>,
+    persisted: BTreeSet<BatchId>,
+    inbox: BTreeMap<(Micros, u64), Event>,
+    noted_count: usize,
+    committed_count: usize,
+    pub executed_count: usize,
+    executing_until: Micros,
+}
+
+/// What happened to the offered requests, as replica 0 executed them.
+#[derive(Default)]
+pub struct Results {
+    pub latencies: Vec<Micros>,
+    pub refused_count: usize,
+    pub duplicate_count: usize,
+}
+
+impl Results {
+    pub fn compute_percentile(&mut self, percent: usize) -> Micros {
+        self.latencies.sort_unstable();
+        self.latencies[(self.latencies.len() - 1) * percent / 100]
+    }
+}
+
+pub struct Cluster {
+    pub keys: TestCluster,
+    pub now: Micros,
+    pub replicas: Vec<Replica>,
+    pub round_trip: Micros,
+    /// Follows `round_trip` with a lag, as a link's estimate does.
+    pub measured_round_trip: Micros,
+    pub jitter: Micros,
+    pub loss_probability: f64,
+    pub duplication_probability: f64,
+    pub drop_rule: DropRule,
+    pub tip_mode: TipMode,
+    pub is_stalled: bool,
+    pub cpu_permille: u16,
+    pub executions_per_s: u64,
+    pub results: Results,
+    /// Accepted requests that replica 0 has not executed, by creation time.
+    pub outstanding: HashMap<u64, Micros>,
+    config: MempoolConfig,
+    terminal: Arc<dyn Signer>,
+    slots: Vec<Slot>,
+    verdicts: HashMap<BatchId, bool>,
+    sequence_number: u64,
+    random: ChaCha8Rng,
+}
+
+impl Cluster {
+    pub fn new(replica_count: usize, round_trip: Micros, config: MempoolConfig) -> Self {
+        let keys = TestCluster::new(replica_count);
+        let create_replica = |id| {
+            let mut mempool = Mempool::new(keys.create_keyring(id), config.clone(), &[]);
+            mempool.set_producing(0, true);
+            mempool.set_leading(id == 0);
+            Replica {
+                mempool,
+                is_up: true,
+                rate: 0,
+                executed: vec![Tip::default(); replica_count],
+                evidence: Vec::new(),
+                counters: Counters::default(),
+                disk: Vec::new(),
+                persisted: BTreeSet::new(),
+                inbox: BTreeMap::new(),
+                noted_count: 0,
+                committed_count: 0,
+                executed_count: 0,
+                executing_until: 0,
+            }
+        };
+        Self {
+            replicas: keys.committee.get_ids().map(create_replica).collect(),
+            terminal: keys.create_signer("terminal", 0, 0),
+            keys,
+            now: 0,
+            round_trip,
+            measured_round_trip: round_trip,
+            jitter: 0,
+            loss_probability: 0.0,
+            duplication_probability: 0.0,
+            drop_rule: Box::new(|_, _, _| false),
+            tip_mode: TipMode::Optimistic,
+            is_stalled: false,
+            cpu_permille: 0,
+            executions_per_s: u64::MAX,
+            results: Results::default(),
+            outstanding: HashMap::new(),
+            config,
+            slots: Vec::new(),
+            verdicts: HashMap::new(),
+            sequence_number: 0,
+            random: ChaCha8Rng::seed_from_u64(1),
+        }
+    }
+
+    /// Offers `first_percent` of `total_rate` to replica 0, and the rest evenly to the live others.
+    pub fn set_load(&mut self, total_rate: u64, first_percent: u64) {
+        let other_count = self.replicas.iter().skip(1).filter(|replica| replica.is_up).count();
+        let other_rate = total_rate * (100 - first_percent) / 100 / other_count as u64;
+        self.replicas.iter_mut().for_each(|replica| replica.rate = other_rate);
+        self.replicas[0].rate = total_rate * first_percent / 100;
+    }
+
+    /// Creates a distinct 1 KB request.
+    pub fn create_request(&mut self) -> Request {
+        self.sequence_number += 1;
+        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let cluster_id = &self.keys.committee.cluster_id;
+        Request::sign(&*self.terminal, cluster_id, self.sequence_number, operation, &[0; 876])
+            .expect("the request is small")
+    }
+
+    pub fn sum_counter(&self, get_counter: impl Fn(&Counters) -> usize) -> usize {
+        self.replicas.iter().map(|replica| get_counter(&replica.counters)).sum()
+    }
+
+    /// Sends a packet over the emulated link.
+    pub fn send_packet(&mut self, from: ReplicaId, to: ReplicaId, packet: &Packet) {
+        if (self.drop_rule)(from, to, packet) || self.random.random_bool(self.loss_probability) {
+            return;
+        }
+        for _ in 0..=u8::from(self.random.random_bool(self.duplication_probability)) {
+            let delay = self.round_trip / 2 + self.random.random_range(0..=self.jitter);
+            self.schedule_event(to, delay, Event::Packet(from, packet.clone()));
+        }
+    }
+
+    fn schedule_event(&mut self, id: ReplicaId, delay: Micros, event: Event) {
+        self.sequence_number += 1;
+        let replica = &mut self.replicas[usize::from(id)];
+        if replica.is_up {
+            replica.inbox.insert((self.now + delay, self.sequence_number), event);
+        }
+    }
+
+    /// Restarts a replica from its synced batches and its executed prefix.
+    pub fn restart_replica(&mut self, id: ReplicaId) {
+        let replica = &mut self.replicas[usize::from(id)];
+        let progress = convert_to_progress(&replica.executed);
+        replica.mempool =
+            Mempool::new(self.keys.create_keyring(id), self.config.clone(), &progress);
+        replica.disk.iter().for_each(|batch| replica.mempool.restore_batch(batch.clone()));
+        replica.persisted = replica.disk.iter().map(|batch| batch.id).collect();
+        replica.inbox.clear();
+        replica.is_up = true;
+        replica.mempool.set_leading(id == 0);
+        replica.mempool.set_producing(self.now, true);
+        for peer in self.keys.committee.get_ids() {
+            self.replicas[usize::from(id)].mempool.handle_connected(self.now, peer);
+            self.replicas[usize::from(peer)].mempool.handle_connected(self.now, id);
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Micros) {
+        for _ in 0..duration / TICK {
+            if self.now.is_multiple_of(50 * MILLISECOND) {
+                self.update_environments();
+            }
+            self.now += TICK;
+            self.keys.committee.get_ids().for_each(|id| self.run_turn(id));
+            self.propose_cut();
+        }
+    }
+
+    /// Stops the load, and checks that all live replicas execute every accepted request in time.
+    pub fn assert_drains_within(&mut self, duration: Micros) {
+        self.replicas.iter_mut().for_each(|replica| replica.rate = 0);
+        self.run_for(duration);
+        assert_eq!(self.outstanding.len(), 0, "accepted requests have not executed");
+        for (id, replica) in self.replicas.iter().enumerate().filter(|(_, replica)| replica.is_up) {
+            assert_eq!(replica.mempool.get_backlog_request_count(), 0, "backlog of replica {id}");
+        }
+    }
+
+    fn update_environments(&mut self) {
+        self.measured_round_trip = (3 * self.measured_round_trip + self.round_trip) / 4;
+        let link = LinkMeasurement {
+            is_connected: true,
+            round_trip_us: self.measured_round_trip,
+            loss_ppm: 0,
+        };
+        for (id, replica) in self.replicas.iter_mut().enumerate() {
+            let mut links = vec![link; replica.executed.len()];
+            links[id].round_trip_us = 0;
+            let cpu_permille = self.cpu_permille;
+            let environment = Environment {
+                links,
+                cpu_permille,
+                sync_us: SYNC_DURATION,
+                ..Environment::default()
+            };
+            replica.mempool.set_environment(&environment);
+        }
+    }
+
+    fn propose_cut(&mut self) {
+        let leader = &mut self.replicas[0];
+        let open_count = self.slots.len() - leader.committed_count;
+        if self.is_stalled
+            || open_count >= MAX_OPEN_SLOTS
+            || !self.now.is_multiple_of(BLOCK_INTERVAL)
+        {
+            return;
+        }
+        let tips = leader.mempool.get_proposal_tips(self.now, self.tip_mode);
+        self.slots.push(Slot {
+            cut: Cut { tips, ..Cut::default() },
+            visible_at: self.now + self.round_trip / 2,
+            voters: BTreeSet::new(),
+            committed_at: None,
+        });
+    }
+
+    fn run_turn(&mut self, id: ReplicaId) {
+        let (now, index) = (self.now, usize::from(id));
+        if !self.replicas[index].is_up {
+            return;
+        }
+        let rate = self.replicas[index].rate;
+        let request_count = rate * now / SECOND - rate * (now - TICK) / SECOND;
+        let requests: Vec<_> = (0..request_count).map(|_| self.create_request()).collect();
+        let started_at = Instant::now();
+        let replica = &mut self.replicas[index];
+        let mut has_work = !requests.is_empty() || replica.mempool.get_deadline() <= Some(now);
+        for request in requests {
+            let key = request.id.created_at;
+            match replica.mempool.submit_request(now, request) {
+                Ok(()) => drop(self.outstanding.insert(key, now)),
+                Err(_) => self.results.refused_count += 1,
+            }
+        }
+        while let Some(entry) = replica.inbox.first_entry().filter(|entry| entry.key().0 <= now) {
+            let event = entry.remove();
+            replica.handle_event(now, event);
+            has_work = true;
+        }
+        has_work |= self.vote_on_cuts(id);
+        let batches = self.execute_cuts(id);
+        let replica = &mut self.replicas[index];
+        if has_work || replica.mempool.get_deadline() <= Some(now + 1) {
+            replica.mempool.poll(now);
+            assert!(replica.mempool.get_deadline() > Some(now));
+            replica.counters.turns += 1;
+        }
+        let outputs = replica.mempool.take_outputs();
+        replica.counters.busy_time += started_at.elapsed();
+        replica.counters.peak_memory_bytes =
+            replica.counters.peak_memory_bytes.max(replica.mempool.get_memory_bytes());
+        outputs.into_iter().for_each(|output| self.handle_output(id, output));
+        batches.iter().for_each(|batch| self.record_execution(id, batch));
+    }
+
+    /// Returns whether the replica saw a new proposal.
+    fn vote_on_cuts(&mut self, id: ReplicaId) -> bool {
+        let replica = &mut self.replicas[usize::from(id)];
+        let previous_count = replica.noted_count;
+        while let Some(slot) = self.slots.get(replica.noted_count)
+            && (id == 0 || slot.visible_at <= self.now)
+        {
+            replica.mempool.note_proposed(self.now, &slot.cut);
+            replica.noted_count += 1;
+        }
+        for slot in &mut self.slots[replica.committed_count..replica.noted_count] {
+            if !slot.voters.contains(&id) && replica.mempool.check_cut(self.now, &slot.cut) {
+                slot.voters.insert(id);
+                if slot.voters.len() == self.keys.committee.get_quorum() {
+                    slot.committed_at = Some(self.now + self.round_trip);
+                }
+            }
+        }
+        while let Some(slot) = self.slots[..replica.noted_count].get(replica.committed_count)
+            && slot.committed_at.is_some_and(|time| time <= self.now)
+        {
+            replica.mempool.note_committed(&slot.cut);
+            replica.committed_count += 1;
+        }
+        replica.noted_count > previous_count
+    }
+
+    fn execute_cuts(&mut self, id: ReplicaId) -> Vec<Arc<Batch>> {
+        let replica = &mut self.replicas[usize::from(id)];
+        let mut executed_batches = Vec::new();
+        while replica.executed_count < replica.committed_count
+            && replica.executing_until <= self.now
+        {
+            let cut = &self.slots[replica.executed_count].cut;
+            let Some(batches) =
+                replica.mempool.collect_batches(self.now, cut, &replica.executed, true)
+            else {
+                break;
+            };
+            for batch in &batches {
+                let executed = &mut replica.executed[usize::from(batch.id.lane)];
+                assert_eq!(batch.id.position, executed.position + 1);
+                *executed = batch.id.get_tip();
+                let start = replica.executing_until.max(self.now - TICK);
+                replica.executing_until =
+                    start + batch.requests.len() as u64 * SECOND / self.executions_per_s;
+            }
+            replica.mempool.advance_lanes(self.now, &convert_to_progress(&replica.executed));
+            replica.executed_count += 1;
+            executed_batches.extend(batches);
+        }
+        executed_batches
+    }
+
+    fn record_execution(&mut self, id: ReplicaId, batch: &Batch) {
+        assert!(self.verify_batch(batch), "replica {id} executed the invalid {batch:?}");
+        let replica = &mut self.replicas[usize::from(id)];
+        assert!(replica.persisted.remove(&batch.id), "{batch:?} has no log record");
+        replica.disk.retain(|stored| stored.id != batch.id);
+        if id != 0 {
+            return;
+        }
+        for request in &batch.requests {
+            match self.outstanding.remove(&request.id.created_at) {
+                Some(accepted_at) => self.results.latencies.push(self.now - accepted_at),
+                None => self.results.duplicate_count += 1,
+            }
+        }
+    }
+
+    fn verify_batch(&mut self, batch: &Batch) -> bool {
+        *self
+            .verdicts
+            .entry(batch.id)
+            .or_insert_with(|| batch.verify_signatures(&self.keys.committee))
+    }
+
+    fn handle_output(&mut self, id: ReplicaId, output: Output) {
+        let replica = &mut self.replicas[usize::from(id)];
+        let (to, packet) = match output {
+            Output::Send { to, message } => {
+                match &message {
+                    Message::Acks { acks, .. } => {
+                        replica.counters.ack_messages += 1;
+                        replica.counters.ack_entries += acks.len();
+                    }
+                    Message::Forward { requests, .. } => {
+                        replica.counters.forwarded_requests += requests.len()
+                    }
+                    Message::Fetch(_) | Message::Decline { .. } => {}
+                }
+                (to, Packet::Message(message))
+            }
+            Output::SendBatch { to, batch } => (to, Packet::Batch(batch)),
+            Output::Persist(batch) => {
+                assert!(replica.persisted.insert(batch.id), "{batch:?} was persisted twice");
+                return self.schedule_event(id, SYNC_DURATION, Event::Synced(batch));
+            }
+            Output::Verify(batch) => {
+                replica.counters.verified_requests += batch.requests.len();
+                let event = Event::Verified(batch.id, self.verify_batch(&batch));
+                return self.schedule_event(id, TICK, event);
+            }
+            Output::VerifyForward { from, requests } => {
+                return self.schedule_event(id, TICK, Event::ForwardVerified(from, requests));
+            }
+            Output::Sealed(batch) => {
+                return replica.counters.sealed_requests += batch.requests.len();
+            }
+            Output::Evidence(evidence) => return replica.evidence.push(evidence),
+            Output::Observation(observation) => {
+                let is_fetch = matches!(observation, Observation::LaneFetch { .. });
+                return replica.counters.fetched_batches += usize::from(is_fetch);
+            }
+        };
+        for peer in to.list_ids(&self.keys.create_keyring(id)) {
+            self.send_packet(id, peer, &packet);
+        }
+    }
+}
+
+impl Replica {
+    fn handle_event(&mut self, now: Micros, event: Event) {
+        match event {
+            Event::Packet(from, Packet::Message(message)) => {
+                self.mempool.handle_message(now, from, message)
+            }
+            Event::Packet(from, Packet::Batch(batch)) => {
+                self.mempool.handle_batch(now, from, batch)
+            }
+            Event::Synced(batch) => {
+                self.mempool.handle_batch_synced(now, batch.id);
+                if self.persisted.contains(&batch.id) {
+                    self.disk.push(batch);
+                }
+            }
+            Event::Verified(id, is_valid) => self.mempool.handle_batch_verified(now, id, is_valid),
+            Event::ForwardVerified(from, requests) => {
+                self.mempool.handle_forward_verified(now, from, requests)
+            }
+        }
+    }
+}
+
+fn convert_to_progress(executed: &[Tip]) -> Vec<LaneProgress> {
+    executed.iter().map(|&executed| LaneProgress { executed, is_closed: false }).collect()
+}

@@ -1,0 +1,149 @@
+//! Latency, capacity, forwarding and flow control among correct replicas.
+
+use wulan_mempool::MempoolConfig;
+use wulan_types::{MILLISECOND, Micros, SECOND, TipMode};
+
+use crate::cluster::{Cluster, Results};
+
+/// Creates 7 replicas whose lanes have a tenth of the limits that 31 have by default.
+pub fn create_small_cluster(round_trip: Micros) -> Cluster {
+    let default = MempoolConfig::default();
+    let config = MempoolConfig {
+        cluster_bytes_per_s: default.cluster_bytes_per_s * 7 / 310,
+        cluster_requests_per_s: default.cluster_requests_per_s * 7 / 310,
+        cluster_window_bytes: default.cluster_window_bytes * 7 / 310,
+        min_share_bytes_per_s: default.min_share_bytes_per_s / 10,
+        batch_bytes: default.batch_bytes / 10,
+        ..default
+    };
+    let mut cluster = Cluster::new(7, round_trip, config);
+    cluster.run_for(SECOND);
+    cluster
+}
+
+#[test]
+fn optimistic_tips_save_one_delay() {
+    let measure_latency = |tip_mode| {
+        let mut cluster = create_small_cluster(100 * MILLISECOND);
+        cluster.tip_mode = tip_mode;
+        cluster.set_load(1_400, 14);
+        cluster.run_for(SECOND);
+        cluster.assert_drains_within(SECOND);
+        assert_eq!(cluster.sum_counter(|counters| counters.fetched_batches), 0);
+        assert_eq!(cluster.sum_counter(|counters| counters.forwarded_requests), 0);
+        cluster.results.compute_percentile(99)
+    };
+    assert!((200_000..225_000).contains(&measure_latency(TipMode::Optimistic)));
+    assert!((250_000..280_000).contains(&measure_latency(TipMode::Certified)));
+}
+
+#[test]
+fn saturated_replicas_skip_most_verification_without_delay() {
+    let run_cluster = |cpu_permille| {
+        let mut cluster = Cluster::new(31, 50 * MILLISECOND, MempoolConfig::default());
+        cluster.cpu_permille = cpu_permille;
+        cluster.run_for(300 * MILLISECOND);
+        cluster.set_load(6_200, 3);
+        cluster.run_for(500 * MILLISECOND);
+        cluster.assert_drains_within(300 * MILLISECOND);
+        let verified_count = cluster.sum_counter(|counters| counters.verified_requests);
+        (verified_count / cluster.results.latencies.len(), cluster.results.compute_percentile(99))
+    };
+    let (all_count, all_latency) = run_cluster(100);
+    let (assigned_count, assigned_latency) = run_cluster(900);
+    assert_eq!((all_count, assigned_count), (30, 12));
+    assert!(assigned_latency <= all_latency + 10 * MILLISECOND, "{assigned_latency} {all_latency}");
+}
+
+#[test]
+fn largest_bank_forwards_only_its_excess() {
+    let mut cluster = create_small_cluster(50 * MILLISECOND);
+    cluster.set_load(3_500, 60);
+    cluster.run_for(4 * SECOND);
+    cluster.assert_drains_within(SECOND);
+    let own_rate = cluster.replicas[0].counters.sealed_requests / 4;
+    assert!((650..850).contains(&own_rate), "the share is 750, the lane carried {own_rate}");
+    assert!(cluster.replicas[1..].iter().all(|replica| replica.counters.forwarded_requests == 0));
+    assert_eq!((cluster.results.refused_count, cluster.results.duplicate_count), (0, 0));
+    assert!(cluster.results.compute_percentile(99) < 150 * MILLISECOND);
+}
+
+#[test]
+fn round_trip_jump_takes_nothing_back() {
+    let mut cluster = create_small_cluster(5 * MILLISECOND);
+    cluster.set_load(3_500, 60);
+    cluster.run_for(SECOND);
+    cluster.round_trip = 200 * MILLISECOND;
+    cluster.run_for(2 * SECOND);
+    cluster.assert_drains_within(2 * SECOND);
+    assert_eq!((cluster.results.refused_count, cluster.results.duplicate_count), (0, 0));
+}
+
+#[test]
+fn quorum_of_lanes_carries_burst() {
+    let mut cluster = Cluster::new(31, 50 * MILLISECOND, MempoolConfig::default());
+    cluster.replicas[21..].iter_mut().for_each(|replica| replica.is_up = false);
+    cluster.run_for(300 * MILLISECOND);
+    cluster.set_load(150_000, 25);
+    cluster.run_for(SECOND);
+    cluster.assert_drains_within(400 * MILLISECOND);
+    assert_eq!((cluster.results.refused_count, cluster.results.duplicate_count), (0, 0));
+    assert!(cluster.results.compute_percentile(99) < 200 * MILLISECOND);
+}
+
+#[test]
+fn overload_is_refused_with_bounded_delay_at_peak_throughput() {
+    let mut cluster = create_small_cluster(20 * MILLISECOND);
+    cluster.executions_per_s = 2_000;
+    cluster.set_load(4_000, 25);
+    cluster.run_for(5 * SECOND);
+    cluster.results = Results::default();
+    cluster.run_for(5 * SECOND);
+    let executed_count = cluster.results.latencies.len();
+    assert!(executed_count >= 9_700, "{executed_count}");
+    assert!(cluster.results.refused_count >= 9_000);
+    let latency = cluster.results.compute_percentile(99);
+    assert!(latency < 800 * MILLISECOND, "{latency}");
+
+    cluster.set_load(1_000, 25);
+    cluster.run_for(2 * SECOND);
+    cluster.results = Results::default();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.results.refused_count, 0);
+    assert!(cluster.results.compute_percentile(99) < 80 * MILLISECOND);
+    cluster.assert_drains_within(SECOND);
+}
+
+#[test]
+fn short_stall_refuses_nothing() {
+    let mut cluster = create_small_cluster(50 * MILLISECOND);
+    cluster.set_load(3_400, 25);
+    cluster.run_for(SECOND);
+    cluster.is_stalled = true;
+    cluster.run_for(SECOND);
+    cluster.is_stalled = false;
+    cluster.run_for(SECOND);
+    cluster.assert_drains_within(SECOND);
+    assert_eq!((cluster.results.refused_count, cluster.results.duplicate_count), (0, 0));
+}
+
+#[test]
+fn long_stall_keeps_memory_flat_and_ends_at_once() {
+    let mut cluster = create_small_cluster(20 * MILLISECOND);
+    cluster.is_stalled = true;
+    cluster.set_load(2_000, 50);
+    cluster.run_for(10 * SECOND);
+    let early_bytes = cluster.replicas[1].mempool.get_memory_bytes();
+    cluster.run_for(50 * SECOND);
+    let late_bytes = cluster.replicas[1].mempool.get_memory_bytes();
+    assert!(late_bytes < early_bytes + early_bytes / 20, "{early_bytes} grew to {late_bytes}");
+    let oldest_at = cluster.replicas[1].mempool.get_oldest_uncommitted_at();
+    assert!(oldest_at.is_some_and(|time| time < 2 * SECOND));
+
+    cluster.is_stalled = false;
+    cluster.run_for(200 * MILLISECOND);
+    cluster.results = Results::default();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.results.refused_count, 0);
+    cluster.assert_drains_within(200 * MILLISECOND);
+}

@@ -1,0 +1,6 @@
+//! Tests of one mempool through its interface, and of several on a virtual network.
+
+mod cluster;
+mod faults;
+mod load;
+mod single;

@@ -1,0 +1,359 @@
+//! Rules that one mempool follows. It is replica 0 of 4, so 2 acks vouch and 3 certify.
+
+use std::sync::Arc;
+
+use wulan_mempool::{
+    FetchRange, LaneProgress, Mempool, MempoolConfig, Message, Output, VerificationPolicy,
+};
+use wulan_types::testing::TestCluster;
+use wulan_types::{
+    AccountId, Batch, BatchId, Control, Cut, Digest, Environment, EpochConfiguration,
+    LinkMeasurement, MILLISECOND, Micros, Operation, ProtocolKind, Refusal, ReplicaId, Request,
+    SECOND, Tip, TipMode,
+};
+
+struct Fixture {
+    keys: TestCluster,
+    mempool: Mempool,
+    now: Micros,
+    request_count: u64,
+}
+
+/// The outputs of one turn, by kind.
+#[derive(Default)]
+struct Turn {
+    persisted: Vec<BatchId>,
+    verified: Vec<BatchId>,
+    acked: Vec<BatchId>,
+    sealed: Vec<Arc<Batch>>,
+    sent: Vec<BatchId>,
+    fetched: Vec<FetchRange>,
+    declined_count: usize,
+}
+
+impl Fixture {
+    fn new(config: MempoolConfig) -> Self {
+        let keys = TestCluster::new(4);
+        Self {
+            mempool: Mempool::new(keys.create_keyring(0), config, &[]),
+            keys,
+            now: SECOND,
+            request_count: 0,
+        }
+    }
+
+    fn create_request(&mut self) -> Request {
+        self.request_count += 1;
+        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let signer = self.keys.create_signer("terminal", 0, 0);
+        Request::sign(
+            &*signer,
+            &self.keys.committee.cluster_id,
+            self.request_count,
+            operation,
+            &[0; 900],
+        )
+        .expect("the request is small")
+    }
+
+    fn create_batch(&mut self, lane: ReplicaId, parent: Tip) -> Arc<Batch> {
+        let requests = vec![self.create_request()];
+        Arc::new(Batch::sign(&self.keys.create_keyring(lane), parent, 0, Vec::new(), requests))
+    }
+
+    fn receive_ack(&mut self, from: ReplicaId, id: BatchId) {
+        let message =
+            Message::Acks { acks: vec![id], verifiers: Vec::new(), accepts_forwards: false };
+        self.mempool.handle_message(self.now, from, message);
+    }
+
+    /// Receives a batch from its owner, and takes it through disk and verification.
+    fn store_batch(&mut self, batch: &Arc<Batch>) -> Turn {
+        self.mempool.handle_batch(self.now, batch.id.lane, batch.clone());
+        self.run_turn(0);
+        self.mempool.handle_batch_synced(self.now, batch.id);
+        self.mempool.handle_batch_verified(self.now, batch.id, true);
+        self.run_turn(10 * MILLISECOND)
+    }
+
+    fn advance_lane(&mut self, lane: usize, executed: Tip, is_closed: bool) {
+        let mut progress = [LaneProgress::default(); 4];
+        progress[lane] = LaneProgress { executed, is_closed };
+        self.mempool.advance_lanes(self.now, &progress);
+    }
+
+    fn run_turn(&mut self, delay: Micros) -> Turn {
+        self.now += delay;
+        self.mempool.poll(self.now);
+        let mut turn = Turn::default();
+        for output in self.mempool.take_outputs() {
+            match output {
+                Output::Persist(batch) => turn.persisted.push(batch.id),
+                Output::Verify(batch) => turn.verified.push(batch.id),
+                Output::Sealed(batch) => turn.sealed.push(batch),
+                Output::SendBatch { batch, .. } => turn.sent.push(batch.id),
+                Output::Send { message: Message::Acks { acks, .. }, .. } => turn.acked.extend(acks),
+                Output::Send { message: Message::Fetch(ranges), .. } => turn.fetched.extend(ranges),
+                Output::Send { message: Message::Decline { .. }, .. } => turn.declined_count += 1,
+                _ => {}
+            }
+        }
+        turn
+    }
+}
+
+fn create_cut(id: BatchId) -> Cut {
+    let mut tips = vec![Tip::default(); 4];
+    tips[usize::from(id.lane)] = id.get_tip();
+    Cut { tips, ..Cut::default() }
+}
+
+fn create_fetch(tip: BatchId) -> Message {
+    Message::Fetch(vec![FetchRange { tip, above_position: 0 }])
+}
+
+#[test]
+fn ack_waits_for_sync_and_verification_of_all_ancestors() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let parent = fixture.create_batch(1, Tip::default());
+    let child = fixture.create_batch(1, parent.id.get_tip());
+    fixture.mempool.handle_batch(fixture.now, 1, child.clone());
+    assert_eq!(fixture.run_turn(0).persisted, []);
+    fixture.mempool.handle_batch(fixture.now, 1, parent.clone());
+    assert_eq!(fixture.run_turn(0).persisted, [parent.id, child.id]);
+    fixture.mempool.handle_batch_verified(fixture.now, child.id, true);
+    fixture.mempool.handle_batch_synced(fixture.now, child.id);
+    fixture.mempool.handle_batch_verified(fixture.now, parent.id, true);
+    assert_eq!(fixture.run_turn(SECOND).acked, []);
+    assert!(!fixture.mempool.check_cut(fixture.now, &create_cut(child.id)));
+    fixture.mempool.handle_batch_synced(fixture.now, parent.id);
+    assert_eq!(fixture.run_turn(10 * MILLISECOND).acked, [parent.id, child.id]);
+    assert!(fixture.mempool.check_cut(fixture.now, &create_cut(child.id)));
+}
+
+#[test]
+fn repeated_acks_of_one_peer_count_once_and_only_for_their_fork() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let (first, second) =
+        (fixture.create_batch(1, Tip::default()), fixture.create_batch(1, Tip::default()));
+    for from in [2, 2, 0, 4, ReplicaId::MAX] {
+        fixture.receive_ack(from, first.id);
+    }
+    fixture.receive_ack(3, second.id);
+    assert!(!fixture.mempool.check_cut(fixture.now, &create_cut(first.id)));
+    fixture.receive_ack(3, first.id);
+    assert!(fixture.mempool.check_cut(fixture.now, &create_cut(first.id)));
+    assert!(!fixture.mempool.check_cut(fixture.now, &create_cut(second.id)));
+    assert!(fixture.mempool.check_cut(fixture.now, &Cut::default()));
+    assert!(
+        !fixture
+            .mempool
+            .check_cut(fixture.now, &Cut { tips: vec![Tip::default()], ..Cut::default() })
+    );
+}
+
+#[test]
+fn unassigned_replica_acks_on_vouching_or_verifies_after_fallback() {
+    let verification_policy = VerificationPolicy::Assigned;
+    let mut fixture =
+        Fixture::new(MempoolConfig { verification_policy, ..MempoolConfig::default() });
+    let first = fixture.create_batch(1, Tip::default());
+    let second = fixture.create_batch(1, first.id.get_tip());
+    fixture.receive_ack(1, first.id);
+    assert_eq!(fixture.store_batch(&first).acked, []);
+    fixture.receive_ack(2, first.id);
+    let turn = fixture.run_turn(MILLISECOND);
+    assert_eq!((turn.verified, turn.acked), (vec![], vec![first.id]));
+    assert_eq!(fixture.store_batch(&second).verified, []);
+    assert_eq!(fixture.run_turn(30 * MILLISECOND).verified, [second.id]);
+}
+
+#[test]
+fn own_batch_is_paced_and_leaves_only_after_its_sync() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let request = fixture.create_request();
+    assert_eq!(
+        fixture.mempool.submit_request(fixture.now, request.clone()),
+        Err(Refusal::NotReady)
+    );
+    fixture.mempool.set_producing(fixture.now, true);
+    fixture.mempool.submit_request(fixture.now, request.clone()).unwrap();
+    let turn = fixture.run_turn(0);
+    let id = turn.sealed[0].id;
+    assert_eq!((turn.persisted, turn.verified, turn.sent), (vec![id], vec![], vec![]));
+    fixture.mempool.handle_message(fixture.now, 1, create_fetch(id));
+    fixture.mempool.handle_connected(fixture.now, 1);
+    fixture.mempool.submit_control(fixture.now, Control::Complaint { epoch: 0, leader: 1 });
+    assert_eq!(fixture.run_turn(MILLISECOND).sent, []);
+    assert!(!fixture.mempool.holds_request(&request));
+    fixture.mempool.handle_batch_synced(fixture.now, id);
+    let turn = fixture.run_turn(MILLISECOND);
+    assert_eq!((turn.sent, turn.sealed.len()), (vec![id], 0));
+    assert_eq!(fixture.run_turn(3 * MILLISECOND).sealed[0].controls.len(), 1);
+    assert!(fixture.mempool.holds_request(&request));
+    fixture.advance_lane(0, id.get_tip(), false);
+    assert!(!fixture.mempool.holds_request(&request));
+}
+
+#[test]
+fn full_disk_refuses_requests_and_forwards() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    fixture.mempool.set_producing(fixture.now, true);
+    fixture.mempool.set_environment(&Environment { is_disk_full: true, ..Environment::default() });
+    let request = fixture.create_request();
+    assert_eq!(fixture.mempool.submit_request(fixture.now, request.clone()), Err(Refusal::Busy));
+    fixture.mempool.handle_message(
+        fixture.now,
+        1,
+        Message::Forward { sequence_number: 0, requests: vec![request] },
+    );
+    assert_eq!(fixture.run_turn(0).declined_count, 1);
+}
+
+#[test]
+fn proposal_cannot_plant_a_forged_batch_in_a_correct_lane() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let mut bytes = fixture.create_batch(1, Tip::default()).get_bytes().to_vec();
+    // The header ends at byte 82, and its signature follows.
+    bytes[90] ^= 1;
+    let forged = Arc::new(Batch::decode(bytes.into()).unwrap());
+    let unrequested = fixture.create_batch(2, Tip::default());
+    assert!(!fixture.mempool.check_cut(fixture.now, &create_cut(forged.id)));
+    fixture.mempool.handle_batch(fixture.now, 3, forged);
+    fixture.mempool.handle_batch(fixture.now, 3, unrequested);
+    assert_eq!(fixture.run_turn(SECOND).persisted, []);
+    assert_eq!(fixture.mempool.get_newest_header(1), None);
+}
+
+#[test]
+fn censorship_timer_runs_from_certification_to_commit() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let batch = fixture.create_batch(1, Tip::default());
+    let cut = create_cut(batch.id);
+    fixture.store_batch(&batch);
+    assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), None);
+    fixture.receive_ack(2, batch.id);
+    let certified_at = Some(fixture.now);
+    fixture.run_turn(SECOND);
+    fixture.mempool.note_proposed(fixture.now, &create_cut(BatchId { position: 99, ..batch.id }));
+    assert_eq!(fixture.mempool.get_oldest_unproposed_at(), certified_at);
+    assert!(fixture.mempool.has_unproposed_payload(&cut.tips));
+    fixture.mempool.note_proposed(fixture.now, &cut);
+    assert_eq!(fixture.mempool.get_oldest_unproposed_at(), None);
+    assert!(!fixture.mempool.has_unproposed_payload(&cut.tips));
+    fixture.mempool.forget_unexecuted_cuts(fixture.now);
+    assert!(fixture.mempool.has_unproposed_payload(&cut.tips));
+    assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), certified_at);
+    fixture.mempool.note_committed(&cut);
+    assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), None);
+    fixture.mempool.forget_unexecuted_cuts(fixture.now);
+    assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), Some(fixture.now));
+}
+
+#[test]
+fn delayed_lane_waits_one_fetch_after_certification() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let link =
+        LinkMeasurement { is_connected: true, round_trip_us: 100 * MILLISECOND, loss_ppm: 0 };
+    fixture
+        .mempool
+        .set_environment(&Environment { links: vec![link; 4], ..Environment::default() });
+    fixture.mempool.set_configuration(&EpochConfiguration {
+        epoch: 0,
+        protocol: ProtocolKind::Pbft,
+        leader_order: vec![0, 1, 2, 3],
+        trusted_count: 4,
+        block_count: 10,
+        overlap: 2,
+        max_duration_us: SECOND,
+        block_interval_us: MILLISECOND,
+        batch_interval_us: MILLISECOND,
+        tip_mode: TipMode::Optimistic,
+        fast_path_wait_us: 0,
+        view_timeout_us: SECOND,
+        delayed_lanes: vec![1],
+    });
+    let batch = fixture.create_batch(1, Tip::default());
+    fixture.store_batch(&batch);
+    fixture.receive_ack(2, batch.id);
+    let mut get_tip =
+        |delay| fixture.mempool.get_proposal_tips(fixture.now + delay, TipMode::Optimistic)[1];
+    assert_eq!(get_tip(90 * MILLISECOND), Tip::default());
+    assert_eq!(get_tip(110 * MILLISECOND), batch.id.get_tip());
+}
+
+#[test]
+fn closed_lane_is_not_acked_and_resumes_in_its_next_incarnation() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let start = Tip { position: 1 << 40, digest: Digest::default() };
+    let first = fixture.create_batch(1, start);
+    let second = fixture.create_batch(1, first.id.get_tip());
+    // The first batch arrives before this replica has executed the jump.
+    assert_eq!(fixture.store_batch(&first).acked, []);
+    fixture.advance_lane(1, start, true);
+    assert_eq!(fixture.store_batch(&second).persisted, []);
+    assert_eq!(
+        fixture.mempool.get_proposal_tips(fixture.now, TipMode::Optimistic)[1],
+        Tip::default()
+    );
+    fixture.advance_lane(1, start, false);
+    assert_eq!(fixture.run_turn(0).persisted, [first.id, second.id]);
+    assert_eq!(fixture.mempool.get_held_positions(), [0, start.position + 2, 0, 0]);
+}
+
+#[test]
+fn passive_replica_does_not_refill_its_lane_and_continues_after_a_jump() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let lost = fixture.create_batch(0, Tip::default());
+    (1..4).for_each(|from| fixture.receive_ack(from, lost.id));
+    fixture.mempool.handle_batch(fixture.now, 1, lost);
+    let turn = fixture.run_turn(SECOND);
+    assert_eq!((turn.fetched, turn.persisted), (vec![], vec![]));
+    assert_eq!(fixture.mempool.get_own_tip(), Tip::default());
+    fixture.advance_lane(0, Tip { position: 1 << 40, digest: Digest::default() }, false);
+    fixture.mempool.set_producing(fixture.now, true);
+    assert_eq!(fixture.run_turn(0).sealed[0].id.position, (1 << 40) + 1);
+}
+
+#[test]
+fn committed_cut_fetches_its_fork_and_speculation_does_not() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let rival = fixture.create_batch(1, Tip::default());
+    let parent = fixture.create_batch(1, Tip::default());
+    let child = fixture.create_batch(1, parent.id.get_tip());
+    let (cut, mut executed) = (create_cut(child.id), [Tip::default(); 4]);
+    fixture.store_batch(&rival);
+    assert_eq!(fixture.mempool.collect_batches(fixture.now, &cut, &executed, false), None);
+    assert_eq!(fixture.run_turn(SECOND).fetched, []);
+    assert_eq!(fixture.mempool.collect_batches(fixture.now, &cut, &executed, true), None);
+    assert_eq!(fixture.run_turn(20 * MILLISECOND).fetched[0].tip, child.id);
+    fixture.mempool.handle_batch(fixture.now, 2, child.clone());
+    assert_eq!(fixture.mempool.get_held_positions()[1], 0);
+
+    // The walk ends above the executed position, whatever the parent is.
+    executed[1] = rival.id.get_tip();
+    assert_eq!(
+        fixture.mempool.collect_batches(fixture.now, &cut, &executed, false),
+        Some(vec![child.clone()])
+    );
+    assert_eq!(fixture.run_turn(0).persisted, [child.id]);
+    fixture.mempool.insert_certified_batch(parent.clone());
+    let chain = fixture.mempool.collect_batches(fixture.now, &cut, &[Tip::default(); 4], true);
+    assert_eq!(chain, Some(vec![parent.clone(), child]));
+    assert_eq!(fixture.run_turn(0).persisted, [parent.id]);
+}
+
+#[test]
+fn executed_batch_is_served_within_quota_until_retention_ends() {
+    let mut fixture =
+        Fixture::new(MempoolConfig { fetch_bytes_per_s: 10_000, ..MempoolConfig::default() });
+    let batch = fixture.create_batch(1, Tip::default());
+    fixture.store_batch(&batch);
+    fixture.advance_lane(1, batch.id.get_tip(), false);
+    (0..100).for_each(|_| fixture.mempool.handle_message(fixture.now, 2, create_fetch(batch.id)));
+    fixture.mempool.handle_message(fixture.now, 3, create_fetch(batch.id));
+    assert_eq!(fixture.run_turn(4 * SECOND).sent, [batch.id; 6]);
+    fixture.advance_lane(1, batch.id.get_tip(), false);
+    fixture.mempool.handle_message(fixture.now, 3, create_fetch(batch.id));
+    assert_eq!(fixture.run_turn(0).sent, []);
+}
