@@ -7,8 +7,14 @@ use crate::rate::RateMeter;
 
 /// How long the delay must stay excessive. A backlog left by a leader change drains sooner.
 const DETECTION_INTERVAL: Micros = 200 * MILLISECOND;
-/// A congested lane may always keep this fraction of its window, plus a share for the round trip.
 const MIN_WINDOW_DIVISOR: usize = 48;
+
+/// Returns the window that a lane keeps under any congestion. It grows with the round trip.
+pub fn compute_min_window(context: &Context) -> usize {
+    let send_window = context.limits.send_window;
+    let in_flight = (send_window as u64).saturating_mul(context.timing.round_trip) / SECOND;
+    send_window / MIN_WINDOW_DIVISOR + in_flight as usize
+}
 
 #[derive(Default)]
 pub struct CongestionControl {
@@ -19,6 +25,10 @@ pub struct CongestionControl {
 }
 
 impl CongestionControl {
+    pub fn is_congested(&self) -> bool {
+        self.window.is_some()
+    }
+
     pub fn get_window(&self, context: &Context) -> usize {
         self.window.unwrap_or(context.limits.send_window)
     }
@@ -45,10 +55,8 @@ impl CongestionControl {
             let target_latency = base_latency + max_queueing_delay / 2;
             let drained =
                 self.executed_weight.get_rate(now).saturating_mul(target_latency) / SECOND;
-            let send_window = context.limits.send_window;
-            let in_flight = (send_window as u64).saturating_mul(context.timing.round_trip) / SECOND;
-            let min_window = send_window / MIN_WINDOW_DIVISOR + in_flight as usize;
-            *window = (drained as usize).max(min_window).min(send_window);
+            *window =
+                (drained as usize).max(compute_min_window(context)).min(context.limits.send_window);
         }
     }
 }

@@ -158,7 +158,7 @@ impl Fetcher {
             let source = &self.sources[usize::from(peer)];
             let preference = is_selective.then(|| {
                 (
-                    !missing.acks.contains(usize::from(peer)),
+                    !missing.acks.contains(peer),
                     !source.throttle.is_ready(context.now),
                     -source.reliability,
                     peer == owner,

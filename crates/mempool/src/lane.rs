@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use fixedbitset::FixedBitSet;
 use wulan_types::{
     Batch, BatchHeader, BatchId, Digest, Evidence, MILLISECOND, Micros, ReplicaId, SECOND, Signed,
     Tip,
@@ -20,6 +19,7 @@ use wulan_types::{
 pub use self::missing::{MissingBatch, Need, Response};
 pub use self::ordering::OrderingState;
 pub use self::pipeline::{Durability, Validity};
+use crate::ack_set::AckSet;
 use crate::config::compute_batch_weight;
 use crate::context::Context;
 use crate::rate::Throttle;
@@ -38,7 +38,9 @@ const VALID_EVIDENCE_INTERVAL: Micros = 2 * SECOND;
 /// A pending batch in memory.
 pub struct HeldBatch {
     pub batch: Arc<Batch>,
-    pub acks: FixedBitSet,
+    /// A copy from the header, which saves each ack a cache miss.
+    parent_digest: Digest,
+    pub acks: AckSet,
     pub durability: Durability,
     pub validity: Validity,
     pub is_vouched: bool,
@@ -49,6 +51,13 @@ pub struct HeldBatch {
     is_awaited: bool,
     /// When to verify it even if this replica is not assigned to the lane.
     verify_at: Micros,
+}
+
+/// A smaller window for admitted batches, imposed on a flooding lane.
+#[derive(Clone, Copy)]
+pub struct Restriction {
+    pub window: usize,
+    pub ends_at: Micros,
 }
 
 pub struct Lane {
@@ -69,6 +78,8 @@ pub struct Lane {
     pub fetch_at: Micros,
     /// Until when the owner is expected to withhold batches, so that fetches start at once.
     pub withholding_until: Micros,
+    pub restriction: Option<Restriction>,
+    admitted_weight: usize,
     unacked: BTreeSet<Tip>,
     /// Each peer's newest acks for missing batches. Their number bounds `missing`.
     unresolved_acks: Vec<VecDeque<Tip>>,
@@ -110,6 +121,8 @@ impl Lane {
             process_at: Micros::MAX,
             fetch_at: Micros::MAX,
             withholding_until: 0,
+            restriction: None,
+            admitted_weight: 0,
             unacked: BTreeSet::new(),
             unresolved_acks: vec![VecDeque::new(); replica_count],
             throttle: Throttle::new(RECEIVE_BURST),
@@ -161,13 +174,13 @@ impl Lane {
     ) -> Option<&mut HeldBatch> {
         let tip = batch.id.get_tip();
         if self.is_pending(tip) && !self.batches.contains_key(&tip) {
-            self.store_batch(context, batch.clone());
+            self.store_batch(batch.clone());
             self.resolve_missing(context, &batch);
         }
         self.batches.get_mut(&tip)
     }
 
-    fn store_batch(&mut self, context: &Context, batch: Arc<Batch>) {
+    fn store_batch(&mut self, batch: Arc<Batch>) {
         let tip = batch.id.get_tip();
         self.pending_weight += compute_batch_weight(&batch);
         self.pending_request_count += batch.requests.len();
@@ -175,8 +188,9 @@ impl Lane {
             self.newest_header = Some(batch.header.clone());
         }
         let held = HeldBatch {
+            parent_digest: batch.header.value.parent,
             batch,
-            acks: FixedBitSet::with_capacity(context.get_replica_count()),
+            acks: AckSet::default(),
             durability: Durability::Volatile,
             validity: Validity::Unknown,
             is_vouched: false,
@@ -221,11 +235,11 @@ impl Lane {
             let Some(held) = self.batches.get_mut(&tip) else {
                 return self.record_missing_ack(context, acker, tip);
             };
-            if held.acks.put(usize::from(acker)) {
+            if !held.acks.insert(acker) {
                 return;
             }
-            let ack_count = held.acks.count_ones(..);
-            let parent = get_parent_tip(&held.batch);
+            let ack_count = held.acks.get_count();
+            let parent = Tip { position: tip.position - 1, digest: held.parent_digest };
             if ack_count == context.weak_quorum {
                 self.mark_vouched(context, tip);
             }
@@ -314,10 +328,24 @@ impl Lane {
         let removed: Vec<_> =
             self.batches.extract_if(range, |_, _| true).map(|(_, held)| held).collect();
         for held in &removed {
-            self.pending_weight -= compute_batch_weight(&held.batch);
+            let weight = compute_batch_weight(&held.batch);
+            self.pending_weight -= weight;
+            if held.is_admitted {
+                self.admitted_weight -= weight;
+            }
             self.pending_request_count -= held.batch.requests.len();
         }
         removed
+    }
+
+    /// Notes a proposal of `tip`. If it is the first to cover some requests or controls, returns how
+    /// long ago the oldest of them was certified.
+    pub fn record_proposal(&mut self, now: Micros, tip: Tip) -> Option<Micros> {
+        let is_known = self.is_available(tip) || self.batches.contains_key(&tip);
+        let above_position = self.ordering.record_proposal(now, tip, is_known)?;
+        let mut covered = self.batches.range(get_tip_range(above_position + 1, tip.position));
+        let (oldest, _) = covered.find(|(_, held)| has_payload(&held.batch))?;
+        Some(self.ordering.compute_certified_age(now, oldest.position))
     }
 
     /// Returns whether a batch above `above_position`, up to `tip`, may hold requests or controls.

@@ -5,9 +5,11 @@
 //! turn, and carries out the [`Output`]s.
 
 mod ack_queue;
+mod ack_set;
 mod config;
 mod congestion;
 mod context;
+mod fairness;
 mod fetcher;
 mod forwarder;
 mod lane;

@@ -12,6 +12,7 @@ use wulan_types::{
 };
 
 use crate::context::Context;
+use crate::fairness::restrict_flooding_lanes;
 use crate::fetcher::{FETCH_BURST, Fetcher};
 use crate::forwarder::{Forwarder, QUOTA_BURST};
 use crate::lane::Lane;
@@ -217,6 +218,7 @@ impl Mempool {
         self.forwarder.update_share(&self.context);
         self.assignment.update_verifiers(&self.context);
         self.fetcher.evict_expired(now);
+        restrict_flooding_lanes(&self.context, &mut self.lanes, self.producer.is_congested());
     }
 
     fn process_lanes(&mut self) {
@@ -257,7 +259,11 @@ impl Mempool {
             self.producer.get_deadline(context, self.get_own_lane()),
             self.forwarder.get_deadline(),
         ];
-        lane_deadlines.chain(other_deadlines).min().map(|deadline| deadline.max(context.now + 1))
+        // A leader gets a turn when it can propose its next own batch.
+        let proposal_at =
+            self.is_leading.then(|| self.producer.find_disseminated_tip(context).1).flatten();
+        let deadlines = lane_deadlines.chain(other_deadlines).chain(proposal_at);
+        deadlines.min().map(|deadline| deadline.max(context.now + 1))
     }
 
     /// Returns the number of requests in all pending batches and in the own queue.

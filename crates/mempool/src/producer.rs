@@ -29,8 +29,8 @@ pub struct Producer {
     queued_bytes: usize,
     has_forwarded_requests: bool,
     controls: VecDeque<Control>,
-    /// The position and sealing time of each pending batch.
-    seal_times: VecDeque<(u64, Micros)>,
+    /// The tip and sealing time of each pending batch.
+    seal_times: VecDeque<(Tip, Micros)>,
     sealed_at: Option<Micros>,
     heartbeat_at: Micros,
     throttle: Throttle,
@@ -116,10 +116,25 @@ impl Producer {
     /// Notes that a block has executed own batches of `executed_weight`.
     pub fn advance_prefix(&mut self, context: &Context, executed: Tip, executed_weight: usize) {
         self.raise_tip(executed);
-        while self.seal_times.pop_front_if(|(position, _)| *position <= executed.position).is_some()
-        {
+        while self.seal_times.pop_front_if(|(tip, _)| tip.position <= executed.position).is_some() {
         }
         self.congestion.record_block(context, executed_weight, self.get_oldest_age(context.now));
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.congestion.is_congested()
+    }
+
+    /// Returns the newest batch that the peers should have processed by now, and when the next one follows.
+    pub fn find_disseminated_tip(&self, context: &Context) -> (Option<Tip>, Option<Micros>) {
+        let delay = context.timing.get_dissemination_delay();
+        let count =
+            self.seal_times.partition_point(|&(_, sealed_at)| sealed_at + delay <= context.now);
+        let newest = count.checked_sub(1).and_then(|index| self.seal_times.get(index));
+        (
+            newest.map(|&(tip, _)| tip),
+            self.seal_times.get(count).map(|&(_, sealed_at)| sealed_at + delay),
+        )
     }
 
     fn get_oldest_age(&self, now: Micros) -> Micros {
@@ -169,7 +184,7 @@ impl Producer {
         let batch =
             Arc::new(Batch::sign(&context.keyring, self.tip, timestamp, controls, requests));
         self.tip = batch.id.get_tip();
-        self.seal_times.push_back((self.tip.position, now));
+        self.seal_times.push_back((self.tip, now));
         self.sealed_at = Some(now);
         self.heartbeat_at = now + self.compute_heartbeat_delay(context, timestamp);
         self.throttle.charge_cost(now, context.limits.compute_batch_cost(&batch));

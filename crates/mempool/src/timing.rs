@@ -65,6 +65,13 @@ impl Timing {
         self.sync_duration.max(self.verification_duration) + self.get_ack_interval()
     }
 
+    /// Estimates how long after its sealing a batch is synced and verified at the peers.
+    pub fn get_dissemination_delay(&self) -> Micros {
+        self.round_trip / 2
+            + self.sync_duration
+            + self.sync_duration.max(self.verification_duration)
+    }
+
     /// Returns how long a replica that is not assigned to a batch waits for f + 1 acks.
     pub fn get_verification_fallback(&self) -> Micros {
         self.round_trip + 3 * self.get_ack_delay() + 10 * MILLISECOND

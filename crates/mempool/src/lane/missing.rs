@@ -1,9 +1,9 @@
 //! Batches that are known by digest but not held.
 
-use fixedbitset::FixedBitSet;
 use wulan_types::{Batch, Micros, ReplicaId, Tip};
 
 use super::{Lane, get_parent_tip, get_tip_range};
+use crate::ack_set::AckSet;
 use crate::config::{MAX_RESPONSE_WEIGHT, compute_batch_weight};
 use crate::context::Context;
 
@@ -32,7 +32,7 @@ pub struct Response {
 }
 
 pub struct MissingBatch {
-    pub acks: FixedBitSet,
+    pub acks: AckSet,
     pub need: Option<Need>,
     pub has_child: bool,
     pub fetch_at: Micros,
@@ -45,7 +45,7 @@ pub struct MissingBatch {
 impl MissingBatch {
     /// Returns whether only a proposal, if anything, names this batch.
     pub fn is_unreferenced(&self) -> bool {
-        self.acks.is_clear() && !self.has_child && self.need != Some(Need::Committed)
+        self.acks.get_count() == 0 && !self.has_child && self.need != Some(Need::Committed)
     }
 }
 
@@ -62,9 +62,9 @@ impl Lane {
             .collect()
     }
 
-    fn track_missing(&mut self, context: &Context, tip: Tip) -> &mut MissingBatch {
+    fn track_missing(&mut self, tip: Tip) -> &mut MissingBatch {
         self.missing.entry(tip).or_insert_with(|| MissingBatch {
-            acks: FixedBitSet::with_capacity(context.get_replica_count()),
+            acks: AckSet::default(),
             need: None,
             has_child: false,
             fetch_at: Micros::MAX,
@@ -88,7 +88,7 @@ impl Lane {
         } else {
             timing.get_fetch_delay()
         };
-        let missing = self.track_missing(context, tip);
+        let missing = self.track_missing(tip);
         if missing.need >= Some(need) {
             return;
         }
@@ -103,11 +103,11 @@ impl Lane {
     }
 
     pub(super) fn record_missing_ack(&mut self, context: &Context, acker: ReplicaId, tip: Tip) {
-        let missing = self.track_missing(context, tip);
-        if missing.acks.put(usize::from(acker)) {
+        let missing = self.track_missing(tip);
+        if !missing.acks.insert(acker) {
             return;
         }
-        let ack_count = missing.acks.count_ones(..);
+        let ack_count = missing.acks.get_count();
         if ack_count >= context.weak_quorum {
             self.require_batch(context, tip, Need::Vouched);
         } else if acker == self.owner {
@@ -128,7 +128,7 @@ impl Lane {
     fn forget_missing_ack(&mut self, acker: ReplicaId, tip: Tip) {
         // The acks of a held child are not repeated, so its parent keeps them.
         if let Some(missing) = self.missing.get_mut(&tip).filter(|missing| !missing.has_child) {
-            missing.acks.set(usize::from(acker), false);
+            missing.acks.remove(acker);
             if missing.is_unreferenced() {
                 self.missing.remove(&tip);
             }
@@ -141,7 +141,7 @@ impl Lane {
         let resolved = self.missing.remove(&tip);
         let need = resolved.as_ref().and_then(|missing| missing.need).unwrap_or(Need::Announced);
         if self.is_pending(parent) && !self.batches.contains_key(&parent) {
-            self.track_missing(context, parent).has_child = true;
+            self.track_missing(parent).has_child = true;
             self.require_batch(context, parent, need);
             if let Some(resolved) = &resolved {
                 self.continue_fetch(context.now, resolved, batch);
@@ -152,8 +152,8 @@ impl Lane {
         if need >= Need::Vouched {
             self.mark_vouched(context, tip);
         }
-        for acker in resolved.iter().flat_map(|missing| missing.acks.ones()) {
-            self.record_ack(context, acker as ReplicaId, tip);
+        for acker in resolved.iter().flat_map(|missing| missing.acks.list_members()) {
+            self.record_ack(context, acker, tip);
         }
     }
 

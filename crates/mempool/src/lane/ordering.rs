@@ -23,6 +23,8 @@ pub struct OrderingState {
     pub is_delayed: bool,
     pub proposed_position: u64,
     pub committed_position: u64,
+    /// The highest position that a forgotten proposal covered.
+    forgotten_position: u64,
     /// Pending tips, in increasing order of both position and time.
     certified: VecDeque<CertifiedTip>,
     highest_acked: Tip,
@@ -57,8 +59,8 @@ impl OrderingState {
     }
 
     pub fn record_certified(&mut self, now: Micros, tip: Tip) {
-        if self.unconfirmed_proposals.contains(&tip) {
-            self.proposed_position = self.proposed_position.max(tip.position);
+        if tip.position > self.proposed_position && self.unconfirmed_proposals.contains(&tip) {
+            self.proposed_position = tip.position;
         }
         self.optimistic_proposal.take_if(|(position, _)| *position <= tip.position);
         if tip.position > self.get_certified_position() {
@@ -86,26 +88,32 @@ impl OrderingState {
         (!self.is_delayed && !self.optimism_penalty.is_active(now)).then_some(self.highest_acked)
     }
 
-    /// Notes a proposal of `tip`. Returns its delay after certification if it covers new batches.
-    pub fn record_proposal(&mut self, now: Micros, tip: Tip, is_available: bool) -> Option<Micros> {
+    /// Returns how long ago `position` was certified, or zero if it is not.
+    pub fn compute_certified_age(&self, now: Micros, position: u64) -> Micros {
+        let oldest = self.list_certified_above(position.saturating_sub(1)).next();
+        oldest.map_or(0, |entry| now.saturating_sub(entry.certified_at))
+    }
+
+    /// Notes a proposal of `tip`. If no proposal, void or not, has covered it before, returns the
+    /// highest position that one has.
+    pub fn record_proposal(&mut self, now: Micros, tip: Tip, is_known: bool) -> Option<u64> {
         self.newest_proposal = tip;
         if tip.position <= self.proposed_position {
             return None;
         }
-        if !is_available {
+        if !is_known {
             if self.unconfirmed_proposals.len() == MAX_UNCONFIRMED_PROPOSALS {
                 self.unconfirmed_proposals.pop_front();
             }
             self.unconfirmed_proposals.push_back(tip);
             return None;
         }
-        let oldest = self.list_certified_above(self.proposed_position).next();
-        let delay = oldest.map_or(0, |entry| now.saturating_sub(entry.certified_at));
+        let previous_position = self.proposed_position.max(self.forgotten_position);
         self.proposed_position = tip.position;
         if tip.position > self.get_certified_position() {
             self.optimistic_proposal.get_or_insert((tip.position, now));
         }
-        Some(delay)
+        (tip.position > previous_position).then_some(previous_position)
     }
 
     pub fn record_commit(&mut self, position: u64) {
@@ -135,6 +143,7 @@ impl OrderingState {
         let covered =
             self.certified.iter_mut().take_while(|entry| entry.tip.position <= committed_position);
         covered.for_each(|entry| entry.due_at = now);
+        self.forgotten_position = self.forgotten_position.max(self.proposed_position);
         self.proposed_position = executed_position;
         self.committed_position = executed_position;
         self.unconfirmed_proposals.clear();

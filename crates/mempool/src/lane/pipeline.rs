@@ -6,6 +6,7 @@ use wulan_types::{BatchId, Micros, Tip};
 
 use super::{HeldBatch, Lane, Need, get_parent_tip, has_payload};
 use crate::Output;
+use crate::config::compute_batch_weight;
 use crate::context::Context;
 
 /// How many of a stalled lane's lowest acks a refresh repeats.
@@ -83,7 +84,9 @@ impl Lane {
         let Some(held) = self.batches.get_mut(&tip) else { return Micros::MAX };
         let is_own = self.owner == context.keyring.own_id;
         if !held.is_admitted {
-            if !held.is_vouched && self.is_closed {
+            let is_restricted =
+                self.restriction.is_some_and(|limit| self.admitted_weight >= limit.window);
+            if !held.is_vouched && (self.is_closed || is_restricted) {
                 return Micros::MAX;
             }
             if !held.is_vouched && !is_own && !self.throttle.is_ready(context.now) {
@@ -94,6 +97,7 @@ impl Lane {
             let cost = context.limits.compute_batch_cost(&held.batch) / 5 * 4;
             self.throttle.charge_cost(context.now, cost);
             held.is_admitted = true;
+            self.admitted_weight += compute_batch_weight(&held.batch);
             held.verify_at =
                 held.verify_at.min(context.now + context.timing.get_verification_fallback());
             held.start_write(context);

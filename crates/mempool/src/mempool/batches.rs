@@ -176,7 +176,7 @@ impl Mempool {
 
     pub(super) fn resend_own_batches(&mut self, peer: ReplicaId) {
         for held in self.lanes[self.get_own_index()].batches.values() {
-            if held.durability == Durability::Synced && !held.acks.contains(usize::from(peer)) {
+            if held.durability == Durability::Synced && !held.acks.contains(peer) {
                 self.context.send_batch(peer, held.batch.clone());
             }
         }

@@ -18,13 +18,22 @@ impl Mempool {
             let certified = now
                 .checked_sub(self.get_lane_delay(lane))
                 .and_then(|time| lane.ordering.find_certified_tip(time));
-            let optimistic =
-                lane.ordering.find_optimistic_tip(now).filter(|_| mode == TipMode::Optimistic);
+            let optimistic = self.find_optimistic_tip(lane).filter(|_| mode == TipMode::Optimistic);
             // At equal positions the certified fork wins.
             let highest = optimistic.into_iter().chain(certified).max_by_key(|tip| tip.position);
             highest.filter(|&tip| lane.is_pending(tip) && !lane.is_closed).unwrap_or_default()
         };
         self.lanes.iter().map(choose_tip).collect()
+    }
+
+    fn find_optimistic_tip(&self, lane: &Lane) -> Option<Tip> {
+        let acked = lane.ordering.find_optimistic_tip(self.context.now)?;
+        if lane.owner != self.context.keyring.own_id {
+            return Some(acked);
+        }
+        // A newer own batch would reach the voters with the proposal, and every lane would wait for
+        // its sync and verification. Other lanes' batches are as old when the leader acks them.
+        Some(self.producer.find_disseminated_tip(&self.context).0?.min(acked))
     }
 
     /// Returns how long a correct leader holds back the certified tips of `lane`.
@@ -60,8 +69,7 @@ impl Mempool {
     pub fn note_proposed(&mut self, now: Micros, cut: &Cut) {
         self.context.set_time(now);
         for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
-            let is_known = lane.is_available(tip) || lane.batches.contains_key(&tip);
-            if let Some(delay_us) = lane.ordering.record_proposal(self.context.now, tip, is_known) {
+            if let Some(delay_us) = lane.record_proposal(self.context.now, tip) {
                 let observation = Observation::LaneDelay { lane: lane.owner, delay_us };
                 self.context.outputs.push(Output::Observation(observation));
             }

@@ -222,6 +222,33 @@ fn flood_is_held_to_rate_and_memory_limits() {
 }
 
 #[test]
+fn flood_above_capacity_does_not_starve_correct_lanes() {
+    let mut cluster = create_small_cluster(20 * MILLISECOND);
+    cluster.replicas[5..].iter_mut().for_each(|replica| replica.is_up = false);
+    cluster.executions_per_s = 2_000;
+    cluster.set_load(1_000, 20);
+    let requests: Vec<_> = (0..20).map(|_| cluster.create_request()).collect();
+    let mut tips = cluster.replicas[0].executed.clone();
+    for step in 0..1_200 {
+        if step == 800 {
+            cluster.results = Results::default();
+        }
+        for liar in LIARS {
+            let tip = &mut tips[usize::from(liar)];
+            // Each liar keeps 1.8 MB pending, which just fits the receive window.
+            while tip.position < cluster.replicas[0].executed[usize::from(liar)].position + 74 {
+                let batch = sign_batch(&cluster, liar, *tip, requests.clone());
+                *tip = batch.id.get_tip();
+                send_batches(&mut cluster, &[batch], &[0, 1, 2, 3, 4]);
+            }
+        }
+        cluster.run_for(10 * MILLISECOND);
+    }
+    assert_eq!(cluster.results.refused_count, 0);
+    assert!(cluster.results.compute_percentile(99) < 300 * MILLISECOND);
+}
+
+#[test]
 fn restarted_replicas_continue_their_lanes_without_forking() {
     let mut cluster = create_small_cluster(20 * MILLISECOND);
     cluster.set_load(1_400, 14);

@@ -8,8 +8,8 @@ use wulan_mempool::{
 use wulan_types::testing::TestCluster;
 use wulan_types::{
     AccountId, Batch, BatchId, Control, Cut, Digest, Environment, EpochConfiguration,
-    LinkMeasurement, MILLISECOND, Micros, Operation, ProtocolKind, Refusal, ReplicaId, Request,
-    SECOND, Tip, TipMode,
+    LinkMeasurement, MILLISECOND, Micros, Observation, Operation, ProtocolKind, Refusal, ReplicaId,
+    Request, SECOND, Tip, TipMode,
 };
 
 struct Fixture {
@@ -29,6 +29,7 @@ struct Turn {
     sent: Vec<BatchId>,
     fetched: Vec<FetchRange>,
     declined_count: usize,
+    lane_delays: Vec<Micros>,
 }
 
 impl Fixture {
@@ -95,6 +96,9 @@ impl Fixture {
                 Output::Send { message: Message::Acks { acks, .. }, .. } => turn.acked.extend(acks),
                 Output::Send { message: Message::Fetch(ranges), .. } => turn.fetched.extend(ranges),
                 Output::Send { message: Message::Decline { .. }, .. } => turn.declined_count += 1,
+                Output::Observation(Observation::LaneDelay { delay_us, .. }) => {
+                    turn.lane_delays.push(delay_us)
+                }
                 _ => {}
             }
         }
@@ -248,6 +252,24 @@ fn censorship_timer_runs_from_certification_to_commit() {
     assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), None);
     fixture.mempool.forget_unexecuted_cuts(fixture.now);
     assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), Some(fixture.now));
+}
+
+#[test]
+fn lane_delay_is_observed_once_and_not_for_heartbeats() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let keyring = fixture.keys.create_keyring(1);
+    let heartbeat = Arc::new(Batch::sign(&keyring, Tip::default(), 0, Vec::new(), Vec::new()));
+    let batch = fixture.create_batch(1, heartbeat.id.get_tip());
+    for stored in [&heartbeat, &batch] {
+        fixture.store_batch(stored);
+        fixture.receive_ack(2, stored.id);
+        fixture.run_turn(7 * MILLISECOND);
+    }
+    for _ in 0..2 {
+        fixture.mempool.note_proposed(fixture.now, &create_cut(batch.id));
+        fixture.mempool.forget_unexecuted_cuts(fixture.now);
+    }
+    assert_eq!(fixture.run_turn(0).lane_delays, [7 * MILLISECOND]);
 }
 
 #[test]
