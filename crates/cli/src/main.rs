@@ -37,6 +37,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a cluster under load for a minute, while links change and replicas misbehave
+    Demo(wulan_lab::DemoArguments),
     /// Create or reopen a local cluster with funded accounts, and run it until interrupted
     Testnet(testnet::TestnetArguments),
     /// Create a bank's keys and public member file, or one terminal key
@@ -70,6 +72,9 @@ enum Command {
     /// Administer a bank's accounts and terminals, or the consortium
     #[command(subcommand)]
     Admin(admin::AdminCommand),
+    /// Run scenarios with faults, and check their histories
+    #[command(subcommand)]
+    Lab(wulan_lab::LabCommand),
 }
 
 #[derive(Args)]
@@ -85,6 +90,8 @@ fn run_async(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
 
 fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
     let exit = match command {
+        Command::Demo(arguments) => return wulan_lab::run_demo(arguments),
+        Command::Lab(command) => return wulan_lab::run_lab_command(command),
         Command::Testnet(arguments) => run_async(testnet::run_testnet(arguments, printer)),
         Command::Keygen(arguments) => setup::run_keygen(arguments, printer),
         Command::Genesis(arguments) => setup::run_genesis(arguments, printer),

@@ -2,12 +2,20 @@
 //! processes on many. `docs/lab.md` describes the commands and the file formats.
 
 pub mod checker;
+mod command;
+pub mod comparison;
+mod demo;
 pub mod host_summary;
 pub mod liars;
+mod load;
 pub mod records;
 pub mod report;
+mod run;
 pub mod scenario;
 pub mod simulation;
 pub mod statistics;
 pub mod summary;
 pub mod workload;
+
+pub use command::{LabCommand, run_lab_command};
+pub use demo::{DemoArguments, run_demo};

@@ -6,12 +6,15 @@ use std::io::{self, BufRead, ErrorKind};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    BlockHeader, DecisionRecord, Digest, Entry, EntryPosition, Micros, Operation, Outcome, Policy,
-    Receipt, Refusal, ReplicaId, Request, Signable,
+    Digest, EntryPosition, Micros, Operation, Outcome, Policy, Receipt, Refusal, ReplicaId,
+    Request, Signable,
 };
 
 use crate::scenario::{FaultKind, Scenario};
 use crate::workload::TerminalIndex;
+
+/// One certified block as one replica saw it, on the clock of [`RunDescription::started_at`].
+pub use wulan_node::history::ExportedBlock as BlockRecord;
 
 /// What all hosts of one run have in common.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -117,19 +120,6 @@ pub fn read_request_records(
     })
 }
 
-/// One certified block as one replica saw it.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct BlockRecord {
-    /// On the clock of [`RunDescription::started_at`].
-    pub certified_at: Micros,
-    pub header: BlockHeader,
-    pub proposer: Option<ReplicaId>,
-    pub decision: Option<DecisionRecord>,
-    /// The header commits to the entries, so only some replicas need to export them.
-    pub entries: Option<Vec<Entry>>,
-    pub net_positions: Option<Vec<i128>>,
-}
-
 /// A sequence of records that one thread reads.
 pub type RecordStream<'a, T> = Box<dyn Iterator<Item = io::Result<T>> + Send + 'a>;
 
@@ -173,4 +163,13 @@ pub struct Observations {
     pub faults: Vec<FaultRecord>,
     /// Each fails the check, such as a replica that exited by itself.
     pub failures: Vec<String>,
+}
+
+impl Observations {
+    /// Appends all of `other`.
+    pub fn merge_observations(&mut self, other: Self) {
+        self.usage.extend(other.usage);
+        self.faults.extend(other.faults);
+        self.failures.extend(other.failures);
+    }
 }

@@ -13,6 +13,7 @@ use crate::summary::Summary;
 
 pub use chart::{Band, Chart, Scale, Series};
 pub use page::{COLORS, render_page, render_table};
+pub use run_page::{describe_setup, list_bands};
 
 /// Writes `contents` to `name` in `output_directory`, which is created if necessary.
 pub fn write_output(output_directory: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<()> {

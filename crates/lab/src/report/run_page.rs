@@ -26,13 +26,7 @@ pub(super) fn render_run(summary: &Summary) -> String {
         Chart { scale, series, phases: &summary.phases, bands: &bands }.render_chart()
     };
     let body = html! {
-        p.note {
-            (summary.replicas) " replicas, " (summary.terminals) " terminals, rate scale "
-            (summary.rate_scale) ", " (summary.packet_bytes) "-byte packets, "
-            @if summary.simulated { "simulated" }
-            @else if summary.hosts == 1 { "real processes on one machine" }
-            @else { "real processes on " (summary.hosts) " hosts" }
-        }
+        p.note { (describe_setup(summary)) }
         (render_verdict(summary))
         h2 { "Latency from due time to verified receipt, in ms" }
         (render_chart(Scale::Logarithmic, latencies))
@@ -49,11 +43,25 @@ pub(super) fn render_run(summary: &Summary) -> String {
     render_page(&format!("Wulan lab: {}, policy {}", summary.scenario, summary.policy), body)
 }
 
+/// Describes the size and the kind of a run in one line.
+pub fn describe_setup(summary: &Summary) -> String {
+    let Summary { replicas, terminals, rate_scale, packet_bytes, .. } = summary;
+    let kind = match (summary.simulated, summary.hosts) {
+        (true, _) => "simulated".into(),
+        (false, 1) => "real processes on one machine".into(),
+        (false, host_count) => format!("real processes on {host_count} hosts"),
+    };
+    format!(
+        "{replicas} replicas, {terminals} terminals, rate scale {rate_scale}, {packet_bytes}-byte packets, {kind}"
+    )
+}
+
 fn list_protocol_runs(summary: &Summary) -> impl Iterator<Item = &[EpochSummary]> {
     summary.epochs.chunk_by(|left, right| left.protocol == right.protocol)
 }
 
-fn list_bands(summary: &Summary) -> Vec<Band> {
+/// Returns the intervals of each protocol and fault.
+pub fn list_bands(summary: &Summary) -> Vec<Band> {
     let firsts: Vec<_> = list_protocol_runs(summary).map(|epochs| &epochs[0]).collect();
     let duration_s = summary.phases.last().map_or(0.0, |phase| phase.end_s);
     let protocols = firsts.iter().enumerate().map(|(index, epoch)| Band {

@@ -135,15 +135,6 @@ impl Summary {
     pub fn get_worst_p99_ms(&self) -> Option<f64> {
         find_worst_latency(self.phases.iter().map(|phase| phase.p99_ms))
     }
-
-    /// Returns the geometric mean of each second's p99, over the seconds with requests.
-    pub fn compute_geometric_mean_p99_ms(&self) -> Option<f64> {
-        let seconds = self.seconds.iter().filter(|second| second.offered > 0);
-        let logarithms: Vec<_> =
-            seconds.map(|second| second.p99_ms.map(f64::ln)).collect::<Option<_>>()?;
-        (!logarithms.is_empty())
-            .then(|| (logarithms.iter().sum::<f64>() / logarithms.len() as f64).exp())
-    }
 }
 
 fn find_worst_latency(mut latencies: impl Iterator<Item = Option<f64>>) -> Option<f64> {

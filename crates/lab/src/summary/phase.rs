@@ -9,9 +9,11 @@ use wulan_types::ProtocolKind;
 use super::{EpochSummary, convert_to_seconds, find_worst_latency};
 use crate::records::ProcessUsage;
 use crate::scenario::Scenario;
-use crate::statistics::{Latencies, LoadStatistics, PhaseStatistics};
+use crate::statistics::{Latencies, LoadStatistics, PhaseStatistics, SecondStatistics};
 
 const MEGABYTE: f64 = 1_000_000.0;
+/// What `settled_p99_ms` leaves out of a phase that is longer than this.
+const SETTLING_SECOND_COUNT: usize = 5;
 
 /// One phase. `docs/lab.md` defines each field.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +30,7 @@ pub struct PhaseSummary {
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
     pub worst_bank_p99_ms: Option<f64>,
+    pub settled_p99_ms: Option<f64>,
     pub longest_gap_ms: f64,
     pub protocol_switches: usize,
     pub view_changes: u64,
@@ -63,6 +66,7 @@ pub(super) fn summarize_phases(
             ..PhaseSummary::default()
         };
         summary.add_requests(&statistics.phases.get(index).cloned().unwrap_or_default());
+        summary.add_seconds(&statistics.seconds);
         summary.add_epochs(epochs);
         summary.add_usage(usage.iter().filter(|usage| usage.phase_index == index));
         summary
@@ -95,6 +99,16 @@ impl PhaseSummary {
         self.worst_bank_p99_ms = find_worst_latency(self.bank_p99_ms.iter().copied());
         self.send_lag_p99_ms = statistics.send_lags.get_percentile_ms(0.99).unwrap_or_default();
         self.refusal_reasons = statistics.refusals.clone();
+    }
+
+    fn add_seconds(&mut self, seconds: &[SecondStatistics]) {
+        let seconds = seconds.get(self.get_second_indexes()).unwrap_or_default();
+        let mut latencies = Latencies::default();
+        for second in seconds.iter().skip(SETTLING_SECOND_COUNT) {
+            latencies.merge_latencies(&second.latencies);
+        }
+        self.settled_p99_ms =
+            if latencies.offered == 0 { self.p99_ms } else { latencies.get_percentile_ms(0.99) };
     }
 
     fn add_epochs(&mut self, epochs: &[EpochSummary]) {

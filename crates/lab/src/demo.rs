@@ -1,0 +1,78 @@
+//! `wulan demo`: a minute of changing links and a misbehaving replica, sized for the machine.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use wulan_types::Policy;
+
+use crate::report::publish_summary;
+use crate::run::{HostOptions, ProcessOptions, RunArguments, count_cores, run_host};
+use crate::scenario::{Scenario, ScenarioOptions};
+use crate::summary::Summary;
+
+const SCENARIO: &str = include_str!("../../../scenarios/demo.toml");
+const MEMORY_PER_REPLICA_MB: u64 = 400;
+/// The least cores for each replica count and its share of the scenario's rate and terminals.
+const SIZES: [(usize, usize, f64); 5] =
+    [(24, 31, 1.0), (12, 16, 0.8), (6, 10, 0.5), (4, 7, 0.4), (0, 4, 0.2)];
+
+/// The arguments of `wulan demo`.
+#[derive(Debug, Clone, clap::Args)]
+pub struct DemoArguments {
+    /// Receives summary.json, report.html and history/
+    #[arg(long, value_name = "D", default_value = "runs/demo")]
+    pub output_directory: PathBuf,
+    /// The replica count [default: 31, or as many as the machine can hold]
+    #[arg(long, value_name = "N")]
+    pub replicas: Option<usize>,
+    /// learned, forest, rotate or fixed:<protocol>
+    #[arg(long, default_value_t = Policy::DEFAULT)]
+    pub policy: Policy,
+}
+
+fn read_available_memory_mb() -> Option<u64> {
+    let text = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let line = text.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? / 1_000)
+}
+
+/// Runs the demo.
+pub fn run_demo(arguments: DemoArguments) -> Result<ExitCode> {
+    let scenario = Scenario::parse_toml(SCENARIO)?;
+    let (core_count, memory_mb) = (count_cores(), read_available_memory_mb().unwrap_or(u64::MAX));
+    let fits_machine = |&(min_core_count, replica_count, _): &(usize, usize, f64)| {
+        core_count >= min_core_count && memory_mb >= replica_count as u64 * MEMORY_PER_REPLICA_MB
+    };
+    let (_, fitting_count, scale) = SIZES.into_iter().find(fits_machine).unwrap_or(SIZES[4]);
+    if arguments.replicas.is_none() && fitting_count < scenario.replicas {
+        println!(
+            "{} replicas need {} cores and {} MB of free memory. This machine has {core_count} cores, so the demo runs {fitting_count}.",
+            scenario.replicas,
+            SIZES[0].0,
+            scenario.replicas as u64 * MEMORY_PER_REPLICA_MB
+        );
+    }
+    let replica_count = arguments.replicas.unwrap_or(fitting_count);
+    let terminal_count = (f64::from(scenario.terminals) * scale) as u32;
+    println!(
+        "Starting {replica_count} replicas and {terminal_count} terminals with policy {}. The run takes {} s.",
+        arguments.policy,
+        crate::summary::convert_to_seconds(scenario.get_duration())
+    );
+    let run_arguments = RunArguments {
+        scenario: PathBuf::new(),
+        output_directory: arguments.output_directory,
+        scenario_options: ScenarioOptions {
+            policy: arguments.policy,
+            rate_scale: scale,
+            replicas: Some(replica_count),
+            terminals: Some(terminal_count),
+        },
+        process_options: ProcessOptions { retention_bytes: Some(64 << 20), ..Default::default() },
+        host_options: HostOptions::default(),
+    };
+    let host = run_host(&run_arguments, scenario, true)?;
+    println!();
+    publish_summary(&Summary::from_hosts(vec![host])?, &run_arguments.output_directory)
+}

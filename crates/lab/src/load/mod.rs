@@ -1,0 +1,112 @@
+//! The open-loop load process. Each thread owns its terminals and runs its own event loop.
+//!
+//! The process connects its terminals and prints [`LoadMessage::Connected`]. It then reads the
+//! start time from its standard input, and exits when every request has ended.
+
+mod worker;
+
+use std::fs::OpenOptions;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+use wulan_client::Cluster;
+use wulan_types::Micros;
+
+use crate::records::RequestRecord;
+use crate::scenario::Scenario;
+use crate::statistics::{Latencies, get_saved_latency};
+use crate::workload::{TerminalIndex, Workload};
+use worker::{Shared, run_worker};
+
+const WRITE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What one load process does.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LoadPlan {
+    pub scenario: Scenario,
+    pub genesis_file: PathBuf,
+    pub record_file: PathBuf,
+    /// The terminals of each thread.
+    pub terminals: Vec<Vec<TerminalIndex>>,
+    pub emulates_links: bool,
+    /// Connects on demand, and skips the requests that were due before the process started.
+    pub is_resumed: bool,
+}
+
+/// One line of the process's standard output, as JSON.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LoadMessage {
+    Connected,
+    /// The requests that ended since the previous message.
+    Progress(Latencies),
+}
+
+fn print_message(message: &LoadMessage) -> Result<()> {
+    Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string(message)?)?)
+}
+
+/// Runs the plan in `plan_file` to its end.
+pub fn run_load(plan_file: &Path) -> Result<()> {
+    wulan_node::raise_file_limit();
+    let plan: LoadPlan = serde_json::from_slice(&std::fs::read(plan_file)?)?;
+    let genesis = Arc::new(wulan_node::read_genesis_file(&plan.genesis_file)?);
+    let shared =
+        Arc::new(Shared::new(&plan, Workload::new(&plan.scenario), Cluster::new(genesis)?));
+    let (connected_sender, connected_receiver) = mpsc::channel();
+    let (record_sender, record_receiver) = mpsc::channel();
+    let mut threads = Vec::new();
+    for terminals in plan.terminals {
+        let (shared, connected, records) =
+            (shared.clone(), connected_sender.clone(), record_sender.clone());
+        let thread = std::thread::Builder::new().name("load".into());
+        threads.push(thread.spawn(move || run_worker(shared, terminals, connected, records))?);
+    }
+    drop((connected_sender, record_sender));
+    // No message is sent: the channel closes when every worker has connected.
+    connected_receiver.recv().ok();
+    print_message(&LoadMessage::Connected)?;
+    read_start_time(&shared.started_at)?;
+    write_records(&plan.record_file, &record_receiver)
+        .with_context(|| format!("cannot write {}", plan.record_file.display()))?;
+    threads
+        .into_iter()
+        .try_for_each(|thread| thread.join().map_err(|_| anyhow!("a load thread panicked"))?)
+}
+
+fn read_start_time(started_at: &OnceLock<Micros>) -> Result<()> {
+    let mut line = String::new();
+    std::io::stdin().read_line(&mut line)?;
+    let time = line.trim().parse().context("expected the start time on standard input")?;
+    started_at.get_or_init(|| time);
+    Ok(())
+}
+
+/// Polls, so that a record costs its worker no wake-up and a slow disk delays no request.
+fn write_records(path: &Path, records: &mpsc::Receiver<RequestRecord>) -> Result<()> {
+    let file = OpenOptions::new().write(true).create_new(true).open(path)?;
+    let mut writer = BufWriter::with_capacity(1 << 20, file);
+    loop {
+        std::thread::sleep(WRITE_INTERVAL);
+        let mut latencies = Latencies::default();
+        let end = loop {
+            let record = match records.try_recv() {
+                Ok(record) => record,
+                Err(end) => break end,
+            };
+            record.serialize(&mut writer)?;
+            if !record.is_retry {
+                latencies.count_request(get_saved_latency(&record));
+            }
+        };
+        writer.flush()?;
+        print_message(&LoadMessage::Progress(latencies))?;
+        if end == mpsc::TryRecvError::Disconnected {
+            return Ok(());
+        }
+    }
+}

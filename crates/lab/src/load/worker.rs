@@ -1,0 +1,191 @@
+//! One thread of a load process.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::StreamExt;
+use rand::Rng;
+use tokio::task::JoinSet;
+use wulan_client::{Client, ClientOptions, Cluster, DelayFunction, Resolution};
+use wulan_node::get_unix_time;
+use wulan_types::{Ed25519, Micros, ReplicaId, Request};
+
+use super::LoadPlan;
+use crate::records::{Answer, RequestRecord};
+use crate::run::sleep_until;
+use crate::workload::{Arrival, Retry, TerminalIndex, Workload};
+
+const CONCURRENT_HANDSHAKES: usize = 32;
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
+/// A worker that is behind its schedule lets its connections run after this many requests.
+const REQUESTS_PER_YIELD: usize = 32;
+
+/// What the workers of one process share.
+pub(super) struct Shared {
+    pub started_at: OnceLock<Micros>,
+    workload: Arc<Workload>,
+    cluster: Arc<Cluster>,
+    emulates_links: bool,
+    is_resumed: bool,
+    phase_index: Arc<AtomicUsize>,
+}
+
+impl Shared {
+    pub fn new(plan: &LoadPlan, workload: Arc<Workload>, cluster: Arc<Cluster>) -> Self {
+        Self {
+            started_at: OnceLock::new(),
+            workload,
+            cluster,
+            emulates_links: plan.emulates_links,
+            is_resumed: plan.is_resumed,
+            phase_index: Arc::default(),
+        }
+    }
+
+    /// A terminal sits at its bank's site, so it has that replica's links.
+    fn create_delay_function(&self, bank: ReplicaId) -> DelayFunction {
+        let scenario = self.workload.get_scenario();
+        let list_delays = |phase_index| -> Vec<_> {
+            let ids = self.cluster.get_committee().get_ids();
+            let links = ids.map(|replica| scenario.get_link(phase_index, bank, replica));
+            links.map(|link| link.round_trip_us / 2 + link.jitter_us / 4).collect()
+        };
+        let delays: Vec<_> = (0..scenario.phases.len()).map(list_delays).collect();
+        let phase_index = self.phase_index.clone();
+        Arc::new(move |replica| {
+            Duration::from_micros(delays[phase_index.load(Ordering::Relaxed)][usize::from(replica)])
+        })
+    }
+
+    fn create_clients(&self, terminals: &[TerminalIndex]) -> Vec<Client> {
+        let banks = self.cluster.get_committee().get_ids();
+        let delay_functions: Vec<_> = banks
+            .map(|bank| self.emulates_links.then(|| self.create_delay_function(bank)))
+            .collect();
+        let create_client = |&terminal| {
+            let bank = self.workload.get_bank(terminal);
+            let delay_to_replica = delay_functions[usize::from(bank)].clone();
+            let options = ClientOptions { delay_to_replica, ..ClientOptions::default() };
+            let signer = self.workload.create_signer(&Ed25519, terminal);
+            Client::new(self.cluster.clone(), signer, bank, options)
+        };
+        terminals.iter().map(create_client).collect()
+    }
+}
+
+struct Worker {
+    shared: Arc<Shared>,
+    records: mpsc::Sender<RequestRecord>,
+}
+
+/// Connects `terminals`, which are sorted, drops `connected`, and sends their requests.
+pub(super) fn run_worker(
+    shared: Arc<Shared>,
+    terminals: Vec<TerminalIndex>,
+    connected: mpsc::Sender<Infallible>,
+    records: mpsc::Sender<RequestRecord>,
+) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let clients = shared.create_clients(&terminals);
+        if !shared.is_resumed {
+            let clients = futures_util::stream::iter(&clients);
+            clients.for_each_concurrent(CONCURRENT_HANDSHAKES, connect_client).await;
+        }
+        drop(connected);
+        let waiter = shared.clone();
+        let started_at = tokio::task::spawn_blocking(move || *waiter.started_at.wait()).await?;
+        tokio::spawn(follow_phases(shared.clone(), started_at));
+        Arc::new(Worker { shared, records }).send_requests(started_at, terminals, clients).await
+    })
+}
+
+/// Retries for ever, because the replica may be on a host that starts later. The parent has the timeout.
+async fn connect_client(client: &Client) {
+    let mut attempt_count = 0u32;
+    while let Err(error) = client.connect().await {
+        attempt_count += 1;
+        if attempt_count.is_power_of_two() {
+            eprintln!("attempt {attempt_count}: {error}");
+        }
+        tokio::time::sleep(RECONNECT_INTERVAL).await;
+    }
+}
+
+async fn follow_phases(shared: Arc<Shared>, started_at: Micros) {
+    for (index, interval) in
+        shared.workload.get_scenario().list_phase_intervals().iter().enumerate()
+    {
+        sleep_until(started_at + interval.start).await;
+        shared.phase_index.fetch_max(index, Ordering::Relaxed);
+    }
+}
+
+impl Worker {
+    async fn send_requests(
+        self: Arc<Self>,
+        started_at: Micros,
+        terminals: Vec<TerminalIndex>,
+        clients: Vec<Client>,
+    ) -> Result<()> {
+        let workload = &self.shared.workload;
+        let earliest_due_at = if self.shared.is_resumed { get_unix_time() } else { 0 };
+        let arrivals = workload.create_arrivals(terminals.clone());
+        let arrivals = arrivals.filter(|arrival| started_at + arrival.due >= earliest_due_at);
+        let mut remittance = vec![0; workload.get_remittance_length()];
+        let mut submissions = JoinSet::new();
+        for (index, Arrival { due, terminal, operation, retry }) in arrivals.enumerate() {
+            if index % REQUESTS_PER_YIELD == 0 {
+                tokio::task::yield_now().await;
+            }
+            sleep_until(started_at + due).await;
+            let client = &clients[terminals.partition_point(|&other| other < terminal)];
+            rand::rng().fill_bytes(&mut remittance);
+            let request = client.sign_request(operation, &remittance)?;
+            let record = RequestRecord::new(terminal, &request, started_at + due, get_unix_time());
+            if retry.is_some() {
+                let (client, request, record) = (client.clone(), request.clone(), record.clone());
+                submissions.spawn(self.clone().submit_request(client, request, record, retry));
+            }
+            submissions.spawn(self.clone().submit_request(client.clone(), request, record, None));
+            while let Some(result) = submissions.try_join_next() {
+                result?;
+            }
+        }
+        submissions.join_all().await;
+        Ok(())
+    }
+
+    async fn submit_request(
+        self: Arc<Self>,
+        client: Client,
+        request: Request,
+        mut record: RequestRecord,
+        retry: Option<Retry>,
+    ) {
+        let resolution = match retry {
+            // Boxed, so that the rare path does not enlarge every task.
+            Some(retry) => {
+                record.is_retry = true;
+                Box::pin(tokio::time::sleep(Duration::from_micros(retry.delay))).await;
+                Box::pin(client.submit_request_to(request.clone(), retry.replica)).await
+            }
+            None => {
+                record.sent_at = get_unix_time();
+                client.submit_request(request.clone()).await
+            }
+        };
+        record.answered_at = get_unix_time();
+        let cluster_id = &self.shared.cluster.get_committee().cluster_id;
+        record.answer = match resolution {
+            Resolution::Saved(receipt) => Answer::from_receipt(&request, &receipt, cluster_id),
+            Resolution::Refused(refusal) => Answer::Refused(refusal),
+            Resolution::Unknown => Answer::Unanswered,
+        };
+        // The writer stops early only on an error, which ends the process.
+        self.records.send(record).ok();
+    }
+}

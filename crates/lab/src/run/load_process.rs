@@ -1,0 +1,131 @@
+//! Starts and measures this host's load processes.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::sync::watch;
+use wulan_node::get_unix_time;
+use wulan_types::Micros;
+
+use super::child::Child;
+use super::plan::{Plan, count_cores};
+use super::replica::SAMPLE_INTERVAL;
+use super::usage::UsageMeter;
+use crate::load::{LoadMessage, LoadPlan};
+use crate::records::Observations;
+use crate::statistics::Latencies;
+
+pub(super) const RECORD_EXTENSION: &str = "requests";
+/// Half of a process's files are left for failover and retry connections.
+const MAX_TERMINALS_PER_PROCESS: usize = 10_000;
+/// Keeps a thread well below saturation, so that its queue adds no latency.
+const MAX_RATE_PER_THREAD: f64 = 8_000.0;
+
+/// What the timeline tells the load processes.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct LoadSchedule {
+    pub started_at: Option<Micros>,
+    pub phase_index: Option<usize>,
+}
+
+/// What all load processes of this host have reported.
+#[derive(Debug, Default)]
+pub(super) struct LoadProgress {
+    pub connected_count: usize,
+    pub finished_count: usize,
+    /// The requests that ended since a reader last took this value.
+    pub latencies: Latencies,
+}
+
+/// Splits this host's terminals into processes and threads.
+pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
+    let terminals = plan.placement.list_local_terminals(&plan.workload);
+    if terminals.is_empty() {
+        return Vec::new();
+    }
+    let file_limit = usize::try_from(wulan_node::raise_file_limit()).unwrap_or(usize::MAX);
+    let process_count =
+        terminals.len().div_ceil((file_limit / 2).clamp(1, MAX_TERMINALS_PER_PROCESS));
+    let rates = plan.scenario.phases.iter().flat_map(|phase| phase.rate.get_bounds());
+    let rate_share = terminals.len() as f64 / f64::from(plan.scenario.terminals);
+    let peak_rate = rates.fold(0.0, f64::max) * rate_share;
+    let thread_count = ((peak_rate / MAX_RATE_PER_THREAD).ceil() as usize).clamp(1, count_cores());
+    let processes = terminals.chunks(terminals.len().div_ceil(process_count)).enumerate();
+    let plans = processes.map(|(index, terminals)| {
+        let threads =
+            terminals.chunks(terminals.len().div_ceil(thread_count.div_ceil(process_count)));
+        // The time keeps a resumed run from appending to a file with a torn tail.
+        let file_name = format!("load-{index}-{}.{RECORD_EXTENSION}", get_unix_time());
+        LoadPlan {
+            scenario: plan.scenario.clone(),
+            genesis_file: plan.get_genesis_file(),
+            record_file: plan.get_host_directory().join(file_name),
+            terminals: threads.map(Vec::from).collect(),
+            emulates_links: !plan.arguments.process_options.no_emulation,
+            is_resumed: plan.is_resumed(),
+        }
+    });
+    plans.collect()
+}
+
+/// Runs one load process until it is done, or until `schedule` closes.
+pub(super) async fn supervise_load(
+    plan: Arc<Plan>,
+    index: usize,
+    load_plan: LoadPlan,
+    schedule: watch::Receiver<LoadSchedule>,
+    progress: watch::Sender<LoadProgress>,
+) -> Observations {
+    let mut meter = UsageMeter::new(None);
+    let run_process = async {
+        let name = format!("load-{index}");
+        let plan_file = plan.work_directory.join(format!("{name}.json"));
+        super::files::replace_json(&plan_file, &load_plan)?;
+        let arguments = ["lab".as_ref(), "load".as_ref(), plan_file.as_os_str()];
+        let mut child = Child::spawn_process(&name, &plan.get_host_directory(), &arguments, true)?;
+        let result = follow_process(&mut child, &mut meter, schedule, &progress).await;
+        result.and(child.stop_process().await)
+    };
+    let failures = run_process.await.err().map(|error| format!("{error:#}")).into_iter().collect();
+    progress.send_modify(|progress| progress.finished_count += 1);
+    Observations { usage: meter.list_usage(), failures, ..Observations::default() }
+}
+
+async fn follow_process(
+    child: &mut Child,
+    meter: &mut UsageMeter,
+    mut schedule: watch::Receiver<LoadSchedule>,
+    progress: &watch::Sender<LoadProgress>,
+) -> Result<()> {
+    let mut input = child.process.stdin.take();
+    let output = child.process.stdout.take().context("the load process has no pipe")?;
+    let mut lines = BufReader::new(output).lines();
+    let mut sample_timer = tokio::time::interval(SAMPLE_INTERVAL);
+    loop {
+        tokio::select! {
+            line = lines.next_line() => match line?.as_deref().map(serde_json::from_str).transpose()? {
+                Some(LoadMessage::Connected) => progress.send_modify(|progress| progress.connected_count += 1),
+                Some(LoadMessage::Progress(latencies)) => {
+                    progress.send_modify(|progress| progress.latencies.merge_latencies(&latencies));
+                }
+                None => break,
+            },
+            result = schedule.changed() => {
+                if result.is_err() {
+                    return Ok(());
+                }
+                let LoadSchedule { started_at, phase_index } = *schedule.borrow();
+                meter.set_phase(child.process.id(), phase_index);
+                if let Some(started_at) = started_at && let Some(mut input) = input.take() {
+                    // If the process has gone, its exit status says why.
+                    input.write_all(format!("{started_at}\n").as_bytes()).await.ok();
+                }
+            }
+            _ = sample_timer.tick() => drop(meter.sample_process(child.process.id())),
+        }
+    }
+    meter.sample_process(child.process.id());
+    let status = child.process.wait().await?;
+    if status.success() { Ok(()) } else { Err(child.describe_exit(status)) }
+}

@@ -1,0 +1,230 @@
+//! One host's part of a run: its genesis, configs and files.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use wulan_node::{NodeConfig, ReplicaSecrets};
+use wulan_types::testing::derive_seed;
+use wulan_types::{Ed25519, Genesis, Micros, ReplicaId, SECOND};
+
+use super::arguments::{RunArguments, apply_setting};
+use super::files::{empty_directory, has_extension, remove_directory, remove_file};
+use super::placement::{Placement, Port};
+use crate::records::RunDescription;
+use crate::report::write_output;
+use crate::scenario::{FaultTargets, Scenario, ScheduledFault};
+use crate::workload::Workload;
+
+const PARAMETER_PREFIX: &str = "parameters.";
+const GENESIS_FILE: &str = "genesis.json";
+/// The start time, which tells `--resume` that the directory belongs to its run.
+const START_FILE: &str = "start-at";
+
+pub(super) struct Plan {
+    pub arguments: RunArguments,
+    pub scenario: Scenario,
+    pub faults: Vec<ScheduledFault>,
+    pub workload: Arc<Workload>,
+    pub placement: Placement,
+    pub genesis: Genesis,
+    /// Belongs to the lab, which deletes it.
+    pub work_directory: PathBuf,
+    pub history_directory: PathBuf,
+    packet_bytes: usize,
+}
+
+impl Plan {
+    /// `scenario` is as its file has it.
+    pub fn new(arguments: &RunArguments, scenario: Scenario) -> Result<Self> {
+        let scenario = arguments.scenario_options.apply_overrides(scenario)?;
+        let placement = Placement::new(&arguments.host_options, scenario.replicas)?;
+        let workload = Workload::new(&scenario);
+        let options = &arguments.process_options;
+        let mut genesis = workload.create_genesis(&Ed25519, arguments.scenario_options.policy);
+        for (id, member) in (0..).zip(&mut genesis.members) {
+            member.peer_address = placement.get_public_address(id, Port::Peer);
+            member.client_address = placement.get_public_address(id, Port::Client);
+        }
+        for setting in &options.settings {
+            if let Some(key) = setting.key.strip_prefix(PARAMETER_PREFIX) {
+                genesis.parameters = apply_setting(&genesis.parameters, key, &setting.value)?;
+            }
+        }
+        genesis.validate_contents()?;
+        let output_directory = &arguments.output_directory;
+        let data_directory = options.data_directory.as_ref().unwrap_or(output_directory);
+        let work_directory =
+            data_directory.join(format!("wulan-lab-host-{}", placement.host_index));
+        let history_directory = options.history_directory.clone();
+        let history_directory =
+            history_directory.unwrap_or_else(|| output_directory.join("history"));
+        let mut plan = Self {
+            arguments: arguments.clone(),
+            faults: scenario.list_faults(),
+            scenario,
+            workload,
+            placement,
+            genesis,
+            work_directory: std::path::absolute(work_directory)?,
+            history_directory: std::path::absolute(history_directory)?,
+            packet_bytes: 0,
+        };
+        plan.packet_bytes = plan.create_config(0)?.network.packet_bytes.into();
+        Ok(plan)
+    }
+
+    pub fn is_resumed(&self) -> bool {
+        self.arguments.host_options.resume
+    }
+
+    /// Returns `--start-at`. A run on one machine starts when it is ready.
+    pub fn get_agreed_start(&self) -> Option<Micros> {
+        self.arguments.host_options.start_at.map(|seconds| Micros::from(seconds) * SECOND)
+    }
+
+    pub fn describe_run(&self, started_at: Micros) -> RunDescription {
+        RunDescription {
+            scenario: self.scenario.clone(),
+            policy: self.genesis.parameters.policy,
+            rate_scale: self.arguments.scenario_options.rate_scale,
+            packet_bytes: self.packet_bytes,
+            is_simulated: false,
+            host_count: self.placement.hosts.len(),
+            started_at,
+        }
+    }
+
+    pub fn get_home_directory(&self, replica_id: ReplicaId) -> PathBuf {
+        self.work_directory.join(format!("replica-{replica_id}"))
+    }
+
+    pub fn get_link_file(&self, replica_id: ReplicaId) -> PathBuf {
+        self.get_home_directory(replica_id).join("links.json")
+    }
+
+    pub fn get_block_file(&self, replica_id: ReplicaId) -> PathBuf {
+        self.history_directory.join(format!("replica-{replica_id}.blocks"))
+    }
+
+    /// Returns the directory of this host's genesis, request records and logs.
+    pub fn get_host_directory(&self) -> PathBuf {
+        self.history_directory.join(format!("host-{}", self.placement.host_index))
+    }
+
+    pub fn get_genesis_file(&self) -> PathBuf {
+        self.get_host_directory().join(GENESIS_FILE)
+    }
+
+    /// Returns the files of this host's directory that have `extension`.
+    pub fn list_host_files(&self, extension: &str) -> Result<Vec<PathBuf>> {
+        let entries = fs::read_dir(self.get_host_directory())?;
+        let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        paths.retain(|path| has_extension(path, extension));
+        paths.sort();
+        Ok(paths)
+    }
+
+    /// Returns whether the replica needs the lying wrapper at some time of the run.
+    pub fn may_lie(&self, replica_id: ReplicaId) -> bool {
+        let mut faults = self.faults.iter().map(|scheduled| &scheduled.fault);
+        faults.any(|fault| fault.kind.is_byzantine() && fault.replicas.may_include(replica_id))
+    }
+
+    /// Picks the replicas with the fewest faults. One complete log suffices; the others are spares
+    /// for faults that hit an unforeseen replica.
+    fn exports_entries(&self, replica_id: ReplicaId) -> bool {
+        let faults = || self.faults.iter().map(|scheduled| &scheduled.fault);
+        let has_leader_fault = faults().any(|fault| fault.replicas == FaultTargets::Leader);
+        let exporter_count =
+            2 + usize::from(has_leader_fault) + 2 * usize::from(self.placement.hosts.len() > 1);
+        let mut ids: Vec<_> = (0..self.scenario.replicas as ReplicaId).collect();
+        // The smallest banks come first, because their replicas have the least other work.
+        ids.sort_by_key(|&id| {
+            let fault_count = faults().filter(|fault| fault.replicas.may_include(id)).count();
+            (self.may_lie(id), fault_count, std::cmp::Reverse(id))
+        });
+        ids.iter().take(exporter_count).any(|&id| id == replica_id)
+    }
+
+    pub fn create_config(&self, replica_id: ReplicaId) -> Result<NodeConfig> {
+        let options = &self.arguments.process_options;
+        let replica_count = self.placement.list_local_replicas().len().max(1);
+        let mut config = NodeConfig {
+            peer_listen_address: self.placement.get_listen_address(replica_id, Port::Peer),
+            client_listen_address: self.placement.get_listen_address(replica_id, Port::Client),
+            operator_listen_address: self.placement.get_listen_address(replica_id, Port::Operator),
+            thread_count: Some((count_cores() / replica_count).max(1)),
+            link_conditions_file: Some(self.get_link_file(replica_id)),
+            history_file: Some(self.get_block_file(replica_id)),
+            export_entries: self.exports_entries(replica_id),
+            ..NodeConfig::default()
+        };
+        config.storage.retention_bytes = options.retention_bytes;
+        for setting in &options.settings {
+            if !setting.key.starts_with(PARAMETER_PREFIX) {
+                config = apply_setting(&config, &setting.key, &setting.value)?;
+            }
+        }
+        Ok(config)
+    }
+
+    /// Replaces the files of an earlier run, unless this one resumes it. Returns the lock on them.
+    pub fn prepare_directories(&self) -> Result<File> {
+        let lock = lock_directory(&self.work_directory)?;
+        let start_text = format!("{:?}\n", self.arguments.host_options.start_at);
+        if self.is_resumed() {
+            let stored_text = fs::read_to_string(self.work_directory.join(START_FILE));
+            ensure!(
+                stored_text.is_ok_and(|text| text == start_text),
+                "--resume: {} holds no run with this --start-at",
+                self.work_directory.display()
+            );
+        } else {
+            self.remove_earlier_run()?;
+        }
+        for replica_id in self.placement.list_local_replicas() {
+            let secrets = ReplicaSecrets {
+                signing_seed: derive_seed("signing", replica_id, 0),
+                transport_seed: derive_seed("transport", replica_id, 0),
+            };
+            let (home, config) =
+                (self.get_home_directory(replica_id), self.create_config(replica_id)?);
+            wulan_node::create_home(&home, &self.genesis, &secrets, &config)?;
+        }
+        if !self.is_resumed() {
+            wulan_node::write_new_file(&self.work_directory.join(START_FILE), &start_text, false)?;
+        }
+        write_output(&self.get_host_directory(), GENESIS_FILE, serde_json::to_vec(&self.genesis)?)?;
+        Ok(lock)
+    }
+
+    fn remove_earlier_run(&self) -> Result<()> {
+        empty_directory(&self.work_directory)?;
+        remove_directory(&self.get_host_directory())?;
+        let ids = self.placement.list_local_replicas().into_iter();
+        let results =
+            ["summary.json", "report.html", &get_host_summary_name(self.placement.host_index)];
+        let results = results.map(|name| self.arguments.output_directory.join(name));
+        ids.map(|id| self.get_block_file(id)).chain(results).try_for_each(|path| remove_file(&path))
+    }
+}
+
+/// Returns the name of a host's summary file.
+pub(super) fn get_host_summary_name(host_index: usize) -> String {
+    format!("host-{host_index}{}", super::merge::HOST_SUMMARY_SUFFIX)
+}
+
+/// Returns the number of cores that this process may use.
+pub(crate) fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn lock_directory(path: &Path) -> Result<File> {
+    let directory = fs::create_dir_all(path)
+        .and_then(|()| File::open(path))
+        .with_context(|| format!("cannot create {}", path.display()))?;
+    directory.try_lock().with_context(|| format!("another run is using {}", path.display()))?;
+    Ok(directory)
+}
