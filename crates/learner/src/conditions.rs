@@ -6,6 +6,9 @@ use crate::links::Links;
 use crate::reports::{MAX_DELAY_US, ReportTable};
 use crate::statistics::{compute_median, select_rank};
 
+/// A lane without a batch for less time than this may just be idle.
+const MIN_SILENCE_US: u64 = SECOND / 3;
+
 pub(crate) struct Conditions {
     pub report_count: usize,
     pub links: Links,
@@ -45,9 +48,10 @@ impl Conditions {
         let quorum_round_trips_us: Vec<_> = (0..replica_count)
             .map(|member| links.upper.compute_quorum_round_trip(member))
             .collect();
+        let is_short_epoch = input.duration_us < MIN_SILENCE_US;
         let is_live = (0..replica_count)
             .map(|member| {
-                input.lane_batch_counts.get(member) != Some(&0)
+                (is_short_epoch || input.lane_batch_counts.get(member) != Some(&0))
                     && links.lower.compute_quorum_round_trip(member) < MAX_DELAY_US / 2
             })
             .collect();

@@ -16,8 +16,9 @@ const MAX_INTERVAL_US: Micros = 50 * MILLISECOND;
 /// Intervals grow above this CPU utilisation, and shrink below the next.
 const HIGH_CPU_PERMILLE: u32 = 850;
 const LOW_CPU_PERMILLE: u32 = 700;
-/// The overlap and the view timeout cover a commit after a jump to a 200 ms round trip.
-const MIN_COMMIT_ALLOWANCE_US: Micros = 600 * MILLISECOND;
+/// Covers a commit after a jump to a 200 ms round trip, so that the pipeline does not drain.
+const MIN_OVERLAP_US: Micros = 600 * MILLISECOND;
+const MIN_VIEW_TIMEOUT_US: Micros = 200 * MILLISECOND;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tuning {
@@ -100,7 +101,7 @@ impl Tuning {
         let stretched_duration = if self.has_measurements { 3 * latency } else { 0 };
         let max_duration_us =
             stretched_duration.clamp(self.min_epoch_duration_us, 4 * self.min_epoch_duration_us);
-        let overlap = (3 * latency).max(MIN_COMMIT_ALLOWANCE_US).div_ceil(interval);
+        let overlap = (3 * latency).max(MIN_OVERLAP_US).div_ceil(interval);
         let is_fast_path_in_reach = self.last_vote_lag_us < self.get_fast_path_limit();
         let waits_for_fast_path = arm.waits_for_fast_path
             || (arm.protocol == ProtocolKind::Sbft && is_fast_path_in_reach);
@@ -117,7 +118,7 @@ impl Tuning {
             batch_interval_us: interval,
             tip_mode: arm.tip_mode,
             fast_path_wait_us: if waits_for_fast_path { self.get_fast_path_wait() } else { 0 },
-            view_timeout_us: (2 * latency).clamp(MIN_COMMIT_ALLOWANCE_US, 10 * SECOND),
+            view_timeout_us: (2 * latency).clamp(MIN_VIEW_TIMEOUT_US, 10 * SECOND),
             delayed_lanes: self.delayed_lanes.clone(),
         }
     }

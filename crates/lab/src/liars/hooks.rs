@@ -1,10 +1,12 @@
-//! Lies in what the replica signs: slow and censoring leaders.
+//! Lies in what the replica signs: slow and censoring leaders, and false reports.
 
 use std::collections::VecDeque;
 
+use wulan_learner::Learner;
 use wulan_replica::Hooks;
-use wulan_types::{Cut, Keyring, MILLISECOND, Micros, Tip};
+use wulan_types::{Cut, Keyring, MILLISECOND, Micros, Report, Tip};
 
+use super::metrics::poison_report;
 use super::{FaultSet, SharedFaults};
 use crate::scenario::FaultKind;
 
@@ -59,6 +61,12 @@ impl LyingHooks {
 }
 
 impl Hooks for LyingHooks {
+    fn adjust_report(&mut self, _: Micros, learner: &Learner, report: Report) -> Option<Report> {
+        let faults = self.faults.load_faults();
+        let Some(strategy) = faults.get_strategy() else { return Some(report) };
+        Some(poison_report(strategy, &faults.colluders, self.keyring.own_id, learner, report))
+    }
+
     fn adjust_cut(&mut self, now: Micros, mut cut: Cut) -> Option<Cut> {
         let faults = self.faults.load_faults();
         if let Some(delay) = faults.get_delay(FaultKind::SlowLanes) {

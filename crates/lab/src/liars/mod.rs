@@ -8,6 +8,7 @@ mod fault_set;
 mod flood;
 mod forgery;
 mod hooks;
+mod metrics;
 mod process;
 mod vote_delay;
 mod withholding;

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{Epoch, ReplicaId, Report, SECOND};
 
-use super::nomination::{compute_lane_excesses, compute_leader_excess, nominate_leader};
+use super::nomination::{compute_lane_excess, nominate_leader};
 use super::rewards::{CPU_PRESSURE_PERMILLE, Context, Features, RewardMemory};
 use super::{Choice, Situation};
 use crate::arm::Arm;
@@ -46,6 +46,8 @@ pub(crate) struct LearnedPolicy {
     trials: TrialBudget,
     /// Consecutive epochs in which the leader was slow.
     slow_epoch_count: u8,
+    /// Spaces the replacements of slow leaders, since a faulty lane can make any leader look slow.
+    slow_leader_dwell: Dwell,
 }
 
 #[derive(Clone, Copy)]
@@ -112,7 +114,7 @@ impl LearnedPolicy {
         }
         let is_steady = has_same_network && model.conditions.links.is_consistent;
         let slow_leader_excess = self.check_leader(situation, model, is_steady);
-        if situation.has_failures || self.slow_epoch_count > 0 {
+        if situation.has_failures || (1..=SLOW_LEADER_EPOCHS).contains(&self.slow_epoch_count) {
             // The leader is to blame for this epoch, not the arm.
             self.past_epochs.retain(|past| past.epoch != epoch);
         }
@@ -156,13 +158,14 @@ impl LearnedPolicy {
         let conditions = model.conditions;
         let limit_us = (conditions.round_trip_us * 5 / 2 * SLOW_LEADER_PERCENT / 100)
             .max(MIN_SLOW_LEADER_EXCESS_US + conditions.sync_us);
-        let excess_us = compute_leader_excess(&compute_lane_excesses(situation, model, limit_us));
+        let excess_us = compute_lane_excess(situation, model, limit_us);
         let is_slow = excess_us > limit_us
             && is_steady
             && conditions.cpu_permille < CPU_PRESSURE_PERMILLE
             && situation.leader == situation.configuration.leader_order[0];
         self.slow_epoch_count = if is_slow { self.slow_epoch_count.saturating_add(1) } else { 0 };
-        (self.slow_epoch_count >= SLOW_LEADER_EPOCHS).then_some(excess_us)
+        let is_due = self.slow_leader_dwell.has_passed(situation.input.epoch);
+        (self.slow_epoch_count >= SLOW_LEADER_EPOCHS && is_due).then_some(excess_us)
     }
 
     /// Credits each new report to the arm and context of the epoch that it measured.
@@ -270,16 +273,16 @@ impl LearnedPolicy {
         let score_us = (i64::from(nominee_us) + error_us).max(1) as u64;
         choice.scores.push(arm.create_score(nominee, nominee_us.into(), score_us));
         let is_new_leader = leader != situation.configuration.leader_order[0];
-        if self.trials.get_trial().is_some() || !(is_new_leader || self.dwell.has_passed(epoch)) {
-            return;
-        }
         if let Some(excess_us) = slow_leader_excess_us {
             let excess = format_duration(excess_us.into());
             choice.reason +=
                 &format!("; leader {leader} adds {excess}, member {nominee} takes over");
             (choice.leader, choice.slow_leader) = (nominee, Some(leader));
             self.slow_epoch_count = 0;
-            return self.dwell.extend_time(epoch);
+            return self.slow_leader_dwell.extend_time(epoch);
+        }
+        if self.trials.get_trial().is_some() || !(is_new_leader || self.dwell.has_passed(epoch)) {
+            return;
         }
         let lower_model = Model { delays: &model.conditions.links.lower, ..*model };
         let round = lower_model.predict_first_round(&situation.ranking.create_leader_order(leader));

@@ -1,6 +1,6 @@
 //! The `learned` policy's view of leaders: who would be better, and whether the incumbent is slow.
 
-use wulan_types::{ReplicaId, get_fault_bound, get_quorum};
+use wulan_types::{ReplicaId, get_quorum};
 
 use super::Situation;
 use crate::arm::Arm;
@@ -48,13 +48,9 @@ pub(super) fn nominate_leader(
         .min()
 }
 
-/// Returns, for each lane, how much longer than the links explain it waits for a proposal: the
-/// median over reporters. Values below `floor_us` may be returned as zero.
-pub(super) fn compute_lane_excesses(
-    situation: &Situation,
-    model: &Model,
-    floor_us: u32,
-) -> Vec<u32> {
+/// Returns how much longer than the links explain the worst-served lane waits for a proposal, by
+/// the median over reporters. A value below `floor_us` may be returned as zero.
+pub(super) fn compute_lane_excess(situation: &Situation, model: &Model, floor_us: u32) -> u32 {
     let configuration = situation.configuration;
     let leader = usize::from(configuration.leader_order[0]);
     let replica_count = configuration.leader_order.len();
@@ -64,7 +60,7 @@ pub(super) fn compute_lane_excesses(
         .collect();
     if reports.len() < get_quorum(replica_count) || !situation.get_current_arm().has_stable_leader()
     {
-        return vec![0; replica_count];
+        return 0;
     }
     let pacing_us = configuration.block_interval_us as u32 + model.conditions.sync_us;
     let compute_excess = |lane: usize| {
@@ -81,11 +77,5 @@ pub(super) fn compute_lane_excesses(
             report.lane_delay_us[lane].saturating_sub(explained_delay + pacing_us)
         }))
     };
-    (0..replica_count).map(compute_excess).collect()
-}
-
-/// Returns the excess that f + 1 lanes reach. Faulty lanes alone cannot raise it.
-pub(super) fn compute_leader_excess(lane_excesses_us: &[u32]) -> u32 {
-    let replica_count = lane_excesses_us.len();
-    select_rank(&mut lane_excesses_us.to_vec(), replica_count - get_fault_bound(replica_count))
+    (0..replica_count).map(compute_excess).max().unwrap_or(0)
 }

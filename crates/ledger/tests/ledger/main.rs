@@ -1,5 +1,7 @@
 //! The ledger's rules, and its agreement with a simple model.
 
+#![allow(clippy::unwrap_used)]
+
 mod fixture;
 mod model;
 mod properties;

@@ -55,10 +55,11 @@ impl Dwell {
         self.ends_in = epoch + (1 << self.get_level(epoch));
     }
 
-    /// Doubles the dwell time.
+    /// Starts a dwell time of twice the previous length.
     pub fn extend_time(&mut self, epoch: Epoch) {
         self.level = (self.get_level(epoch) + 1).min(MAX_LEVEL);
         self.raised_in = epoch;
+        self.ends_in = epoch + (1 << self.level);
     }
 
     fn get_level(&self, epoch: Epoch) -> u32 {

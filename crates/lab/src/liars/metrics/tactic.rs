@@ -1,0 +1,143 @@
+//! The ways in which colluders distort their reports.
+
+use wulan_types::{ReplicaId, Report, get_fault_bound};
+
+use super::Search;
+
+/// A lie about round trips.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum LinkLie {
+    /// Repeats the previous claims.
+    Stale,
+    /// Claims zero between colluders, which no correct member can contradict.
+    NearColluders,
+    FarColluders,
+    /// Also inflates the links to the f correct members nearest to the leader. One more dispute
+    /// would expose the liar.
+    FrameLeader,
+    /// Also claims zero to those members.
+    FavourLeader,
+    /// Also inflates the links to the f correct members farthest from the leader.
+    FrameRemoteMembers,
+    /// Stays just inside the tolerance: above it towards the leader's neighbours, below it elsewhere.
+    Tilt,
+    Unreachable,
+    Zero,
+}
+
+impl LinkLie {
+    pub const PLAUSIBLE: [Self; 7] = [
+        Self::Stale,
+        Self::NearColluders,
+        Self::FarColluders,
+        Self::FrameLeader,
+        Self::FavourLeader,
+        Self::FrameRemoteMembers,
+        Self::Tilt,
+    ];
+    pub const EXTREMES: [Self; 2] = [Self::Unreachable, Self::Zero];
+}
+
+/// A group of report fields that is distorted together.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Field {
+    Latency,
+    Votes,
+    Lanes,
+    Loss,
+    Load,
+}
+
+impl Field {
+    pub const ALL: [Self; 5] = [Self::Latency, Self::Votes, Self::Lanes, Self::Loss, Self::Load];
+}
+
+/// Against a median, the ends of the range achieve all that any value can.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Distortion {
+    None,
+    Lowest,
+    Highest,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Tactic {
+    pub links: LinkLie,
+    pub distortions: [Distortion; Field::ALL.len()],
+}
+
+impl Tactic {
+    pub fn new(links: LinkLie, distortion: Distortion) -> Self {
+        Self { links, distortions: [distortion; Field::ALL.len()] }
+    }
+
+    pub fn set_distortion(mut self, field: Field, distortion: Distortion) -> Self {
+        self.distortions[field as usize] = distortion;
+        self
+    }
+
+    pub fn distort_report(&self, search: &Search, liar: ReplicaId, mut report: Report) -> Report {
+        self.distort_links(search, liar, &mut report.round_trip_us);
+        let replica_count = search.true_reports.len();
+        for (field, distortion) in Field::ALL.into_iter().zip(self.distortions) {
+            let value = match distortion {
+                Distortion::None => continue,
+                Distortion::Lowest => 0,
+                Distortion::Highest => u32::MAX,
+            };
+            match field {
+                Field::Latency => {
+                    (report.median_latency_us, report.tail_latency_us) = (value, value);
+                    report.latency_sample_count = report.latency_sample_count.max(1);
+                    report.backlog_request_count = value;
+                }
+                Field::Votes => {
+                    report.vote_lag_us = vec![value; replica_count];
+                    (report.fast_commit_permille, report.proposal_gap_us) = (!value as u16, value);
+                }
+                Field::Lanes => {
+                    report.lane_delay_us = vec![value; replica_count];
+                    report.lane_fetch_counts = vec![value as u16; replica_count];
+                }
+                Field::Loss => report.loss_ppm = vec![value; replica_count],
+                Field::Load => {
+                    (report.offered_per_s, report.sync_us) = (value, value);
+                    report.cpu_permille = value as u16;
+                }
+            }
+        }
+        report
+    }
+
+    fn distort_links(&self, search: &Search, liar: ReplicaId, round_trips_us: &mut [u32]) {
+        let is_colluder = |member: usize| search.colluders.contains(&(member as ReplicaId));
+        let leader = usize::from(search.learner.get_configuration().leader_order[0]);
+        let replica_count = search.true_reports.len();
+        let mut targets: Vec<_> =
+            (0..replica_count).filter(|&member| !is_colluder(member)).collect();
+        targets.sort_by_key(|&member| search.true_reports[leader].round_trip_us[member]);
+        if self.links == LinkLie::FrameRemoteMembers {
+            targets.reverse();
+        }
+        targets.truncate(get_fault_bound(replica_count));
+        let previous_report = search.learner.get_reports()[usize::from(liar)].as_ref();
+        for (peer, round_trip) in round_trips_us.iter_mut().enumerate() {
+            let is_target = targets.contains(&peer);
+            let inflated = round_trip.saturating_mul(4).saturating_add(50_000);
+            *round_trip = match self.links {
+                LinkLie::Stale => previous_report
+                    .and_then(|report| report.round_trip_us.get(peer).copied())
+                    .unwrap_or(*round_trip),
+                LinkLie::Unreachable => u32::MAX,
+                LinkLie::Zero => 0,
+                LinkLie::FarColluders if is_colluder(peer) => 1_000_000,
+                _ if is_colluder(peer) => 0,
+                LinkLie::FrameLeader | LinkLie::FrameRemoteMembers if is_target => inflated,
+                LinkLie::FavourLeader if is_target => 0,
+                LinkLie::Tilt if is_target => round_trip.saturating_add(*round_trip / 10),
+                LinkLie::Tilt => *round_trip - *round_trip / 10,
+                _ => *round_trip,
+            };
+        }
+    }
+}
