@@ -3,11 +3,11 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, Sender};
 use wulan_types::{Batch, Record, SnapshotManifest};
 
 use crate::background::Workers;
@@ -52,7 +52,7 @@ impl Log {
         active: SegmentWriter,
         on_synced: SyncCallback,
     ) -> io::Result<Self> {
-        let (commands, receiver) = crossbeam_channel::unbounded();
+        let (commands, receiver) = mpsc::channel();
         *storage.log_commands.lock() = Some(commands.clone());
         storage.active_segment.store(active.segment, Relaxed);
         let workers = Workers::start_threads(&storage)?;
@@ -144,7 +144,9 @@ impl LogWriter {
             let sync_point_deadline =
                 self.needs_sync_point.then(|| Instant::now() + SYNC_POINT_DELAY);
             let mut next_command = match self.sync_deadline.or(sync_point_deadline) {
-                Some(deadline) => commands.recv_deadline(deadline).ok(),
+                Some(deadline) => {
+                    commands.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()
+                }
                 None => commands.recv().ok(),
             };
             if next_command.is_none() && self.sync_deadline.is_none() {

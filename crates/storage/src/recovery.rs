@@ -19,6 +19,7 @@ use crate::tracker::Tracker;
 use crate::{Log, Storage, StorageConfig, StorageError};
 
 const MAX_DECODE_THREADS: usize = 4;
+const MIN_PARALLEL_FRAMES: usize = 32;
 
 /// What replay found.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -201,11 +202,14 @@ impl Replay {
 
 /// Returns the record of each frame. Decoding hashes every payload, so it runs in parallel.
 fn decode_frames(scan: &SegmentScan) -> io::Result<Vec<Option<Record>>> {
-    let thread_count =
-        thread::available_parallelism().map_or(1, usize::from).min(MAX_DECODE_THREADS);
     let decode_part = |frames: &[ScannedFrame]| -> io::Result<Vec<_>> {
         frames.iter().map(|frame| decode_record(frame.kind, scan.get_payload(frame))).collect()
     };
+    if scan.frames.len() < MIN_PARALLEL_FRAMES {
+        return decode_part(&scan.frames);
+    }
+    let thread_count =
+        thread::available_parallelism().map_or(1, usize::from).min(MAX_DECODE_THREADS);
     thread::scope(|scope| {
         let parts = scan.frames.chunks(scan.frames.len().div_ceil(thread_count));
         let handles: Vec<_> =

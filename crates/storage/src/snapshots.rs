@@ -162,7 +162,7 @@ impl Storage {
     /// Syncs the log, moves stale batches to its end, and returns where recovery from `snapshot` starts.
     fn advance_replay_segment(&self, snapshot: &SnapshotManifest) -> io::Result<SegmentId> {
         let request_checkpoint = || {
-            let (reply, replies) = crossbeam_channel::bounded(1);
+            let (reply, replies) = std::sync::mpsc::channel();
             self.send_command(Command::Checkpoint(snapshot.clone(), reply))?;
             replies.recv().map_err(|_| io::Error::other("the log has stopped"))
         };

@@ -76,7 +76,8 @@ impl Tracker {
             .filter_map(|(_, location)| location.get_segment())
             .fold(segment, u64::min);
         self.pin_height(block.header.height, first_segment);
-        for id in &block.batches {
+        let lanes = block.batches.chunk_by(|left, right| left.lane == right.lane);
+        for id in lanes.filter_map(<[BatchId]>::last) {
             // Forks at or below an executed position can never execute.
             let lane_start = BatchId { lane: id.lane, position: 0, digest: Digest::default() };
             let executed = BatchId { digest: Digest([u8::MAX; 32]), ..*id };
