@@ -170,3 +170,16 @@ fn vote_that_arrives_after_the_checkpoint_reports_its_lag() {
     cluster.run_for(0);
     assert_eq!((cluster.vote_lags[&2], cluster.vote_lags[&3]), (0, 200 * MILLISECOND));
 }
+
+#[test]
+fn hotstuff2_repeats_a_lost_fetch_while_its_views_advance() {
+    let mut cluster = Cluster::with_defaults(HotStuff2, 4);
+    cluster.certifies_blocks = false;
+    cluster.filter = Box::new(|_, to, message| {
+        to != 3 || !matches!(message, Message::Block(block) if block.vote.value.slot == 1)
+    });
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.nodes[3].get_executed_slot(), 0);
+    cluster.filter = Box::new(|_, _, _| true);
+    cluster.assert_progress(5, SECOND);
+}
