@@ -92,7 +92,7 @@ pub struct Cluster {
     pub now: Micros,
     pub replicas: Vec<Replica>,
     pub round_trip: Micros,
-    /// Follows `round_trip` with a lag, as a link's estimate does.
+    /// What the replicas' environments report.
     pub measured_round_trip: Micros,
     pub jitter: Micros,
     pub loss_probability: f64,
@@ -241,7 +241,6 @@ impl Cluster {
     }
 
     fn update_environments(&mut self) {
-        self.measured_round_trip = (3 * self.measured_round_trip + self.round_trip) / 4;
         let link = LinkMeasurement {
             is_connected: true,
             round_trip_us: self.measured_round_trip,

@@ -136,6 +136,19 @@ fn ack_waits_for_sync_and_verification_of_all_ancestors() {
 }
 
 #[test]
+fn stalled_lane_repeats_its_acks() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let parent = fixture.create_batch(1, Tip::default());
+    let child = fixture.create_batch(1, parent.id.get_tip());
+    fixture.store_batch(&parent);
+    fixture.store_batch(&child);
+    let delay = fixture.mempool.get_deadline().unwrap() - fixture.now;
+    assert_eq!(fixture.run_turn(delay).acked, [parent.id, child.id]);
+    fixture.mempool.handle_connected(fixture.now, 2);
+    assert_eq!(fixture.run_turn(0).acked, [parent.id, child.id]);
+}
+
+#[test]
 fn repeated_acks_of_one_peer_count_once_and_only_for_their_fork() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let (first, second) =
