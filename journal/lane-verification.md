@@ -1,0 +1,41 @@
+# Who verifies a batch, and how acks travel
+
+All figures come from the mempool's test harness: virtual time, an idealized consensus, 5 ms batches, 10 ms blocks, and
+1 ms each for a sync and a verification.
+
+## Problem
+
+A client signature costs 6 to 8 µs. At 60,000 requests/s, 30 verifiers for each request need 11 to 14 cores, which
+matters when 31 replicas share one machine. f + 1 acks already prove a batch valid.
+
+## Options
+
+n = 31, 60,000/s, a quarter at one bank, optimistic tips (`cargo bench -p wulan-mempool`):
+
+| Policy | Verifiers a request | p99 at 6 / 50 / 200 ms round trip |
+|---|---|---|
+| `all` | 30 | 31 / 141 / 516 ms |
+| `assigned`, on a saturated CPU (8 ms acks) | 12.6 | 40 / 148 / 524 ms |
+
+The 7 to 9 ms are the ack interval, which `assigned` puts on the critical path. So the default is `adaptive`: pay them only
+when the CPU is saturated. The owner names its verifiers in its ack messages, because only it knows which peers are near
+it and ack its lane. A lying owner that names nobody delays only until a vote waits.
+
+Not built: switching a lane to `all` after a fallback. Under overload late acks cause fallbacks, and more verification
+would make them later still.
+
+## A wrong guess: the leader's own lane
+
+The first version measured 13.5 verifiers, not 12.6. I blamed the wait before a voter verifies by itself, and raising it
+by half did not fix it. The cause was the leader's own newest batch: it was proposed as soon as it was synced, so it reached
+the voters together with the proposal, one delay ahead of its acks. Every voter verified it, and every block waited for
+that. The leader now proposes its own batches only when they are as old as the other lanes' tips. By itself, at 50 ms
+and 6,200/s, that takes p99 from 126 to 116 ms with `assigned`, and from 112 to 110 ms with `all`.
+
+## Acks name every batch
+
+Naming only the newest batch of a lane would shrink the messages. But a replica cannot link acks for batches that it
+lacks, so an owner that makes each peer ack a different position keeps the withheld batches below f + 1 there, while they
+are certified elsewhere. That would start censorship timers against a correct leader. So each batch is named once: 6,650
+acks a second from each replica at 5 ms batches, whatever the load. Handling them is the largest item of a turn (18% of
+the benchmark's samples, mostly cache misses), so a longer batch interval is the way to cut it.
