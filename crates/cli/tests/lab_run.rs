@@ -1,0 +1,219 @@
+//! `wulan lab run` on one host and on several: faults, failures, and the end of its processes.
+#![cfg(target_os = "linux")]
+#![allow(clippy::unwrap_used)]
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A directory with a scenario of four replicas and little load.
+struct Lab(tempfile::TempDir);
+
+/// Kills its process when a test fails.
+struct Run(Child, PathBuf);
+
+impl Lab {
+    fn new(duration_s: u32, faults: &str) -> Self {
+        let lab = Self(tempfile::tempdir().unwrap());
+        let scenario = format!(
+            r#"
+            name = "test"
+            seed = 1
+            replicas = 4
+            terminals = 12
+            accounts = 100
+            request_bytes = 300
+            workload = {{ retry_fraction = 0.1, read_fraction = 0.1, overdraft_fraction = 0.1 }}
+            [[phase]]
+            name = "only"
+            duration_s = {duration_s}
+            rate = 50
+            rtt_ms = 20
+            fault = [{faults}]
+            "#
+        );
+        std::fs::write(lab.0.path().join("scenario.toml"), scenario).unwrap();
+        lab
+    }
+
+    fn spawn_command(&self, name: &str, arguments: &str) -> Run {
+        let output_file = self.0.path().join(format!("{name}.txt"));
+        let output = std::fs::File::create(&output_file).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_wulan"));
+        command.arg("lab").args(arguments.split_whitespace()).args(["--output-directory", name]);
+        command.current_dir(self.0.path()).stdin(Stdio::null());
+        Run(
+            command.stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap(),
+            output_file,
+        )
+    }
+
+    fn spawn_run(&self, name: &str, options: &str) -> Run {
+        self.spawn_command(name, &format!("run scenario.toml {options}"))
+    }
+
+    fn read_summary(&self, name: &str) -> Value {
+        let bytes = std::fs::read(self.0.path().join(name).join("summary.json")).unwrap();
+        serde_json::from_slice(&bytes).unwrap()
+    }
+
+    fn wait_for_requests(&self, name: &str, host_index: usize) {
+        let directory = self.0.path().join(format!("{name}/history/host-{host_index}"));
+        wait_until("a request record", || {
+            std::fs::read_dir(&directory).into_iter().flatten().flatten().any(|file| {
+                file.path().extension().is_some_and(|extension| extension == "requests")
+                    && file.metadata().is_ok_and(|metadata| metadata.len() > 0)
+            })
+        });
+    }
+}
+
+impl Run {
+    /// Returns whether the command succeeded, and what it printed.
+    fn wait_for_exit(&mut self) -> (bool, String) {
+        let is_success = self.0.wait().unwrap().success();
+        (is_success, std::fs::read_to_string(&self.1).unwrap())
+    }
+
+    fn assert_success(&mut self) {
+        let (is_success, text) = self.wait_for_exit();
+        assert!(is_success, "{text}");
+    }
+
+    fn assert_failure(&mut self, expected_message: &str) {
+        let (is_success, text) = self.wait_for_exit();
+        assert!(!is_success && text.contains(expected_message), "{text}");
+    }
+
+    fn list_children(&self) -> Vec<u32> {
+        let ids = std::fs::read_dir("/proc").unwrap().flatten();
+        let ids = ids.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        ids.filter(|&id| get_parent(id) == Some(self.0.id())).collect()
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+/// Returns `None` for a process that has exited.
+fn get_parent(process_id: u32) -> Option<u32> {
+    let text = std::fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
+    let mut fields = text.rsplit_once(')')?.1.split_whitespace();
+    fields.next().filter(|&state| state != "Z")?;
+    fields.next()?.parse().ok()
+}
+
+fn send_signal(process_id: u32, signal: Signal) {
+    kill_process(Pid::from_raw(process_id as i32).unwrap(), signal).unwrap();
+}
+
+fn wait_until(description: &str, condition: impl Fn() -> bool) {
+    let started_at = Instant::now();
+    while !condition() {
+        assert!(started_at.elapsed() < TIMEOUT, "timeout while waiting for {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Returns the options for `host_count` loopback hosts, and the reservation of their ports.
+fn create_host_options(host_count: u8, start_delay_s: u64) -> (String, TcpListener) {
+    let reserve_port = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+    let reservation = (9_000..12_000).step_by(20).find_map(reserve_port).unwrap();
+    let base_port = reservation.local_addr().unwrap().port() + 1;
+    let hosts: Vec<_> = (1..=host_count).map(|index| format!("127.0.0.{index}")).collect();
+    let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + start_delay_s;
+    let options =
+        format!("--hosts {} --base-port {base_port} --start-at {start_at}", hosts.join(","));
+    (options, reservation)
+}
+
+#[test]
+fn replicas_return_from_every_kind_of_outage() {
+    let lab = Lab::new(
+        14,
+        r#"{ kind = "pause", replicas = [0], at_s = 0.5, for_s = 1 },
+           { kind = "isolate", replicas = [1], at_s = 2.5, for_s = 1 },
+           { kind = "rollback", replicas = [2], at_s = 5, for_s = 1 },
+           { kind = "wipe", replicas = [2], at_s = 11, for_s = 1 }"#,
+    );
+    lab.spawn_run("out", "--set network.packet_bytes=4000").assert_success();
+    let summary = lab.read_summary("out");
+    assert_eq!(summary["packet_bytes"], 4_000);
+    assert_eq!(summary["faults"].as_array().unwrap().len(), 4);
+    assert_eq!(summary["phases"][0]["saved"], summary["phases"][0]["offered"]);
+    assert!(!lab.0.path().join("out/wulan-lab-host-0").exists());
+}
+
+#[test]
+fn hosts_merge_into_one_report_after_one_is_killed_and_resumed() {
+    let lab = Lab::new(6, "");
+    let (options, _reservation) = create_host_options(3, 10);
+    let spawn_host = |index, extra_options| {
+        let options = format!("{options} --replica-hosts 2 --host-index {index} {extra_options}");
+        lab.spawn_run(&format!("host{index}"), &options)
+    };
+    let mut hosts = [0, 1, 2].map(|index| spawn_host(index, ""));
+    lab.wait_for_requests("host2", 2);
+    let children = hosts[1].list_children();
+    assert_eq!(children.len(), 2);
+    hosts[1].0.kill().unwrap();
+    wait_until("the replicas to die with the lab", || {
+        children.iter().all(|&id| get_parent(id).is_none())
+    });
+    hosts[1] = spawn_host(1, "--resume");
+    hosts.iter_mut().for_each(Run::assert_success);
+
+    lab.spawn_command("merged", "report host0 host1 host2").assert_success();
+    let summary = lab.read_summary("merged");
+    assert!(summary["phases"][0]["offered"].as_u64().unwrap() > 200);
+    assert_eq!(summary["phases"][0]["saved"], summary["phases"][0]["offered"]);
+    lab.spawn_command("partial", "report host0 host2").assert_failure("hosts [1] have no summary");
+}
+
+#[test]
+fn interrupt_stops_every_process_even_a_paused_one() {
+    let lab = Lab::new(600, r#"{ kind = "pause", replicas = [3] }"#);
+    let mut run = lab.spawn_run("out", "");
+    lab.wait_for_requests("out", 0);
+    let children = run.list_children();
+    assert_eq!(children.len(), 5);
+    send_signal(run.0.id(), Signal::INT);
+    run.assert_failure("interrupted");
+    assert!(children.iter().all(|&id| get_parent(id).is_none()));
+}
+
+#[test]
+fn replica_that_exits_by_itself_fails_the_run_with_its_log() {
+    let lab = Lab::new(600, "");
+    lab.spawn_run("invalid", "--set storage.segment_bytes=1").assert_failure("segment_bytes is 1");
+    let mut run = lab.spawn_run("out", "");
+    lab.wait_for_requests("out", 0);
+    let is_replica = |id: &u32| {
+        std::fs::read_to_string(format!("/proc/{id}/cmdline")).unwrap().contains("\0start\0")
+    };
+    send_signal(run.list_children().into_iter().find(is_replica).unwrap(), Signal::KILL);
+    run.assert_failure("exited by itself");
+    assert_eq!(lab.read_summary("out")["check"]["passed"], false);
+}
+
+#[test]
+fn invalid_arguments_and_a_missing_host_fail_clearly() {
+    let lab = Lab::new(1, "");
+    lab.spawn_run("out", "--set network.packet=1").assert_failure("unknown field `packet`");
+    let (options, _reservation) = create_host_options(4, 6);
+    let mut run = lab.spawn_run("alone", &format!("{options} --host-index 0"));
+    lab.spawn_run("out", &format!("{options} --host-index 4"))
+        .assert_failure("--hosts has 4 entries");
+    lab.spawn_run("out", &format!("{options} --host-index 1 --resume"))
+        .assert_failure("holds no run");
+    run.assert_failure("not ready at --start-at");
+}

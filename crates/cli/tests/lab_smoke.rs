@@ -1,0 +1,32 @@
+//! `scenarios/smoke.toml` with real processes. It has its own test binary, so that it runs alone.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+#[test]
+fn smoke_scenario_passes_with_every_request_saved() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
+    let output = Command::new(env!("CARGO_BIN_EXE_wulan"))
+        .args(["lab", "run", scenario, "--output-directory"])
+        .arg(directory.path())
+        .output()
+        .unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "{text}{}", String::from_utf8_lossy(&output.stderr));
+    let last_line = text.lines().last().unwrap();
+    assert!(last_line.starts_with("saved_per_s=") && last_line.ends_with(" check=passed"));
+
+    let summary = std::fs::read(directory.path().join("summary.json")).unwrap();
+    let summary: Value = serde_json::from_slice(&summary).unwrap();
+    let mut saved_count = 0;
+    for phase in summary["phases"].as_array().unwrap() {
+        assert_eq!(phase["saved"], phase["offered"], "{text}");
+        saved_count += phase["saved"].as_u64().unwrap();
+    }
+    assert!((17_000..19_000).contains(&saved_count), "{text}");
+    assert!(summary["check"]["requests_checked"].as_u64().unwrap() > saved_count);
+    assert_eq!(summary["faults"][0]["kind"], "crash");
+    assert!(directory.path().join("report.html").exists());
+}
