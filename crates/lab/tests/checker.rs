@@ -408,3 +408,16 @@ fn writes_a_self_contained_report_with_escaped_names() {
     assert!(page.contains("&lt;b&gt;test") && page.contains("check passed"));
     assert!(["<b>", "http", "NaN"].iter().all(|text| !page.contains(text)));
 }
+
+#[test]
+fn host_summary_gives_up_precision_to_fit_its_limit() {
+    let fixture = Fixture::new();
+    let history = fixture.create_history();
+    let host = fixture.summarize_host(1, 0, &[0, 1, 2, 3], &history, &history.requests);
+    let full_size = host.encode_within(MAX_HOST_SUMMARY_BYTES).unwrap().len();
+    let bytes = host.encode_within(full_size - 1).unwrap();
+    let check = Summary::from_hosts(vec![HostSummary::decode(&bytes).unwrap()]).unwrap().check;
+    assert!(bytes.len() < full_size && check.passed);
+    assert_eq!((check.header_prefix_bits, check.order_stride_blocks), (32, 2));
+    assert!(host.encode_within(100).is_err());
+}

@@ -2,11 +2,14 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::scenario::ScenarioOptions;
+
+/// Faults and the checker depend on these keys of `config.toml`.
+const RESERVED_KEYS: [&str; 3] = ["data_directory", "history_file", "link_conditions_file"];
 
 /// The arguments of `lab run`.
 #[derive(Debug, Clone, clap::Args)]
@@ -81,6 +84,10 @@ pub struct Setting {
 
 fn parse_setting(text: &str) -> Result<Setting> {
     let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
+    ensure!(
+        !RESERVED_KEYS.contains(&key.trim()),
+        "the lab chooses {key}; see --data-directory and --history-directory"
+    );
     // The shell removes quotes, so a bare word is a string.
     let value = value.parse().unwrap_or_else(|_| value.into());
     Ok(Setting { key: key.trim().into(), value })
