@@ -330,7 +330,12 @@ impl Epochs {
         call: impl FnOnce(&mut dyn Protocol, &mut dyn Host),
     ) {
         let Some(Instance {
-            protocol: Some(protocol), configuration, pacer, closing_since, ..
+            protocol: Some(protocol),
+            configuration,
+            pacer,
+            closing_since,
+            started_at,
+            ..
         }) = self.instances.get_mut(&epoch)
         else {
             return;
@@ -344,6 +349,7 @@ impl Epochs {
             pacer,
             is_closing,
             closing_since: *closing_since,
+            started_at: *started_at,
             outputs: Vec::new(),
         };
         call(&mut **protocol, &mut host);

@@ -11,6 +11,8 @@ use crate::context::Context;
 
 /// The successors that a chained protocol needs to commit a block.
 const CHAIN_LENGTH: u32 = 2;
+/// With the view timeout and 8 round trips, this exceeds the protocols' censorship timeout.
+const CENSORSHIP_MARGIN: Micros = 400 * MILLISECOND;
 
 /// When an instance last saw a proposal, and when its leader may make the next.
 #[derive(Default)]
@@ -46,6 +48,7 @@ pub(crate) struct InstanceHost<'a> {
     pub hooks: &'a mut dyn Hooks,
     pub configuration: &'a EpochConfiguration,
     pub pacer: &'a mut Pacer,
+    pub started_at: Micros,
     /// Whether the next epoch is decided, so that this instance only has to end.
     pub is_closing: bool,
     /// When the next epoch was decided, until the closing cut commits.
@@ -94,7 +97,15 @@ impl Host for InstanceHost<'_> {
     }
 
     fn check_cut(&mut self, cut: &Cut) -> bool {
-        self.mempool.check_cut(self.context.now, cut)
+        // The censorship timer restarts with each instance, and a leader can end its epoch sooner
+        // than that expires. So a tip that was overdue at the start must be in every cut.
+        let round_trip = || self.context.environment.get_quorum_round_trip();
+        let due_before =
+            self.started_at.saturating_sub(self.configuration.view_timeout_us + CENSORSHIP_MARGIN);
+        let omits_tip = |time| self.mempool.omits_tip_due_before(cut, time);
+        let is_censoring =
+            omits_tip(due_before) && omits_tip(due_before.saturating_sub(8 * round_trip()));
+        self.mempool.check_cut(self.context.now, cut) && !is_censoring
     }
 
     fn get_oldest_uncommitted_at(&self) -> Option<Micros> {

@@ -65,6 +65,16 @@ impl Mempool {
         is_available
     }
 
+    /// Returns whether `cut` leaves out an uncommitted tip that was due for proposal before `time`.
+    pub fn omits_tip_due_before(&self, cut: &Cut, time: Micros) -> bool {
+        self.lanes.iter().zip(&cut.tips).any(|(lane, tip)| {
+            let covered_position = tip.position.max(lane.ordering.committed_position);
+            let oldest = lane.ordering.list_certified_above(covered_position).next();
+            !lane.is_closed
+                && oldest.is_some_and(|entry| entry.due_at + self.get_lane_delay(lane) < time)
+        })
+    }
+
     /// Notes an accepted proposal.
     pub fn note_proposed(&mut self, now: Micros, cut: &Cut) {
         self.context.set_time(now);
