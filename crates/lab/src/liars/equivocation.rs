@@ -151,8 +151,8 @@ impl Equivocator {
             }
         };
         conspirator.sign_again(&mut alternative);
-        let audience =
-            vote.map_or(Vec::new(), |vote| choose_audience(conspirator, epoch + vote.view));
+        let audience = vote
+            .map_or(Vec::new(), |vote| choose_audience(conspirator, epoch.wrapping_add(vote.view)));
         let is_stable_proposal = matches!(message, Message::Proposal(_));
         let messages =
             [message, alternative].map(|message| PeerMessage::Consensus { epoch, message });
@@ -177,7 +177,7 @@ impl Equivocator {
                 let fork = Batch::sign(
                     &conspirator.keyring,
                     parent,
-                    header.timestamp + 1,
+                    header.timestamp ^ 1,
                     Vec::new(),
                     requests,
                 );

@@ -103,7 +103,13 @@ impl Flooder {
             0 => PeerMessage::Batch(self.newest_batch.clone()?),
             // Far ahead of the real chain, so that it is no evidence of a fork.
             1 => {
-                let position = self.newest_batch.as_ref()?.id.position + (1 << 24) + (number >> 28);
+                let position = self
+                    .newest_batch
+                    .as_ref()?
+                    .id
+                    .position
+                    .checked_add((1 << 24) + (number >> 28))
+                    .filter(|&position| position < u64::MAX)?;
                 PeerMessage::Batch(Arc::new(Batch::sign(
                     keyring,
                     Tip { position, digest },
@@ -131,7 +137,8 @@ impl Flooder {
             }
             selector @ (5 | 6) => {
                 let mut vote = self.newest_vote?;
-                *(if selector == 5 { &mut vote.view } else { &mut vote.epoch }) += distance;
+                let field = if selector == 5 { &mut vote.view } else { &mut vote.epoch };
+                *field = field.wrapping_add(distance);
                 PeerMessage::Consensus {
                     epoch: vote.epoch,
                     message: Message::Vote(keyring.sign_value(vote)),

@@ -108,7 +108,11 @@ impl World<'_> {
                         let lane = usize::from(owner.replica_id);
                         status.members[lane].lane_position > lane_positions[lane]
                     };
-                    let is_certified = |answer| matches!(answer, Answer::Receipt { position, .. } if position.height <= status.certified_height);
+                    // A fetched snapshot raises the certified height without a trace in the history.
+                    let history = &self.machines[usize::from(status.replica_id)].history;
+                    let exported_height =
+                        history.last().map_or(0, |(_, block)| block.header.height);
+                    let is_certified = |answer| matches!(answer, Answer::Receipt { position, .. } if position.height <= exported_height);
                     status.epoch >= epoch + 2
                         && statuses.iter().all(has_lane_advanced)
                         && probes.iter().all(|probe| is_certified(probe.answer))
