@@ -183,6 +183,10 @@ impl Catalog {
         self.height_published.notify_all();
     }
 
+    pub fn is_log_stopped(&self) -> bool {
+        self.state.lock().is_log_stopped
+    }
+
     /// Waits until the log has written the certificates up to `height` that are in its queue now.
     pub fn wait_for_height(&self, height: Height) {
         let mut state = self.state.lock();

@@ -38,7 +38,7 @@ pub struct StorageStatistics {
     pub is_disk_full: bool,
     /// The size of the log and the history files, without snapshots.
     pub stored_bytes: u64,
-    /// The size of the records that the log thread has not taken yet.
+    /// The size of the records that the log thread has not taken yet. A stopped log has none.
     pub queued_bytes: u64,
     /// The lowest height that is not pruned.
     pub oldest_height: Height,
@@ -110,7 +110,11 @@ impl Storage {
             sync_us: self.sync_us.load(Relaxed),
             is_disk_full: self.is_disk_full.load(Relaxed),
             stored_bytes: self.settled_bytes.load(Relaxed) + self.live_bytes.load(Relaxed),
-            queued_bytes: self.queued_bytes.load(Relaxed),
+            queued_bytes: if self.catalog.is_log_stopped() {
+                0
+            } else {
+                self.queued_bytes.load(Relaxed)
+            },
             oldest_height: coverage.oldest_height,
             indexed_height: coverage.newest_height,
             missing_height_count: coverage

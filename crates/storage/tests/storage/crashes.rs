@@ -33,6 +33,9 @@ fn run_writer() {
     let mut harness = Harness::open(&directory, &create_writer_config(&directory));
     for height in harness.store.get_statistics().indexed_height + 1.. {
         if let Err(error) = harness.try_append_and_sync(chain.create_records(height..=height)) {
+            // A caller that waits for the queue to drain must not wait forever.
+            harness.log.append(chain.create_records(height..=height));
+            assert_eq!(harness.store.get_statistics().queued_bytes, 0);
             return println!("\nfailed {error}");
         }
         println!("\nsynced {height}");
