@@ -41,3 +41,9 @@ Blocks in 4 s with 10 members and a 50 ms round trip. A healthy cluster commits 
 - With one vote in a view request, a faulty leader can make some replicas replace the vote that completes a commit. So it carries two.
 - A seeded run found a stall. A lost fetch was repeated only when the replica stalled, and a replica that votes in every view
   never does. Fetches now have their own timer.
+
+## In the whole system
+
+One simulated run for each fixed protocol, with 31 replicas and 300 requests a second. The jump from 5 to 200 ms and 2% loss
+caused no view change. Killing the leader at 50 ms gave a longest gap between receipts of 118 to 276 ms (`hotstuff2`: 52 ms)
+and a p99 of 287 to 404 ms over the five seconds around it.
