@@ -20,6 +20,7 @@ impl Replica {
         let certified_height = self.certifier.certified_height;
         let has_executed = self.execute_blocks();
         self.certify_blocks(false);
+        self.snapshots.sign_snapshot(&mut self.context);
         // A decision starts an instance and a checkpoint opens slots, so a leader may propose now.
         if has_executed || self.certifier.certified_height > certified_height {
             self.poll_protocols();
@@ -150,8 +151,9 @@ impl Replica {
             self.gateway.handle_certified(&mut self.context, &block, &refusals);
             self.epochs.handle_certified(&mut self.context, &mut self.mempool, &block.certificate);
             if !is_replay {
-                self.context.append_record(Record::Certificate(block.certificate.clone()));
-                self.snapshots.handle_certified(&mut self.context, &block.certificate);
+                let record_count =
+                    self.context.append_record(Record::Certificate(block.certificate.clone()));
+                self.snapshots.handle_certified(&block.certificate, record_count);
                 self.measure_own_batches(&block.block);
                 self.context.actions.push(Action::Certified(block));
             }

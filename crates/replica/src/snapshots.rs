@@ -67,6 +67,8 @@ struct PendingSnapshot {
     /// The manifest and its digest, once the chunks are written.
     manifest: Option<(SnapshotManifest, Digest)>,
     block: Option<BlockCertificate>,
+    /// The record count at which `block` is durable, until the snapshot is signed.
+    record_count: Option<u64>,
     collector: SignatureCollector,
 }
 
@@ -98,7 +100,13 @@ impl Snapshots {
         {
             collector.add_signature(signer, signature);
         }
-        self.pending = Some(PendingSnapshot { height, manifest: None, block: None, collector });
+        self.pending = Some(PendingSnapshot {
+            height,
+            manifest: None,
+            block: None,
+            record_count: None,
+            collector,
+        });
         self.is_job_running = true;
         let draft = SnapshotDraft {
             state: executor.state.clone(),
@@ -120,12 +128,19 @@ impl Snapshots {
         self.is_job_running = false;
         let Some(pending) = &mut self.pending else { return };
         let digest = manifest.compute_digest(&context.get_committee().cluster_id);
-        let signature = HeightSignature {
-            height: manifest.height,
-            digest,
-            signature: context.keyring.signer.sign_digest(&digest),
-        };
         pending.manifest = Some((manifest, digest));
+    }
+
+    /// Signs the pending snapshot once the certificates of all its blocks are durable. Peers skip
+    /// those blocks on this signature, so the signer may be the only one that can still serve them.
+    pub fn sign_snapshot(&mut self, context: &mut Context) {
+        let Some(pending) = &mut self.pending else { return };
+        let Some((_, digest)) = pending.manifest else { return };
+        if pending.record_count.take_if(|count| context.is_synced(*count)).is_none() {
+            return;
+        }
+        let signature = context.keyring.signer.sign_digest(&digest);
+        let signature = HeightSignature { height: pending.height, digest, signature };
         context.send_message(Recipients::AllPeers, PeerMessage::SnapshotSignature(signature));
         self.add_signature(context, context.keyring.own_id, signature);
     }
@@ -145,12 +160,12 @@ impl Snapshots {
         }
     }
 
-    pub fn handle_certified(&mut self, context: &mut Context, certificate: &BlockCertificate) {
+    pub fn handle_certified(&mut self, certificate: &BlockCertificate, record_count: u64) {
         if let Some(pending) =
             self.pending.as_mut().filter(|pending| pending.height == certificate.header.height)
         {
             pending.block = Some(certificate.clone());
-            self.try_commit(context);
+            pending.record_count = Some(record_count);
         }
     }
 
@@ -165,6 +180,7 @@ impl Snapshots {
         let Some(PendingSnapshot {
             manifest: Some((manifest, digest)),
             block: Some(block),
+            record_count: None,
             collector,
             ..
         }) = &mut self.pending

@@ -17,6 +17,7 @@ const TIMEOUT_WEIGHT: u32 = 4;
 struct Source {
     backoff_level: u32,
     retry_at: Micros,
+    has_timed_out: bool,
 }
 
 /// Requests that each remember a `T`. Peers take turns, and one that fails is avoided with back-off.
@@ -41,7 +42,8 @@ impl<T> Requests<T> {
         self.in_flight.get(&id).is_some_and(|(peer, ..)| *peer == from)
     }
 
-    /// Returns the next live peer that satisfies `is_eligible`.
+    /// Returns the next live peer that satisfies `is_eligible`. One that has let a request time
+    /// out is the last resort, or it would hold up a share of every transfer.
     pub fn choose_peer(
         &self,
         context: &Context,
@@ -49,13 +51,14 @@ impl<T> Requests<T> {
     ) -> Option<ReplicaId> {
         let size = context.get_committee().get_size() as ReplicaId;
         let last_peer = self.last_peer.unwrap_or(context.keyring.own_id);
-        (1..=size).map(|offset| (last_peer + offset) % size).find(|&id| {
+        let candidates = (1..=size).map(|offset| (last_peer + offset) % size).filter(|&id| {
             let peer = context.peers.get_peer(id);
             id != context.keyring.own_id
                 && is_eligible(peer)
                 && context.now < peer.heard_at + SECOND
                 && self.sources.get(&id).is_none_or(|source| source.retry_at <= context.now)
-        })
+        });
+        candidates.min_by_key(|id| self.sources.get(id).is_some_and(|source| source.has_timed_out))
     }
 
     pub fn send_request(
@@ -86,7 +89,7 @@ impl<T> Requests<T> {
         expired
             .into_iter()
             .map(|(_, (peer, _, tag))| {
-                self.add_failures(now, peer, TIMEOUT_WEIGHT);
+                self.add_failures(now, peer, TIMEOUT_WEIGHT).has_timed_out = true;
                 tag
             })
             .collect()
@@ -100,9 +103,15 @@ impl<T> Requests<T> {
         }
     }
 
-    fn add_failures(&mut self, now: Micros, peer: ReplicaId, count: u32) {
+    /// Ends the back-off of the peers that only refused, since they may have other data.
+    pub fn forget_refusals(&mut self) {
+        self.sources.retain(|_, source| source.has_timed_out);
+    }
+
+    fn add_failures(&mut self, now: Micros, peer: ReplicaId, count: u32) -> &mut Source {
         let source = self.sources.entry(peer).or_default();
         source.backoff_level = (source.backoff_level + count).min(MAX_BACKOFF_LEVEL);
         source.retry_at = now + (FIRST_BACKOFF << (source.backoff_level - 1));
+        source
     }
 }

@@ -126,6 +126,7 @@ impl SnapshotFetch {
                     || context.now >= certified_at + STALL_TIMEOUT;
                 if is_worthwhile && self.fetch.is_none() {
                     tracing::info!(height = certificate.manifest.height, "fetching a snapshot");
+                    self.requests.forget_refusals();
                     self.fetch = Some(Fetch {
                         missing: (0..certificate.manifest.chunk_digests.len() as u32).collect(),
                         stored: BTreeSet::new(),
