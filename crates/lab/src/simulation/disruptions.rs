@@ -161,6 +161,9 @@ impl World<'_> {
                 FaultKind::Isolate => machine.isolation_count += 1,
                 _ => machine.has_lied = true,
             }
+            if machine.has_lied || machine.has_lost_disk {
+                self.invariants.choices.mark_faulty(replica);
+            }
         }
         self.disruption_states[index].copies = Vec::new();
         self.publish_lies();

@@ -66,13 +66,23 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
     let rng = ChaCha8Rng::seed_from_u64(seed);
     let mut drawer = Drawer { rng, replica_count: 0, duration: 0, disruptions: Vec::new() };
     drawer.replica_count = options.replica_count.unwrap_or(drawer.choose_item(&[4, 4, 4, 5, 7]));
-    let scenario = drawer.draw_scenario(seed);
+    let has_view_storm = drawer.rng.random_bool(0.3);
+    let mut scenario = drawer.draw_scenario(seed);
+    if has_view_storm {
+        // Views last longer than other disruptions, and a stalled cluster is cheap to simulate.
+        scenario.phases.truncate(1);
+        scenario.phases[0].duration_s += 5.0;
+        scenario.phases[0].rate = Rate::Constant(10.0);
+    }
     drawer.duration = scenario.get_duration();
     let mut parameters = drawer.draw_parameters();
     parameters.policy = options.policy.unwrap_or(parameters.policy);
     let twins = drawer.add_faulty_replicas(options.has_all_liars);
     for _ in 0..drawer.choose_item(&[0, 1, 2, 3, 5, 8, 12]) {
         drawer.add_benign_disruption();
+    }
+    if has_view_storm {
+        drawer.add_view_storm();
     }
     Plan {
         seed,
@@ -136,8 +146,8 @@ impl Drawer {
         });
         Phase {
             name: format!("phase_{index}"),
-            duration_s: self.rng.random_range(0.6..2.4),
-            rate: Rate::Constant(self.choose_item(&[2.0, 20.0, 20.0, 50.0, 50.0, 150.0])),
+            duration_s: self.rng.random_range(0.5..2.0),
+            rate: Rate::Constant(self.choose_item(&[2.0, 10.0, 20.0, 20.0, 40.0, 100.0])),
             rtt_ms,
             jitter_ms: rtt_ms * self.choose_item(&[0.0, 0.1, 1.0, 3.0]),
             loss_percent: self.choose_item(&[0.0, 0.0, 2.0]),
@@ -160,7 +170,7 @@ impl Drawer {
             policy,
             validity_after_us: self.choose_item(&[2, 30, 30]) * SECOND,
             duplicate_grace_us: self.choose_item(&[1, 5]) * SECOND,
-            epoch_duration_us: self.choose_item(&[20, 100, 250, 500]) * MILLISECOND,
+            epoch_duration_us: self.choose_item(&[20, 100, 100, 250, 500]) * MILLISECOND,
             snapshot_interval_us: self.choose_item(&[200, 1_000, 15_000]) * MILLISECOND,
             lane_closure_us: self.choose_item(&[300, 1_500]) * MILLISECOND,
             ..Parameters::default()
@@ -266,6 +276,31 @@ impl Drawer {
             }
             let kind = DisruptionKind::TwinAudience { audience };
             self.disruptions.push(Disruption { start, end, kind });
+            start = end;
+        }
+    }
+
+    /// Drops other proposals and votes in each of many consecutive intervals, so that one slot
+    /// goes through several views with different replicas prepared and locked.
+    fn add_view_storm(&mut self) {
+        let everyone = self.draw_replicas(self.replica_count);
+        let mut start = self.rng.random_range(0..SECOND);
+        while start < self.duration {
+            let end = (start + self.rng.random_range(SECOND / 4..2 * SECOND)).min(self.duration);
+            let commit_receiver_count = self.choose_item(&[0, 0, 1]);
+            let prepare_receiver_count =
+                self.choose_item(&[0, 1, 1, self.replica_count / 2, self.replica_count]);
+            let proposal_receiver_count = self.rng.random_range(1..=self.replica_count);
+            for (traffic, receiver_count) in [
+                (Traffic::Votes(VoteKind::Commit), commit_receiver_count),
+                (Traffic::Votes(VoteKind::Prepare), prepare_receiver_count),
+                (Traffic::Proposals, proposal_receiver_count),
+            ] {
+                let targets = self.draw_replicas(self.replica_count - receiver_count);
+                let kind =
+                    DisruptionKind::Partition { sources: everyone.clone(), targets, traffic };
+                self.disruptions.push(Disruption { start, end, kind });
+            }
             start = end;
         }
     }

@@ -12,6 +12,7 @@ use wulan_types::{
     Micros, Record, ReplicaId, RequestId, Signable, Slot, View, Vote, VoteKind,
 };
 
+use super::choices::Choices;
 use super::disk::DiskContents;
 
 /// Statements are forgotten this many epochs, or batches, after the signer's newest.
@@ -49,6 +50,7 @@ pub(super) struct Invariants {
     pub chain: Vec<(Arc<Block>, Digest)>,
     pub executions: HashMap<RequestId, EntryPosition>,
     pub proposals: BTreeMap<(Epoch, Slot), FirstProposal>,
+    pub choices: Choices,
     /// By epoch.
     configurations: Vec<EpochConfiguration>,
     /// The decision slot of the chain's last epoch.
@@ -79,6 +81,7 @@ impl Invariants {
             chain: Vec::new(),
             executions: HashMap::new(),
             proposals: BTreeMap::new(),
+            choices: Choices::default(),
             configurations: vec![Learner::new(genesis).get_configuration().clone()],
             decision_slot: None,
         }
@@ -100,6 +103,7 @@ impl Invariants {
             return Ok(known.clone());
         }
         self.check_successor(block)?;
+        self.choices.check_header(header)?;
         for (index, entry) in (0..).zip(&block.entries).filter(|(_, entry)| entry.is_execution()) {
             let position = EntryPosition { height: header.height, index };
             let earlier = self.executions.insert(entry.id, position);
@@ -221,6 +225,11 @@ impl Invariants {
         {
             votes.pop_first();
         }
-        check_unique(votes, (vote.epoch, vote.slot, vote.view, vote.kind), vote.digest)
+        check_unique(votes, (vote.epoch, vote.slot, vote.view, vote.kind), vote.digest)?;
+        let configuration = self
+            .configurations
+            .get(vote.epoch as usize)
+            .ok_or_else(|| format!("voted in the undecided epoch {}", vote.epoch))?;
+        self.choices.add_vote(signer, vote, configuration.protocol, self.committee.get_size())
     }
 }

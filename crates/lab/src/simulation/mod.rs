@@ -1,6 +1,7 @@
 //! The deterministic simulator: the production replica and terminal on virtual time, network and
 //! disk. A [`Plan`] determines a run exactly. `docs/simulator.md` describes the model.
 
+mod choices;
 mod command;
 mod disk;
 mod disruptions;

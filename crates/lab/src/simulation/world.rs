@@ -92,6 +92,7 @@ impl<'a> World<'a> {
 
     /// Runs until the healed cluster has made progress, or until the first violation.
     pub fn run_events(&mut self) -> Verdict {
+        self.plan.twins.iter().for_each(|&twin| self.invariants.choices.mark_faulty(twin));
         (0..self.machines.len()).for_each(|machine| self.start_process(machine));
         self.queue.schedule_after(0, WorldEvent::CheckProgress);
         let mut events = Vec::new();
