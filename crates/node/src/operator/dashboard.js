@@ -110,20 +110,20 @@ function renderTiles(status, sample) {
 function renderMembers(status) {
   const longestRoundTrip = Math.max(1, ...status.members.map((member) => member.link.round_trip_us));
   const describeRole = (index) =>
-    (index === status.replica_id ? " this replica" : "") + (index === status.leader ? " leader" : "");
+    (index === status.replica_id ? " (self)" : "") + (index === status.leader ? " leads" : "");
   const describeEvidence = (member) => member.offence_count === 0 ? "none" : createElement("b", { class: "bad" },
-    `${member.offence_count} × equivocation${member.is_lane_closed ? ", lane closed" : ""}`);
+    `${member.offence_count} on record${member.is_lane_closed ? ", lane closed" : ""}`);
   renderTable("members", [
     ["#", "number", (_, index) => index],
-    ["Bank", "", (_, index) => [status.member_names[index], createElement("small", {}, describeRole(index))]],
+    ["Bank", "wrap", (_, index) => [status.member_names[index], createElement("small", {}, describeRole(index))]],
     ["Health", "", (_, index) =>
       createElement("span", { class: HEALTH_CLASSES[status.member_health[index]] }, status.member_health[index])],
-    ["Lag, blocks", "number", (member) => formatNumber(Math.max(status.certified_height - member.certified_height, 0))],
+    ["Blocks behind", "number wrap", (member) => formatNumber(Math.max(status.certified_height - member.certified_height, 0))],
     ["Round trip", "number", ({ link }) => link.is_connected
       ? [formatDuration(link.round_trip_us), createElement("meter", { value: link.round_trip_us, max: longestRoundTrip })]
       : "no link"],
     ["Loss", "number", ({ link }) => `${(link.loss_ppm / 1e4).toFixed(1)}%`],
-    ["Evidence", "", describeEvidence],
+    ["Evidence", "wrap", describeEvidence],
   ], status.members, "");
 }
 
@@ -184,4 +184,5 @@ async function refreshPage() {
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
+replaceContent("legend", ...Object.keys(PROTOCOL_COLOURS).map(createProtocolLabel));
 refreshPage();
