@@ -39,6 +39,10 @@ pub(crate) struct FirstRound {
 }
 
 impl Model<'_> {
+    pub fn use_lower_bounds(&self) -> Self {
+        Self { delays: &self.conditions.links.lower, ..*self }
+    }
+
     fn get_size(&self) -> usize {
         self.delays.get_size()
     }

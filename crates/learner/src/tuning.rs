@@ -12,10 +12,11 @@ use crate::statistics::compute_median;
 
 /// Epoch 0 assumes this round trip, so that its timeouts hold on any usual network.
 const INITIAL_ROUND_TRIP_US: Micros = 200 * MILLISECOND;
-const MAX_INTERVAL_US: Micros = 50 * MILLISECOND;
-/// Intervals grow above this CPU utilisation, and shrink below the next.
-const HIGH_CPU_PERMILLE: u32 = 850;
-const LOW_CPU_PERMILLE: u32 = 700;
+/// The interval of a saturated cluster of `REFERENCE_REPLICA_COUNT` members or more.
+const SATURATED_INTERVAL_US: Micros = 45 * MILLISECOND;
+const REFERENCE_REPLICA_COUNT: u64 = 31;
+/// The CPU utilisation from which the interval grows, quadratically.
+const LOW_CPU_PERMILLE: u64 = 500;
 /// Covers a commit after a jump to a 200 ms round trip, so that the pipeline does not drain.
 const MIN_OVERLAP_US: Micros = 600 * MILLISECOND;
 const MIN_VIEW_TIMEOUT_US: Micros = 200 * MILLISECOND;
@@ -49,11 +50,12 @@ impl Tuning {
     }
 
     pub fn update_from_conditions(&mut self, conditions: &Conditions) {
-        self.cpu_interval_us = match conditions.cpu_permille {
-            HIGH_CPU_PERMILLE.. => (self.get_interval() * 3 / 2).min(MAX_INTERVAL_US),
-            LOW_CPU_PERMILLE.. => self.cpu_interval_us,
-            _ => self.cpu_interval_us * 3 / 4,
-        };
+        let pressure = u64::from(conditions.cpu_permille).saturating_sub(LOW_CPU_PERMILLE);
+        let target = SATURATED_INTERVAL_US * pressure.pow(2) / (1_000 - LOW_CPU_PERMILLE).pow(2)
+            * self.replica_count.min(REFERENCE_REPLICA_COUNT)
+            / REFERENCE_REPLICA_COUNT;
+        // A longer interval lowers the utilisation, so a full step would oscillate.
+        self.cpu_interval_us = (2 * self.cpu_interval_us + target) / 3;
         self.round_trip_us = conditions.round_trip_us.into();
         self.sync_us = conditions.sync_us.into();
         self.delayed_lanes.clone_from(&conditions.fetched_lanes);

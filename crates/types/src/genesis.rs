@@ -41,7 +41,7 @@ const NAMED_POLICIES: [(&str, Policy); 4] = [
 
 impl Policy {
     /// The policy of a cluster whose genesis was created without naming one.
-    pub const DEFAULT: Self = Self::Forest;
+    pub const DEFAULT: Self = Self::Learned;
 }
 
 impl fmt::Display for Policy {

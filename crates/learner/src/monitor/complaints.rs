@@ -82,8 +82,10 @@ impl LeaderWatch {
         let leader = has_stable_leader.then_some(progress.leader);
         let quorum_round_trip = environment.get_quorum_round_trip();
         // A leader can inflate its own round trip, but not the quorum's.
-        let round_trip = (leader.map_or(Micros::MAX, |leader| environment.get_round_trip(leader)))
-            .clamp(quorum_round_trip, 3 * quorum_round_trip);
+        let get_round_trip = |leader| {
+            environment.get_round_trip(leader).clamp(quorum_round_trip, 3 * quorum_round_trip)
+        };
+        let round_trip = leader.map_or(quorum_round_trip, get_round_trip);
         let is_same_leader = leader == self.watched_leader;
         if is_same_leader && now < self.window_started_at + MIN_WINDOW_US.max(2 * round_trip) {
             return Vec::new();
@@ -92,20 +94,24 @@ impl LeaderWatch {
         let is_steady = round_trip.abs_diff(self.initial_round_trip_us)
             <= round_trip.min(self.initial_round_trip_us) / 4 + 2 * MILLISECOND;
         let slack = self.compute_slack(now, environment);
-        let bound = round_trip + configuration.block_interval_us + slack;
+        let compute_bound =
+            |leader| get_round_trip(leader) + configuration.block_interval_us + slack;
         let mut slow_leaders = match leader {
             _ if !is_same_leader || !is_steady => {
                 self.late_window_counts.fill(0);
                 Vec::new()
             }
             Some(leader) => {
+                let bound = compute_bound(leader);
                 let is_slow = self.check_lanes(bound, round_trip, &configuration.delayed_lanes);
                 Vec::from_iter(is_slow.then_some(leader))
             }
             // One proposal is the only evidence, so it must be later by a wider margin.
             None => (0..)
                 .zip(&self.turn_delays)
-                .filter_map(|(leader, &delay)| (delay > bound + slack).then_some(leader))
+                .filter_map(|(leader, &delay)| {
+                    (delay > compute_bound(leader) + slack).then_some(leader)
+                })
                 .collect(),
         };
         self.watched_leader = leader;

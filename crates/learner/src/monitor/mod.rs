@@ -24,7 +24,7 @@ pub struct EpochProgress<'a> {
     pub started_at: Micros,
     pub executed_slot: Slot,
     pub leader: ReplicaId,
-    /// Requests that wait for a batch.
+    /// Requests of all lanes that have not executed.
     pub backlog_request_count: usize,
 }
 

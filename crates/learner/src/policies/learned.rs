@@ -95,11 +95,11 @@ impl Scores {
     }
 }
 
-/// Returns the tail latency plus the time that the backlog will wait.
-fn compute_cost(report: &Report) -> u32 {
+/// Returns the tail latency, or the time that the backlog needs to drain if that is longer.
+fn compute_cost(report: &Report, requests_per_s: u32) -> u32 {
     let backlog_us =
-        u64::from(report.backlog_request_count) * SECOND / u64::from(report.offered_per_s.max(100));
-    (u64::from(report.tail_latency_us) + backlog_us).min(MAX_DELAY_US.into()) as u32
+        u64::from(report.backlog_request_count) * SECOND / u64::from(requests_per_s.max(1_000));
+    backlog_us.clamp(report.tail_latency_us.into(), MAX_DELAY_US.into()) as u32
 }
 
 impl LearnedPolicy {
@@ -186,7 +186,8 @@ impl LearnedPolicy {
                     let order = situation.ranking.create_leader_order(past.leader);
                     model.predict_latencies(past.arm, &model.predict_first_round(&order))
                 })[reporter] as i32;
-                let error_us = compute_cost(report) as i32 - predicted_us;
+                let error_us =
+                    compute_cost(report, model.conditions.requests_per_s) as i32 - predicted_us;
                 context.add_error(past.arm, (reporter, replica_count), error_us, predicted_us);
             }
         }
@@ -284,7 +285,7 @@ impl LearnedPolicy {
         if self.trials.get_trial().is_some() || !(is_new_leader || self.dwell.has_passed(epoch)) {
             return;
         }
-        let lower_model = Model { delays: &model.conditions.links.lower, ..*model };
+        let lower_model = model.use_lower_bounds();
         let round = lower_model.predict_first_round(&situation.ranking.create_leader_order(leader));
         let gain_us =
             i64::from(lower_model.predict_worst_latency(arm, &round)) - i64::from(nominee_us);

@@ -63,6 +63,7 @@ pub(super) fn compute_lane_excess(situation: &Situation, model: &Model, floor_us
         return 0;
     }
     let pacing_us = configuration.block_interval_us as u32 + model.conditions.sync_us;
+    let lower_model = model.use_lower_bounds();
     let compute_excess = |lane: usize| {
         let delay = compute_median(reports.iter().map(|(_, report)| report.lane_delay_us[lane]));
         if delay < pacing_us + floor_us
@@ -73,7 +74,7 @@ pub(super) fn compute_lane_excess(situation: &Situation, model: &Model, floor_us
         let proposed_at = model.predict_availability(configuration.tip_mode, lane, leader);
         compute_median(reports.iter().map(|&(reporter, report)| {
             let explained_delay = (proposed_at + model.delays.get_row(leader)[reporter])
-                .saturating_sub(model.predict_certification(lane, reporter));
+                .saturating_sub(lower_model.predict_certification(lane, reporter));
             report.lane_delay_us[lane].saturating_sub(explained_delay + pacing_us)
         }))
     };

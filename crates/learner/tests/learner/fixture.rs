@@ -1,0 +1,143 @@
+//! A cluster whose latency follows a count of message delays, independent of the learner's model.
+
+use std::sync::Arc;
+
+use wulan_learner::Learner;
+use wulan_types::testing::{HashScheme, TestCluster};
+use wulan_types::*;
+
+pub const REPLICA_COUNT: usize = 31;
+pub const LIARS: [usize; 10] = [1, 4, 7, 10, 13, 16, 19, 22, 25, 28];
+/// The layout of `scenarios/changing-day.toml`.
+const SITES: &[u8; REPLICA_COUNT] = b"abcabcabcabcabcabcabdabdaddaeee";
+const SITE_ROUND_TRIPS_MS: [[u32; 5]; 5] = [
+    [5, 20, 60, 120, 200],
+    [20, 5, 45, 110, 180],
+    [60, 45, 5, 80, 150],
+    [120, 110, 80, 5, 90],
+    [200, 180, 150, 90, 5],
+];
+
+pub fn get_site(member: usize) -> char {
+    SITES[member].into()
+}
+
+#[derive(Clone, Copy)]
+pub enum Network {
+    Uniform { round_trip_ms: u32 },
+    Sites,
+}
+
+impl Network {
+    pub fn get_round_trip(self, first: usize, second: usize) -> u32 {
+        let [first_site, second_site] = [first, second].map(|id| usize::from(SITES[id] - b'a'));
+        match self {
+            _ if first == second => 0,
+            Self::Uniform { round_trip_ms } => 1_000 * round_trip_ms,
+            Self::Sites => 1_000 * SITE_ROUND_TRIPS_MS[first_site][second_site],
+        }
+    }
+}
+
+pub fn create_cluster(policy: Policy, replica_count: usize) -> TestCluster {
+    let mut genesis = Genesis::clone(&TestCluster::new(replica_count).genesis);
+    genesis.parameters.policy = policy;
+    TestCluster::from_genesis(genesis, Arc::new(HashScheme))
+}
+
+pub struct Fixture {
+    pub cluster: TestCluster,
+    pub learner: Learner,
+    pub network: Network,
+    pub cpu_permille: u16,
+    /// Latency that no model of the links can know.
+    pub get_overhead_us: fn(&EpochConfiguration) -> u32,
+}
+
+impl Fixture {
+    pub fn new(policy: Policy, network: Network) -> Self {
+        let cluster = create_cluster(policy, REPLICA_COUNT);
+        let learner = Learner::new(&cluster.genesis);
+        Self { cluster, learner, network, cpu_permille: 300, get_overhead_us: |_| 0 }
+    }
+
+    pub fn get_configuration(&self) -> &EpochConfiguration {
+        self.learner.get_configuration()
+    }
+
+    pub fn get_leader(&self) -> ReplicaId {
+        self.get_configuration().leader_order[0]
+    }
+
+    fn create_report(&self, member: usize) -> Report {
+        let configuration = self.get_configuration();
+        let round_trip_us: Vec<_> =
+            (0..REPLICA_COUNT).map(|peer| self.network.get_round_trip(member, peer)).collect();
+        let delay_count = u32::from(configuration.tip_mode == TipMode::Certified)
+            + match configuration.protocol {
+                ProtocolKind::Zyzzyva => 4,
+                ProtocolKind::HotStuff2 => 9,
+                _ => 5,
+            };
+        let mut sorted_round_trips = round_trip_us.clone();
+        sorted_round_trips.sort_unstable();
+        let latency_us = delay_count * sorted_round_trips[REPLICA_COUNT / 2] / 2
+            + configuration.block_interval_us as u32
+            + (self.get_overhead_us)(configuration);
+        let noise_percent =
+            u32::from(hash_value("noise", &(configuration.epoch, member as u16)).0[0] % 9);
+        Report {
+            epoch: configuration.epoch,
+            round_trip_us,
+            loss_ppm: vec![0; REPLICA_COUNT],
+            vote_lag_us: vec![0; REPLICA_COUNT],
+            lane_delay_us: vec![0; REPLICA_COUNT],
+            lane_fetch_counts: vec![0; REPLICA_COUNT],
+            offered_per_s: 2_000,
+            cpu_permille: self.cpu_permille,
+            sync_us: 200,
+            median_latency_us: latency_us,
+            tail_latency_us: latency_us + latency_us / 100 * noise_percent,
+            latency_sample_count: 50,
+            ..Report::default()
+        }
+    }
+
+    /// Returns the input that ends the present epoch, after `alter_report` has seen each report.
+    pub fn create_input(&self, alter_report: impl Fn(usize, &mut Report)) -> DecisionInput {
+        let reports = (0..REPLICA_COUNT).map(|member| {
+            let mut report = self.create_report(member);
+            alter_report(member, &mut report);
+            self.cluster.create_keyring(member as ReplicaId).sign_value(report)
+        });
+        DecisionInput {
+            epoch: self.get_configuration().epoch,
+            reports: reports.collect(),
+            duration_us: SECOND / 2,
+            request_count: 30_000,
+            request_bytes: 30_000 * 1_024,
+            lane_batch_counts: vec![50; REPLICA_COUNT],
+            last_proposer: Some(self.get_leader()),
+            ..DecisionInput::default()
+        }
+    }
+
+    pub fn decide_with(&mut self, alter_input: impl FnOnce(&mut DecisionInput)) -> DecisionRecord {
+        let mut input = self.create_input(|_, _| {});
+        alter_input(&mut input);
+        DecisionRecord { decision: self.learner.decide(&input), input }
+    }
+
+    pub fn run_altered_epochs(
+        &mut self,
+        epoch_count: usize,
+        alter_report: impl Fn(usize, &mut Report),
+    ) -> Vec<EpochConfiguration> {
+        let run_epoch = |_| self.learner.decide(&self.create_input(&alter_report)).configuration;
+        (0..epoch_count).map(run_epoch).collect()
+    }
+
+    pub fn run_epochs(&mut self, epoch_count: usize) -> Vec<EpochConfiguration> {
+        self.run_altered_epochs(epoch_count, |_, _| {})
+    }
+}

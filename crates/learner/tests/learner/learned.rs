@@ -1,0 +1,156 @@
+use wulan_types::*;
+
+use crate::fixture::*;
+
+const NEAR: Network = Network::Uniform { round_trip_ms: 20 };
+
+fn count_switches(epochs: &[EpochConfiguration]) -> usize {
+    let get_action = |epoch: &EpochConfiguration| {
+        (epoch.protocol, epoch.tip_mode, epoch.fast_path_wait_us > 0, epoch.leader_order[0])
+    };
+    epochs.windows(2).filter(|pair| get_action(&pair[0]) != get_action(&pair[1])).count()
+}
+
+fn get_zyzzyva_overhead(configuration: &EpochConfiguration) -> u32 {
+    if configuration.protocol == ProtocolKind::Zyzzyva { 60_000 } else { 0 }
+}
+
+#[test]
+fn steady_cluster_that_meets_the_prediction_never_switches() {
+    let epochs = Fixture::new(Policy::Learned, NEAR).run_epochs(600);
+    assert_eq!((epochs[0].protocol, count_switches(&epochs)), (ProtocolKind::Zyzzyva, 0));
+}
+
+#[test]
+fn leader_moves_to_the_site_that_serves_the_worst_bank_best() {
+    let mut fixture = Fixture::new(Policy::Learned, Network::Sites);
+    assert_eq!(get_site(fixture.run_epochs(1)[0].leader_order[0].into()), 'c');
+    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.run_epochs(10);
+    fixture.network = Network::Sites;
+    let epochs = fixture.run_epochs(50);
+    assert_eq!((get_site(epochs[0].leader_order[0].into()), count_switches(&epochs)), ('c', 0));
+}
+
+#[test]
+fn rewards_correct_the_model_and_a_known_context_is_recognised_at_once() {
+    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.get_overhead_us = get_zyzzyva_overhead;
+    let epochs = fixture.run_epochs(30);
+    assert!(epochs[4..].iter().all(|epoch| epoch.protocol != ProtocolKind::Zyzzyva));
+
+    // On a long round trip the saved message delay outweighs the overhead.
+    fixture.network = Network::Uniform { round_trip_ms: 400 };
+    assert!(fixture.run_epochs(30).iter().all(|epoch| epoch.protocol == ProtocolKind::Zyzzyva));
+
+    fixture.network = NEAR;
+    let epochs = fixture.run_epochs(30);
+    assert_ne!(epochs[0].protocol, ProtocolKind::Zyzzyva);
+    assert_eq!(count_switches(&epochs), 0);
+}
+
+#[test]
+fn cpu_pressure_leads_to_a_protocol_with_fewer_messages() {
+    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.cpu_permille = 800;
+    fixture.get_overhead_us =
+        |configuration| if configuration.protocol == ProtocolKind::Sbft { 20_000 } else { 150_000 };
+    assert!(fixture.run_epochs(40)[10..].iter().all(|epoch| epoch.protocol == ProtocolKind::Sbft));
+}
+
+#[test]
+fn futile_trials_take_under_one_percent_of_epochs() {
+    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.get_overhead_us = |_| 100_000;
+    let epochs = fixture.run_epochs(1_500);
+    let trial_count = epochs.iter().filter(|epoch| epoch.protocol != ProtocolKind::Zyzzyva).count();
+    assert!((1..15).contains(&trial_count), "{trial_count} epochs were trials");
+}
+
+#[test]
+fn ten_liars_cannot_change_the_choice() {
+    let lies: [fn(usize, &mut Report); 6] = [
+        |_, report| (report.tail_latency_us, report.backlog_request_count) = (u32::MAX, u32::MAX),
+        |_, report| report.round_trip_us.fill(u32::MAX),
+        |_, report| report.round_trip_us.fill(0),
+        |_, report| LIARS.iter().for_each(|&liar| report.round_trip_us[liar] = 0),
+        // Ten disputes each are the most that do not expose a liar.
+        |_, report| {
+            [2, 5, 8, 11, 14, 17, 0, 3, 6, 9]
+                .iter()
+                .for_each(|&peer| report.round_trip_us[peer] *= 5)
+        },
+        |_, report| {
+            report.vote_lag_us.fill(u32::MAX);
+            report.lane_delay_us.fill(u32::MAX);
+            report.loss_ppm.fill(u32::MAX);
+            (report.cpu_permille, report.sync_us) = (u16::MAX, u32::MAX);
+        },
+    ];
+    for network in [NEAR, Network::Sites] {
+        for (index, lie) in lies.into_iter().enumerate() {
+            let mut fixture = Fixture::new(Policy::Learned, network);
+            let mut epochs = fixture.run_epochs(5).split_off(4);
+            epochs.extend(fixture.run_altered_epochs(40, |member, report| {
+                if LIARS.contains(&member) {
+                    lie(member, report);
+                }
+            }));
+            assert_eq!(count_switches(&epochs), 0, "lie {index}");
+        }
+    }
+}
+
+#[test]
+fn liars_cannot_hide_a_slow_protocol() {
+    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.get_overhead_us = get_zyzzyva_overhead;
+    for epoch in 0..30 {
+        let is_zyzzyva = fixture.get_configuration().protocol == ProtocolKind::Zyzzyva;
+        assert!(epoch < 5 || !is_zyzzyva);
+        fixture.run_altered_epochs(1, |member, report| {
+            if LIARS.contains(&member) {
+                report.tail_latency_us = if is_zyzzyva { 0 } else { u32::MAX };
+            }
+        });
+    }
+}
+
+#[test]
+fn dwell_time_bounds_switches_when_members_sabotage_only_the_fast_path() {
+    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.cpu_permille = 800;
+    fixture.get_overhead_us =
+        |configuration| if configuration.protocol == ProtocolKind::Sbft { 0 } else { 30_000 };
+    let mut epochs = Vec::new();
+    for _ in 0..1_000 {
+        let is_sabotaged = fixture.get_configuration().fast_path_wait_us > 0;
+        epochs.extend(fixture.run_altered_epochs(1, |_, report| {
+            if is_sabotaged && report.epoch > 10 {
+                report.vote_lag_us[4] = 500_000;
+                report.tail_latency_us += 100_000;
+            }
+        }));
+    }
+    assert!(count_switches(&epochs[..10]) > 0);
+    assert!(count_switches(&epochs[500..]) <= 10, "{} switches", count_switches(&epochs[500..]));
+}
+
+#[test]
+fn leader_that_delays_one_lane_is_replaced_but_a_faulty_lane_cannot_churn_leaders() {
+    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.run_epochs(3);
+    let epochs = fixture.run_altered_epochs(1_000, |_, report| report.lane_delay_us[9] = 25_000);
+    assert_ne!(epochs[1].leader_order[0], 0);
+    assert!(count_switches(&epochs[500..]) <= 4);
+}
+
+#[test]
+fn fewer_than_a_quorum_of_reports_change_nothing() {
+    let mut fixture = Fixture::new(Policy::Learned, Network::Sites);
+    let expected = EpochConfiguration { epoch: 1, ..fixture.get_configuration().clone() };
+    assert_eq!(
+        fixture.decide_with(|input| input.reports.truncate(20)).decision.configuration,
+        expected
+    );
+}

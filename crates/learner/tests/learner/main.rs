@@ -1,0 +1,10 @@
+//! The learner on synthetic reports. The lab's tests run it in whole simulated clusters.
+
+#![allow(clippy::unwrap_used)]
+
+mod audit;
+mod determinism;
+mod fixture;
+mod learned;
+mod monitor;
+mod shared_rules;

@@ -1,0 +1,169 @@
+use wulan_learner::{EpochProgress, Monitor, MonitorOutput};
+use wulan_types::*;
+
+use crate::fixture::*;
+
+const NOBODY: [ReplicaId; 0] = [];
+const STEP_US: Micros = 5 * MILLISECOND;
+
+/// One replica's monitor, fed a proposal every 5 ms.
+struct Watch {
+    monitor: Monitor,
+    configuration: EpochConfiguration,
+    started_at: Micros,
+    now: Micros,
+    round_trip_us: Micros,
+    cpu_permille: u16,
+    outputs: Vec<(Micros, MonitorOutput)>,
+}
+
+impl Watch {
+    fn new(protocol: ProtocolKind) -> Self {
+        let mut fixture =
+            Fixture::new(Policy::Fixed(protocol), Network::Uniform { round_trip_ms: 20 });
+        Self {
+            monitor: Monitor::new(30, REPLICA_COUNT),
+            configuration: fixture.run_epochs(1).remove(0),
+            started_at: 0,
+            now: 0,
+            round_trip_us: 20 * MILLISECOND,
+            cpu_permille: 300,
+            outputs: Vec::new(),
+        }
+    }
+
+    fn run_step(&mut self, leader: ReplicaId, get_lane_delay_ms: &dyn Fn(ReplicaId) -> Micros) {
+        self.now += STEP_US;
+        let link =
+            LinkMeasurement { is_connected: true, round_trip_us: self.round_trip_us, loss_ppm: 0 };
+        let (links, cpu_permille) = (vec![link; REPLICA_COUNT], self.cpu_permille);
+        self.monitor.set_environment(&Environment {
+            links,
+            cpu_permille,
+            ..Environment::default()
+        });
+        let epoch = self.configuration.epoch;
+        self.record_observation(Observation::Proposal { epoch, slot: 1, leader });
+        for lane in 0..REPLICA_COUNT as ReplicaId {
+            let delay_us = get_lane_delay_ms(lane) * MILLISECOND;
+            self.record_observation(Observation::LaneDelay { lane, delay_us });
+        }
+        let progress = EpochProgress {
+            configuration: &self.configuration,
+            started_at: self.started_at,
+            executed_slot: 0,
+            leader,
+            backlog_request_count: 0,
+        };
+        let outputs = self.monitor.poll(self.now, &progress);
+        self.outputs.extend(outputs.into_iter().map(|output| (self.now, output)));
+    }
+
+    fn record_observation(&mut self, observation: Observation) {
+        self.monitor.record_observation(self.now, observation);
+    }
+
+    fn run_for(&mut self, duration_ms: Micros, get_lane_delay_ms: impl Fn(ReplicaId) -> Micros) {
+        (0..duration_ms * MILLISECOND / STEP_US).for_each(|_| self.run_step(0, &get_lane_delay_ms));
+    }
+
+    fn start_epoch(&mut self) {
+        (self.configuration.epoch, self.started_at) = (self.configuration.epoch + 1, self.now);
+    }
+
+    fn list_accused(&self) -> Vec<ReplicaId> {
+        let accused = self.outputs.iter().filter_map(|(_, output)| match output {
+            MonitorOutput::Complaint { leader, .. } => Some(*leader),
+            MonitorOutput::Report(_) => None,
+        });
+        accused.collect()
+    }
+
+    fn list_reports(&self) -> Vec<(Micros, &Report)> {
+        let reports = self.outputs.iter().filter_map(|(time, output)| match output {
+            MonitorOutput::Report(report) => Some((*time, report)),
+            MonitorOutput::Complaint { .. } => None,
+        });
+        reports.collect()
+    }
+}
+
+#[test]
+fn slow_leader_draws_one_complaint_for_each_epoch() {
+    let mut watch = Watch::new(ProtocolKind::Pbft);
+    watch.run_for(1_000, |_| 15);
+    assert_eq!(watch.list_accused(), NOBODY);
+    watch.run_for(350, |_| 80);
+    assert_eq!(watch.list_accused(), [0]);
+    watch.run_for(1_000, |_| 80);
+    watch.start_epoch();
+    watch.run_for(350, |_| 80);
+    assert_eq!(watch.list_accused(), [0, 0]);
+}
+
+#[test]
+fn one_lane_must_be_later_than_a_fetch_explains() {
+    let mut watch = Watch::new(ProtocolKind::Pbft);
+    watch.run_for(2_000, |lane| if lane < 10 { 80 } else { 0 });
+    assert_eq!(watch.list_accused(), NOBODY);
+    watch.run_for(800, |lane| if lane == 4 { 200 } else { 0 });
+    assert_eq!(watch.list_accused(), [0]);
+}
+
+#[test]
+fn stall_jump_and_overload_draw_no_complaint() {
+    let mut watch = Watch::new(ProtocolKind::Prime);
+    watch.run_for(1_000, |_| 10);
+    watch.run_for(50, |_| 300);
+    watch.run_for(1_000, |_| 10);
+    // The estimate follows the jump with a lag.
+    for _ in 0..40 {
+        watch.run_for(25, |_| 100);
+        watch.round_trip_us += (200 * MILLISECOND - watch.round_trip_us) / 8;
+    }
+    (watch.round_trip_us, watch.cpu_permille) = (20 * MILLISECOND, 1_000);
+    watch.run_for(2_000, |_| 100);
+    assert_eq!(watch.list_accused(), NOBODY);
+}
+
+#[test]
+fn rotating_leader_is_blamed_only_for_its_own_turn() {
+    let mut watch = Watch::new(ProtocolKind::HotStuff2);
+    for leader in (0..30).cycle().take(300) {
+        watch.now += if leader == 7 { 100 * MILLISECOND } else { 0 };
+        // The next leader inherits what the slow one left out.
+        watch.run_step(leader, &|_| if matches!(leader, 7 | 8) { 100 } else { 10 });
+    }
+    assert_eq!(watch.list_accused(), [7]);
+}
+
+#[test]
+fn each_epoch_has_one_report_before_its_decision_or_else_at_its_end() {
+    let mut watch = Watch::new(ProtocolKind::Pbft);
+    for duration_ms in [500, 50, 500] {
+        watch.run_for(duration_ms, |_| 0);
+        watch.start_epoch();
+    }
+    let reports = watch.list_reports();
+    assert_eq!(Vec::from_iter(reports.iter().map(|(_, report)| report.epoch)), [1, 2, 3]);
+    assert!((250 * MILLISECOND..450 * MILLISECOND).contains(&reports[0].0));
+}
+
+#[test]
+fn report_holds_only_latencies_of_the_running_arm_and_marks_missing_votes() {
+    let mut watch = Watch::new(ProtocolKind::Pbft);
+    watch.run_for(500, |_| 0);
+    watch.start_epoch();
+    watch.configuration.protocol = ProtocolKind::Zyzzyva;
+    watch.run_for(5, |_| 0);
+    for (epoch, latency_us, request_count) in [(1, 900_000, 1), (2, 50_000, 1), (2, 800_000, 0)] {
+        watch.record_observation(Observation::BatchLatency { epoch, latency_us, request_count });
+    }
+    for voter in (0..31).filter(|&voter| voter != 9).cycle().take(300) {
+        watch.record_observation(Observation::VoteLag { voter, lag_us: voter.into() });
+    }
+    watch.run_for(500, |_| 0);
+    let report = watch.list_reports()[1].1;
+    assert_eq!((report.tail_latency_us, report.latency_sample_count), (50_000, 1));
+    assert_eq!(report.vote_lag_us[8..11], [8, u32::MAX, 10]);
+}

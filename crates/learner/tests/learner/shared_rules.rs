@@ -1,0 +1,117 @@
+//! The tuning and the leader rules that every policy shares.
+
+use std::collections::BTreeSet;
+
+use wulan_types::*;
+
+use crate::fixture::*;
+
+const NEAR: Network = Network::Uniform { round_trip_ms: 5 };
+const PBFT: Policy = Policy::Fixed(ProtocolKind::Pbft);
+
+#[test]
+fn rotation_visits_all_ordered_pairs_even_without_reports() {
+    let mut fixture = Fixture::new(Policy::Rotate, NEAR);
+    let mut pairs = BTreeSet::new();
+    for _ in 0..36 {
+        let previous = fixture.get_configuration().protocol;
+        let record = fixture.decide_with(|input| input.reports.clear());
+        pairs.insert((previous, record.decision.configuration.protocol));
+    }
+    assert_eq!(pairs.len(), 36);
+}
+
+#[test]
+fn forest_tries_every_protocol_and_settles_on_the_best() {
+    let mut fixture = Fixture::new(Policy::Forest, Network::Uniform { round_trip_ms: 50 });
+    let early: BTreeSet<_> = fixture.run_epochs(60).iter().map(|epoch| epoch.protocol).collect();
+    assert_eq!(early.len(), 6);
+    assert!(fixture.run_epochs(20).iter().all(|epoch| epoch.protocol == ProtocolKind::Zyzzyva));
+}
+
+#[test]
+fn leader_stays_until_it_fails_and_then_goes_to_the_back() {
+    let failures: [fn(&mut DecisionInput, &[ReplicaId]); 5] = [
+        |input, _| input.alarms.push(Alarm::SlowLeader(0)),
+        |input, _| (input.alarms, input.reports) = (vec![Alarm::Equivocation(0)], Vec::new()),
+        |input, order| input.last_proposer = Some(order[1]),
+        |input, _| input.barred_leaders.push(0),
+        |input, _| input.lane_batch_counts[0] = 0,
+    ];
+    for fail_leader in failures {
+        let mut fixture = Fixture::new(PBFT, Network::Sites);
+        assert!(fixture.run_epochs(5).iter().all(|epoch| epoch.leader_order[0] == 0));
+        let order = fixture.get_configuration().leader_order.clone();
+        let next = fixture.decide_with(|input| fail_leader(input, &order)).decision.configuration;
+        assert_eq!((next.leader_order[30], next.trusted_count), (0, 30));
+        let epochs = fixture.run_epochs(100);
+        assert!(epochs.iter().all(|epoch| epoch.leader_order[0] == next.leader_order[0]));
+        assert_eq!(fixture.get_configuration().trusted_count, 31);
+    }
+}
+
+#[test]
+fn failing_leaders_never_repeat_before_all_have_led() {
+    let mut fixture = Fixture::new(PBFT, NEAR);
+    let mut leaders = BTreeSet::new();
+    for _ in 0..REPLICA_COUNT {
+        let leader = fixture.get_leader();
+        assert!(leaders.insert(leader));
+        fixture.decide_with(|input| input.alarms.push(Alarm::SlowLeader(leader)));
+    }
+    assert_eq!(fixture.get_configuration().trusted_count, 21);
+}
+
+#[test]
+fn slow_voter_leaves_the_active_quorum_and_ends_the_fast_path_wait() {
+    let mut fixture = Fixture::new(Policy::Fixed(ProtocolKind::Sbft), NEAR);
+    assert!(fixture.run_epochs(2)[1].fast_path_wait_us > 0);
+    let next = &fixture.run_altered_epochs(1, |_, report| report.vote_lag_us[3] = 150_000)[0];
+    assert_eq!((next.leader_order[30], next.fast_path_wait_us), (3, 0));
+    assert!(fixture.run_epochs(1)[0].fast_path_wait_us > 0);
+}
+
+#[test]
+fn lane_is_delayed_only_on_the_word_of_a_correct_member() {
+    for (reporter_count, expected) in [(10, vec![]), (11, vec![7])] {
+        let epochs = Fixture::new(PBFT, NEAR).run_altered_epochs(1, |member, report| {
+            report.lane_fetch_counts[7] = if member < reporter_count { 50 } else { 0 };
+        });
+        assert_eq!(epochs[0].delayed_lanes, expected);
+    }
+}
+
+#[test]
+fn intervals_follow_the_round_trip_and_cpu_pressure() {
+    let get_interval = |fixture: &mut Fixture| fixture.run_epochs(30)[29].block_interval_us / 1_000;
+    let mut fixture = Fixture::new(PBFT, Network::Uniform { round_trip_ms: 200 });
+    assert!((10..=15).contains(&get_interval(&mut fixture)));
+    assert!(fixture.get_configuration().max_duration_us > SECOND);
+    fixture.network = NEAR;
+    assert!((3..=5).contains(&get_interval(&mut fixture)));
+    fixture.cpu_permille = 1_000;
+    assert!((20..=50).contains(&get_interval(&mut fixture)));
+    fixture.cpu_permille = 300;
+    assert!((3..=5).contains(&get_interval(&mut fixture)));
+}
+
+#[test]
+fn every_policy_obeys_the_protocol_rules() {
+    let mut barred = ProtocolKind::ALL.to_vec();
+    barred.retain(|&protocol| protocol != ProtocolKind::Prime);
+    for policy in [Policy::Learned, Policy::Forest, Policy::Rotate, PBFT, Policy::WaitingZyzzyva] {
+        let mut fixture = Fixture::new(policy, NEAR);
+        for (rules, expected) in [
+            (
+                ProtocolRules { pinned: Some(ProtocolKind::Sbft), barred: vec![] },
+                ProtocolKind::Sbft,
+            ),
+            (ProtocolRules { pinned: None, barred: barred.clone() }, ProtocolKind::Prime),
+        ] {
+            for _ in 0..8 {
+                let record = fixture.decide_with(|input| input.protocol_rules = rules.clone());
+                assert_eq!(record.decision.configuration.protocol, expected, "policy {policy}");
+            }
+        }
+    }
+}
