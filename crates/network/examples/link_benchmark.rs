@@ -217,6 +217,7 @@ fn read_counters(networks: &[Network]) -> [f64; 3] {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
+    tracing_subscriber::fmt::init();
     anyhow::ensure!(
         arguments.replicas > 1 && arguments.get_batch_bytes() > VOTE_BYTES,
         "expected 2 or more replicas and batches of more than {VOTE_BYTES} bytes"

@@ -2,12 +2,15 @@
 //! already authenticated packets.
 
 mod congestion;
+mod heavy_loss;
 mod payload;
 mod reassembly;
 mod received_packets;
 mod redundancy;
 mod send_queue;
 mod sent_packets;
+#[cfg(test)]
+mod tests;
 mod transmit;
 mod wire;
 
@@ -38,6 +41,10 @@ const OUTAGE_GAP: Micros = 150 * MILLISECOND;
 const FAILURE_TIMEOUT: Micros = 3 * SECOND;
 /// Charged to the receive rate limit for each delivery, to bound the rate of tiny messages.
 const DELIVERY_COST_BYTES: usize = 1_024;
+/// Decoding is charged too, at this many bytes of work for one received byte.
+const DECODING_COST_DIVISOR: usize = 2;
+/// Approximate IP, UDP and encryption bytes of a packet.
+const PACKET_OVERHEAD_BYTES: usize = 56;
 
 /// Why a link must be closed.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -78,10 +85,13 @@ pub struct Link {
     controller: RateController,
     pacer: TokenBucket,
     receive_limiter: TokenBucket,
+    received_at: Micros,
     acknowledged_at: Micros,
     ping_deadline: Micros,
     /// When the last packet with a message or a shard was sent.
     data_sent_at: Micros,
+    /// In how many packets the last small message was sent.
+    copy_count: usize,
     /// Priorities that dropped a message and have not drained since.
     has_overflowed: [bool; 3],
     sent_bytes: u64,
@@ -102,9 +112,11 @@ impl Link {
             controller: RateController::new(now, config.max_rate),
             pacer: TokenBucket::new(),
             receive_limiter: TokenBucket::new(),
+            received_at: now,
             acknowledged_at: now,
             ping_deadline: now,
             data_sent_at: 0,
+            copy_count: 1,
             has_overflowed: [false; 3],
             sent_bytes: 0,
             retransmission_count: 0,
@@ -150,7 +162,8 @@ impl Link {
         if self.receive_limiter.get_tokens() < 0.0 || !self.received.insert_packet(now, number) {
             return Ok(());
         }
-        self.receive_limiter.spend(frames.len());
+        self.received_at = now;
+        self.receive_limiter.spend(frames.len() + PACKET_OVERHEAD_BYTES);
         let mut needs_ack = false;
         while !frames.is_empty() {
             let frame = Frame::decode(&mut frames)?;
@@ -167,9 +180,9 @@ impl Link {
         Ok(())
     }
 
-    /// Returns the time since the peer last acknowledged a new packet.
+    /// Returns the time since the last new packet from the peer.
     pub fn get_silence_duration(&self, now: Micros) -> Micros {
-        now - self.acknowledged_at
+        now - self.received_at
     }
 
     /// Fails if the peer has stopped acknowledging, which also bounds the tracked packets.
@@ -200,7 +213,11 @@ impl Link {
                 self.reassemblers[priority as usize].insert_message(id, bytes)
             }
             Frame::Shard { priority, id, shard } => {
-                self.reassemblers[priority as usize].insert_shard(id, shard)
+                let reassembler = &mut self.reassemblers[priority as usize];
+                let message = reassembler.insert_shard(id, shard);
+                self.receive_limiter
+                    .spend(reassembler.take_decoding_work() / DECODING_COST_DIVISOR);
+                message
             }
         }
     }
@@ -208,7 +225,7 @@ impl Link {
     fn handle_ack(&mut self, now: Micros, ack: &Ack) -> Result<(), LinkError> {
         let sample = self.sent.handle_ack(now, ack, &mut self.outcomes)?;
         if sample.is_some() {
-            if self.get_silence_duration(now) > OUTAGE_GAP {
+            if now - self.acknowledged_at > OUTAGE_GAP {
                 self.controller.discard_signals(now);
             }
             self.acknowledged_at = now;

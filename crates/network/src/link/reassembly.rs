@@ -27,6 +27,8 @@ pub struct Reassembler {
     first_id: u32,
     /// Padded length of all partial messages. Parity shards at most double it.
     partial_bytes: usize,
+    /// Bytes multiplied by the decoder since [`Self::take_decoding_work`].
+    decoding_work: usize,
 }
 
 impl Reassembler {
@@ -55,9 +57,14 @@ impl Reassembler {
             return Ok(None);
         }
         self.partial_bytes -= message.data.len();
+        self.decoding_work += message.parity.len() * message.data.len();
         let bytes = message.take_bytes();
         self.mark_delivered(offset);
         Ok(Some(bytes))
+    }
+
+    pub fn take_decoding_work(&mut self) -> usize {
+        std::mem::take(&mut self.decoding_work)
     }
 
     /// Returns the offset of the slot of `id`, or `None` if `id` precedes the window.

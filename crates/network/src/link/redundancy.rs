@@ -4,10 +4,10 @@ use crate::erasure::{MAX_DATA_SHARDS, MAX_PARITY_SHARDS};
 use crate::{MILLISECOND, Micros, SECOND};
 
 /// Redundancy grows until a coded message's expected wait for retransmissions is below this.
-/// That is one message in 20,000 at a round trip of 200 ms, and one in 500 at 5 ms.
-const CODED_EXPECTED_WAIT_US: f64 = 10.0;
+/// That is one message in 10,000 at a round trip of 200 ms, and one in 250 at 5 ms.
+const CODED_EXPECTED_WAIT_US: f64 = 20.0;
 /// The same for small messages. It is higher because quorums hide a late vote.
-const SMALL_EXPECTED_WAIT_US: f64 = 200.0;
+const SMALL_EXPECTED_WAIT_US: f64 = 100.0;
 const MAX_COPY_COUNT: usize = 3;
 /// Longer runs of lost packets come from outages or full buffers, where parity does not help.
 const MAX_COUNTED_RUN: u32 = 3;

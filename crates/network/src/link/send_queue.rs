@@ -111,13 +111,18 @@ impl SendQueue {
     pub fn handle_lost(&mut self, shard: ShardId) -> usize {
         let Some(Some(message)) = self.get_slot(shard) else { return 0 };
         message.outstanding_count -= 1;
+        let is_small = message.payload.get_data_shard_count() == 1;
+        if is_small {
+            // Its copies all have index 0, and would otherwise accumulate.
+            message.lost_indexes.clear();
+        }
         message.lost_indexes.push(shard.index);
         if message.outstanding_count >= message.needed_count {
             return 0;
         }
         // A coded message has a spare lost shard, which covers the loss of the retransmission.
-        let count = if message.payload.get_data_shard_count() == 1 { 1 } else { 2 };
-        let kept_count = message.lost_indexes.len().saturating_sub(count);
+
+        let kept_count = message.lost_indexes.len().saturating_sub(2);
         let indexes = message.lost_indexes.split_off(kept_count);
         message.outstanding_count += indexes.len();
         self.retransmissions.extend(indexes.iter().map(|&index| ShardId { index, ..shard }));

@@ -4,7 +4,7 @@ use super::redundancy::{choose_copy_count, choose_parity_count};
 use super::send_queue::ShardId;
 use super::sent_packets::{PacketContents, SentPacket};
 use super::wire::Frame;
-use super::{Link, Payload};
+use super::{Link, PACKET_OVERHEAD_BYTES, Payload};
 use crate::{MILLISECOND, Micros, Priority};
 
 /// The pacer allows a burst of this many seconds at the rate limit, so a batch leaves at once.
@@ -15,13 +15,16 @@ const CONTROL_DEBT_BYTES: f64 = 96_000.0;
 const BULK_RESERVE: f64 = 0.5;
 /// A paced link waits for this many seconds of tokens, so that it sends several packets at once.
 const PACING_QUANTUM_SECONDS: f64 = 0.002;
-/// Approximate IP, UDP and encryption bytes of a packet.
-const PACKET_OVERHEAD_BYTES: usize = 56;
 /// A link sends only pings after this long without an ack.
 const STALL_TIMEOUT: Micros = 500 * MILLISECOND;
 const IDLE_PING_INTERVAL: Micros = 40 * MILLISECOND;
 /// The shortest time between data and the ping that reveals its loss.
 const MIN_PROBE_DELAY: Micros = 10 * MILLISECOND;
+
+/// While packets of small messages are repeated, they are this frequent at most. That pays for
+/// the copies with a negligible delay.
+const COPY_INTERVALS_PER_ROUND_TRIP: Micros = 40;
+const MAX_COPY_INTERVAL: Micros = 5 * MILLISECOND;
 
 /// The packet under construction, and where finished packets go.
 struct PacketWriter<'a, E> {
@@ -45,7 +48,7 @@ impl Link {
         self.pacer.refill(now, self.controller.get_rate(), self.get_burst_bytes());
         let contents = PacketContents::new();
         let mut writer = PacketWriter { now, frames: scratch, contents, has_shard: false, emit };
-        if self.get_silence_duration(now) < STALL_TIMEOUT {
+        if now - self.acknowledged_at < STALL_TIMEOUT {
             for priority in self.get_write_order() {
                 self.write_queue(priority, &mut writer);
             }
@@ -68,9 +71,15 @@ impl Link {
     pub fn get_deadline(&self, now: Micros, send_interval: Micros) -> Micros {
         let ack_deadline = self.received.get_ack_deadline().unwrap_or(Micros::MAX);
         let mut deadline = ack_deadline.min(self.ping_deadline);
-        if self.get_silence_duration(now) >= STALL_TIMEOUT {
+        if now - self.acknowledged_at >= STALL_TIMEOUT {
             return deadline;
         }
+        let copy_interval = if self.copy_count > 1 {
+            self.sent.get_round_trip() / COPY_INTERVALS_PER_ROUND_TRIP
+        } else {
+            0
+        };
+        let send_interval = send_interval.max(copy_interval.min(MAX_COPY_INTERVAL));
         for priority in Priority::ALL {
             if self.queues[priority as usize].has_sendable_shard() {
                 let rate = self.controller.get_rate();
@@ -111,8 +120,9 @@ impl Link {
     }
 
     /// Returns the loss to protect against. A link without headroom adds no redundancy.
-    fn get_protected_loss(&self) -> f64 {
-        let has_headroom = self.pacer.get_tokens() > BULK_RESERVE / 2.0 * self.get_burst_bytes();
+    fn get_protected_loss(&self, now: Micros) -> f64 {
+        let has_headroom = self.controller.has_headroom(now)
+            && self.pacer.get_tokens() > BULK_RESERVE / 2.0 * self.get_burst_bytes();
         if self.config.redundancy && has_headroom { self.loss.get_loss() } else { 0.0 }
     }
 
@@ -127,7 +137,8 @@ impl Link {
         let min_tokens = self.get_min_tokens(priority);
         let round_trip = self.sent.get_round_trip();
         while self.pacer.get_tokens() >= min_tokens {
-            let loss = if priority == Priority::Bulk { 0.0 } else { self.get_protected_loss() };
+            let loss =
+                if priority == Priority::Bulk { 0.0 } else { self.get_protected_loss(writer.now) };
             let get_parity_count = |payload: &Payload| {
                 choose_parity_count(payload.get_data_shard_count(), loss, round_trip)
             };
@@ -182,7 +193,8 @@ impl Link {
         }
         let is_urgent = contents.iter().any(|(priority, _)| *priority != Priority::Bulk);
         if !std::mem::take(&mut writer.has_shard) && is_urgent {
-            for _ in 1..choose_copy_count(self.get_protected_loss(), round_trip) {
+            self.copy_count = choose_copy_count(self.get_protected_loss(writer.now), round_trip);
+            for _ in 1..self.copy_count {
                 for (priority, shard) in &contents {
                     self.queues[*priority as usize].record_copy(*shard);
                 }

@@ -8,6 +8,8 @@ mod packet_protection;
 mod peer;
 mod session;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod worker;
 
 use std::sync::Arc;

@@ -6,7 +6,6 @@
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::{Buf, BufMut};
-use quinn_proto::crypto::Session;
 
 use crate::{NetworkOptions, Transport};
 
@@ -31,6 +30,19 @@ pub fn parse_sender(packet: &[u8]) -> Option<u16> {
     packet.strip_prefix(&[MARKER])?.try_get_u16_le().ok()
 }
 
+/// A source of secret keys that only the two ends of a connection share.
+pub trait KeyExporter {
+    fn export_key(&self, context: &[u8]) -> Option<[u8; 16]>;
+}
+
+impl KeyExporter for quinn_proto::Connection {
+    fn export_key(&self, context: &[u8]) -> Option<[u8; 16]> {
+        let mut key = [0; 16];
+        self.crypto_session().export_keying_material(&mut key, EXPORTER_LABEL, context).ok()?;
+        Some(key)
+    }
+}
+
 /// The keys of one direction of one connection.
 pub struct PacketKeys {
     sender: u16,
@@ -46,7 +58,7 @@ impl PacketKeys {
     /// Appends the protected packet to `output`, or nothing if `session` exports no key.
     pub fn seal_packet(
         &mut self,
-        session: &dyn Session,
+        session: &impl KeyExporter,
         number: u64,
         frames: &[u8],
         output: &mut Vec<u8>,
@@ -69,7 +81,7 @@ impl PacketKeys {
     /// Decrypts `packet` in place, and returns its number and frames if it is authentic.
     pub fn open_packet<'a>(
         &mut self,
-        session: &dyn Session,
+        session: &impl KeyExporter,
         packet: &'a mut [u8],
     ) -> Option<(u64, &'a [u8])> {
         let (header, body) = packet.split_at_mut_checked(HEADER_BYTES)?;
@@ -84,7 +96,7 @@ impl PacketKeys {
     /// only on success, so a forged packet cannot evict a key in use.
     fn apply_key<T>(
         &mut self,
-        session: &dyn Session,
+        session: &impl KeyExporter,
         number: u64,
         operation: impl FnOnce(&LessSafeKey, Nonce) -> Option<T>,
     ) -> Option<T> {
@@ -103,9 +115,7 @@ impl PacketKeys {
     }
 }
 
-fn derive_key(session: &dyn Session, sender: u16, generation: u64) -> Option<LessSafeKey> {
+fn derive_key(session: &impl KeyExporter, sender: u16, generation: u64) -> Option<LessSafeKey> {
     let context = [sender.to_le_bytes().as_slice(), &generation.to_le_bytes()].concat();
-    let mut key = [0; 16];
-    session.export_keying_material(&mut key, EXPORTER_LABEL, &context).ok()?;
-    UnboundKey::new(&AES_128_GCM, &key).ok().map(LessSafeKey::new)
+    UnboundKey::new(&AES_128_GCM, &session.export_key(&context)?).ok().map(LessSafeKey::new)
 }

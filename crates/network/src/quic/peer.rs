@@ -6,7 +6,6 @@
 //! short outage loses no message.
 
 use std::fmt::Display;
-use std::net::SocketAddr;
 use std::time::Instant;
 
 use quinn_proto::{ClientConfig, ConnectionEvent, ConnectionHandle};
@@ -55,6 +54,8 @@ pub struct RemotePeer {
     client_config: Option<ClientConfig>,
     next_dial_at: Micros,
     handshakes: Vec<Session>,
+    /// Limits the warnings to one until the next connection.
+    has_reported_failure: bool,
     connection: Option<Connection>,
     /// The counters and last measurements of closed links.
     history: LinkStatistics,
@@ -70,6 +71,7 @@ impl RemotePeer {
             client_config: client_config.transpose()?,
             next_dial_at: 0,
             handshakes: Vec::new(),
+            has_reported_failure: false,
             connection: None,
             history: LinkStatistics::default(),
         })
@@ -107,7 +109,7 @@ impl RemotePeer {
     /// Handles a packet with the link's own protection. A forged one is ignored.
     pub fn handle_protected_packet(&mut self, now: Micros, context: &Context, packet: &mut [u8]) {
         let Some(connection) = &mut self.connection else { return };
-        let session = connection.session.connection.crypto_session();
+        let session = &connection.session.connection;
         if let Some((number, frames)) = connection.receive_keys.open_packet(session, packet) {
             connection.handle_frames(now, context, self.index, number, frames);
         }
@@ -202,7 +204,7 @@ impl RemotePeer {
             return;
         }
         self.next_dial_at = turn.now + DIAL_INTERVAL;
-        let address: SocketAddr = self.identity.address;
+        let address = self.identity.address;
         match turn.router.endpoint.connect(turn.instant, config.clone(), address, tls::SERVER_NAME)
         {
             Ok(connection) => {
@@ -216,8 +218,10 @@ impl RemotePeer {
     fn advance_handshakes(&mut self, turn: &mut Turn) {
         self.handshakes.retain_mut(|session| {
             let result = session.process_events(turn.instant, turn.router);
-            if let Err(error) = &result {
-                tracing::debug!(peer = self.index, %error, "handshake failed");
+            if let Err(error) = &result
+                && !std::mem::replace(&mut self.has_reported_failure, true)
+            {
+                tracing::warn!(peer = self.index, %error, "handshake failed");
             }
             let is_alive = result.is_ok() && turn.now - session.started_at < HANDSHAKE_TIMEOUT;
             if !is_alive {
@@ -236,6 +240,7 @@ impl RemotePeer {
 
     fn replace_connection(&mut self, turn: &mut Turn, session: Session) {
         self.remove_connection(turn.router);
+        self.has_reported_failure = false;
         self.handshakes.drain(..).for_each(|session| turn.router.remove_session(&session));
         let config = &turn.context.config;
         let link_config = LinkConfig {
@@ -287,9 +292,9 @@ impl Connection {
                 session.write_packets(turn.instant, turn.quic_buffer, output);
             } else {
                 let length = frames.len() + packet_protection::OVERHEAD_BYTES;
-                let crypto = session.connection.crypto_session();
+
                 output.push_packet(destination, length, |burst| {
-                    send_keys.seal_packet(crypto, number, frames, burst);
+                    send_keys.seal_packet(&session.connection, number, frames, burst);
                 });
             }
         });

@@ -1,5 +1,6 @@
 //! UDP sockets with segmentation offload, one for each thread, all on one port.
 
+use std::cell::Cell;
 use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -10,11 +11,13 @@ use socket2::{Domain, Type};
 use crate::NetworkOptions;
 
 const RECEIVE_BUFFER_BYTES: usize = 1 << 16;
+const MIN_ADVISED_BUFFER_BYTES: usize = 2 << 20;
 const RECEIVE_BATCH_SIZE: usize = 16;
 
 pub struct Socket {
     socket: UdpSocket,
     state: UdpSocketState,
+    has_reported_error: Cell<bool>,
 }
 
 /// Buffers for one `recvmmsg` call. Each may hold several packets of one sender.
@@ -62,8 +65,11 @@ impl Socket {
             segment_size: Some(segment_bytes),
             src_ip: None,
         };
-        if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
-            tracing::debug!(%destination, segment_bytes, %error, "cannot send packets");
+        if let Err(error) = self.state.try_send((&self.socket).into(), &transmit)
+            && error.kind() != io::ErrorKind::WouldBlock
+            && !self.has_reported_error.replace(true)
+        {
+            tracing::warn!(%destination, segment_bytes, %error, "cannot send: check the route, and packet_bytes against its MTU");
         }
     }
 
@@ -97,8 +103,15 @@ pub fn bind_sockets(address: SocketAddr, options: &NetworkOptions) -> io::Result
         socket.bind(&address.into())?;
         #[cfg(target_os = "linux")]
         linux::configure_socket(&socket, options)?;
+        let buffer_bytes = socket.recv_buffer_size()?;
+        if buffer_bytes < MIN_ADVISED_BUFFER_BYTES.min(options.socket_buffer_bytes) {
+            tracing::warn!(
+                buffer_bytes,
+                "small UDP buffer: raise net.core.rmem_max for high rates"
+            );
+        }
         let state = UdpSocketState::new((&socket).into())?;
-        Ok(Socket { socket: socket.into(), state })
+        Ok(Socket { socket: socket.into(), state, has_reported_error: Cell::new(false) })
     };
     (0..options.thread_count).map(bind_socket).collect()
 }

@@ -144,6 +144,14 @@ impl Channel {
         // BBR ignores random loss. Where it is not allowed, the system's default remains.
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&socket).set_tcp_congestion(b"bbr");
+        // Under loss the send buffer must hold several round trips, more than the kernel's own
+        // tuning allows. Without CAP_NET_ADMIN this fails, and that tuning remains.
+        #[cfg(target_os = "linux")]
+        let _ = nix::sys::socket::setsockopt(
+            &socket,
+            nix::sys::socket::sockopt::SndBufForce,
+            &self.context.config.options.socket_buffer_bytes,
+        );
         let name = tls::SERVER_NAME.try_into().map_err(io::Error::other)?;
         let mut stream = connector.connect(name, socket).await?;
         stream.write_u8(self.priority as u8).await?;

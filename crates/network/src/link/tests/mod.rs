@@ -1,0 +1,4 @@
+mod delivery;
+mod invalid_frames;
+mod rate_control;
+mod simulation;
