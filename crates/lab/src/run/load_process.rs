@@ -20,7 +20,7 @@ pub(super) const RECORD_EXTENSION: &str = "requests";
 /// Half of a process's files are left for failover and retry connections.
 const MAX_TERMINALS_PER_PROCESS: usize = 10_000;
 /// Keeps a thread well below saturation, so that its queue adds no latency.
-const MAX_RATE_PER_THREAD: f64 = 8_000.0;
+const MAX_RATE_PER_THREAD: f64 = 5_000.0;
 
 /// What the timeline tells the load processes.
 #[derive(Debug, Clone, Copy, Default)]
