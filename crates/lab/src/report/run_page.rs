@@ -28,6 +28,7 @@ pub(super) fn render_run(summary: &Summary) -> String {
     let body = html! {
         p.note { (describe_setup(summary)) }
         (render_verdict(summary))
+        @for warning in &summary.warnings { p { strong { "Warning: " } (warning) } }
         h2 { "Latency from due time to verified receipt, in ms" }
         (render_chart(Scale::Logarithmic, latencies))
         p.note { "A triangle marks an infinite percentile: too many requests were refused or unanswered." }

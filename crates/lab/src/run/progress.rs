@@ -1,16 +1,19 @@
 //! The live view of a run: one line a second, and the reason for each switch.
 
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufReader, Seek, SeekFrom};
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use tokio::sync::watch;
-use wulan_node::history::read_history;
-use wulan_types::{Epoch, ProtocolKind, SECOND};
+use wulan_types::{DecisionRecord, Epoch, ReplicaId, SECOND};
 
 use super::load_process::{LoadProgress, LoadSchedule};
 use super::plan::Plan;
 use super::sleep_until;
 use super::timeline::Statuses;
+use crate::records::BlockRecord;
 use crate::scenario::{FaultTargets, Phase};
 use crate::summary::format_milliseconds;
 
@@ -31,18 +34,35 @@ fn describe_phase(phase: &Phase) -> String {
     text
 }
 
-/// Lists the epochs from `first_epoch` on that switched the protocol.
-fn list_switches(block_file: PathBuf, first_epoch: Epoch) -> Vec<(Epoch, String)> {
-    let blocks = read_history(block_file).map_while(Result::ok);
-    let switches = blocks.filter_map(|block| {
-        let decision = block.decision?.decision;
-        let (epoch, protocol) = (decision.configuration.epoch, decision.configuration.protocol);
-        let old_protocol = block.header.protocol;
-        (epoch >= first_epoch && protocol != old_protocol).then(|| {
-            (epoch, format!("epoch {epoch}: {old_protocol} -> {protocol}: {}", decision.reason))
-        })
-    });
-    switches.collect()
+/// Follows the replicas' block files for decisions that switch the protocol or answer an alarm.
+#[derive(Default)]
+struct SwitchReader {
+    offsets: BTreeMap<ReplicaId, u64>,
+    next_epoch: Epoch,
+}
+
+impl SwitchReader {
+    fn list_new_switches(&mut self, plan: &Plan, replica_id: ReplicaId) -> io::Result<Vec<String>> {
+        let offset = self.offsets.entry(replica_id).or_default();
+        let mut file = BufReader::new(File::open(plan.get_block_file(replica_id))?);
+        file.seek(SeekFrom::Start(*offset))?;
+        let mut switches = Vec::new();
+        while let Ok(frame) = Vec::<u8>::deserialize_reader(&mut file) {
+            *offset += (size_of::<u32>() + frame.len()) as u64;
+            let block = BlockRecord::try_from_slice(&frame)?;
+            let Some(DecisionRecord { input, decision }) = block.decision else { continue };
+            let (epoch, protocol) = (decision.configuration.epoch, decision.configuration.protocol);
+            let old_protocol = block.header.protocol;
+            if epoch >= self.next_epoch && (protocol != old_protocol || !input.alarms.is_empty()) {
+                self.next_epoch = epoch + 1;
+                switches.push(format!(
+                    "epoch {epoch}: {old_protocol} -> {protocol}: {}",
+                    decision.reason
+                ));
+            }
+        }
+        Ok(switches)
+    }
 }
 
 pub(super) async fn print_progress(
@@ -54,8 +74,7 @@ pub(super) async fn print_progress(
     let started_at =
         schedule.wait_for(|schedule| schedule.started_at.is_some()).await.ok()?.started_at?;
     let mut phase_index = None;
-    let mut protocol: Option<ProtocolKind> = None;
-    let mut next_epoch = 0;
+    let mut switch_reader = SwitchReader::default();
     for second in 0..plan.scenario.get_duration() / SECOND {
         let index = plan.scenario.find_phase(second * SECOND);
         if phase_index.replace(index) != Some(index) {
@@ -71,23 +90,16 @@ pub(super) async fn print_progress(
             format_milliseconds(latencies.get_percentile_ms(0.5)),
             format_milliseconds(latencies.get_percentile_ms(0.99))
         );
-        let replicas =
+        let mut replicas =
             statuses.values().filter_map(|status| Some(status.borrow().as_ref()?.replica.clone()));
-        // The lowest index among equals, because the highest ones have long files with entries.
-        if let Some(status) = replicas.rev().max_by_key(|status| status.epoch) {
+        // The first that answers, because the last ones have long block files with entries.
+        if let Some(status) = replicas.find(|status| status.is_ready) {
             line += &format!(
                 "  epoch {:>4}  {:<9}  leader {}",
                 status.epoch, status.protocol, status.leader
             );
-            if protocol.replace(status.protocol) != Some(status.protocol) {
-                let block_file = plan.get_block_file(status.replica_id);
-                let switches =
-                    tokio::task::spawn_blocking(move || list_switches(block_file, next_epoch));
-                for (epoch, description) in switches.await.ok()? {
-                    println!("       {description}");
-                    next_epoch = epoch + 1;
-                }
-            }
+            let switches = switch_reader.list_new_switches(&plan, status.replica_id);
+            switches.iter().flatten().for_each(|switch| println!("       {switch}"));
         }
         println!("{line}");
     }

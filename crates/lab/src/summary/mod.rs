@@ -10,6 +10,7 @@ use wulan_types::{Epoch, Micros, Policy, ProtocolKind, ReplicaId, SECOND, TipMod
 use crate::checker::{CLOCK_TOLERANCE_MS, ViolationKind, Witness, check_witnesses};
 use crate::host_summary::HostSummary;
 use crate::records::{FaultRecord, RunDescription};
+use crate::scenario::FaultTargets;
 use crate::statistics::LoadStatistics;
 
 pub use phase::PhaseSummary;
@@ -27,6 +28,8 @@ pub struct Summary {
     pub simulated: bool,
     pub hosts: usize,
     pub check: CheckSummary,
+    /// Departures from the scenario that are no fault of the cluster.
+    pub warnings: Vec<String>,
     pub phases: Vec<PhaseSummary>,
     pub faults: Vec<FaultRecord>,
     pub epochs: Vec<EpochSummary>,
@@ -124,6 +127,7 @@ impl Summary {
             simulated: run.is_simulated,
             hosts: run.host_count,
             check: summarize_check(&run, &witness),
+            warnings: list_missed_leader_faults(&run, &faults),
             phases: phase::summarize_phases(&run.scenario, &statistics, &usage, &epochs),
             faults,
             epochs,
@@ -152,6 +156,20 @@ fn summarize_check(run: &RunDescription, witness: &Witness) -> CheckSummary {
         header_prefix_bits: witness.get_header_bits(),
         order_stride_blocks: witness.get_order_stride(),
     }
+}
+
+/// Hosts identify the leader independently, and may disagree if it changes at that moment.
+fn list_missed_leader_faults(run: &RunDescription, records: &[FaultRecord]) -> Vec<String> {
+    let faults = run.scenario.list_faults().into_iter();
+    let faults = faults
+        .filter(|scheduled| !run.is_simulated && scheduled.fault.replicas == FaultTargets::Leader);
+    let warnings = faults.filter_map(|scheduled| {
+        let (kind, start_s) = (scheduled.fault.kind, convert_to_seconds(scheduled.start));
+        let hits = records.iter().filter(|record| (record.kind, record.start_s) == (kind, start_s));
+        let ids: Vec<_> = hits.map(|record| record.replica).collect();
+        (ids.len() != 1).then(|| format!("the leader's {kind} at {start_s} s hit replicas {ids:?}"))
+    });
+    warnings.collect()
 }
 
 fn list_epochs(run: &RunDescription, witness: &Witness) -> Vec<EpochSummary> {

@@ -125,6 +125,7 @@ impl fmt::Display for Summary {
             writeln!(output, "{}", format_table(&table))?;
         }
         self.phases.iter().try_for_each(|phase| self.write_diagnostics(output, phase))?;
+        self.warnings.iter().try_for_each(|warning| writeln!(output, "WARNING {warning}"))?;
         let check = &self.check;
         let (receipt_count, block_count) = (check.requests_checked, check.blocks_replayed);
         writeln!(output, "\nchecked {receipt_count} receipts against {block_count} blocks")?;
