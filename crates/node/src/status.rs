@@ -22,8 +22,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STATUS_BYTES: usize = 1024 * 1024;
 /// A live peer sends every 50 ms.
 const MAX_SILENCE: Micros = 2 * SECOND;
-/// A few seconds of blocks.
-const MAX_LAG_BLOCKS: Height = 300;
+/// Two seconds at the shortest block interval.
+const MAX_LAG_BLOCKS: Height = 1_000;
 /// Fails readiness even if the core thread is blocked and publishes nothing.
 const MAX_STALL: Micros = 5 * SECOND;
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group, test_kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -93,6 +93,10 @@ impl Testnet {
 
     pub fn send_signal(&self, bank: usize, signal: Signal) {
         kill_process(Pid::from_raw(self.description.process_ids[bank]).unwrap(), signal).unwrap();
+    }
+
+    pub fn is_replica_running(&self, bank: usize) -> bool {
+        test_kill_process(Pid::from_raw(self.description.process_ids[bank]).unwrap()).is_ok()
     }
 
     pub fn stop_cluster(mut self) {

@@ -6,4 +6,5 @@ mod deployment;
 mod harness;
 mod operator;
 mod payments;
+mod recovery;
 mod setup;

@@ -129,7 +129,7 @@ function renderMembers(status) {
 
 function renderDecisions(status, { switches, newest_decision: decision }) {
   const choiceColumns = [
-    ["Protocol", "", (row) => createProtocolLabel(row.protocol)],
+    ["Protocol", "", (row) => [createProtocolLabel(row.protocol), row.waits_for_fast_path ? " waiting" : ""]],
     ["Tips", "", (row) => row.tip_mode],
   ];
   renderTable("switches", [
