@@ -45,10 +45,13 @@ at a mean group of about 18.
 switch between tasks alone was 14%.
 
 **`wulan transfer`** took 57 to 63 ms against a local cluster, and `statement` 55 ms, which needs no consensus. I first
-suspected Nagle's algorithm. `perf` showed aws-lc gathering CPU jitter entropy before its first handshake. Its build
-variable for turning that off would have to be in `.cargo/config.toml`, which `cargo install --git` ignores, so
-terminals use the ring provider instead. Medians of 30 calls, three alternating rounds, development builds: 62.5, 63.4 and 57.2 ms before;
-15.9, 15.7 and 13.4 ms after.
+suspected Nagle's algorithm. `perf` showed aws-lc gathering CPU jitter entropy before its first handshake. Medians of 30
+calls in three alternating rounds, development builds:
+
+| Option | Before, ms | After, ms | Verdict |
+|---|---|---|---|
+| The ring provider for terminals | 62.5, 63.4, 57.2 | 15.9, 15.7, 13.4 | Reverted: it loses post-quantum key exchange for payment data |
+| `AWS_LC_SYS_NO_JITTER_ENTROPY` in `.cargo/config.toml` | 66.0, 63.8, 62.6 | 19.5, 18.6, 13.8 | Chosen. `cargo install --git` ignores that file, so the deployment page names the variable. |
 
 **`wulan audit`** read 3,379 blocks with 573,104 entries of 4 replicas in 0.63 s.
 
