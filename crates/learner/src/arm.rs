@@ -75,6 +75,11 @@ impl Arm {
         self.protocol != ProtocolKind::HotStuff2
     }
 
+    /// Returns whether one slow voter adds a wait to every block.
+    pub fn needs_all_votes(self) -> bool {
+        self.waits_for_fast_path || self.protocol == ProtocolKind::Sbft
+    }
+
     pub fn create_score(
         self,
         leader: ReplicaId,

@@ -19,6 +19,8 @@ pub(crate) struct Conditions {
     pub loss_ppm: u32,
     pub cpu_permille: u32,
     pub sync_us: u32,
+    /// The median of the reported median latencies.
+    pub latency_us: u32,
     /// From the log, not from reports.
     pub requests_per_s: u32,
     /// Whether each member has executed batches and reaches a quorum.
@@ -79,6 +81,7 @@ impl Conditions {
             }),
             cpu_permille: compute_field_median(table, |report| report.cpu_permille.into()),
             sync_us: compute_field_median(table, |report| report.sync_us),
+            latency_us: compute_field_median(table, |report| report.median_latency_us),
             requests_per_s: requests_per_s.try_into().unwrap_or(u32::MAX),
             is_live,
             fetched_lanes: (0..replica_count)

@@ -20,6 +20,7 @@ const FAILURE_DECAY_EPOCHS: Epoch = 8_192;
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct LeaderRecord {
     failure_count: u8,
+    failed_in: Option<Epoch>,
     barred_until: Epoch,
 }
 
@@ -49,7 +50,11 @@ impl Standings {
     }
 
     pub fn bar_leader(&mut self, leader: ReplicaId, epoch: Epoch) {
-        if let Some(record) = self.records.get_mut(usize::from(leader)) {
+        // Complaints on both sides of an epoch's end can raise two alarms for one failure.
+        if let Some(record) = self.records.get_mut(usize::from(leader))
+            && record.failed_in.is_none_or(|failed_in| failed_in + 1 < epoch)
+        {
+            record.failed_in = Some(epoch);
             record.barred_until = epoch.saturating_add(BAR_EPOCHS << record.failure_count);
             record.failure_count = (record.failure_count + 1).min(MAX_FAILURE_COUNT);
         }

@@ -29,6 +29,7 @@ pub(crate) struct Tuning {
     /// The interval that CPU pressure demands.
     cpu_interval_us: Micros,
     sync_us: Micros,
+    reported_latency_us: Micros,
     /// How long after a quorum of votes the last vote arrives.
     last_vote_lag_us: Micros,
     delayed_lanes: Vec<ReplicaId>,
@@ -43,6 +44,7 @@ impl Tuning {
             round_trip_us: INITIAL_ROUND_TRIP_US,
             cpu_interval_us: 0,
             sync_us: 0,
+            reported_latency_us: 0,
             last_vote_lag_us: 0,
             delayed_lanes: Vec::new(),
             has_measurements: false,
@@ -58,6 +60,7 @@ impl Tuning {
         self.cpu_interval_us = (2 * self.cpu_interval_us + target) / 3;
         self.round_trip_us = conditions.round_trip_us.into();
         self.sync_us = conditions.sync_us.into();
+        self.reported_latency_us = conditions.latency_us.into();
         self.delayed_lanes.clone_from(&conditions.fetched_lanes);
         self.has_measurements = true;
     }
@@ -99,6 +102,8 @@ impl Tuning {
     ) -> EpochConfiguration {
         let interval = self.get_interval();
         let latency = 3 * self.round_trip_us + 6 * self.sync_us + 2 * interval;
+        // Queues can add much to that. The bound keeps a slow leader from buying a long timeout.
+        let latency = self.reported_latency_us.clamp(latency, 2 * latency);
         // Reports lose one latency at each end of the epoch, and should still sample a third of it.
         let stretched_duration = if self.has_measurements { 3 * latency } else { 0 };
         let max_duration_us =

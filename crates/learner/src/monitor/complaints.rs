@@ -21,6 +21,8 @@ const FETCH_SLACK_US: Micros = 50 * MILLISECOND;
 const LATE_LANE_WINDOWS: u8 = 3;
 /// How long a complaint counts towards the back-off.
 const COMPLAINT_MEMORY_US: Micros = 30 * SECOND;
+/// The same with rotating leaders, where one disturbance draws complaints about many.
+const ROTATING_COMPLAINT_MEMORY_US: Micros = 2 * SECOND;
 
 pub(super) struct LeaderWatch {
     /// The leader whose delays the window holds.
@@ -93,7 +95,10 @@ impl LeaderWatch {
         // Estimates lag behind a jump, so a window in which they move proves nothing.
         let is_steady = round_trip.abs_diff(self.initial_round_trip_us)
             <= round_trip.min(self.initial_round_trip_us) / 4 + 2 * MILLISECOND;
-        let slack = self.compute_slack(now, environment);
+        let memory =
+            if has_stable_leader { COMPLAINT_MEMORY_US } else { ROTATING_COMPLAINT_MEMORY_US };
+        self.complaints.retain(|&(time, ..)| time + memory > now);
+        let slack = self.compute_slack(environment);
         let compute_bound =
             |leader| get_round_trip(leader) + configuration.block_interval_us + slack;
         let mut slow_leaders = match leader {
@@ -125,8 +130,7 @@ impl LeaderWatch {
 
     /// Grows with disk and CPU pressure. It doubles for each leader beyond f that was recently
     /// slow, because one of those is correct and so the bound is too tight.
-    fn compute_slack(&mut self, now: Micros, environment: &Environment) -> Micros {
-        self.complaints.retain(|&(time, ..)| time + COMPLAINT_MEMORY_US > now);
+    fn compute_slack(&self, environment: &Environment) -> Micros {
         let fault_bound = get_fault_bound(self.lane_delays.len());
         let doubling_count = self.complaints.len().saturating_sub(fault_bound).min(6);
         let cpu_slack = Micros::from(environment.cpu_permille.saturating_sub(600)) * 250;

@@ -44,8 +44,8 @@ pub struct Monitor {
     leader_watch: LeaderWatch,
     /// The newest epoch seen, with its arm and its configured leader.
     current: Option<(Epoch, Arm, ReplicaId)>,
-    /// Latencies of earlier epochs belong to another arm or leader.
-    first_sampled_epoch: Epoch,
+    /// Batches sealed before this local time waited under another arm or leader.
+    action_started_at: Micros,
     reported_epoch: Option<Epoch>,
     /// The median latency in the newest report.
     latency_us: Micros,
@@ -61,7 +61,7 @@ impl Monitor {
             window: Window::new(replica_count, 0),
             leader_watch: LeaderWatch::new(replica_count),
             current: None,
-            first_sampled_epoch: 0,
+            action_started_at: 0,
             reported_epoch: None,
             latency_us: 0,
         }
@@ -76,7 +76,11 @@ impl Monitor {
     /// Records one event in constant time.
     pub fn record_observation(&mut self, now: Micros, observation: Observation) {
         match observation {
-            Observation::BatchLatency { epoch, .. } if epoch < self.first_sampled_epoch => return,
+            Observation::BatchLatency { latency_us, .. }
+                if now.saturating_sub(latency_us) < self.action_started_at =>
+            {
+                return;
+            }
             Observation::Proposal { leader, .. } => self.leader_watch.record_proposal(now, leader),
             Observation::LaneDelay { lane, delay_us } => {
                 self.leader_watch.record_lane_delay(lane, delay_us);
@@ -116,7 +120,7 @@ impl Monitor {
             .filter(|&previous_epoch| self.reported_epoch != Some(previous_epoch))
             .map(|previous_epoch| self.create_report(now, previous_epoch, progress));
         if previous != Some((epoch.wrapping_sub(1), arm, leader)) {
-            self.first_sampled_epoch = epoch;
+            self.action_started_at = progress.started_at;
             self.window = Window::new(self.replica_count, now);
         }
         report
@@ -145,7 +149,9 @@ impl Monitor {
             ..window.summarize(now, &self.environment)
         };
         self.reported_epoch = Some(epoch);
-        self.latency_us = report.median_latency_us.into();
+        if report.latency_sample_count > 0 {
+            self.latency_us = report.median_latency_us.into();
+        }
         MonitorOutput::Report(report)
     }
 }

@@ -2,6 +2,7 @@
 //! contextual bandit corrects the model from the rewards.
 
 mod dwell;
+mod scores;
 mod trials;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -10,19 +11,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{Epoch, ReplicaId, Report, SECOND};
 
 use super::nomination::{compute_lane_excess, nominate_leader};
-use super::rewards::{CPU_PRESSURE_PERMILLE, Context, Features, RewardMemory};
+use super::rewards::{CPU_PRESSURE_PERMILLE, Features, Reward, RewardMemory};
 use super::{Choice, Situation};
 use crate::arm::Arm;
 use crate::explain::format_duration;
 use crate::model::{Model, Times};
 use crate::reports::{MAX_DELAY_US, MAX_REPORT_AGE};
 use dwell::Dwell;
-use trials::{TrialBudget, estimate_best_case};
+use scores::Scores;
+use trials::Trials;
 
-/// The least gain for a switch. Each missing report adds one more percent.
-const MARGIN_PERCENT: i64 = 5;
-/// Gains below this are noise, whatever their share.
-const MIN_GAIN_US: i64 = 1_000;
+/// A gain of this many margins is a degradation of the incumbent.
+const DEGRADATION_MARGINS: i64 = 4;
 /// A leader that adds this share of the predicted latency is slow.
 const SLOW_LEADER_PERCENT: u32 = 10;
 const MIN_SLOW_LEADER_EXCESS_US: u32 = 5_000;
@@ -43,56 +43,11 @@ pub(crate) struct LearnedPolicy {
     memory: RewardMemory,
     past_epochs: VecDeque<PastEpoch>,
     dwell: Dwell,
-    trials: TrialBudget,
+    trials: Trials,
     /// Consecutive epochs in which the leader was slow.
     slow_epoch_count: u8,
     /// Spaces the replacements of slow leaders, since a faulty lane can make any leader look slow.
     slow_leader_dwell: Dwell,
-}
-
-#[derive(Clone, Copy)]
-struct Candidate {
-    arm: Arm,
-    predicted_us: i64,
-    score_us: i64,
-    /// Whether rewards support the score.
-    is_observed: bool,
-}
-
-/// Every allowed arm's score under one leader.
-struct Scores {
-    candidates: Vec<Candidate>,
-    incumbent: Candidate,
-    /// The gain that a switch needs.
-    margin_us: i64,
-}
-
-impl Scores {
-    fn new(situation: &Situation, model: &Model, context: &Context, incumbent_arm: Arm) -> Self {
-        let order = situation.ranking.create_leader_order(situation.leader);
-        let round = model.predict_first_round(&order);
-        let incumbent_error = context.get_error(incumbent_arm).unwrap_or(0);
-        let create_candidate = |arm: Arm| {
-            let predicted_us = i64::from(model.predict_worst_latency(arm, &round));
-            let difference = context.compare_errors(arm, incumbent_arm);
-            let score_us = (predicted_us + incumbent_error + difference.unwrap_or(0)).max(1);
-            Candidate { arm, predicted_us, score_us, is_observed: difference.is_some() }
-        };
-        let incumbent = create_candidate(incumbent_arm);
-        let missing_count = (order.len() - model.conditions.report_count) as i64;
-        let margin_percent = MARGIN_PERCENT + missing_count * 31 / order.len() as i64;
-        let arms = Arm::list_allowed(&situation.input.protocol_rules);
-        Self {
-            candidates: arms.into_iter().map(create_candidate).collect(),
-            incumbent,
-            margin_us: (incumbent.score_us * margin_percent / 100).max(MIN_GAIN_US),
-        }
-    }
-
-    fn find_best(&self) -> Candidate {
-        let best = self.candidates.iter().min_by_key(|candidate| candidate.score_us);
-        best.copied().unwrap_or(self.incumbent)
-    }
 }
 
 /// Returns the tail latency, or the time that the backlog needs to drain if that is longer.
@@ -125,15 +80,13 @@ impl LearnedPolicy {
         self.trials.add_credit(context_id == epoch);
         let arm = situation.get_current_arm().apply_rules(&situation.input.protocol_rules);
         let scores = Scores::new(situation, model, context, arm);
-        let mut choice = self.choose_arm(situation, model, &scores, is_steady);
-        choice.scores = (scores.candidates.iter())
-            .map(|candidate| {
-                let (predicted_us, score_us) = (candidate.predicted_us, candidate.score_us);
-                candidate.arm.create_score(situation.leader, predicted_us as u64, score_us as u64)
-            })
-            .collect();
+        let mut choice = self
+            .trials
+            .continue_trial(situation, &scores, is_steady)
+            .unwrap_or_else(|| self.choose_arm(situation, model, &scores, is_steady));
+        choice.scores = scores.export_scores(situation.leader);
         self.choose_leader(situation, model, &scores, slow_leader_excess, &mut choice);
-        if (choice.arm, choice.leader) != (arm, situation.leader) {
+        if (choice.arm, choice.leader) != (arm, situation.leader) && !self.trials.is_running() {
             self.dwell.record_switch(epoch, (arm, situation.leader), (choice.arm, choice.leader));
         }
         self.past_epochs.retain(|past| past.epoch + MAX_REPORT_AGE > epoch);
@@ -185,10 +138,10 @@ impl LearnedPolicy {
                 let predicted_us = predictions.entry(past.epoch).or_insert_with(|| {
                     let order = situation.ranking.create_leader_order(past.leader);
                     model.predict_latencies(past.arm, &model.predict_first_round(&order))
-                })[reporter] as i32;
-                let error_us =
-                    compute_cost(report, model.conditions.requests_per_s) as i32 - predicted_us;
-                context.add_error(past.arm, (reporter, replica_count), error_us, predicted_us);
+                })[reporter];
+                let observed_us = compute_cost(report, model.conditions.requests_per_s);
+                let reward = Reward { reporter, observed_us, predicted_us };
+                context.add_reward(past.arm, reward, replica_count);
             }
         }
     }
@@ -202,60 +155,22 @@ impl LearnedPolicy {
     ) -> Choice {
         let (epoch, incumbent, best) =
             (situation.input.epoch, scores.incumbent, scores.find_best());
-        let format_score = |candidate: Candidate| {
-            format!("{} at {}", candidate.arm, format_duration(candidate.score_us as u64))
-        };
-        if let Some(trial) = self.trials.get_trial() {
-            if !incumbent.is_observed && is_steady && epoch <= trial.epoch {
-                return situation.create_choice(incumbent.arm, "the trial awaits its reports");
-            }
-            let baseline =
-                scores.candidates.iter().find(|candidate| candidate.arm == trial.baseline);
-            let is_kept = baseline.is_none_or(|baseline| {
-                baseline.is_observed && incumbent.score_us + scores.margin_us < baseline.score_us
-            });
-            self.trials.finish_trial(is_kept);
-            return match baseline.filter(|_| !is_kept) {
-                Some(&baseline) => {
-                    let (trial, other) = (format_score(incumbent), format_score(baseline));
-                    let reason = format!("the trial of {trial} did not beat {other}");
-                    situation.create_choice(baseline.arm, reason)
-                }
-                None => {
-                    let reason = format!("the trial of {} succeeded", format_score(incumbent));
-                    situation.create_choice(incumbent.arm, reason)
-                }
-            };
-        }
         let gain_us = incumbent.score_us - best.score_us;
         if gain_us > scores.margin_us {
-            let comparison = format!("{} beats {}", format_score(best), format_score(incumbent));
-            let is_degraded = gain_us > 4 * scores.margin_us;
+            let is_degraded = gain_us > DEGRADATION_MARGINS * scores.margin_us;
             if self.dwell.allows_switch(epoch, best.arm, is_degraded) {
-                return situation.create_choice(best.arm, comparison);
+                return situation.create_choice(best.arm, format!("{best} beats {incumbent}"));
             }
-            let reason = format!("{comparison}, but the dwell time has not passed");
+            let reason = format!("{best} beats {incumbent}, but the dwell time has not passed");
             return situation.create_choice(incumbent.arm, reason);
         }
-        if is_steady
-            && !situation.has_failures
-            && self.dwell.has_passed(epoch)
-            && let Some((best_case_us, arm)) = (scores.candidates.iter())
-                .filter(|candidate| incumbent.is_observed && !candidate.is_observed)
-                .map(|candidate| (estimate_best_case(model, &incumbent, candidate), candidate.arm))
-                .min_by_key(|&(best_case_us, _)| best_case_us)
-            && best_case_us + 3 * scores.margin_us < incumbent.score_us
-            && self.trials.start_trial(epoch + 1, incumbent.arm)
-        {
-            let reason = format!(
-                "trial of {arm}: {} exceeds its prediction of {}",
-                format_score(incumbent),
-                format_duration(incumbent.predicted_us as u64)
-            );
-            return situation.create_choice(arm, reason);
-        }
-        let reason = format!("no arm beats {} by the margin", format_score(incumbent));
-        situation.create_choice(incumbent.arm, reason)
+        let may_try = is_steady && !situation.has_failures && self.dwell.has_passed(epoch);
+        may_try.then(|| self.trials.start_trial(situation, model, scores)).flatten().unwrap_or_else(
+            || {
+                situation
+                    .create_choice(incumbent.arm, format!("no arm beats {incumbent} by the margin"))
+            },
+        )
     }
 
     /// Compares a nominee on the links' upper bounds with the incumbent on their lower bounds, so
@@ -282,7 +197,7 @@ impl LearnedPolicy {
             self.slow_epoch_count = 0;
             return self.slow_leader_dwell.extend_time(epoch);
         }
-        if self.trials.get_trial().is_some() || !(is_new_leader || self.dwell.has_passed(epoch)) {
+        if self.trials.is_running() || !(is_new_leader || self.dwell.has_passed(epoch)) {
             return;
         }
         let lower_model = model.use_lower_bounds();

@@ -1,12 +1,12 @@
 //! The `learned` policy's view of leaders: who would be better, and whether the incumbent is slow.
 
-use wulan_types::{ReplicaId, get_quorum};
+use wulan_types::{ReplicaId, get_fault_bound, get_quorum};
 
 use super::Situation;
 use crate::arm::Arm;
 use crate::model::Model;
 use crate::standings::Standing;
-use crate::statistics::{compute_median, select_rank};
+use crate::statistics::select_rank;
 
 /// How many of the most central members the model evaluates in each decision.
 const NOMINEE_COUNT: usize = 3;
@@ -48,8 +48,8 @@ pub(super) fn nominate_leader(
         .min()
 }
 
-/// Returns how much longer than the links explain the worst-served lane waits for a proposal, by
-/// the median over reporters. A value below `floor_us` may be returned as zero.
+/// Returns how much longer than the links explain the worst-served lane waits for a proposal, as
+/// all but f reporters confirm. A value below `floor_us` may be returned as zero.
 pub(super) fn compute_lane_excess(situation: &Situation, model: &Model, floor_us: u32) -> u32 {
     let configuration = situation.configuration;
     let leader = usize::from(configuration.leader_order[0]);
@@ -64,19 +64,23 @@ pub(super) fn compute_lane_excess(situation: &Situation, model: &Model, floor_us
     }
     let pacing_us = configuration.block_interval_us as u32 + model.conditions.sync_us;
     let lower_model = model.use_lower_bounds();
+    let rank = get_fault_bound(replica_count) + 1;
     let compute_excess = |lane: usize| {
-        let delay = compute_median(reports.iter().map(|(_, report)| report.lane_delay_us[lane]));
-        if delay < pacing_us + floor_us
-            || configuration.delayed_lanes.contains(&(lane as ReplicaId))
-        {
+        let mut delays: Vec<_> =
+            reports.iter().map(|(_, report)| report.lane_delay_us[lane]).collect();
+        if select_rank(&mut delays.clone(), rank) < pacing_us + floor_us {
             return 0;
         }
         let proposed_at = model.predict_availability(configuration.tip_mode, lane, leader);
-        compute_median(reports.iter().map(|&(reporter, report)| {
+        for (delay, &(reporter, _)) in delays.iter_mut().zip(&reports) {
             let explained_delay = (proposed_at + model.delays.get_row(leader)[reporter])
                 .saturating_sub(lower_model.predict_certification(lane, reporter));
-            report.lane_delay_us[lane].saturating_sub(explained_delay + pacing_us)
-        }))
+            *delay = delay.saturating_sub(explained_delay + pacing_us);
+        }
+        select_rank(&mut delays, rank)
     };
-    (0..replica_count).map(compute_excess).max().unwrap_or(0)
+    let is_judged = |&lane: &usize| {
+        lane != leader && !configuration.delayed_lanes.contains(&(lane as ReplicaId))
+    };
+    (0..replica_count).filter(is_judged).map(compute_excess).max().unwrap_or(0)
 }

@@ -7,13 +7,16 @@ use wulan_types::{Epoch, get_quorum};
 
 use crate::arm::Arm;
 use crate::conditions::Conditions;
+use crate::reports::MAX_DELAY_US;
 use crate::statistics::compute_median;
 
 const MAX_CONTEXTS: usize = 24;
-/// A reporter's error is the mean of its first samples, then a moving average of about this many.
-const AVERAGED_SAMPLE_COUNT: u8 = 4;
+/// The first samples after a switch measure the arm. Later ones measure what all arms share.
+const SETTLING_SAMPLE_COUNT: u8 = 3;
+/// Later samples enter a moving average with this inverse weight.
+const AVERAGING_DIVISOR: i32 = 4;
 /// An arm is forgotten after this many decisions in its context without a sample.
-const MEMORY_EPOCHS: u64 = 2_048;
+const MEMORY_EPOCHS: u64 = 512;
 /// From this CPU utilisation on, queueing matters.
 pub(super) const CPU_PRESSURE_PERMILLE: u32 = 650;
 
@@ -58,15 +61,25 @@ impl Features {
 }
 
 /// One reporter's observed minus predicted latency.
-#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct ReporterError {
-    mean_us: i32,
+    measured_us: i32,
+    /// How much the running arms' errors have changed since. Without it, a busy period would
+    /// discredit whichever arm happened to run.
+    drift_us: i32,
+    /// Samples since the arm last started, up to [`SETTLING_SAMPLE_COUNT`].
     sample_count: u8,
+}
+
+impl ReporterError {
+    fn get_estimate(self) -> i64 {
+        i64::from(self.measured_us) + i64::from(self.drift_us)
+    }
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 struct ArmErrors {
-    by_reporter: Vec<ReporterError>,
+    by_reporter: Vec<Option<ReporterError>>,
     /// The context's `visit_count` at the newest sample.
     sampled_at: u64,
 }
@@ -81,51 +94,97 @@ pub(super) struct Context {
 }
 
 /// Returns the median if a quorum of members has a value.
-fn compute_quorum_median(values: Vec<i64>, replica_count: usize) -> Option<i64> {
-    (values.len() >= get_quorum(replica_count)).then(|| compute_median(values))
+fn compute_quorum_median(values: impl ExactSizeIterator<Item = Option<i64>>) -> Option<i64> {
+    let quorum = get_quorum(values.len());
+    let values: Vec<_> = values.flatten().collect();
+    (values.len() >= quorum).then(|| compute_median(values))
+}
+
+fn clip_error(error_us: i64) -> i32 {
+    error_us.clamp(-i64::from(MAX_DELAY_US), MAX_DELAY_US.into()) as i32
+}
+
+/// One reporter's cost in one epoch.
+pub(super) struct Reward {
+    pub reporter: usize,
+    pub observed_us: u32,
+    pub predicted_us: u32,
 }
 
 impl Context {
-    /// Adds one sample. `limit_us` bounds how far it counts as differing from the earlier ones.
-    pub fn add_error(
-        &mut self,
-        arm: Arm,
-        (reporter, replica_count): (usize, usize),
-        error_us: i32,
-        limit_us: i32,
-    ) {
-        let errors = self.arms.entry(arm).or_insert_with(|| ArmErrors {
-            by_reporter: vec![ReporterError::default(); replica_count],
-            sampled_at: 0,
-        });
+    pub fn add_reward(&mut self, arm: Arm, reward: Reward, replica_count: usize) {
+        let error_us = clip_error(i64::from(reward.observed_us) - i64::from(reward.predicted_us));
+        let errors = (self.arms.entry(arm))
+            .or_insert_with(|| ArmErrors { by_reporter: vec![None; replica_count], sampled_at: 0 });
         errors.sampled_at = self.visit_count;
-        let error = &mut errors.by_reporter[reporter];
-        error.sample_count = (error.sample_count + 1).min(AVERAGED_SAMPLE_COUNT);
-        let difference = error_us - error.mean_us;
-        error.mean_us += match error.sample_count {
-            1 => difference,
-            // One stall of the machine should not discredit an arm, so only increases are limited.
-            sample_count => difference.min(limit_us) / i32::from(sample_count),
+        let previous = errors.by_reporter[reward.reporter];
+        let sample_count = previous.map_or(0, |error| error.sample_count);
+        let estimate_us = previous.map_or(error_us, |error| clip_error(error.get_estimate()));
+        // Stalls only add latency, so a lower sample is believed more readily than a higher one.
+        let change_us = (error_us - estimate_us).min(reward.predicted_us as i32);
+        let (step_us, drift_us) = match sample_count {
+            SETTLING_SAMPLE_COUNT.. => {
+                (change_us / AVERAGING_DIVISOR, change_us / AVERAGING_DIVISOR)
+            }
+            _ => (change_us.min(change_us / 2), 0),
         };
+        for errors in self.arms.values_mut() {
+            if let Some(error) = &mut errors.by_reporter[reward.reporter] {
+                error.drift_us = clip_error((error.drift_us + drift_us).into());
+                error.sample_count = 0;
+            }
+        }
+        self.arms.entry(arm).and_modify(|errors| {
+            errors.by_reporter[reward.reporter] = Some(ReporterError {
+                measured_us: estimate_us + step_us,
+                drift_us: 0,
+                sample_count: (sample_count + 1).min(SETTLING_SAMPLE_COUNT),
+            });
+        });
+    }
+
+    fn aggregate_field(&self, arm: Arm, get_field: fn(ReporterError) -> i64) -> Option<i64> {
+        let errors = self.arms.get(&arm)?.by_reporter.iter();
+        compute_quorum_median(errors.map(|error| error.map(get_field)))
     }
 
     /// Returns the median reporter's error for `arm`.
     pub fn get_error(&self, arm: Arm) -> Option<i64> {
-        let errors = &self.arms.get(&arm)?.by_reporter;
-        let sampled = errors.iter().filter(|error| error.sample_count > 0);
-        compute_quorum_median(sampled.map(|error| error.mean_us.into()).collect(), errors.len())
+        self.aggregate_field(arm, ReporterError::get_estimate)
+    }
+
+    /// Returns the part of the error of `arm` that was inferred from other arms.
+    pub fn get_drift(&self, arm: Arm) -> Option<i64> {
+        self.aggregate_field(arm, |error| error.drift_us.into())
+    }
+
+    /// Returns whether the newest samples are of `arm`, and whether they have settled.
+    pub fn get_evidence(&self, arm: Arm) -> Evidence {
+        match self.aggregate_field(arm, |error| error.sample_count.into()).unwrap_or(0) {
+            0 => Evidence::None,
+            count if count < SETTLING_SAMPLE_COUNT.into() => Evidence::Fresh,
+            _ => Evidence::Settled,
+        }
     }
 
     /// Returns how much larger the error of `arm` is than that of `baseline`. Each reporter is
     /// compared with itself before the median, which cancels the spread between sites that
     /// would otherwise let f liars move the result.
     pub fn compare_errors(&self, arm: Arm, baseline: Arm) -> Option<i64> {
-        let errors = &self.arms.get(&arm)?.by_reporter;
-        let differences = (errors.iter().zip(&self.arms.get(&baseline)?.by_reporter))
-            .filter(|(error, baseline)| error.sample_count > 0 && baseline.sample_count > 0)
-            .map(|(error, baseline)| i64::from(error.mean_us) - i64::from(baseline.mean_us));
-        compute_quorum_median(differences.collect(), errors.len())
+        let pairs =
+            self.arms.get(&arm)?.by_reporter.iter().zip(&self.arms.get(&baseline)?.by_reporter);
+        compute_quorum_median(pairs.map(|(error, baseline)| {
+            Some(error.as_ref()?.get_estimate() - baseline.as_ref()?.get_estimate())
+        }))
     }
+}
+
+/// What has been measured since an arm last started.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Evidence {
+    None,
+    Fresh,
+    Settled,
 }
 
 /// The contexts met so far, the most recently used first.

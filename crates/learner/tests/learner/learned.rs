@@ -37,7 +37,7 @@ fn rewards_correct_the_model_and_a_known_context_is_recognised_at_once() {
     let mut fixture = Fixture::new(Policy::Learned, NEAR);
     fixture.get_overhead_us = get_zyzzyva_overhead;
     let epochs = fixture.run_epochs(30);
-    assert!(epochs[4..].iter().all(|epoch| epoch.protocol != ProtocolKind::Zyzzyva));
+    assert!(epochs[6..].iter().all(|epoch| epoch.protocol != ProtocolKind::Zyzzyva));
 
     // On a long round trip the saved message delay outweighs the overhead.
     fixture.network = Network::Uniform { round_trip_ms: 400 };
@@ -65,6 +65,33 @@ fn futile_trials_take_under_one_percent_of_epochs() {
     let epochs = fixture.run_epochs(1_500);
     let trial_count = epochs.iter().filter(|epoch| epoch.protocol != ProtocolKind::Zyzzyva).count();
     assert!((1..15).contains(&trial_count), "{trial_count} epochs were trials");
+}
+
+#[test]
+fn disturbance_that_hits_every_arm_leaves_no_lasting_choice() {
+    for disturbed_epoch_count in 1..20 {
+        let mut fixture = Fixture::new(Policy::Learned, NEAR);
+        fixture.run_epochs(10);
+        fixture.get_overhead_us = |_| 100_000;
+        fixture.run_epochs(disturbed_epoch_count);
+        fixture.get_overhead_us = |_| 0;
+        let protocol = fixture.run_epochs(20)[19].protocol;
+        assert_eq!(
+            protocol,
+            ProtocolKind::Zyzzyva,
+            "after {disturbed_epoch_count} disturbed epochs"
+        );
+    }
+}
+
+#[test]
+fn arm_that_degrades_later_is_left() {
+    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.run_epochs(50);
+    fixture.get_overhead_us = get_zyzzyva_overhead;
+    assert!(
+        fixture.run_epochs(100)[10..].iter().all(|epoch| epoch.protocol != ProtocolKind::Zyzzyva)
+    );
 }
 
 #[test]
@@ -107,7 +134,7 @@ fn liars_cannot_hide_a_slow_protocol() {
     fixture.get_overhead_us = get_zyzzyva_overhead;
     for epoch in 0..30 {
         let is_zyzzyva = fixture.get_configuration().protocol == ProtocolKind::Zyzzyva;
-        assert!(epoch < 5 || !is_zyzzyva);
+        assert!(epoch < 7 || !is_zyzzyva);
         fixture.run_altered_epochs(1, |member, report| {
             if LIARS.contains(&member) {
                 report.tail_latency_us = if is_zyzzyva { 0 } else { u32::MAX };

@@ -155,8 +155,8 @@ fn report_holds_only_latencies_of_the_running_arm_and_marks_missing_votes() {
     watch.run_for(500, |_| 0);
     watch.start_epoch();
     watch.configuration.protocol = ProtocolKind::Zyzzyva;
-    watch.run_for(5, |_| 0);
-    for (epoch, latency_us, request_count) in [(1, 900_000, 1), (2, 50_000, 1), (2, 800_000, 0)] {
+    watch.run_for(100, |_| 0);
+    for (epoch, latency_us, request_count) in [(2, 150_000, 1), (2, 50_000, 1), (2, 80_000, 0)] {
         watch.record_observation(Observation::BatchLatency { epoch, latency_us, request_count });
     }
     for voter in (0..31).filter(|&voter| voter != 9).cycle().take(300) {

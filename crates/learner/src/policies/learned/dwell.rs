@@ -21,6 +21,8 @@ pub(super) struct Dwell {
     raised_in: Epoch,
     /// The first epoch whose decision may switch again.
     ends_in: Epoch,
+    /// False if the newest switch was itself an override.
+    may_override: bool,
     /// The actions left since the network last changed, the newest last.
     abandoned_actions: VecDeque<Action>,
 }
@@ -30,12 +32,10 @@ impl Dwell {
         epoch >= self.ends_in
     }
 
-    /// A degradation overrides the dwell time to undo the newest switch or to reach an untried arm,
-    /// but not twice in a row between the same arms.
+    /// A degradation overrides the dwell time, once, and only towards an arm that one slow member
+    /// cannot hurt. So each dwell time holds at most two switches.
     pub fn allows_switch(&self, epoch: Epoch, arm: Arm, is_degraded: bool) -> bool {
-        let abandon_count = self.abandoned_actions.iter().filter(|action| action.0 == arm).count();
-        let is_fragile = arm.waits_for_fast_path || arm.protocol == wulan_types::ProtocolKind::Sbft;
-        self.has_passed(epoch) || (is_degraded && abandon_count <= usize::from(!is_fragile) * 4)
+        self.has_passed(epoch) || (is_degraded && self.may_override && !arm.needs_all_votes())
     }
 
     /// Ends the present dwell time, because the network has changed. The level stays.
@@ -45,6 +45,7 @@ impl Dwell {
     }
 
     pub fn record_switch(&mut self, epoch: Epoch, from: Action, to: Action) {
+        self.may_override = self.has_passed(epoch);
         if self.abandoned_actions.contains(&to) {
             self.extend_time(epoch);
         }

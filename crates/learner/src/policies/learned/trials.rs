@@ -1,62 +1,103 @@
-//! Trials of arms without rewards. The model is nearly a lower bound, so a trial can only gain
-//! what the incumbent loses against its own prediction.
+//! Trials. The model is nearly a lower bound, so a trial can only gain what the incumbent loses
+//! against its own prediction. A trial always returns to the baseline and measures it again, so
+//! that a disturbance that happens to end meanwhile is not credited to the tried arm.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{Epoch, ProtocolKind, TipMode};
 
-use super::Candidate;
+use super::scores::{Candidate, Scores};
 use crate::arm::Arm;
+use crate::explain::format_duration;
 use crate::model::Model;
-use crate::policies::rewards::CPU_PRESSURE_PERMILLE;
+use crate::policies::rewards::{CPU_PRESSURE_PERMILLE, Evidence};
+use crate::policies::{Choice, Situation};
 
 /// A trial takes at most two epochs, so in steady conditions trials take under 1% of the time.
 const TRIAL_COST: u32 = 256;
-/// Each consecutive failure doubles the cost, up to this many times.
-const MAX_FAILURE_COUNT: u32 = 3;
+/// Each consecutive failure but the first doubles the cost, up to this many times.
+const MAX_DOUBLING_COUNT: u32 = 3;
+/// A trial needs a best case that gains this many margins.
+const TRIAL_MARGINS: i64 = 3;
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct Trial {
-    /// The first epoch of the trial.
-    pub epoch: Epoch,
-    pub baseline: Arm,
+struct Trial {
+    arm: Arm,
+    baseline: Arm,
+    /// The first epoch of the present stage: the tried arm, and then the baseline again.
+    stage_epoch: Epoch,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct TrialBudget {
+pub(super) struct Trials {
     /// Grows by one in each decision.
     credit: u32,
     failure_count: u32,
     trial: Option<Trial>,
 }
 
-impl TrialBudget {
-    /// A context that was never met is worth two trials at the lowest cost.
+impl Trials {
+    /// A context that was never met is worth two trials.
     pub fn add_credit(&mut self, is_new_context: bool) {
-        self.credit = (self.credit + 1).min(TRIAL_COST << MAX_FAILURE_COUNT);
+        self.credit = (self.credit + 1).min(TRIAL_COST << MAX_DOUBLING_COUNT);
         if is_new_context {
             (self.credit, self.failure_count) = (2 * TRIAL_COST, 0);
         }
     }
 
-    pub fn get_trial(&self) -> Option<Trial> {
-        self.trial
+    pub fn is_running(&self) -> bool {
+        self.trial.is_some()
     }
 
-    /// Returns false if the budget does not cover a trial.
-    pub fn start_trial(&mut self, epoch: Epoch, baseline: Arm) -> bool {
-        let cost = TRIAL_COST << self.failure_count.saturating_sub(1);
-        let Some(credit) = self.credit.checked_sub(cost) else { return false };
-        (self.credit, self.trial) = (credit, Some(Trial { epoch, baseline }));
-        true
+    /// Starts a trial of the arm with the best case, if that gains enough and the budget allows.
+    pub fn start_trial(
+        &mut self,
+        situation: &Situation,
+        model: &Model,
+        scores: &Scores,
+    ) -> Option<Choice> {
+        let incumbent = scores.incumbent;
+        let (best_case_us, arm) = (scores.candidates.iter())
+            .map(|candidate| (estimate_best_case(model, &incumbent, candidate), candidate.arm))
+            .min_by_key(|&(best_case_us, _)| best_case_us)?;
+        if scores.incumbent_evidence != Evidence::Settled
+            || best_case_us + TRIAL_MARGINS * scores.margin_us >= incumbent.score_us
+        {
+            return None;
+        }
+        self.credit =
+            self.credit.checked_sub(TRIAL_COST << self.failure_count.saturating_sub(1))?;
+        let stage_epoch = situation.input.epoch + 1;
+        self.trial = Some(Trial { arm, baseline: incumbent.arm, stage_epoch });
+        let prediction = format_duration(incumbent.predicted_us as u64);
+        let reason = format!("trial of {arm}: {incumbent} exceeds its prediction of {prediction}");
+        Some(situation.create_choice(arm, reason))
     }
 
-    pub fn finish_trial(&mut self, is_success: bool) {
-        self.trial = None;
-        if is_success {
+    /// Returns the trial's next step. Returns `None` once the scores decide again.
+    pub fn continue_trial(
+        &mut self,
+        situation: &Situation,
+        scores: &Scores,
+        is_steady: bool,
+    ) -> Option<Choice> {
+        let (trial, epoch, incumbent) =
+            (self.trial.take()?, situation.input.epoch, scores.incumbent);
+        if scores.incumbent_evidence == Evidence::None && is_steady && epoch <= trial.stage_epoch {
+            self.trial = Some(trial);
+            return Some(situation.create_choice(incumbent.arm, "the trial awaits its reports"));
+        }
+        if incumbent.arm == trial.arm {
+            let baseline = scores.find_candidate(trial.baseline)?;
+            self.trial = Some(Trial { stage_epoch: epoch + 1, ..trial });
+            let reason = format!("the trial measured {incumbent}, against {baseline}");
+            return Some(situation.create_choice(baseline.arm, reason));
+        }
+        if scores.find_candidate(trial.arm)?.score_us + scores.margin_us < incumbent.score_us {
             (self.credit, self.failure_count) = (self.credit + TRIAL_COST, 0);
         } else {
-            self.failure_count = (self.failure_count + 1).min(MAX_FAILURE_COUNT + 1);
+            self.failure_count = (self.failure_count + 1).min(MAX_DOUBLING_COUNT + 1);
         }
+        None
     }
 }
 
@@ -73,20 +114,20 @@ fn get_message_cost(arm: Arm) -> i64 {
 }
 
 /// Returns the latency of `candidate` if it avoids the likely cause of the incumbent's error.
-pub(super) fn estimate_best_case(
-    model: &Model,
-    incumbent: &Candidate,
-    candidate: &Candidate,
-) -> i64 {
+fn estimate_best_case(model: &Model, incumbent: &Candidate, candidate: &Candidate) -> i64 {
+    if let Some(drift_us) = candidate.drift_us {
+        return candidate.score_us - drift_us;
+    }
     let conditions = model.conditions;
     let (arm, incumbent_arm) = (candidate.arm, incumbent.arm);
     let error_us = (incumbent.score_us - incumbent.predicted_us).max(0);
     let waits_for_data = conditions.loss_ppm > 2_000 || conditions.has_frequent_fetches;
-    let avoided_percent = if conditions.cpu_permille >= CPU_PRESSURE_PERMILLE {
-        100 - 100 * get_message_cost(arm) / get_message_cost(incumbent_arm)
-    } else if waits_for_data && arm.tip_mode < incumbent_arm.tip_mode {
-        debug_assert_eq!(arm.tip_mode, TipMode::Certified);
+    let certifies_tips =
+        (incumbent_arm.tip_mode, arm.tip_mode) == (TipMode::Optimistic, TipMode::Certified);
+    let avoided_percent = if waits_for_data && certifies_tips {
         100
+    } else if conditions.cpu_permille >= CPU_PRESSURE_PERMILLE {
+        100 - 100 * get_message_cost(arm) / get_message_cost(incumbent_arm)
     } else if arm.protocol != incumbent_arm.protocol {
         // No cause is known, so only an error above half of the prediction counts.
         let unexplained_us = (error_us - incumbent.predicted_us / 2).max(0);

@@ -1,0 +1,104 @@
+//! Each arm's score: the model's prediction for the worst bank, plus its learned error.
+
+use std::fmt;
+
+use wulan_types::{CandidateScore, ReplicaId};
+
+use crate::arm::Arm;
+use crate::explain::format_duration;
+use crate::model::Model;
+use crate::policies::Situation;
+use crate::policies::rewards::{Context, Evidence};
+
+/// The least gain for a switch, with all reports.
+const MARGIN_PERCENT: i64 = 5;
+/// The margin grows by this much as the share of missing reports goes from none to all.
+const MISSING_REPORTS_MARGIN_PERCENT: i64 = 30;
+/// Gains below this are noise, whatever their share.
+const MIN_MARGIN_US: i64 = 1_000;
+
+#[derive(Clone, Copy)]
+pub(super) struct Candidate {
+    pub arm: Arm,
+    pub predicted_us: i64,
+    pub score_us: i64,
+    /// The part of the score that is inferred from other arms. `None` if the arm has no rewards.
+    pub drift_us: Option<i64>,
+}
+
+impl fmt::Display for Candidate {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} at {}", self.arm, format_duration(self.score_us as u64))
+    }
+}
+
+/// Every allowed arm's score under one leader.
+pub(super) struct Scores {
+    pub candidates: Vec<Candidate>,
+    pub incumbent: Candidate,
+    pub incumbent_evidence: Evidence,
+    /// The gain that a switch needs.
+    pub margin_us: i64,
+}
+
+impl Scores {
+    pub fn new(
+        situation: &Situation,
+        model: &Model,
+        context: &Context,
+        incumbent_arm: Arm,
+    ) -> Self {
+        let order = situation.ranking.create_leader_order(situation.leader);
+        let round = model.predict_first_round(&order);
+        let incumbent_error = context.get_error(incumbent_arm).unwrap_or(0);
+        let arms = Arm::list_allowed(&situation.input.protocol_rules);
+        let create_candidate = |arm: Arm| {
+            let predicted_us = i64::from(model.predict_worst_latency(arm, &round));
+            // An arm without rewards is taken to be like another variant of its protocol.
+            let variants = arms.iter().filter(|variant| {
+                variant.protocol == arm.protocol && arm.protocol != incumbent_arm.protocol
+            });
+            let difference = (std::iter::once(&arm).chain(variants))
+                .find_map(|&variant| context.compare_errors(variant, incumbent_arm))
+                .unwrap_or(0);
+            let score_us = (predicted_us + incumbent_error + difference).max(1);
+            Candidate { arm, predicted_us, score_us, drift_us: context.get_drift(arm) }
+        };
+        let incumbent = create_candidate(incumbent_arm);
+        let missing_count = (order.len() - model.conditions.report_count) as i64;
+        let margin_percent =
+            MARGIN_PERCENT + MISSING_REPORTS_MARGIN_PERCENT * missing_count / order.len() as i64;
+        // Before the first reward, the reported latency shows how much the model misses.
+        let latency_us = match incumbent.drift_us {
+            Some(_) => incumbent.score_us,
+            None => i64::from(model.conditions.latency_us)
+                .clamp(incumbent.score_us, 3 * incumbent.score_us),
+        };
+        Self {
+            candidates: arms.iter().copied().map(create_candidate).collect(),
+            incumbent,
+            incumbent_evidence: context.get_evidence(incumbent_arm),
+            margin_us: (latency_us * margin_percent / 100).max(MIN_MARGIN_US),
+        }
+    }
+
+    pub fn find_best(&self) -> Candidate {
+        let best = self.candidates.iter().min_by_key(|candidate| candidate.score_us);
+        best.copied().unwrap_or(self.incumbent)
+    }
+
+    pub fn find_candidate(&self, arm: Arm) -> Option<Candidate> {
+        self.candidates.iter().copied().find(|candidate| candidate.arm == arm)
+    }
+
+    pub fn export_scores(&self, leader: ReplicaId) -> Vec<CandidateScore> {
+        let export_score = |candidate: &Candidate| {
+            candidate.arm.create_score(
+                leader,
+                candidate.predicted_us as u64,
+                candidate.score_us as u64,
+            )
+        };
+        self.candidates.iter().map(export_score).collect()
+    }
+}
