@@ -75,11 +75,12 @@ impl Core for Liar {
         if conspirator.has_fault(FaultKind::Censor) && is_request(&event) {
             return;
         }
-        if let Event::Peer { from, message } = &event {
+        if let Event::Peer { message, .. } = &event {
             if conspirator.has_fault(FaultKind::WithholdData) && withholding::is_fetch(message) {
                 return;
             }
-            if conspirator.has_fault(FaultKind::WithholdData) || conspirator.is_colluder(*from) {
+            let blind_kinds = [FaultKind::WithholdData, FaultKind::Equivocate, FaultKind::Corrupt];
+            if blind_kinds.into_iter().any(|kind| conspirator.has_fault(kind)) {
                 withholding::ack_blindly(conspirator, message, &mut self.reactions);
             }
             if conspirator.has_fault(FaultKind::Equivocate) {

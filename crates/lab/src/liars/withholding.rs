@@ -10,7 +10,7 @@ pub(super) fn is_fetch(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Mempool(Message::Fetch(_)) | PeerMessage::TransferRequest { .. })
 }
 
-/// Acks a batch that its owner has sent or acked, without storing or verifying it.
+/// Acks the batches of colluders without storing or verifying it.
 pub(super) fn ack_blindly(
     conspirator: &Conspirator,
     message: &PeerMessage,

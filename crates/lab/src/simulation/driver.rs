@@ -71,6 +71,7 @@ impl World<'_> {
             machine.count_view_changes_and_rollbacks(self.queue.now);
         let Some(process) = machine.process.take() else { return };
         machine.generation += 1;
+        machine.inbox.clear();
         let mut disk = machine.disk.lock_contents();
         let surviving_count = self.rng.random_range(0..=disk.get_unsynced_count());
         disk.sync_records(if loses_power { 0 } else { surviving_count });
@@ -173,8 +174,7 @@ impl World<'_> {
                 Event::Synced { record_count }
             }
             ProcessEvent::FinishJob(job) => {
-                let describe_error =
-                    |error| format!("a job of replica {} failed: {error}", machine.id);
+                let describe_error = |error| format!("failed in a job: {error}");
                 Event::JobFinished(job.run(&machine.disk).map_err(describe_error)?)
             }
             ProcessEvent::Measure => {
@@ -314,9 +314,7 @@ impl World<'_> {
         self.trace_event(index, format_args!("sends to {to:?}: {message:?}"));
         let machine = &self.machines[index];
         let from = machine.id;
-        if !machine.has_lied {
-            self.invariants.observe_message(self.queue.now, &message);
-        }
+        self.invariants.observe_message(self.queue.now, &message);
         if !machine.has_lied && !machine.has_lost_disk {
             self.invariants.check_message(from, &machine.disk.lock_contents(), &message)?;
         }

@@ -53,6 +53,8 @@ pub(super) struct Machine {
     pub faults: Option<SharedFaults>,
     pub has_lied: bool,
     pub has_lost_disk: bool,
+    /// The events of the current tick.
+    pub inbox: Vec<ProcessEvent>,
     pub needs_turn: bool,
     /// Every certified block, with its time.
     pub history: Vec<(Micros, Arc<Block>)>,

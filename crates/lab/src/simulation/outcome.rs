@@ -5,6 +5,7 @@ use std::hash::{Hash, Hasher};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use wulan_replica::ReplicaStatus;
 use wulan_types::{Block, Control, Epoch, Micros, ProtocolKind, Slot};
 
 use super::invariants::FirstProposal;
@@ -48,6 +49,8 @@ pub struct RunOutcome {
     pub started_at: Micros,
     /// From the healing until the progress check passed.
     pub recovery_time: Micros,
+    /// The last status of each replica that runs at the end.
+    pub statuses: Vec<ReplicaStatus>,
     pub chain: Vec<Arc<Block>>,
     pub proposals: BTreeMap<(Epoch, Slot), FirstProposal>,
 }
@@ -76,6 +79,11 @@ pub fn run_plan(plan: &Plan, is_traced: bool) -> RunOutcome {
         fingerprint: world.schedule_hasher.finish(),
         started_at: world.started_at,
         recovery_time: world.get_recovery_time(),
+        statuses: world
+            .machines
+            .iter()
+            .filter_map(|machine| machine.get_status(world.queue.now))
+            .collect(),
         chain: world.invariants.chain.into_iter().map(|(block, _)| block).collect(),
         proposals: world.invariants.proposals,
     }

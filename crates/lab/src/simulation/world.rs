@@ -102,20 +102,30 @@ impl<'a> World<'a> {
             (self.queue.now, events.len()).hash(&mut self.schedule_hasher);
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
             for machine in 0..self.machines.len() {
-                if std::mem::take(&mut self.machines[machine].needs_turn) {
-                    let id = self.machines[machine].id;
-                    self.run_turn(machine).map_err(|problem| format!("replica {id} {problem}"))?;
-                }
+                let id = self.machines[machine].id;
+                self.run_machine(machine).map_err(|problem| format!("replica {id} {problem}"))?;
             }
         }
         Ok(())
+    }
+
+    /// Handles a machine's events of this tick together, while its state is in the CPU's cache.
+    fn run_machine(&mut self, index: MachineIndex) -> Verdict {
+        let mut inbox = std::mem::take(&mut self.machines[index].inbox);
+        inbox.drain(..).try_for_each(|event| self.handle_process_event(index, event))?;
+        self.machines[index].inbox = inbox;
+        if std::mem::take(&mut self.machines[index].needs_turn) {
+            self.run_turn(index)
+        } else {
+            Ok(())
+        }
     }
 
     fn handle_event(&mut self, event: WorldEvent) -> Verdict {
         match event {
             WorldEvent::Process { machine, generation, event } => {
                 if self.machines[machine].generation == generation {
-                    self.handle_process_event(machine, event)?;
+                    self.machines[machine].inbox.push(event);
                 }
             }
             WorldEvent::Terminal { terminal, event } => {

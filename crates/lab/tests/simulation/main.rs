@@ -1,0 +1,8 @@
+//! Whole clusters in the simulator.
+#![allow(clippy::unwrap_used)]
+
+mod liars;
+mod recovery;
+mod seeds;
+mod support;
+mod switches;

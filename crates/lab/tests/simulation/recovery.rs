@@ -1,0 +1,57 @@
+//! Directed schedules of crashes and lost disks.
+
+use wulan_lab::scenario::FaultKind;
+use wulan_lab::simulation::{DisruptionKind, NEVER, Traffic};
+use wulan_types::{MILLISECOND, Policy, ProtocolKind, SECOND};
+
+use crate::support::{add_disruption, create_fault, create_partition, create_plan, run_checked};
+
+const EVERYONE: [u16; 4] = [0, 1, 2, 3];
+
+#[test]
+fn saved_requests_survive_repeated_power_loss_of_all_replicas() {
+    for policy in ProtocolKind::ALL.map(Policy::Fixed) {
+        let mut plan = create_plan(4, policy, 2 * SECOND);
+        // Slow syncs leave many signed but unsynced statements at each outage.
+        plan.noise.mean_sync_us = 10 * MILLISECOND;
+        for start in (1..6).map(|index| index * 333 * MILLISECOND) {
+            let kind = DisruptionKind::PowerLoss { replicas: EVERYONE.to_vec() };
+            add_disruption(&mut plan, start..start + 20 * MILLISECOND, kind);
+        }
+        assert_eq!(run_checked(&plan).coverage.counts["rejoin_records"], 0);
+    }
+}
+
+#[test]
+fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
+    for policy in [ProtocolKind::Pbft, ProtocolKind::HotStuff2].map(Policy::Fixed) {
+        let mut plan = create_plan(4, policy, 120 * SECOND);
+        plan.scenario.phases[0].rate = wulan_lab::scenario::Rate::Constant(0.0);
+        add_disruption(&mut plan, SECOND..120 * SECOND, create_fault(FaultKind::Crash, &[0, 1]));
+        assert!(run_checked(&plan).recovery_time < 2 * SECOND);
+    }
+}
+
+#[test]
+fn wiped_replica_rejoins_from_a_snapshot_beside_a_silent_server() {
+    let mut plan = create_plan(7, Policy::Rotate, 2 * SECOND);
+    plan.parameters.snapshot_interval_us = 200 * MILLISECOND;
+    add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::WithholdData, &[0]));
+    add_disruption(&mut plan, SECOND..2 * SECOND, create_fault(FaultKind::Wipe, &[6]));
+    let outcome = run_checked(&plan);
+    assert!(outcome.coverage.counts["rejoin_records"] > 0);
+    assert!(outcome.recovery_time < 10 * SECOND, "{} us", outcome.recovery_time);
+}
+
+#[test]
+fn replica_without_header_signatures_catches_up() {
+    let mut plan = create_plan(4, Policy::Rotate, 2 * SECOND);
+    plan.parameters.snapshot_interval_us = 200 * MILLISECOND;
+    add_disruption(
+        &mut plan,
+        0..2 * SECOND,
+        create_partition(&EVERYONE, &[2], Traffic::HeaderSignatures),
+    );
+    add_disruption(&mut plan, SECOND..SECOND + 1, DisruptionKind::PowerLoss { replicas: vec![2] });
+    run_checked(&plan);
+}

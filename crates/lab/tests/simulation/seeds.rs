@@ -1,0 +1,33 @@
+//! Drawn runs. `docs/simulator.md` has the commands for the large sweeps.
+
+use wulan_lab::simulation::{DrawOptions, draw_plan, run_plan, run_sweep};
+
+/// Every seed that has ever failed, with its replica count.
+const FAILED_SEEDS: [(usize, u64); 5] = [(4, 308), (4, 415), (4, 547), (4, 954), (4, 3_810)];
+
+#[test]
+fn quick_share_passes_and_reaches_rare_situations() {
+    let sweep = run_sweep(0..100, 2, 1, |seed| draw_plan(seed, DrawOptions::default())).unwrap();
+    assert_eq!(sweep.failures, [].into());
+    for (name, count) in sweep.coverage.counts {
+        assert!(count > 0, "no run reached {name}");
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for (replica_count, seed) in FAILED_SEEDS {
+        let options = DrawOptions { replica_count: Some(replica_count), ..Default::default() };
+        let check = run_plan(&draw_plan(seed, options), false).summary.check;
+        assert!(check.passed, "seed {seed} of {replica_count} replicas: {:?}", check.violations);
+    }
+}
+
+#[test]
+fn one_seed_repeats_exactly() {
+    let options = DrawOptions { replica_count: Some(4), ..Default::default() };
+    let compute_fingerprint = |seed| run_plan(&draw_plan(seed, options), false).fingerprint;
+    let fingerprints = [100, 101, 102, 103, 104].map(compute_fingerprint);
+    assert_eq!(fingerprints, [100, 101, 102, 103, 104].map(compute_fingerprint));
+    assert_ne!(fingerprints[0], fingerprints[1]);
+}
