@@ -217,3 +217,22 @@ fn invalid_arguments_and_a_missing_host_fail_clearly() {
         .assert_failure("holds no run");
     run.assert_failure("not ready at --start-at");
 }
+
+#[test]
+fn comparison_ranks_policies_and_reuses_their_summaries() {
+    let lab = Lab::new(3, "");
+    let arguments = "compare scenario.toml --policy fixed:hotstuff2 --against fixed:pbft";
+    lab.spawn_command("out", &format!("{arguments} --simulate")).assert_success();
+    let read_results = || -> Value {
+        serde_json::from_slice(&std::fs::read(lab.0.path().join("out/comparison.json")).unwrap())
+            .unwrap()
+    };
+    let results = read_results();
+    let seconds = lab.read_summary("out/fixed-pbft")["seconds"].take();
+    let product: f64 = (0..3).map(|index| seconds[index]["p99_ms"].as_f64().unwrap()).product();
+    assert!((results[1]["geometric_mean_p99_ms"].as_f64().unwrap() - product.cbrt()).abs() < 1e-6);
+    assert_eq!(results[1]["ratio_to_best_fixed"], 1.0);
+    assert!(results[0]["ratio_to_best_fixed"].as_f64().unwrap() > 1.0);
+    lab.spawn_command("out", &format!("{arguments} --reuse")).assert_success();
+    assert_eq!(read_results(), results);
+}

@@ -24,7 +24,7 @@ pub(super) struct Child {
 /// Makes the kernel kill the child when the spawning thread ends, even by SIGKILL.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn tie_to_parent(command: &mut Command) {
+fn set_death_signal(command: &mut Command) {
     use rustix::process::{getpid, getppid, set_parent_process_death_signal};
     let parent = getpid();
     let request_signal = move || {
@@ -36,7 +36,7 @@ fn tie_to_parent(command: &mut Command) {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn tie_to_parent(_: &mut Command) {}
+fn set_death_signal(_: &mut Command) {}
 
 impl Child {
     /// Starts a child whose standard error is appended to `NAME.log` in `log_directory`.
@@ -57,7 +57,7 @@ impl Child {
             true => command.stdin(Stdio::piped()).stdout(Stdio::piped()),
             false => command.stdin(Stdio::null()).stdout(log),
         };
-        tie_to_parent(&mut command);
+        set_death_signal(&mut command);
         let process = command.spawn().with_context(|| format!("cannot start {name}"))?;
         Ok(Self { process, name: name.into(), log_file })
     }

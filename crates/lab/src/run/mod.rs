@@ -1,6 +1,6 @@
 //! `lab run`: a scenario with real processes.
 //!
-//! Every host runs the same command and plays its own part of the timeline by its own clock.
+//! Every host runs the same command and runs its own part of the timeline by its own clock.
 //! There is no coordinator.
 
 mod arguments;
@@ -45,7 +45,7 @@ pub(crate) use plan::count_cores;
 const COPIED_LOG_BYTES: u64 = 400_000;
 
 /// What is known when all processes have stopped.
-struct Playback {
+struct RunRecord {
     started_at: Micros,
     honest_replicas: Vec<ReplicaId>,
     observations: Observations,
@@ -78,7 +78,7 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<ExitCode> {
     Ok(if violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Plays this host's part of `scenario`, checks its history, and writes its host summary.
+/// Runs this host's part of `scenario`, checks its history, and writes its host summary.
 pub fn run_host(
     arguments: &RunArguments,
     scenario: Scenario,
@@ -99,10 +99,10 @@ pub fn run_host(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
         let mut signals = TerminationSignals::install_handlers()?;
-        let playback = play_host(&plan, shows_progress, &mut signals).await?;
+        let run_record = run_processes(&plan, shows_progress, &mut signals).await?;
         let plan = plan.clone();
         tokio::select! {
-            summary = tokio::task::spawn_blocking(move || check_history(&plan, playback)) => summary?,
+            summary = tokio::task::spawn_blocking(move || check_history(&plan, run_record)) => summary?,
             () = signals.wait_for_signal() => bail!("interrupted during the check"),
         }
     });
@@ -117,11 +117,11 @@ pub fn run_host(
 }
 
 /// Returns after every process has ended. The first failure ends the run.
-async fn play_host(
+async fn run_processes(
     plan: &Arc<Plan>,
     shows_progress: bool,
     signals: &mut TerminationSignals,
-) -> Result<Playback> {
+) -> Result<RunRecord> {
     let mut tasks = JoinSet::new();
     let mut timeline = Timeline::new(plan.clone(), &mut tasks);
     let (schedule, progress) = (timeline.load_schedule.subscribe(), timeline.load_progress.clone());
@@ -149,7 +149,7 @@ async fn play_host(
         Some(())
     };
     let result = tokio::select! {
-        result = timeline.play_scenario(load_process_count) => result,
+        result = timeline.run_timeline(load_process_count) => result,
         Some(()) = wait_for_failure => Ok(()),
         () = signals.wait_for_signal() => Err(anyhow::anyhow!("interrupted")),
     };
@@ -160,13 +160,13 @@ async fn play_host(
     result?;
     let started_at =
         schedule.borrow().started_at.with_context(|| observations.failures.join("\n"))?;
-    Ok(Playback { started_at, honest_replicas, observations })
+    Ok(RunRecord { started_at, honest_replicas, observations })
 }
 
-fn check_history(plan: &Plan, playback: Playback) -> Result<HostSummary> {
-    let run = plan.describe_run(playback.started_at);
+fn check_history(plan: &Plan, run_record: RunRecord) -> Result<HostSummary> {
+    let run = plan.describe_run(run_record.started_at);
     write_output(&plan.get_host_directory(), "run.json", serde_json::to_vec_pretty(&run)?)?;
-    let replicas = playback.honest_replicas.into_iter().map(|replica_id| ReplicaHistory {
+    let replicas = run_record.honest_replicas.into_iter().map(|replica_id| ReplicaHistory {
         replica_id,
         blocks: Box::new(read_history(plan.get_block_file(replica_id))),
     });
@@ -182,7 +182,7 @@ fn check_history(plan: &Plan, playback: Playback) -> Result<HostSummary> {
         host_index,
         replicas.collect(),
         requests,
-        playback.observations,
+        run_record.observations,
     );
     let bytes = summary.encode_within(MAX_HOST_SUMMARY_BYTES)?;
     write_output(&plan.arguments.output_directory, &get_host_summary_name(host_index), bytes)?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tokio::sync::watch;
-use wulan_types::{DecisionRecord, Epoch, ReplicaId, SECOND};
+use wulan_types::{DecisionRecord, Epoch, EpochConfiguration, ReplicaId, SECOND};
 
 use super::load_process::{LoadProgress, LoadSchedule};
 use super::plan::Plan;
@@ -34,11 +34,18 @@ fn describe_phase(phase: &Phase) -> String {
     text
 }
 
-/// Follows the replicas' block files for decisions that switch the protocol or answer an alarm.
+fn describe_choice(configuration: &EpochConfiguration) -> String {
+    let EpochConfiguration { protocol, tip_mode, leader_order, .. } = configuration;
+    let leader = leader_order.first().copied().unwrap_or_default();
+    format!("{protocol}, {tip_mode:?} tips, leader {leader}").to_lowercase()
+}
+
+/// Follows the replicas' block files for decisions that change the protocol, tips or leader.
 #[derive(Default)]
 struct SwitchReader {
     offsets: BTreeMap<ReplicaId, u64>,
     next_epoch: Epoch,
+    choice: Option<String>,
 }
 
 impl SwitchReader {
@@ -50,14 +57,18 @@ impl SwitchReader {
         while let Ok(frame) = Vec::<u8>::deserialize_reader(&mut file) {
             *offset += (size_of::<u32>() + frame.len()) as u64;
             let block = BlockRecord::try_from_slice(&frame)?;
-            let Some(DecisionRecord { input, decision }) = block.decision else { continue };
-            let (epoch, protocol) = (decision.configuration.epoch, decision.configuration.protocol);
-            let old_protocol = block.header.protocol;
-            if epoch >= self.next_epoch && (protocol != old_protocol || !input.alarms.is_empty()) {
-                self.next_epoch = epoch + 1;
+            let Some(DecisionRecord { decision, .. }) = block.decision else { continue };
+            let next = decision.configuration;
+            if next.epoch < self.next_epoch {
+                continue;
+            }
+            self.next_epoch = next.epoch + 1;
+            let choice = describe_choice(&next);
+            let old_choice = self.choice.replace(choice.clone());
+            if old_choice.map_or(next.protocol != block.header.protocol, |old| old != choice) {
                 switches.push(format!(
-                    "epoch {epoch}: {old_protocol} -> {protocol}: {}",
-                    decision.reason
+                    "epoch {} switches to {choice}: {}",
+                    next.epoch, decision.reason
                 ));
             }
         }

@@ -30,7 +30,7 @@ const DISK_BLOCK_BYTES: u64 = 512;
 
 /// What the timeline prescribes for one replica at one time.
 #[derive(Debug, Clone, Default)]
-pub(super) struct Prescription {
+pub(super) struct DesiredState {
     /// `None` before the first phase and after the last.
     pub phase_index: Option<usize>,
     /// The phase whose links are emulated.
@@ -42,7 +42,7 @@ pub(super) struct Prescription {
 }
 
 pub(super) enum Command {
-    Apply(Prescription),
+    Apply(DesiredState),
     /// Copies the data directory for the rollback with this index in [`Plan::faults`].
     CopyDisk(usize),
 }
@@ -51,7 +51,7 @@ pub(super) struct Supervisor {
     plan: Arc<Plan>,
     replica_id: ReplicaId,
     child: Option<Child>,
-    prescription: Prescription,
+    desired_state: DesiredState,
     copies: JoinSet<Result<Mirror>>,
     meter: UsageMeter,
     view_change_count: u64,
@@ -67,7 +67,7 @@ impl Supervisor {
             plan,
             replica_id,
             child: None,
-            prescription: Prescription::default(),
+            desired_state: DesiredState::default(),
             copies: JoinSet::new(),
             meter: UsageMeter::new(Some(replica_id)),
             view_change_count: 0,
@@ -102,7 +102,7 @@ impl Supervisor {
         loop {
             tokio::select! {
                 command = commands.recv() => match command {
-                    Some(Command::Apply(prescription)) => self.apply_prescription(prescription).await?,
+                    Some(Command::Apply(desired_state)) => self.apply_desired_state(desired_state).await?,
                     Some(Command::CopyDisk(fault_index)) => self.start_copy(fault_index),
                     None => return Ok(()),
                 },
@@ -129,7 +129,7 @@ impl Supervisor {
     }
 
     fn list_faults(&self) -> impl Iterator<Item = &Fault> {
-        self.prescription.fault_indexes.iter().map(|&index| &self.plan.faults[index].fault)
+        self.desired_state.fault_indexes.iter().map(|&index| &self.plan.faults[index].fault)
     }
 
     fn has_fault(&self, kind: FaultKind) -> bool {
@@ -141,10 +141,10 @@ impl Supervisor {
         self.child.iter().for_each(|child| child.send_signal(signal));
     }
 
-    async fn apply_prescription(&mut self, prescription: Prescription) -> Result<()> {
-        self.meter.set_phase(self.get_process_id(), prescription.phase_index);
-        let previous = std::mem::replace(&mut self.prescription, prescription);
-        let fault_indexes = self.prescription.fault_indexes.clone();
+    async fn apply_desired_state(&mut self, desired_state: DesiredState) -> Result<()> {
+        self.meter.set_phase(self.get_process_id(), desired_state.phase_index);
+        let previous = std::mem::replace(&mut self.desired_state, desired_state);
+        let fault_indexes = self.desired_state.fault_indexes.clone();
         let is_down = self.list_faults().any(|fault| fault.kind.stops_process());
         if is_down {
             self.sample_usage();
@@ -155,7 +155,7 @@ impl Supervisor {
         replace_json(&self.plan.get_link_file(self.replica_id), &self.create_link_conditions())?;
         if self.plan.may_lie(self.replica_id) {
             let faults =
-                FaultSet::from_faults(self.list_faults(), self.prescription.colluders.clone());
+                FaultSet::from_faults(self.list_faults(), self.desired_state.colluders.clone());
             replace_json(&self.get_faults_file(), &faults)?;
         }
         for &index in fault_indexes.iter().filter(|index| !previous.fault_indexes.contains(index)) {
@@ -201,7 +201,7 @@ impl Supervisor {
         if self.plan.arguments.process_options.no_emulation {
             return LinkConditions { isolated, ..LinkConditions::default() };
         }
-        let (scenario, phase_index) = (&self.plan.scenario, self.prescription.link_phase_index);
+        let (scenario, phase_index) = (&self.plan.scenario, self.desired_state.link_phase_index);
         let peers = (0..scenario.replicas as ReplicaId).map(|peer| {
             let link = scenario.get_link(phase_index, self.replica_id, peer);
             PeerConditions {

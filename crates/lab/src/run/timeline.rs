@@ -1,4 +1,4 @@
-//! Plays one host's part of a scenario: start-up, phases and faults, and the final catch-up.
+//! Runs one host's part of a scenario: start-up, phases and faults, and the final catch-up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -15,7 +15,7 @@ use wulan_types::{MILLISECOND, Micros, ProtocolKind, ReplicaId, SECOND};
 use super::load_process::{LoadProgress, LoadSchedule};
 use super::placement::Port;
 use super::plan::Plan;
-use super::replica::{Command, Prescription, Supervisor};
+use super::replica::{Command, DesiredState, Supervisor};
 use super::sleep_until;
 use crate::records::Observations;
 use crate::scenario::{FaultKind, FaultTargets};
@@ -91,7 +91,7 @@ impl Timeline {
     }
 
     /// Returns when the run is over and the replicas have caught up.
-    pub async fn play_scenario(&mut self, load_process_count: usize) -> Result<()> {
+    pub async fn run_timeline(&mut self, load_process_count: usize) -> Result<()> {
         let plan = self.plan.clone();
         if !plan.is_resumed() {
             self.start_cluster(load_process_count).await?;
@@ -106,7 +106,7 @@ impl Timeline {
         if plan.is_resumed() {
             times = times.into_iter().map(|time| time.max(joined_at)).collect();
             if joined_at == 0 {
-                self.apply_prescriptions(None);
+                self.send_desired_states(None);
             }
         }
         let mut copies: Vec<_> = self.list_copies().collect();
@@ -120,7 +120,7 @@ impl Timeline {
                 }
             }
             self.resolve_targets(time).await;
-            self.apply_prescriptions(Some(time));
+            self.send_desired_states(Some(time));
         }
         let mut progress = self.load_progress.subscribe();
         progress.wait_for(|progress| progress.finished_count == load_process_count).await?;
@@ -144,7 +144,7 @@ impl Timeline {
     }
 
     async fn start_cluster(&self, load_process_count: usize) -> Result<()> {
-        self.apply_prescriptions(None);
+        self.send_desired_states(None);
         let list_unready_replicas = || -> Vec<_> {
             let standings = self.statuses.keys().filter_map(|&id| match self.get_status(id) {
                 Some(status) if status.is_ready => None,
@@ -211,7 +211,7 @@ impl Timeline {
     }
 
     /// `time` is `None` before the first phase.
-    fn apply_prescriptions(&self, time: Option<Micros>) {
+    fn send_desired_states(&self, time: Option<Micros>) {
         let scenario = &self.plan.scenario;
         let link_phase_index = scenario.find_phase(time.unwrap_or(0));
         let phase_index =
@@ -222,13 +222,13 @@ impl Timeline {
         let colluders: BTreeSet<_> = lies.flat_map(|(_, ids)| ids.iter().copied()).collect();
         for &id in self.commands.keys() {
             let own_faults = faults.iter().filter(|(_, ids)| ids.contains(&id));
-            let prescription = Prescription {
+            let desired_state = DesiredState {
                 phase_index,
                 link_phase_index,
                 fault_indexes: own_faults.map(|(index, _)| *index).collect(),
                 colluders: colluders.iter().copied().collect(),
             };
-            self.send_command(id, Command::Apply(prescription));
+            self.send_command(id, Command::Apply(desired_state));
         }
         self.load_schedule.send_modify(|schedule| schedule.phase_index = phase_index);
     }
