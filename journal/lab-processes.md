@@ -20,7 +20,7 @@ signatures 15%, TLS 7%, and the lab's own code 3%. I had planned for 8,000 reque
 | Hard-link everything | My first plan, and wrong: storage writes into the active and the spare segment, updates two kinds of index file in place, and recycled pruned segments, so the "old" copy would have changed |
 | Link what is never rewritten, copy the rest, and repeat for changed files during a short pause | Chosen. Storage now never recycles a segment that has a second link. |
 
-At 5,000 requests a second with pruning, the second of the copy had a p99 of 84 ms, against 55 to 70 ms around it. The restored
+At 5,000 requests a second with pruning, the second of the copy had a p99 of 84 ms, within the 54 to 95 ms of the other steady seconds. The restored
 replica found its disk old, rejoined, and voted 2.2 s after its restart.
 
 ## Ending a run without a coordinator
