@@ -3,7 +3,7 @@
 //! Every replica broadcasts batches and small votes on an open-loop schedule. The delay of a
 //! message counts from when it was due. `docs/links.md` shows the commands.
 
-use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -73,7 +73,12 @@ impl Arguments {
 
     fn get_address(&self, index: u16) -> Result<SocketAddr> {
         if self.hosts.is_empty() {
-            return Ok(UdpSocket::bind("127.0.0.1:0")?.local_addr()?);
+            // Below the ephemeral range, so that no outgoing connection takes the port meanwhile.
+            let ports = std::iter::repeat_with(|| rand::random_range(16_384..32_768)).take(100);
+            let mut addresses = ports.map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+            let is_free =
+                |a: &SocketAddr| UdpSocket::bind(a).is_ok() && TcpListener::bind(a).is_ok();
+            return addresses.find(is_free).context("no free port");
         }
         let host = self.hosts[usize::from(index) % self.hosts.len()].as_str();
         (host, self.first_port + index).to_socket_addrs()?.next().context("host has no address")
@@ -121,7 +126,9 @@ impl Receiver for Recorder {
     }
 
     fn handle_connected(&self, _peer: u16) {
-        self.connection_count.fetch_add(1, Ordering::Relaxed);
+        if self.window.contains(&get_unix_time_us()) {
+            self.connection_count.fetch_add(1, Ordering::Relaxed);
+        }
     }
 }
 
@@ -250,12 +257,11 @@ fn main() -> Result<()> {
         recorders.iter().map(|recorder| recorder.connection_count.load(Ordering::Relaxed)).sum();
     println!(
         "votes {} batches {} | {cores:.2} cores {:.2} us/KB | sent {:.0} MB/s, \
-         {retransmission_rate:.0} retransmissions/s, {} reconnections",
+         {retransmission_rate:.0} retransmissions/s, {connection_count} reconnections or overflows",
         format_delays(&arguments, &recorders, 0),
         format_delays(&arguments, &recorders, 1),
         cores * 1e3 / arguments.rate,
         sent_rate / 1e6,
-        connection_count.saturating_sub(networks.len() as u64 * u64::from(arguments.replicas - 1)),
     );
     Ok(())
 }

@@ -109,8 +109,12 @@ fn allocate_address() -> SocketAddr {
     static ALLOCATED: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
     let mut allocated = ALLOCATED.lock();
     loop {
-        let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        if !allocated.contains(&address) && TcpListener::bind(address).is_ok() {
+        // Below the ephemeral range, so that no outgoing connection takes the port meanwhile.
+        let address = SocketAddr::from(([127, 0, 0, 1], rand::random_range(16_384..32_768)));
+        if !allocated.contains(&address)
+            && UdpSocket::bind(address).is_ok()
+            && TcpListener::bind(address).is_ok()
+        {
             allocated.push(address);
             return address;
         }

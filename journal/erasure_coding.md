@@ -1,0 +1,47 @@
+# Erasure coding on the links
+
+## Problem
+
+At 2% loss a quarter of all 20 KB batch copies lose a packet, and each then waits a round trip. A replica receives
+3,000 batches a second, so at 5% loss it decodes about 1,500 a second.
+
+## The code
+
+The plan was to call `reed-solomon-simd`. Its decoder has a large fixed cost, and its parity shards depend on the
+parity count, which differs between the links of one broadcast. A Cauchy code on the same library's field
+kernels has neither problem. Microseconds for 1,408-byte shards, best of 300, on one AMD EPYC core:
+
+| Data + parity, missing | Library encode | Library decode | Cauchy encode | Cauchy decode |
+|---|---|---|---|---|
+| 15 + 4, 1 | 2.5 | 222 | 6.5 | 1.9 |
+| 15 + 6, 2 | 4.0 | 224 | 9.9 | 3.4 |
+| 36 + 8, 2 | 6.8 | 232 | 34 | 8.0 |
+| 143 + 18, 7 | 39 | 369 | 312 | 125 |
+
+The library's decoder would cost each replica a third of a core. Cauchy encoding is slower, but happens once for 30
+recipients. It is quadratic, so messages above 512 shards get no parity, and decoding is charged to the sender's rate limit.
+
+## How much
+
+Each link sends the fewest parity shards that bring the expected wait for a retransmission below 20 µs, from its measured
+loss and round trip. Small messages are repeated by the same rule, with 100 µs, because quorums hide a late vote.
+While they are repeated, their packets are spaced by a fortieth of the round trip, which pays for the copies.
+
+Virtual time, 30 links, 60 MB/s of batches and 400 votes a second, 10 s. Delay p99 / p99.9 in ms above the path's own,
+including 5% jitter:
+
+| Link | Votes, plain | Votes, repeated | Batches, plain | Batches, coded | MB/s sent |
+|---|---|---|---|---|---|
+| 5 ms, 2% | 12 / 12 | 0.3 / 12 | 12 / 17 | 0.3 / 7 | 68 to 81 |
+| 50 ms, 2% | 69 / 78 | 1.3 / 1.3 | 78 / 128 | 1.3 / 1.3 | 68 to 85 |
+| 200 ms, 2% | 225 / 239 | 7.5 / 7.5 | 235 / 448 | 5 / 5 | 68 to 87 |
+| 200 ms, 5% | 234 / 449 | 7.5 / 7.5 | 447 / 663 | 5 / 5 | 70 to 98 |
+
+`transport.md` confirms the third row with loss applied by a real network.
+
+## Weaknesses
+
+- Parity is coarse with large packets: 6 shards of 8,900 bytes get 50% at 2% loss. Near a host's capacity that is worse than
+  no parity (`transport.md`). Smaller shards on lossy links were not tried.
+- A link learns of new loss one round trip late. Until then its messages wait for retransmissions.
+- Runs of more than three lost packets are left out of the estimate, since parity sent in the same burst cannot repair them.
