@@ -97,7 +97,8 @@ impl LeaderWatch {
             <= round_trip.min(self.initial_round_trip_us) / 4 + 2 * MILLISECOND;
         let memory =
             if has_stable_leader { COMPLAINT_MEMORY_US } else { ROTATING_COMPLAINT_MEMORY_US };
-        self.complaints.retain(|&(time, ..)| time + memory > now);
+        self.complaints
+            .retain(|&(time, epoch, _)| time + memory > now || epoch == configuration.epoch);
         let slack = self.compute_slack(environment);
         let compute_bound =
             |leader| get_round_trip(leader) + configuration.block_interval_us + slack;
