@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use wulan_consensus::{ChainBlock, Message, Proposal, compute_block_digest};
+use wulan_consensus::{ChainBlock, Message, Proposal, ViewChange, compute_block_digest};
 use wulan_replica::{Action, PeerMessage};
 use wulan_types::{
     AccountId, Cut, Digest, Keyring, Operation, Recipients, ReplicaId, Request, Signed, Vote,
@@ -116,6 +116,12 @@ impl Conspirator {
             }
         }
     }
+}
+
+/// Leaves a well-formed report that denies every vote and lock.
+pub(super) fn hide_history(change: &mut ViewChange) {
+    let report = &mut change.report.value;
+    (report.votes, report.locks, change.certificates, change.cuts) = Default::default();
 }
 
 /// Returns the vote and the cut of a proposal of any protocol.

@@ -5,23 +5,33 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use wulan_consensus::{ChainBlock, Message, NewView, ViewChange};
+use wulan_consensus::{Certificate, ChainBlock, Message, NewView, ViewChange};
 use wulan_replica::{Action, PeerMessage};
 use wulan_types::{Batch, Control, Cut, Evidence, Rejoin, Tip, Vote, VoteKind, decode, encode};
 
-use super::conspirator::{Conspirator, get_proposal_mut};
+use super::conspirator::{Conspirator, get_proposal_mut, hide_history};
 
 const CORRUPTION_PROBABILITY: f64 = 0.25;
 const MAX_REMEMBERED_COUNT: usize = 64;
+const MAX_FORK_DEPTH: usize = 2;
 /// Changing a length prefix gives bytes that do not decode, so a few bytes are tried.
 const MAX_ATTEMPT_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Corrupter {
     old_messages: VecDeque<PeerMessage>,
+    /// The parents of the newest HotStuff-2 blocks.
+    old_parents: VecDeque<Option<Certificate>>,
 }
 
 impl Corrupter {
+    pub fn observe_message(&mut self, message: &PeerMessage) {
+        if let PeerMessage::Consensus { message: Message::Block(block), .. } = message {
+            self.old_parents.push_front(block.parent.clone());
+            self.old_parents.truncate(MAX_FORK_DEPTH);
+        }
+    }
+
     pub fn corrupt_action(
         &mut self,
         conspirator: &mut Conspirator,
@@ -60,7 +70,16 @@ impl Corrupter {
             (PeerMessage::Batch(batch), _) => {
                 PeerMessage::Batch(Arc::new(corrupt_batch(conspirator, batch)))
             }
-            (PeerMessage::Consensus { epoch, message }, 1..6) => {
+            (PeerMessage::Consensus { epoch, message: Message::Block(block) }, 1..5) => {
+                // Forks the chain below its newest blocks.
+                let parent =
+                    self.old_parents.make_contiguous().choose(&mut conspirator.rng)?.clone();
+                let mut block = ChainBlock { parent, ..ChainBlock::clone(block) };
+                block.vote.value.slot =
+                    block.parent.as_ref().map_or(0, |parent| parent.ballot.slot).saturating_add(1);
+                PeerMessage::Consensus { epoch: *epoch, message: Message::Block(Arc::new(block)) }
+            }
+            (PeerMessage::Consensus { epoch, message }, 1..7) => {
                 let mut message = message.clone();
                 corrupt_structure(conspirator, &mut message);
                 PeerMessage::Consensus { epoch: *epoch, message }
@@ -139,11 +158,7 @@ fn remove_random_item<T>(conspirator: &mut Conspirator, items: &mut Vec<T>) {
 fn corrupt_view_change(conspirator: &mut Conspirator, change: &mut ViewChange) {
     let report = &mut change.report.value;
     match conspirator.rng.random_range(0..5) {
-        // A consistent report that hides what the replica has seen.
-        0 | 1 => {
-            (report.locks, change.certificates) = Default::default();
-            (report.votes, change.cuts) = Default::default();
-        }
+        0 | 1 => hide_history(change),
         2 => report.votes.iter_mut().for_each(|vote| vote.view = report.view.saturating_sub(1)),
         3 => report.checkpoint_slot = corrupt_number(conspirator, report.checkpoint_slot),
         _ => remove_random_item(conspirator, &mut change.cuts),
@@ -177,10 +192,7 @@ fn corrupt_structure(conspirator: &mut Conspirator, message: &mut Message) {
         Message::ViewRequest { view } => *view = corrupt_number(conspirator, *view),
         Message::ViewChange(change) => corrupt_view_change(conspirator, Arc::make_mut(change)),
         Message::NewView(new_view) => corrupt_new_view(conspirator, Arc::make_mut(new_view)),
-        Message::Block(block) if conspirator.rng.random_bool(0.2) => {
-            let ChainBlock { vote, parent, .. } = Arc::make_mut(block);
-            (vote.value.slot, *parent) = (1, None);
-        }
+
         other => match get_proposal_mut(other) {
             Some((vote, _)) if conspirator.rng.random_bool(0.4) => {
                 corrupt_vote(conspirator, &mut vote.value)

@@ -13,7 +13,7 @@ use wulan_types::{
     Batch, Cut, Digest, Epoch, Recipients, ReplicaId, Slot, Tip, View, Vote, VoteKind, hash_value,
 };
 
-use super::conspirator::{Conspirator, get_proposal_mut};
+use super::conspirator::{Conspirator, get_proposal_mut, hide_history};
 
 const MAX_REMEMBERED_COUNT: usize = 256;
 /// A fork closes the lane once it is noticed, so most batches stay unforked.
@@ -106,7 +106,13 @@ impl Equivocator {
         output: &mut Vec<Action>,
     ) {
         match action {
-            Action::Send { to, message: PeerMessage::Consensus { epoch, message } } => {
+            Action::Send { to, message: PeerMessage::Consensus { epoch, mut message } } => {
+                if let Message::ViewChange(change) = &mut message
+                    && conspirator.rng.random_bool(0.7)
+                {
+                    hide_history(Arc::make_mut(change));
+                    conspirator.sign_again(&mut message);
+                }
                 self.split_message(conspirator, &to, epoch, message, output);
             }
             Action::Send { to, message: PeerMessage::Batch(batch) }

@@ -79,6 +79,7 @@ impl Core for Liar {
             if conspirator.has_fault(FaultKind::WithholdData) && withholding::is_fetch(message) {
                 return;
             }
+            self.corrupter.observe_message(message);
             let blind_kinds = [FaultKind::WithholdData, FaultKind::Equivocate, FaultKind::Corrupt];
             if blind_kinds.into_iter().any(|kind| conspirator.has_fault(kind)) {
                 withholding::ack_blindly(conspirator, message, &mut self.reactions);

@@ -1,10 +1,11 @@
-//! Finds the cuts that the stable-leader protocols have chosen, whether or not any replica knows.
+//! Finds the cuts that the protocols have chosen, whether or not any replica knows.
 //!
 //! A cut is chosen once the votes of the correct replicas, with any that the faulty ones could add,
 //! would commit it. This exposes an unsafe view change without a schedule in which somebody commits.
 
 use std::collections::BTreeMap;
 
+use wulan_consensus::{Ballot, Certificate, ChainBlock, compute_block_digest};
 use wulan_types::{
     BlockHeader, Digest, Epoch, ProtocolKind, ReplicaId, Slot, View, Vote, VoteKind, get_quorum,
 };
@@ -12,64 +13,145 @@ use wulan_types::{
 use super::invariants::require;
 use super::world::Verdict;
 
-#[derive(Default)]
-struct SlotVotes {
-    /// One bit for each voter, by view, whether the vote is a commit vote, and digest.
-    voters: BTreeMap<(View, bool, Digest), u128>,
-    choice: Option<Digest>,
+/// One bit for each replica.
+type ReplicaSet = u128;
+
+const KEPT_EPOCH_COUNT: Epoch = 2;
+
+/// A block of HotStuff-2.
+struct ChainLink {
+    view: View,
+    parent: Option<Ballot>,
+    cut_digest: Digest,
 }
 
 #[derive(Default)]
+struct EpochVotes {
+    /// By slot, view, whether the votes are commit votes, and digest.
+    voters: BTreeMap<(Slot, View, bool, Digest), ReplicaSet>,
+    links: BTreeMap<Digest, ChainLink>,
+    choices: BTreeMap<Slot, Digest>,
+}
+
+impl EpochVotes {
+    fn choose_cut(&mut self, slot: Slot, digest: Digest) -> Verdict {
+        let choice = *self.choices.entry(slot).or_insert(digest);
+        require!(
+            choice == digest,
+            "chose {digest:?} in slot {slot}, but {choice:?} was chosen before"
+        );
+        Ok(())
+    }
+
+    /// Returns the parent that a certificate of the block with `digest` commits.
+    fn find_committed_parent(&self, digest: &Digest) -> Option<Ballot> {
+        let link = self.links.get(digest)?;
+        link.parent.filter(|parent| parent.view.checked_add(1) == Some(link.view))
+    }
+
+    /// Chooses the block of `ballot` and its ancestors.
+    fn choose_chain(&mut self, mut ballot: Option<Ballot>) -> Verdict {
+        while let Some(Ballot { slot, digest, .. }) = ballot
+            && let Some(&ChainLink { parent, cut_digest, .. }) = self.links.get(&digest)
+        {
+            ballot = parent.filter(|_| !self.choices.contains_key(&slot));
+            self.choose_cut(slot, cut_digest)?;
+        }
+        Ok(())
+    }
+}
+
 pub(super) struct Choices {
-    /// One bit for each replica that has lied or lost its disk.
-    faulty_replicas: u128,
-    slots: BTreeMap<(Epoch, Slot), SlotVotes>,
+    replica_count: usize,
+    /// The replicas that have lied or lost their disks.
+    faulty_replicas: ReplicaSet,
+    epochs: BTreeMap<Epoch, EpochVotes>,
 }
 
 impl Choices {
+    pub fn new(replica_count: usize) -> Self {
+        Self { replica_count, faulty_replicas: 0, epochs: BTreeMap::new() }
+    }
+
     pub fn mark_faulty(&mut self, replica: ReplicaId) {
         self.faulty_replicas |= 1 << replica;
     }
 
+    /// Records a block of HotStuff-2 that any replica has sent.
+    pub fn add_block(&mut self, epoch: Epoch, block: &ChainBlock) {
+        let (view, parent) = (block.vote.value.view, block.parent.as_ref());
+        let link = ChainLink {
+            view,
+            parent: parent.map(|parent| parent.ballot),
+            cut_digest: block.cut.compute_digest(),
+        };
+        self.epochs
+            .entry(epoch)
+            .or_default()
+            .links
+            .insert(compute_block_digest(view, parent, &block.cut), link);
+    }
+
+    /// Counts the votes in a HotStuff-2 certificate, whose collector may never have sent its own.
+    pub fn add_certificate(&mut self, epoch: Epoch, certificate: &Certificate) -> Verdict {
+        let voters =
+            certificate.signatures.iter().fold(0, |voters, (signer, _)| voters | 1 << signer);
+        self.add_voters(epoch, ProtocolKind::HotStuff2, certificate.ballot, false, voters)
+    }
+
     /// Counts a vote that a correct replica has sent.
-    pub fn add_vote(
+    pub fn add_vote(&mut self, signer: ReplicaId, vote: &Vote, protocol: ProtocolKind) -> Verdict {
+        self.add_voters(
+            vote.epoch,
+            protocol,
+            vote.into(),
+            vote.kind == VoteKind::Commit,
+            1 << signer,
+        )
+    }
+
+    fn add_voters(
         &mut self,
-        signer: ReplicaId,
-        vote: &Vote,
+        epoch: Epoch,
         protocol: ProtocolKind,
-        replica_count: usize,
+        ballot: Ballot,
+        is_commit: bool,
+        added: ReplicaSet,
     ) -> Verdict {
-        let is_commit = vote.kind == VoteKind::Commit;
+        let is_chained = protocol == ProtocolKind::HotStuff2;
         let threshold = match protocol {
-            ProtocolKind::HotStuff2 => return Ok(()),
-            _ if is_commit => get_quorum(replica_count),
-            ProtocolKind::Zyzzyva | ProtocolKind::Sbft => replica_count,
+            _ if is_commit || is_chained => get_quorum(self.replica_count),
+            ProtocolKind::Zyzzyva | ProtocolKind::Sbft => self.replica_count,
             _ => return Ok(()),
         };
-        let slot = self.slots.entry((vote.epoch, vote.slot)).or_default();
-        let voters = slot.voters.entry((vote.view, is_commit, vote.digest)).or_default();
-        *voters |= 1 << signer;
-        if (*voters | self.faulty_replicas).count_ones() as usize >= threshold {
-            let choice = *slot.choice.get_or_insert(vote.digest);
-            require!(
-                choice == vote.digest,
-                "completed a choice with {vote:?}, but {choice:?} was chosen"
-            );
+        let (votes, Ballot { view, slot, digest }) =
+            (self.epochs.entry(epoch).or_default(), ballot);
+        let voters = votes.voters.entry((slot, view, is_commit, digest)).or_default();
+        *voters |= added;
+        if ((*voters | self.faulty_replicas).count_ones() as usize) < threshold {
+            Ok(())
+        } else if is_chained {
+            votes.choose_chain(votes.find_committed_parent(&digest))
+        } else {
+            votes.choose_cut(slot, digest)
         }
-        Ok(())
     }
 
     /// Checks that the first execution of a slot has the chosen cut.
     pub fn check_header(&mut self, header: &BlockHeader) -> Verdict {
-        while self.slots.first_key_value().is_some_and(|(key, _)| key.0 + 2 < header.epoch) {
-            self.slots.pop_first();
-        }
-        if header.protocol != ProtocolKind::HotStuff2 {
-            // A replica counts its own vote before it sends it, so it may execute ahead of the choice.
-            let slot = self.slots.entry((header.epoch, header.slot)).or_default();
-            let choice = *slot.choice.get_or_insert(header.cut_digest);
-            require!(choice == header.cut_digest, "executed {header:?}, but {choice:?} was chosen");
-        }
-        Ok(())
+        self.epochs.retain(|&epoch, _| epoch.saturating_add(KEPT_EPOCH_COUNT) >= header.epoch);
+        let votes = self.epochs.entry(header.epoch).or_default();
+        // A replica counts its own vote before it sends it, so it may execute one vote early.
+        let is_decisive = |(key, voters): (&(Slot, View, bool, Digest), &ReplicaSet)| {
+            (voters | self.faulty_replicas).count_ones() as usize + 1
+                >= get_quorum(self.replica_count)
+                && votes.find_committed_parent(&key.3).is_some()
+        };
+        let mut descendants = votes.voters.range((header.slot + 1, 0, false, Digest::default())..);
+        require!(
+            header.protocol != ProtocolKind::HotStuff2 || descendants.any(is_decisive),
+            "executed {header:?} without certificates of two consecutive views"
+        );
+        votes.choose_cut(header.slot, header.cut_digest)
     }
 }

@@ -86,6 +86,11 @@ impl DiskContents {
         self.unsynced_records.iter().any(predicate)
     }
 
+    pub fn has_durable_certificate(&self, height: Height) -> bool {
+        let is_certificate = |record: &Record| matches!(record, Record::Certificate(own) if own.header.height == height);
+        self.history.contains_key(&height) && !self.has_unsynced_record(is_certificate)
+    }
+
     /// Makes the oldest `record_count` unsynced records durable.
     pub fn sync_records(&mut self, record_count: usize) {
         for record in self.unsynced_records.drain(..record_count) {

@@ -301,6 +301,13 @@ impl Drawer {
                     DisruptionKind::Partition { sources: everyone.clone(), targets, traffic };
                 self.disruptions.push(Disruption { start, end, kind });
             }
+            let sources = self.draw_replicas(get_fault_bound(self.replica_count));
+            let kind = DisruptionKind::Partition {
+                sources,
+                targets: everyone.clone(),
+                traffic: Traffic::ViewReports,
+            };
+            self.disruptions.push(Disruption { start, end, kind });
             start = end;
         }
     }

@@ -77,11 +77,12 @@ impl Invariants {
     pub fn new(genesis: &Genesis, committee: Arc<Committee>) -> Self {
         Self {
             statements: committee.get_ids().map(|_| Statements::default()).collect(),
+            choices: Choices::new(committee.get_size()),
             committee,
             chain: Vec::new(),
             executions: HashMap::new(),
             proposals: BTreeMap::new(),
-            choices: Choices::default(),
+
             configurations: vec![Learner::new(genesis).get_configuration().clone()],
             decision_slot: None,
         }
@@ -161,11 +162,14 @@ impl Invariants {
         Ok(())
     }
 
-    /// Records the first proposal of each slot.
+    /// Records the proposals of any replica.
     pub fn observe_message(&mut self, now: Micros, message: &PeerMessage) {
         let vote = match message {
             PeerMessage::Consensus { message: Message::Proposal(proposal), .. } => &proposal.vote,
-            PeerMessage::Consensus { message: Message::Block(block), .. } => &block.vote,
+            PeerMessage::Consensus { epoch, message: Message::Block(block) } => {
+                self.choices.add_block(*epoch, block);
+                &block.vote
+            }
             _ => return,
         };
         let proposal = FirstProposal { sent_at: now, leader: vote.signer };
@@ -204,7 +208,31 @@ impl Invariants {
                 require!(height <= disk.synced_height, "signed header {height} before its sync");
                 Ok(())
             }
-            PeerMessage::Consensus { message, .. } => {
+            PeerMessage::Mempool(wulan_mempool::Message::Acks { acks, .. }) => {
+                let is_acked = |record: &Record| matches!(record, Record::Batch(batch) if acks.contains(&batch.id));
+                require!(
+                    !disk.has_unsynced_record(is_acked),
+                    "acked one of {acks:?} before its sync"
+                );
+                Ok(())
+            }
+            PeerMessage::SnapshotSignature(signature) => {
+                let height = signature.height;
+                require!(
+                    disk.has_durable_certificate(height),
+                    "signed snapshot {height} before it could serve its blocks after a crash"
+                );
+                Ok(())
+            }
+            PeerMessage::Consensus { epoch, message } => {
+                let certificate = match message {
+                    Message::Block(block) => block.parent.as_ref(),
+                    Message::ChainStatus(status) => status.highest_certificate.as_ref(),
+                    _ => None,
+                };
+                certificate.map_or(Ok(()), |certificate| {
+                    self.choices.add_certificate(*epoch, certificate)
+                })?;
                 let votes = match message {
                     Message::Proposal(proposal) => std::slice::from_ref(&proposal.vote),
                     Message::Block(block) => std::slice::from_ref(&block.vote),
@@ -230,6 +258,6 @@ impl Invariants {
             .configurations
             .get(vote.epoch as usize)
             .ok_or_else(|| format!("voted in the undecided epoch {}", vote.epoch))?;
-        self.choices.add_vote(signer, vote, configuration.protocol, self.committee.get_size())
+        self.choices.add_vote(signer, vote, configuration.protocol)
     }
 }

@@ -108,6 +108,8 @@ pub enum Traffic {
     Proposals,
     /// Votes and certificates of one kind.
     Votes(VoteKind),
+    /// The reports of a view change.
+    ViewReports,
     Batches,
     Acks,
     HeaderSignatures,
@@ -126,6 +128,7 @@ impl Traffic {
                 Message::Proposal(_) | Message::Block(_) => self == Self::Proposals,
                 Message::Vote(vote) => self == Self::Votes(vote.value.kind),
                 Message::Certificate(certificate) => self == Self::Votes(certificate.kind),
+                Message::ViewChange(_) => self == Self::ViewReports,
                 Message::Decided { .. } => self == Self::Votes(VoteKind::Commit),
                 _ => false,
             },
