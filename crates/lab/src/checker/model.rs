@@ -1,11 +1,12 @@
-//! A simple ledger that shares no code with the product's. It knows transfers and balance reads.
+//! A simple ledger that shares no code with the product's. It judges transfers and balance reads,
+//! and follows the administrative operations with which another client sets up its own accounts.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use rayon::prelude::*;
 use wulan_types::{
-    AccountId, Entry, Genesis, Height, Micros, Operation, Outcome, PublicKey, Rejection, ReplicaId,
-    RequestId,
+    AccountId, BankAction, ConsortiumAction, Entry, Genesis, Height, Micros, Operation, Outcome,
+    PublicKey, Rejection, ReplicaId, RequestId,
 };
 
 use super::{ViolationKind, Violations};
@@ -21,6 +22,8 @@ pub(super) struct LedgerModel<'a> {
     terminals: HashMap<PublicKey, Terminal>,
     /// By bank and account number.
     balances: Vec<Vec<Option<u64>>>,
+    opened_balances: HashMap<AccountId, u64>,
+    frozen_accounts: HashSet<AccountId>,
     net_positions: Vec<i128>,
     /// Conflicts and expiries, each with whether its id must have executed.
     claims: Vec<(RequestId, bool)>,
@@ -44,7 +47,15 @@ impl<'a> LedgerModel<'a> {
             balances.push(accounts);
         }
         let net_positions = vec![0; balances.len()];
-        Self { genesis, terminals, balances, net_positions, claims: Vec::new() }
+        Self {
+            genesis,
+            terminals,
+            balances,
+            opened_balances: HashMap::new(),
+            frozen_accounts: HashSet::new(),
+            net_positions,
+            claims: Vec::new(),
+        }
     }
 
     /// Executes `entry`, and compares the outcomes.
@@ -73,13 +84,52 @@ impl<'a> LedgerModel<'a> {
     }
 
     fn get_balance(&self, account: AccountId) -> Option<u64> {
-        *self.balances.get(usize::from(account.bank))?.get(account.number as usize)?
+        let genesis_balance =
+            self.balances.get(usize::from(account.bank))?.get(account.number as usize);
+        genesis_balance.copied().flatten().or_else(|| self.opened_balances.get(&account).copied())
     }
 
     fn change_balance(&mut self, account: AccountId, change: i128) {
-        let balance = &mut self.balances[usize::from(account.bank)][account.number as usize];
-        *balance = balance.map(|balance| (i128::from(balance) + change) as u64);
-        self.net_positions[usize::from(account.bank)] += change;
+        let genesis_balance =
+            self.balances[usize::from(account.bank)].get_mut(account.number as usize);
+        let balance = genesis_balance
+            .and_then(Option::as_mut)
+            .or_else(|| self.opened_balances.get_mut(&account));
+        if let Some(balance) = balance {
+            *balance = (i128::from(*balance) + change) as u64;
+        }
+    }
+
+    /// Applies an administrative operation that must be valid. `None` if the model lacks its rule.
+    fn apply_administration(&mut self, bank: ReplicaId, operation: &Operation) -> Option<Outcome> {
+        match operation {
+            Operation::Bank(action) => match **action {
+                BankAction::OpenAccount { account } => {
+                    self.opened_balances.insert(account, 0);
+                }
+                BankAction::SetFrozen { account, is_frozen: true } => {
+                    self.frozen_accounts.insert(account);
+                }
+                BankAction::SetFrozen { account, is_frozen: false } => {
+                    self.frozen_accounts.remove(&account);
+                }
+                BankAction::EnrolTerminal { terminal } => {
+                    self.terminals
+                        .entry(terminal)
+                        .or_insert(Terminal { bank, executions: Vec::new() });
+                }
+                BankAction::RevokeTerminal { .. } => return None,
+            },
+            Operation::Consortium(request) => {
+                let ConsortiumAction::Issue { account, amount } = request.proposal.action else {
+                    return None;
+                };
+                self.get_balance(account)?;
+                self.change_balance(account, i128::from(amount));
+            }
+            _ => return None,
+        }
+        Some(Outcome::Applied)
     }
 
     /// Returns every outcome that is right: a request with several defects may be rejected for any.
@@ -87,28 +137,36 @@ impl<'a> LedgerModel<'a> {
         &mut self,
         bank: ReplicaId,
         operation: &Operation,
-    ) -> [Option<Outcome>; 5] {
+    ) -> [Option<Outcome>; 6] {
         let (from, transfer) = match *operation {
             Operation::Transfer { from, to, amount } => (from, Some((to, amount))),
             Operation::Balance { account } => (account, None),
-            Operation::Bank(_) | Operation::Consortium(_) => return [None; 5],
+            Operation::Bank(_) | Operation::Consortium(_) => {
+                return [self.apply_administration(bank, operation); 6];
+            }
         };
         let balance = self.get_balance(from);
         let (to, amount) = transfer.unzip();
         let has_unknown_payee = to.is_some_and(|to| self.get_balance(to).is_none());
+        let is_frozen = to.is_some_and(|to| {
+            [from, to].iter().any(|account| self.frozen_accounts.contains(account))
+        });
         let mut outcomes = [
             (from.bank != bank, Rejection::NotAuthorized),
             (balance.is_none() || has_unknown_payee, Rejection::UnknownAccount),
             (to == Some(from), Rejection::SameAccount),
             (amount == Some(0), Rejection::InvalidAmount),
+            (is_frozen, Rejection::AccountFrozen),
             (balance.is_some() && amount > balance, Rejection::InsufficientFunds),
         ]
         .map(|(applies, rejection)| applies.then_some(Outcome::Rejected(rejection)));
-        if outcomes == [None; 5] {
+        if outcomes == [None; 6] {
             outcomes[0] = balance.map(Outcome::Balance);
             if let Some((to, amount)) = transfer {
                 self.change_balance(from, -i128::from(amount));
                 self.change_balance(to, i128::from(amount));
+                self.net_positions[usize::from(from.bank)] -= i128::from(amount);
+                self.net_positions[usize::from(to.bank)] += i128::from(amount);
                 outcomes[0] = Some(Outcome::Settled);
             }
         }

@@ -1,0 +1,123 @@
+"""Runs every check on a record, and rejects a record that is too thin to prove anything."""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import pairwise
+
+from . import promises
+from .history import History
+from .messages import Refusal
+from .operations import ReadBalance
+from .record import EventKind, Record
+
+MINIMUM_COUNTS = {
+    "settled": 30,
+    "insufficient_funds": 5,
+    "balance": 20,
+    "conflict": 3,
+    "too_early_refusals": 1,
+    "retries_answered_twice": 5,
+    "absence_proofs": 3,
+    "found_at_another_replica": 30,
+    "found_at_end": 30,
+    "rows_sharing_a_block": 10,
+    "statements": 6,
+    "epochs": 3,
+}
+MAX_PRINTED_VIOLATIONS = 3
+
+
+@dataclass(frozen=True)
+class Verdict:
+    violations: dict[str, list[str]]
+    """The messages of each check, by the name of its promise."""
+    counts: Counter[str]
+
+    def has_passed(self) -> bool:
+        return not any(self.violations.values())
+
+    def format_text(self) -> str:
+        lines = [" ".join(f"{name}={count}" for name, count in self.counts.items())]
+        for promise, messages in self.violations.items():
+            lines.append(f"{promise}: {f'{len(messages)} violations' if messages else 'passed'}")
+            lines += [f"  {message}" for message in messages[:MAX_PRINTED_VIOLATIONS]]
+        return "\n".join([*lines, f"check={'passed' if self.has_passed() else 'failed'}"])
+
+
+def count_evidence(history: History) -> Counter[str]:
+    rows = history.rows
+    saved_times = sorted(history.get_saved_at(row) for row in rows)
+    rows_by_height = Counter(row.position.height for row in rows)
+    expected_statements = promises.collect_statement_rows(history)
+    counts = Counter(requests=len(history.requests))
+    counts.update(row.entry.outcome.get_name() for row in rows)
+    for row in rows:
+        entry_replicas = history.get_replicas(row, EventKind.RECEIPT)
+        final_replicas = history.get_replicas(row, EventKind.FINAL_RECEIPT)
+        lookup_replicas = history.get_replicas(row, EventKind.LOOKUP_RECEIPT) | final_replicas
+        counts["retries_answered_twice"] += len(entry_replicas) > 1
+        counts["found_at_another_replica"] += bool(lookup_replicas - entry_replicas)
+        counts["found_at_end"] += bool(final_replicas)
+        counts["pruned_at_end"] += row.entry.is_execution() and not final_replicas
+        counts["rows_sharing_a_block"] += rows_by_height[row.position.height] > 1
+    counts.update(
+        too_early_refusals=history.refusal_counts[Refusal.TOO_EARLY],
+        absence_proofs=sum(map(history.is_proven_absent, history.absence_signers)),
+        statements=sum(bool(statement.rows) for statement in history.statements),
+        full_statements=sum(
+            statement.rows == expected_statements.get(statement.account)
+            for statement in history.statements
+        ),
+        invalid_replies=len(history.invalid_replies),
+        headers=len(history.headers),
+        epochs=len({header.epoch for header in history.headers}),
+        protocols=len({header.protocol for header in history.headers}),
+        longest_gap_ms=max((end - start for start, end in pairwise(saved_times)), default=0)
+        // 1000,
+    )
+    return counts
+
+
+def check_coverage(history: History, counts: Counter[str]) -> Iterator[str]:
+    """The record has enough of each kind of evidence, and the fate of every request."""
+    minimum_counts = MINIMUM_COUNTS | {"protocols": 6 if history.genesis.policy == "rotate" else 1}
+    for name, minimum in minimum_counts.items():
+        if counts[name] < minimum:
+            yield f"{name}={counts[name]} is below the minimum of {minimum}"
+    if len(history.liars) > history.genesis.fault_limit:
+        yield f"{len(history.liars)} liars exceed f={history.genesis.fault_limit}"
+    last_ledger_time = max((header.ledger_time for header in history.headers), default=0)
+    answered_digests = {row.entry.request_digest for row in history.rows}
+    for digest, request in history.requests.items():
+        is_valid_yet = (
+            request.id.created_at - history.genesis.validity_before_us <= last_ledger_time
+        )
+        is_resolved = request.id in history.executions or history.is_proven_absent(request.id)
+        if is_valid_yet and not is_resolved and digest not in answered_digests:
+            yield f"request {digest.hex()[:12]} has neither a receipt nor f + 1 absences"
+    # An execution that no receipt shows is detected by a later balance.
+    unread_accounts = set(promises.collect_statement_rows(history))
+    for row in reversed(history.rows):
+        if isinstance(row.entry.operation, ReadBalance):
+            unread_accounts.discard(row.entry.operation.account)
+        elif row.entry.is_execution():
+            break
+    if unread_accounts:
+        yield f"{len(unread_accounts)} accounts have no balance read after the last transfer"
+
+
+def check_record(record: Record, audits: promises.AuditResults, liars: frozenset[int]) -> Verdict:
+    history = History(record, liars)
+    counts = count_evidence(history)
+    checks = {
+        "signatures": promises.check_signatures(history),
+        "durability": promises.check_durability(history),
+        "linearizability": promises.check_linearizability(history),
+        "single_execution": promises.check_single_execution(history),
+        "finality": promises.check_finality(history),
+        "headers": promises.check_headers(history),
+        "audit": promises.check_audits(history, audits),
+        "coverage": check_coverage(history, counts),
+    }
+    return Verdict({promise: list(messages) for promise, messages in checks.items()}, counts)

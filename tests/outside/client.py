@@ -1,0 +1,209 @@
+"""A terminal that retries, fails over, verifies replies and records all that it sees."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections import defaultdict
+from functools import partial
+
+from .connection import Connection
+from .encoding import Signer, encode_list
+from .genesis import Genesis
+from .messages import (
+    Page,
+    Refusal,
+    Reply,
+    encode_lookup,
+    encode_request_message,
+    encode_statement_query,
+    sign_query,
+)
+from .operations import Account, Operation, Request, RequestId, encode_account, encode_request_id
+from .operations import sign_request as sign_request_body
+from .receipts import (
+    Absence,
+    Position,
+    Receipt,
+    Row,
+    encode_absence,
+    encode_receipt,
+    encode_row,
+    find_receipt_error,
+    verify_absence,
+)
+from .record import Event, EventKind, Record
+
+REPLY_TIMEOUT_S = 1.5
+PAGE_TIMEOUT_S = 5.0
+RETRY_DELAY_S = 0.25
+MAX_STATEMENT_PAGES = 1000
+
+
+class Client:
+    """One connection to every replica, shared by several terminal keys."""
+
+    def __init__(self, genesis: Genesis, generator: random.Random) -> None:
+        self.genesis = genesis
+        self.generator = generator
+        self.record = Record(genesis, [])
+        # A step of the wall clock must not reorder the record.
+        self.clock_offset_ns = time.time_ns() - time.monotonic_ns()
+        self.connections = [
+            Connection(member, partial(self.handle_reply, index), partial(self.handle_error, index))
+            for index, member in enumerate(genesis.members)
+        ]
+        self.signers: dict[bytes, Signer] = {}
+        self.requests: dict[bytes, Request] = {}
+        self.request_ids: set[RequestId] = set()
+        self.lookups: dict[bytes, tuple[RequestId, EventKind]] = {}
+        self.waiters: dict[tuple[int, bytes], list[asyncio.Future[Reply]]] = defaultdict(list)
+        self.answered_digests: set[bytes] = set()
+        self.executions: dict[RequestId, Receipt] = {}
+        self.absence_signers: dict[RequestId, set[int]] = defaultdict(set)
+
+    def get_time_us(self) -> int:
+        return (time.monotonic_ns() + self.clock_offset_ns) // 1000
+
+    async def sleep_until(self, time_us: int) -> None:
+        await asyncio.sleep(max(0, time_us - self.get_time_us()) / 1e6)
+
+    def get_expiry(self, request_id: RequestId) -> int:
+        return request_id.created_at + self.genesis.validity_after_us
+
+    def shuffle_replicas(self) -> list[int]:
+        """Returns the connected replicas in random order."""
+        replicas = [index for index, link in enumerate(self.connections) if link.is_connected]
+        self.generator.shuffle(replicas)
+        return replicas
+
+    def sign_request(self, signer: Signer, operation: Operation, offset_us: int = 0) -> Request:
+        """Signs a request under a new id, created `offset_us` from now."""
+        created_at = self.get_time_us() + offset_us
+        while RequestId(signer.public_key, created_at) in self.request_ids:
+            created_at += 1
+        self.signers[signer.public_key] = signer
+        return self.sign_under_id(RequestId(signer.public_key, created_at), operation)
+
+    def sign_under_id(self, request_id: RequestId, operation: Operation) -> Request:
+        signer, remittance = self.signers[request_id.terminal], self.generator.randbytes(8)
+        request = sign_request_body(
+            self.genesis.cluster_id, signer, request_id.created_at, operation, remittance
+        )
+        self.request_ids.add(request_id)
+        self.requests[request.digest] = request
+        return request
+
+    def append_event(self, kind: EventKind, replica: int, data: bytes, is_accepted: bool) -> None:
+        self.record.events.append(Event(kind, self.get_time_us(), replica, data, is_accepted))
+
+    def handle_error(self, replica: int, message: str) -> None:
+        self.append_event(EventKind.PROTOCOL_ERROR, replica, message.encode(), False)
+
+    def handle_reply(self, replica: int, digest: bytes, reply: Reply) -> None:
+        """Records a reply, also a late one, and passes it to its waiters if it is valid."""
+        lookup_id, receipt_kind = self.lookups.get(digest, (None, EventKind.RECEIPT))
+        is_accepted = True
+        match reply:
+            case Receipt():
+                is_accepted = self.accept_receipt(reply, lookup_id)
+                self.append_event(receipt_kind, replica, encode_receipt(reply), is_accepted)
+            case Absence():
+                is_accepted = reply.id == lookup_id and verify_absence(self.genesis, reply)
+                if is_accepted:
+                    self.absence_signers[reply.id].add(reply.signer)
+                self.append_event(EventKind.ABSENCE, replica, encode_absence(reply), is_accepted)
+            case Refusal() if lookup_id is not None:
+                data = encode_request_id(lookup_id) + bytes([reply])
+                self.append_event(EventKind.LOOKUP_REFUSAL, replica, data, True)
+            case Refusal() if digest in self.requests:
+                self.append_event(EventKind.REFUSAL, replica, digest + bytes([reply]), True)
+        if is_accepted:
+            for waiter in self.waiters.pop((replica, digest), []):
+                if not waiter.done():
+                    waiter.set_result(reply)
+
+    def accept_receipt(self, receipt: Receipt, lookup_id: RequestId | None) -> bool:
+        entry = receipt.proof.entry
+        if entry.request_digest not in self.requests or lookup_id not in (None, entry.id):
+            return False
+        if find_receipt_error(self.genesis, receipt) is not None:
+            return False
+        self.answered_digests.add(entry.request_digest)
+        if entry.is_execution():
+            self.executions.setdefault(entry.id, receipt)
+        return True
+
+    async def exchange_message(
+        self, replica: int, digest: bytes, message: bytes, timeout_s: float = REPLY_TIMEOUT_S
+    ) -> Reply | None:
+        """Returns the replica's first valid reply, or None after `timeout_s`."""
+        waiter: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
+        self.waiters[replica, digest].append(waiter)
+        self.connections[replica].send_message(message)
+        with contextlib.suppress(TimeoutError):
+            return await asyncio.wait_for(waiter, timeout_s)
+        return None
+
+    async def send_request(self, request: Request, replica_count: int = 1) -> None:
+        """Sends `request` once to each of `replica_count` random replicas, and awaits replies."""
+        replicas = self.shuffle_replicas()[:replica_count]
+        message = encode_request_message(request)
+        for replica in replicas:
+            self.append_event(EventKind.SENT_REQUEST, replica, request.encoding, True)
+        await asyncio.gather(
+            *(self.exchange_message(replica, request.digest, message) for replica in replicas)
+        )
+
+    async def submit_request(self, request: Request, replica_count: int = 1) -> None:
+        """Retries until `request` has a receipt or has expired, then resolves its id."""
+        while True:
+            await self.send_request(request, replica_count)
+            if request.digest in self.answered_digests:
+                break
+            if self.get_time_us() > self.get_expiry(request.id):
+                break
+            await asyncio.sleep(RETRY_DELAY_S)
+        await self.resolve_id(request.id)
+
+    def is_resolved(self, request_id: RequestId) -> bool:
+        is_absent = len(self.absence_signers[request_id]) > self.genesis.fault_limit
+        return is_absent or request_id in self.executions
+
+    async def resolve_id(self, request_id: RequestId) -> None:
+        """Looks `request_id` up until it has the receipt of an execution or f + 1 absences."""
+        while not self.is_resolved(request_id):
+            signers = self.absence_signers[request_id]
+            replicas = [replica for replica in self.shuffle_replicas() if replica not in signers]
+            await self.look_up_id(request_id, replicas[: self.genesis.fault_limit + 2])
+            if not self.is_resolved(request_id):
+                await asyncio.sleep(2 * RETRY_DELAY_S)
+
+    async def look_up_id(
+        self, request_id: RequestId, replicas: list[int], kind: EventKind = EventKind.LOOKUP_RECEIPT
+    ) -> list[Reply | None]:
+        signer = self.signers[request_id.terminal]
+        digest, message = sign_query(
+            self.genesis.cluster_id, signer, self.get_time_us(), encode_lookup(request_id)
+        )
+        self.lookups[digest] = request_id, kind
+        return await asyncio.gather(
+            *(self.exchange_message(replica, digest, message) for replica in replicas)
+        )
+
+    async def fetch_statement(self, replica: int, signer: Signer, account: Account) -> None:
+        """Records the account's statement, if the replica delivers all its pages."""
+        rows: list[Row] = []
+        start = Position(0, 0)
+        for _ in range(MAX_STATEMENT_PAGES):
+            query = encode_statement_query(account, start)
+            digest, message = sign_query(self.genesis.cluster_id, signer, self.get_time_us(), query)
+            page = await self.exchange_message(replica, digest, message, PAGE_TIMEOUT_S)
+            if not isinstance(page, Page):
+                return
+            rows += page.rows
+            start = page.next_position
+            if page.is_complete:
+                data = encode_account(account) + encode_list([encode_row(row) for row in rows])
+                self.append_event(EventKind.STATEMENT, replica, data, True)
+                return

@@ -1,0 +1,83 @@
+"""The genesis file and the cluster id."""
+
+import json
+from dataclasses import dataclass
+from typing import Any
+
+from .encoding import compute_hash, encode_bytes, encode_integer, encode_list
+
+PROTOCOLS = ("pbft", "zyzzyva", "sbft", "cheapbft", "prime", "hotstuff2")
+POLICY_ENCODINGS = {
+    "learned": b"\x00",
+    "forest": b"\x01",
+    "rotate": b"\x02",
+    **{f"fixed:{name}": bytes([3, number]) for number, name in enumerate(PROTOCOLS)},
+    "fixed:zyzzyva-wait": b"\x04",
+}
+DURATION_FIELDS = (
+    "validity_before_us",
+    "validity_after_us",
+    "duplicate_grace_us",
+    "epoch_duration_us",
+    "snapshot_interval_us",
+    "lane_closure_us",
+)
+
+
+@dataclass(frozen=True)
+class Member:
+    signing_key: bytes
+    transport_key: bytes
+    admin_key: bytes
+    client_address: str
+
+
+class Genesis:
+    """The fields of `genesis.json` that a terminal needs."""
+
+    def __init__(self, text: str) -> None:
+        fields = json.loads(text)
+        self.text = text
+        self.cluster_id = compute_hash("genesis", encode_genesis(fields))
+        self.policy: str = fields["parameters"]["policy"]
+        self.validity_before_us: int = fields["parameters"]["validity_before_us"]
+        self.validity_after_us: int = fields["parameters"]["validity_after_us"]
+        self.duplicate_grace_us: int = fields["parameters"]["duplicate_grace_us"]
+        self.members = [
+            Member(
+                bytes.fromhex(member["signing_key"]),
+                bytes.fromhex(member["transport_key"]),
+                bytes.fromhex(member["admin_key"]),
+                member["client_address"],
+            )
+            for member in fields["members"]
+        ]
+        self.fault_limit = (len(self.members) - 1) // 3
+        self.quorum_size = (len(self.members) + self.fault_limit + 2) // 2
+
+
+def encode_genesis(fields: dict[str, Any]) -> bytes:
+    parameters = fields["parameters"]
+    return (
+        encode_bytes(fields["name"].encode())
+        + POLICY_ENCODINGS[parameters["policy"]]
+        + b"".join(encode_integer(parameters[name], 8) for name in DURATION_FIELDS)
+        + encode_list([encode_member(member) for member in fields["members"]])
+    )
+
+
+def encode_member(member: dict[str, Any]) -> bytes:
+    account_ranges = [
+        encode_integer(accounts["first_number"], 4)
+        + encode_integer(accounts["count"], 4)
+        + encode_integer(accounts["balance"], 8)
+        for accounts in member["accounts"]
+    ]
+    return (
+        encode_bytes(member["name"].encode())
+        + bytes.fromhex(member["signing_key"] + member["transport_key"] + member["admin_key"])
+        + encode_bytes(member["peer_address"].encode())
+        + encode_bytes(member["client_address"].encode())
+        + encode_list(account_ranges)
+        + encode_list([bytes.fromhex(key) for key in member["terminals"]])
+    )

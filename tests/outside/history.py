@@ -1,0 +1,101 @@
+"""Decodes a record, verifies every signature again, and indexes the valid replies."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+from .encoding import Reader, decode_value
+from .messages import Refusal
+from .operations import Account, Request, RequestId, read_account, read_request, read_request_id
+from .receipts import (
+    Header,
+    Row,
+    find_receipt_error,
+    read_absence,
+    read_receipt,
+    read_row,
+    verify_absence,
+)
+from .record import Event, EventKind, Record
+
+
+@dataclass(frozen=True)
+class Statement:
+    replica: int
+    account: Account
+    rows: tuple[Row, ...]
+
+
+class History:
+    """All that a record proves. `liars` may send anything; other replicas must be right."""
+
+    def __init__(self, record: Record, liars: frozenset[int]) -> None:
+        self.genesis = record.genesis
+        self.liars = liars
+        self.requests: dict[bytes, Request] = {}
+        self.first_sent_at: dict[bytes, int] = {}
+        self.receipt_events: dict[Row, list[Event]] = defaultdict(list)
+        self.headers: set[Header] = set()
+        self.absence_signers: dict[RequestId, set[int]] = defaultdict(set)
+        self.pruning_replicas: dict[RequestId, set[int]] = defaultdict(set)
+        self.refusal_counts: Counter[Refusal] = Counter()
+        self.statements: list[Statement] = []
+        self.invalid_replies: list[tuple[Event, str]] = []
+        for event in record.events:
+            if error := self.add_event(event):
+                self.invalid_replies.append((event, error))
+        self.rows = sorted(self.receipt_events, key=lambda row: row.position)
+        self.executions: dict[RequestId, list[Row]] = {}
+        for row in self.rows:
+            if row.entry.is_execution():
+                self.executions.setdefault(row.entry.id, []).append(row)
+
+    def add_event(self, event: Event) -> str | None:
+        """Returns why the event's reply is invalid, or None."""
+        reader = Reader(event.data)
+        match event.kind:
+            case EventKind.SENT_REQUEST:
+                request = read_request(reader)
+                self.requests[request.digest] = request
+                self.first_sent_at.setdefault(request.digest, event.time_us)
+            case EventKind.RECEIPT | EventKind.LOOKUP_RECEIPT | EventKind.FINAL_RECEIPT:
+                return self.add_receipt(event)
+            case EventKind.ABSENCE:
+                absence = read_absence(reader)
+                if not verify_absence(self.genesis, absence):
+                    return f"the absence signature of member {absence.signer} is invalid"
+                self.absence_signers[absence.id].add(absence.signer)
+            case EventKind.REFUSAL:
+                reader.read_digest()
+                self.refusal_counts[reader.read_tag(Refusal)] += 1
+            case EventKind.LOOKUP_REFUSAL:
+                request_id = read_request_id(reader)
+                if reader.read_tag(Refusal) == Refusal.TOO_OLD:
+                    self.pruning_replicas[request_id].add(event.replica)
+            case EventKind.STATEMENT:
+                account, rows = read_account(reader), reader.read_list(read_row)
+                self.statements.append(Statement(event.replica, account, rows))
+            case EventKind.PROTOCOL_ERROR:
+                return event.data.decode()
+        return None if event.is_accepted else "the reply does not answer its query"
+
+    def add_receipt(self, event: Event) -> str | None:
+        receipt = decode_value(event.data, read_receipt)
+        if error := find_receipt_error(self.genesis, receipt):
+            return error
+        header, entry = receipt.certificate.header, receipt.proof.entry
+        self.headers.add(header)
+        request = self.requests.get(entry.request_digest)
+        if request is None or (request.id, request.operation) != (entry.id, entry.operation):
+            return "the entry matches no request that was sent before"
+        self.receipt_events[Row(receipt.get_position(), header.ledger_time, entry)].append(event)
+        return None if event.is_accepted else "the receipt does not answer its lookup"
+
+    def is_proven_absent(self, request_id: RequestId) -> bool:
+        return len(self.absence_signers.get(request_id, ())) > self.genesis.fault_limit
+
+    def get_saved_at(self, row: Row) -> int:
+        return min(event.time_us for event in self.receipt_events[row])
+
+    def get_replicas(self, row: Row, *kinds: EventKind) -> set[int]:
+        """Returns the replicas that delivered `row` in an event of one of `kinds`."""
+        return {event.replica for event in self.receipt_events[row] if event.kind in kinds}

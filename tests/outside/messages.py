@@ -1,0 +1,104 @@
+"""The messages of a client connection."""
+
+from dataclasses import dataclass
+from enum import IntEnum
+
+from .encoding import DecodeError, Reader, Signer, compute_hash, encode_bytes, encode_integer
+from .operations import Account, Request, RequestId, encode_account, encode_request_id
+from .receipts import (
+    Absence,
+    Certificate,
+    Position,
+    Receipt,
+    Row,
+    encode_position,
+    read_absence,
+    read_position,
+    read_proof,
+    read_receipt,
+    read_row,
+)
+
+PAGE_ROW_LIMIT = 200
+
+
+class Refusal(IntEnum):
+    BUSY = 0
+    NOT_READY = 1
+    TOO_EARLY = 2
+    UNKNOWN_TERMINAL = 3
+    TOO_OLD = 4
+    INVALID_SIGNATURE = 5
+    MALFORMED = 6
+    NOT_AUTHORIZED = 7
+    UNDECIDED = 8
+
+
+@dataclass(frozen=True)
+class Page:
+    rows: tuple[Row, ...]
+    next_position: Position
+    is_complete: bool
+
+
+Reply = Receipt | Refusal | Absence | Page
+
+
+def encode_request_message(request: Request) -> bytes:
+    return b"\x00" + encode_bytes(request.encoding)
+
+
+def encode_lookup(request_id: RequestId) -> bytes:
+    return b"\x00" + encode_request_id(request_id)
+
+
+def encode_statement_query(account: Account, start: Position) -> bytes:
+    limit = encode_integer(PAGE_ROW_LIMIT, 4)
+    return b"\x01" + encode_account(account) + encode_position(start) + limit
+
+
+def sign_query(
+    cluster_id: bytes, signer: Signer, created_at: int, query_kind: bytes
+) -> tuple[bytes, bytes]:
+    """Returns the query digest and the client message."""
+    query = signer.public_key + encode_integer(created_at, 8) + query_kind
+    digest = compute_hash("query", cluster_id + query)
+    return digest, b"\x01" + query + signer.sign_digest(digest)
+
+
+class ReplyDecoder:
+    """Decodes the server messages of one connection, whose short receipts omit the certificate."""
+
+    def __init__(self) -> None:
+        self.certificate: Certificate | None = None
+
+    def read_message(self, reader: Reader) -> tuple[bytes, Reply]:
+        """Returns the digest of the request or query that the message answers, and the reply."""
+        match reader.read_integer(1):
+            case 0:
+                receipt = read_receipt(reader)
+                self.certificate = receipt.certificate
+            case 1:
+                height = reader.read_integer(8)
+                if self.certificate is None or self.certificate.header.height != height:
+                    raise DecodeError(f"short receipt at height {height} has no certificate")
+                receipt = Receipt(read_proof(reader), self.certificate)
+            case 2:
+                return reader.read_digest(), reader.read_tag(Refusal)
+            case 3:
+                return reader.read_digest(), read_answer(reader)
+            case tag:
+                raise DecodeError(f"unknown server message {tag}")
+        return receipt.proof.entry.request_digest, receipt
+
+
+def read_answer(reader: Reader) -> Reply:
+    match reader.read_integer(1):
+        case 0:
+            return read_receipt(reader)
+        case 1:
+            return read_absence(reader)
+        case 2:
+            return Page(reader.read_list(read_row), read_position(reader), reader.read_bool())
+        case tag:
+            raise DecodeError(f"this client sends no query with answer {tag}")

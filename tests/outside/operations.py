@@ -1,0 +1,160 @@
+"""The operations that this client sends, and signed requests."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from .encoding import (
+    DecodeError,
+    Reader,
+    Signer,
+    compute_hash,
+    encode_bytes,
+    encode_integer,
+    encode_list,
+)
+
+
+class Account(NamedTuple):
+    bank: int
+    number: int
+
+
+class RequestId(NamedTuple):
+    terminal: bytes
+    created_at: int
+
+
+@dataclass(frozen=True)
+class Transfer:
+    source: Account
+    target: Account
+    amount: int
+
+
+@dataclass(frozen=True)
+class ReadBalance:
+    account: Account
+
+
+@dataclass(frozen=True)
+class OpenAccount:
+    account: Account
+
+
+@dataclass(frozen=True)
+class SetFrozen:
+    account: Account
+    is_frozen: bool
+
+
+@dataclass(frozen=True)
+class EnrolTerminal:
+    key: bytes
+
+
+@dataclass(frozen=True)
+class Issue:
+    """A consortium proposal that creates money. Each approval is a key and its signature."""
+
+    account: Account
+    amount: int
+    nonce: int
+    expires_at: int
+    approvals: tuple[bytes, ...] = ()
+
+    def encode_proposal(self) -> bytes:
+        integers = (self.amount, self.nonce, self.expires_at)
+        encoded_integers = b"".join(encode_integer(value, 8) for value in integers)
+        return b"\x00" + encode_account(self.account) + encoded_integers
+
+
+Operation = Transfer | ReadBalance | OpenAccount | SetFrozen | EnrolTerminal | Issue
+
+
+@dataclass(frozen=True)
+class Request:
+    id: RequestId
+    operation: Operation
+    digest: bytes
+    encoding: bytes
+
+
+def encode_account(account: Account) -> bytes:
+    return encode_integer(account.bank, 2) + encode_integer(account.number, 4)
+
+
+def read_account(reader: Reader) -> Account:
+    return Account(reader.read_integer(2), reader.read_integer(4))
+
+
+def encode_request_id(request_id: RequestId) -> bytes:
+    return request_id.terminal + encode_integer(request_id.created_at, 8)
+
+
+def read_request_id(reader: Reader) -> RequestId:
+    return RequestId(reader.read_fixed(32), reader.read_integer(8))
+
+
+def encode_operation(operation: Operation) -> bytes:
+    match operation:
+        case Transfer(source, target, amount):
+            accounts = encode_account(source) + encode_account(target)
+            return b"\x00" + accounts + encode_integer(amount, 8)
+        case ReadBalance(account):
+            return b"\x01" + encode_account(account)
+        case OpenAccount(account):
+            return b"\x02\x00" + encode_account(account)
+        case SetFrozen(account, is_frozen):
+            return b"\x02\x01" + encode_account(account) + bytes([is_frozen])
+        case EnrolTerminal(key):
+            return b"\x02\x02" + key
+        case Issue():
+            return b"\x03" + operation.encode_proposal() + encode_list(list(operation.approvals))
+
+
+def read_operation(reader: Reader) -> Operation:
+    tags = [reader.read_integer(1)]
+    if tags[0] >= 2:
+        tags.append(reader.read_integer(1))
+    match tags:
+        case [0]:
+            return Transfer(read_account(reader), read_account(reader), reader.read_integer(8))
+        case [1]:
+            return ReadBalance(read_account(reader))
+        case [2, 0]:
+            return OpenAccount(read_account(reader))
+        case [2, 1]:
+            return SetFrozen(read_account(reader), reader.read_bool())
+        case [2, 2]:
+            return EnrolTerminal(reader.read_fixed(32))
+        case [3, 0]:
+            account = read_account(reader)
+            amount, nonce, expires_at = (reader.read_integer(8) for _ in range(3))
+            approvals = reader.read_list(lambda source: source.read_fixed(96))
+            return Issue(account, amount, nonce, expires_at, approvals)
+    raise DecodeError(f"this client sends no operation with tags {tags}")
+
+
+def sign_request(
+    cluster_id: bytes, signer: Signer, created_at: int, operation: Operation, remittance: bytes
+) -> Request:
+    request_id = RequestId(signer.public_key, created_at)
+    body = (
+        b"\x01"
+        + cluster_id
+        + encode_request_id(request_id)
+        + encode_operation(operation)
+        + encode_bytes(remittance)
+    )
+    digest = compute_hash("request", body)
+    return Request(request_id, operation, digest, body + signer.sign_digest(digest))
+
+
+def read_request(reader: Reader) -> Request:
+    start = reader.offset
+    reader.read_fixed(1 + 32)  # The version and the cluster id.
+    request_id, operation = read_request_id(reader), read_operation(reader)
+    reader.read_bytes()  # The remittance.
+    digest = compute_hash("request", reader.data[start : reader.offset])
+    reader.read_fixed(64)  # The signature.
+    return Request(request_id, operation, digest, reader.data[start : reader.offset])

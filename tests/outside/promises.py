@@ -1,0 +1,165 @@
+"""One check for each promise. Each yields a message for every violation."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import Any
+
+from .genesis import PROTOCOLS
+from .history import History
+from .model import Ledger
+from .operations import Account, Issue, Transfer
+from .receipts import APPLIED, SETTLED, Header, Row, compute_header_digest
+from .record import EventKind
+
+AuditResults = dict[str, dict[str, Any]]
+"""The output of `wulan audit --json`, by file name."""
+
+
+def describe_row(row: Row) -> str:
+    entry, (height, index) = row.entry, row.position
+    digest_prefix = entry.request_digest.hex()[:12]
+    return f"request {digest_prefix} ({entry.outcome.get_name()} at {height}.{index})"
+
+
+def check_signatures(history: History) -> Iterator[str]:
+    """Every accepted reply has its proof, and only a liar sends a reply without one."""
+    for event, error in history.invalid_replies:
+        if event.is_accepted:
+            yield f"the client accepted an invalid reply of replica {event.replica}: {error}"
+        elif event.replica not in history.liars:
+            yield f"correct replica {event.replica} sent an invalid reply: {error}"
+
+
+def check_durability(history: History) -> Iterator[str]:
+    """A saved request keeps its position, and is still there at the end."""
+    for row, next_row in pairwise(history.rows):
+        if row.position == next_row.position:
+            yield f"{describe_row(row)} shares its position with {describe_row(next_row)}"
+    for request_id, rows in history.executions.items():
+        row = min(rows, key=history.get_saved_at)
+        if history.get_replicas(row, EventKind.FINAL_RECEIPT):
+            continue
+        if len(history.pruning_replicas[request_id] - history.liars) <= history.genesis.fault_limit:
+            yield f"{describe_row(row)} is lost or moved: no final lookup found it there"
+    yield from check_statements(history)
+
+
+def collect_statement_rows(history: History) -> dict[Account, tuple[Row, ...]]:
+    rows: dict[Account, list[Row]] = defaultdict(list)
+    for row in history.rows:
+        operation = row.entry.operation
+        if isinstance(operation, Transfer) and row.entry.outcome == SETTLED:
+            rows[operation.source].append(row)
+            rows[operation.target].append(row)
+        elif isinstance(operation, Issue) and row.entry.outcome == APPLIED:
+            rows[operation.account].append(row)
+    return {account: tuple(account_rows) for account, account_rows in rows.items()}
+
+
+def check_statements(history: History) -> Iterator[str]:
+    """A correct replica may have pruned old rows or lack new ones, but has no gap or extra row."""
+    rows_by_account = collect_statement_rows(history)
+    for statement in history.statements:
+        if statement.replica in history.liars or not statement.rows:
+            continue
+        expected_rows = rows_by_account.get(statement.account, ())
+        start = sum(row.position < statement.rows[0].position for row in expected_rows)
+        if statement.rows != expected_rows[start : start + len(statement.rows)]:
+            yield (
+                f"replica {statement.replica}'s statement of {statement.account} differs from the "
+                f"receipts: {len(statement.rows)} rows from {statement.rows[0].position}, "
+                f"expected up to {len(expected_rows) - start}"
+            )
+
+
+def check_linearizability(history: History) -> Iterator[str]:
+    """The order of positions explains every outcome, and respects real time."""
+    ledger = Ledger(history.genesis)
+    for row in history.rows:
+        expected_outcomes = ledger.predict_outcomes(row.entry, row.ledger_time)
+        if row.entry.outcome not in expected_outcomes:
+            yield (
+                f"{describe_row(row)} has {row.entry.outcome}, "
+                f"but the model allows {sorted(expected_outcomes) or 'no entry'}"
+            )
+        ledger.apply_entry(row.entry)
+    last_sent_at, last_sent_row = 0, None
+    for row in history.rows:
+        if last_sent_row is not None and history.get_saved_at(row) < last_sent_at:
+            yield f"{describe_row(row)} was saved before {describe_row(last_sent_row)} was sent"
+        sent_at = history.first_sent_at[row.entry.request_digest]
+        if sent_at > last_sent_at:
+            last_sent_at, last_sent_row = sent_at, row
+
+
+def check_single_execution(history: History) -> Iterator[str]:
+    """A request id is consumed at one position."""
+    for rows in history.executions.values():
+        if len(rows) > 1:
+            yield f"one id executed {len(rows)} times: {', '.join(map(describe_row, rows))}"
+
+
+def check_finality(history: History) -> Iterator[str]:
+    """No reply contradicts a rejection, and no execution contradicts a correct member's absence."""
+    rows_by_digest: dict[bytes, list[Row]] = defaultdict(list)
+    for row in history.rows:
+        rows_by_digest[row.entry.request_digest].append(row)
+    for rows in rows_by_digest.values():
+        outcomes = {row.entry.outcome for row in rows}
+        if len(outcomes) > 1 and any(row.entry.is_execution() for row in rows):
+            yield f"contradicting outcomes: {', '.join(map(describe_row, rows))}"
+    for request_id, rows in history.executions.items():
+        if signers := history.absence_signers[request_id] - history.liars:
+            yield f"correct members {sorted(signers)} signed the absence of {describe_row(rows[0])}"
+
+
+def check_headers(history: History) -> Iterator[str]:
+    """The certified headers lie on one chain, with one protocol in each epoch."""
+    headers = sorted(history.headers, key=lambda header: header.height)
+    for header, next_header in pairwise(headers):
+        if error := find_chain_error(history, header, next_header):
+            yield f"heights {header.height} and {next_header.height}: {error}"
+    policy = history.genesis.policy
+    if policy.startswith("fixed:"):
+        expected_protocol = PROTOCOLS.index(policy.removeprefix("fixed:").removesuffix("-wait"))
+        if any(header.protocol != expected_protocol for header in headers):
+            yield f"a header's protocol contradicts the policy {policy}"
+
+
+def find_chain_error(history: History, header: Header, later: Header) -> str | None:
+    distance = later.height - header.height
+    if distance == 0:
+        return "two headers at one height"
+    if later.epoch == header.epoch and later.protocol != header.protocol:
+        return f"two protocols in epoch {header.epoch}"
+    if (later.epoch, later.slot) <= (header.epoch, header.slot):
+        return "the epoch and slot do not increase"
+    if later.ledger_time < header.ledger_time:
+        return "ledger time decreases"
+    if header.ends_epoch and later.epoch == header.epoch:
+        return f"epoch {header.epoch} continues after its last block"
+    if distance == 1 and later.epoch != header.epoch + header.ends_epoch:
+        return "the epoch changes without ends_epoch"
+    if distance == 1 and later.parent != compute_header_digest(history.genesis, header):
+        return "parent is not the digest of the previous header"
+    return None
+
+
+def check_audits(history: History, audits: AuditResults) -> Iterator[str]:
+    """No audit finds a fault, and one covers every decision up to the last receipt.
+
+    A replica that was wiped or has pruned lacks blocks. Its audit proves nothing.
+    """
+    last_height = max((header.height for header in history.headers), default=0)
+    last_epoch = max((header.epoch for header in history.headers), default=0)
+    is_covered = False
+    for name, audit in audits.items():
+        if audit.get("status") == "passed":
+            is_covered |= (
+                audit["last_height"] >= last_height and audit["decision_count"] >= last_epoch
+            )
+        elif audit.get("status") != "incomplete":
+            yield f"{name}: {audit}"
+    if not is_covered:
+        yield f"none of {len(audits)} audits passed up to height {last_height}, epoch {last_epoch}"

@@ -1,0 +1,61 @@
+"""This implementation reproduces the test vectors of docs/wire-format.md."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from .encoding import DecodeError, Signer, decode_value, derive_lab_signer
+from .genesis import Genesis
+from .messages import ReplyDecoder, encode_lookup, sign_query
+from .operations import Account, Transfer, read_request, sign_request
+from .receipts import Receipt, compute_header_digest, encode_receipt, find_receipt_error
+
+PAGE = (Path(__file__).parents[2] / "docs" / "wire-format.md").read_text()
+VECTORS = dict(re.findall(r"^(\w+) = (\S+)$", PAGE, re.MULTILINE))
+GENESIS = Genesis(VECTORS["genesis"])
+
+
+def get_vector(name: str) -> bytes:
+    return bytes.fromhex(VECTORS[name])
+
+
+def test_request_and_lookup_match_vectors() -> None:
+    assert GENESIS.cluster_id == get_vector("cluster_id")
+    signer = Signer(get_vector("terminal_seed"))
+    assert derive_lab_signer("terminal", 0).public_key == signer.public_key
+    created_at = decode_value(get_vector("request"), read_request).id.created_at
+    transfer = Transfer(Account(0, 1), Account(2, 0), 250)
+    request = sign_request(GENESIS.cluster_id, signer, created_at, transfer, b"invoice 7")
+    assert request.encoding == get_vector("request")
+    assert request.digest == get_vector("request_digest")
+    _, message = sign_query(GENESIS.cluster_id, signer, created_at, encode_lookup(request.id))
+    assert message == get_vector("lookup_message")
+
+
+def test_receipt_vector_verifies() -> None:
+    digest, receipt = decode_value(get_vector("receipt_message"), ReplyDecoder().read_message)
+    assert isinstance(receipt, Receipt)
+    assert digest == get_vector("request_digest")
+    assert compute_header_digest(GENESIS, receipt.certificate.header) == get_vector("header_digest")
+    assert find_receipt_error(GENESIS, receipt) is None
+    assert b"\x00" + encode_receipt(receipt) == get_vector("receipt_message")
+
+
+def test_every_changed_byte_invalidates_receipt() -> None:
+    message = get_vector("receipt_message")
+    for offset in range(len(message)):
+        changed = message[:offset] + bytes([message[offset] ^ 1]) + message[offset + 1 :]
+        try:
+            _, receipt = decode_value(changed, ReplyDecoder().read_message)
+        except DecodeError:
+            continue
+        assert isinstance(receipt, Receipt)
+        assert find_receipt_error(GENESIS, receipt) is not None, f"offset {offset}"
+
+
+def test_truncated_message_is_rejected() -> None:
+    message = get_vector("receipt_message")
+    for length in range(len(message)):
+        with pytest.raises(DecodeError):
+            decode_value(message[:length], ReplyDecoder().read_message)

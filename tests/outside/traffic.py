@@ -1,0 +1,255 @@
+"""The workload: bursts of concurrent requests on six accounts, then a verification pass."""
+
+import asyncio
+import contextlib
+import random
+import sys
+from collections.abc import Iterator
+from dataclasses import replace
+
+from .client import Client
+from .encoding import Signer, compute_hash, derive_lab_signer
+from .genesis import Genesis
+from .operations import (
+    Account,
+    EnrolTerminal,
+    Issue,
+    OpenAccount,
+    Operation,
+    ReadBalance,
+    Request,
+    RequestId,
+    SetFrozen,
+    Transfer,
+)
+from .receipts import Receipt
+from .record import EventKind, Record
+
+INITIAL_BALANCE = 1_000_000
+BURST_SIZE = 6
+FINAL_LOOKUP_REPLICA_COUNT = 3
+FINAL_LOOKUP_CONCURRENCY = 64
+SECOND_US = 1_000_000
+
+
+class Traffic:
+    """Owns fresh accounts and terminal keys, which no other client uses."""
+
+    def __init__(self, client: Client) -> None:
+        self.client = client
+        self.genesis = client.genesis
+        self.generator = client.generator
+        members = self.genesis.members
+        self.admins = [derive_lab_signer("admin", bank) for bank in range(len(members))]
+        if [admin.public_key for admin in self.admins] != [member.admin_key for member in members]:
+            raise ValueError("the genesis is not from `wulan lab`: its admin keys are unknown")
+        banks = (0, 1, len(members) - 1)
+        first_number = self.generator.randrange(1 << 31, (1 << 32) - 3)
+        self.accounts = [Account(bank, first_number + index) for bank in banks for index in (0, 1)]
+        self.unopened_account = Account(0, first_number + 2)
+        self.terminals = {bank: Signer(self.generator.randbytes(32)) for bank in banks}
+        self.end_us = 0
+
+    async def submit_operations(self, operations: list[tuple[Signer, Operation]]) -> None:
+        requests = [self.client.sign_request(*pair) for pair in operations]
+        await asyncio.gather(*(self.client.submit_request(request, 2) for request in requests))
+
+    async def create_accounts(self) -> None:
+        while len(self.client.shuffle_replicas()) < self.genesis.quorum_size:
+            await asyncio.sleep(0.1)
+        admins, terminals = self.admins, self.terminals.items()
+        await self.submit_operations(
+            [(admins[bank], EnrolTerminal(signer.public_key)) for bank, signer in terminals]
+        )
+        await self.submit_operations(
+            [(admins[account.bank], OpenAccount(account)) for account in self.accounts]
+        )
+        await self.submit_operations(
+            [(admins[account.bank], self.approve_issue(account)) for account in self.accounts]
+        )
+
+    def approve_issue(self, account: Account) -> Issue:
+        expires_at = self.client.get_time_us() + 3600 * SECOND_US
+        issue = Issue(account, INITIAL_BALANCE, self.generator.getrandbits(64), expires_at)
+        digest = compute_hash("proposal", self.genesis.cluster_id + issue.encode_proposal())
+        approvers = self.admins[: self.genesis.quorum_size]
+        approvals = tuple(admin.public_key + admin.sign_digest(digest) for admin in approvers)
+        return replace(issue, approvals=approvals)
+
+    def draw_transfer(self, source: Account) -> Transfer:
+        """About a third of these exceed the balance, so the order decides their outcomes."""
+        target = self.generator.choice([other for other in self.accounts if other != source])
+        return Transfer(source, target, self.generator.randint(1, INITIAL_BALANCE))
+
+    def sign_transfer(self, offset_us: int = 0) -> Request:
+        source = self.generator.choice(self.accounts)
+        signer = self.terminals[source.bank]
+        return self.client.sign_request(signer, self.draw_transfer(source), offset_us)
+
+    async def send_transfer(self) -> None:
+        """Sends a transfer, and looks it up elsewhere as soon as it is saved."""
+        request = self.sign_transfer()
+        await self.client.submit_request(request)
+        await self.client.look_up_id(request.id, self.client.shuffle_replicas()[:1])
+
+    async def read_balance(self) -> None:
+        account = self.generator.choice(self.accounts)
+        request = self.client.sign_request(self.terminals[account.bank], ReadBalance(account))
+        await self.client.submit_request(request)
+
+    async def send_invalid_transfer(self) -> None:
+        source = self.accounts[0]
+        transfer = self.draw_transfer(source)
+        invalid_transfers = [
+            replace(transfer, amount=0),
+            replace(transfer, amount=len(self.accounts) * INITIAL_BALANCE + 1),
+            replace(transfer, target=source),
+            replace(transfer, target=self.unopened_account),
+            self.draw_transfer(self.accounts[-1]),
+        ]
+        operation = self.generator.choice(invalid_transfers)
+        await self.submit_operations([(self.terminals[source.bank], operation)])
+
+    async def freeze_account(self) -> None:
+        account = self.generator.choice(self.accounts)
+        for is_frozen in (True, False):
+            operation = SetFrozen(account, is_frozen)
+            await self.submit_operations([(self.admins[account.bank], operation)])
+
+    async def retry_transfer(self) -> None:
+        """Sends the same bytes to three replicas at once, and again later."""
+        request = self.sign_transfer(self.draw_age_us())
+        await self.client.submit_request(request, 3)
+        await self.send_later(request)
+
+    def draw_age_us(self) -> int:
+        """Backdates a request, so that a retry within this run can come after its expiry."""
+        return -self.generator.randrange(self.genesis.validity_after_us * 9 // 10)
+
+    async def send_later(self, request: Request) -> None:
+        """Sends `request` now, and when the duplicate table holds, or has dropped, its id."""
+        await self.client.send_request(request)
+        expiry = self.client.get_expiry(request.id)
+        offset_us = self.generator.randrange(-SECOND_US, 2 * self.genesis.duplicate_grace_us)
+        if expiry + offset_us < self.end_us:
+            await self.client.sleep_until(expiry + offset_us)
+            await self.client.send_request(request, 2)
+
+    async def reuse_id(self) -> None:
+        """Sends two bodies under one id, concurrently or one after the other."""
+        first = self.sign_transfer(self.draw_age_us())
+        assert isinstance(first.operation, Transfer)
+        second = self.client.sign_under_id(first.id, self.draw_transfer(first.operation.source))
+        if self.generator.random() < 0.5:
+            await self.client.submit_request(first)
+        await asyncio.gather(*map(self.client.submit_request, (first, second)))
+        await asyncio.gather(*map(self.send_later, (first, second)))
+
+    async def race_expiry(self) -> None:
+        """Sends a request at about its expiry while lookups ask for its absence, then resends."""
+        margin_us = self.generator.randint(-400_000, 400_000)
+        request = self.sign_transfer(margin_us - self.genesis.validity_after_us)
+        await asyncio.gather(
+            self.client.submit_request(request, 2), self.client.resolve_id(request.id)
+        )
+        await self.send_later(request)
+
+    async def send_expired(self) -> None:
+        age_us = self.generator.randrange(
+            SECOND_US, 2 * self.genesis.duplicate_grace_us + SECOND_US
+        )
+        request = self.sign_transfer(-age_us - self.genesis.validity_after_us)
+        await self.client.submit_request(request)
+        await self.client.send_request(request, 2)
+
+    async def send_too_early(self) -> None:
+        """Sends a request that becomes valid shortly, and one that does so after the run."""
+        window_us = self.genesis.validity_before_us
+        await self.client.send_request(self.sign_transfer(window_us + 86_400 * SECOND_US))
+        delay_us = self.generator.randrange(SECOND_US)
+        await self.client.submit_request(self.sign_transfer(window_us + delay_us))
+
+    async def send_bursts(self, tasks: asyncio.TaskGroup, rate: float) -> None:
+        """Starts `rate` actions a second until `end_us`, each once in every shuffled cycle."""
+        cycle = [
+            *[self.send_transfer] * 12,
+            *[self.read_balance] * 8,
+            *[self.retry_transfer] * 3,
+            *[self.reuse_id, self.race_expiry] * 2,
+            self.send_invalid_transfer,
+            self.send_expired,
+            self.send_too_early,
+            self.freeze_account,
+        ]
+        while self.client.get_time_us() < self.end_us:
+            self.generator.shuffle(cycle)
+            for action in cycle:
+                if self.generator.randrange(BURST_SIZE) == 0:
+                    await asyncio.sleep(self.generator.expovariate(rate / BURST_SIZE))
+                if self.client.get_time_us() < self.end_us:
+                    tasks.create_task(action())
+
+    async def repeat_lookups(self, request_ids: Iterator[RequestId]) -> None:
+        for request_id in request_ids:
+            replicas, missing_count = self.client.shuffle_replicas(), FINAL_LOOKUP_REPLICA_COUNT
+            while replicas and missing_count:
+                chosen, replicas = replicas[:missing_count], replicas[missing_count:]
+                replies = await self.client.look_up_id(request_id, chosen, EventKind.FINAL_RECEIPT)
+                if request_id not in self.client.executions:
+                    break
+                missing_count -= sum(isinstance(reply, Receipt) for reply in replies)
+
+    async def verify_history(self) -> None:
+        """Reads every balance, looks up every id again, and fetches every replica's statements."""
+        client, terminals = self.client, self.terminals
+        await self.submit_operations(
+            [(terminals[account.bank], ReadBalance(account)) for account in self.accounts]
+        )
+        request_ids = iter(sorted(client.request_ids, key=lambda request: request.created_at))
+        await asyncio.gather(
+            *(self.repeat_lookups(request_ids) for _ in range(FINAL_LOOKUP_CONCURRENCY))
+        )
+        await asyncio.gather(
+            *(
+                client.fetch_statement(replica, terminals[account.bank], account)
+                for replica in client.shuffle_replicas()
+                for account in self.accounts
+            )
+        )
+
+
+async def record_traffic(
+    genesis: Genesis, start_us: int, duration_s: float, rate: float, timeout_s: float
+) -> Record:
+    """Runs the workload. Setup, draining and verification each get `timeout_s`.
+
+    A stage that times out leaves an incomplete record, which the checker rejects.
+    """
+    client = Client(genesis, random.Random())
+    traffic = Traffic(client)
+    async with asyncio.TaskGroup() as background:
+        links = [background.create_task(link.maintain_connection()) for link in client.connections]
+        await client.sleep_until(start_us)
+        with log_stage(client, "setup"):
+            await asyncio.wait_for(traffic.create_accounts(), timeout_s)
+        traffic.end_us = (start_us or client.get_time_us()) + int(duration_s * SECOND_US)
+        with log_stage(client, "traffic"):
+            async with asyncio.timeout(duration_s + timeout_s), asyncio.TaskGroup() as tasks:
+                await traffic.send_bursts(tasks, rate)
+        with log_stage(client, "verification"):
+            await asyncio.wait_for(traffic.verify_history(), timeout_s)
+        for task in links:
+            task.cancel()
+    return client.record
+
+
+@contextlib.contextmanager
+def log_stage(client: Client, name: str) -> Iterator[None]:
+    """Prints the stage's duration, and continues after its timeout."""
+    start_us, result = client.get_time_us(), "finished"
+    try:
+        yield
+    except TimeoutError:
+        result = "timed out"
+    duration_s = (client.get_time_us() - start_us) / SECOND_US
+    print(f"{name} {result} after {duration_s:.1f} s", file=sys.stderr)
