@@ -16,6 +16,8 @@ pub(crate) struct Conditions {
     pub quorum_round_trips_us: Vec<u32>,
     /// The median of `quorum_round_trips_us`.
     pub round_trip_us: u32,
+    /// The quorum-th smallest of them, which is at most that of some correct member.
+    pub central_round_trip_us: u32,
     pub loss_ppm: u32,
     pub cpu_permille: u32,
     pub sync_us: u32,
@@ -37,6 +39,10 @@ pub(crate) fn compute_field_median(table: &ReportTable, get_field: impl Fn(&Repo
 }
 
 impl Conditions {
+    pub fn is_remote(&self, member: usize) -> bool {
+        self.quorum_round_trips_us[member] > self.central_round_trip_us * 5 / 4 + 5_000
+    }
+
     /// Returns `None` unless a quorum has reported its links.
     pub fn from_reports(table: &ReportTable, input: &DecisionInput) -> Option<Self> {
         let replica_count = table.reports.len();
@@ -74,6 +80,7 @@ impl Conditions {
         Some(Self {
             report_count,
             links,
+            central_round_trip_us: select_rank(&mut quorum_round_trips_us.clone(), quorum),
             quorum_round_trips_us,
             round_trip_us,
             loss_ppm: compute_field_median(table, |report| {

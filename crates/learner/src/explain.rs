@@ -34,7 +34,7 @@ fn describe_configuration(configuration: &EpochConfiguration) -> Vec<String> {
         format!("  protocol        {}", Arm::from_configuration(configuration)),
         format!("  leader          {}", format_members(order.clone().take(1))),
         format!(
-            "  suspected       {}",
+            "  out of rotation {}",
             format_members(order.skip(configuration.trusted_count.into()))
         ),
         format!(

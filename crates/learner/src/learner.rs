@@ -1,7 +1,9 @@
 //! The replicated learning step.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Decision, DecisionInput, EpochConfiguration, Genesis, ReplicaId, Report};
+use wulan_types::{
+    Decision, DecisionInput, Digest, EpochConfiguration, Genesis, ReplicaId, Report,
+};
 
 use crate::arm::Arm;
 use crate::conditions::Conditions;
@@ -9,11 +11,13 @@ use crate::model::Model;
 use crate::policies::{PolicyState, Situation};
 use crate::reports::ReportTable;
 use crate::standings::{Ranking, Standings};
+use crate::statistics::{Random, Stream};
 use crate::tuning::Tuning;
 
 /// The learner's replicated state. Its size is bounded by the member count.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Learner {
+    cluster_id: Digest,
     configuration: EpochConfiguration,
     reports: ReportTable,
     standings: Standings,
@@ -40,10 +44,11 @@ impl Learner {
     pub fn new(genesis: &Genesis) -> Self {
         let replica_count = genesis.members.len();
         let tuning = Tuning::new(replica_count, genesis.parameters.epoch_duration_us);
-        let policy = PolicyState::new(genesis);
+        let policy = PolicyState::new(genesis.parameters.policy);
         let leader_order = (0..replica_count as ReplicaId).collect();
         let arm = policy.get_initial_arm();
         Self {
+            cluster_id: genesis.compute_cluster_id(),
             configuration: tuning.create_configuration(0, arm, leader_order, replica_count as u16),
             reports: ReportTable::new(replica_count),
             standings: Standings::new(replica_count),
@@ -78,11 +83,13 @@ impl Learner {
             previous_order: &self.configuration.leader_order,
         };
         let incumbent = self.find_incumbent(input);
-        let leader = ranking.choose_leader(incumbent);
+        let mut random = Random::new(&self.cluster_id, Stream::Leaders, input.epoch);
+        let leader = ranking.choose_leader(incumbent, &mut random);
         if leader != self.configuration.leader_order[0] {
             reasons.push(format!("member {leader} takes over"));
         }
         let choice = self.policy.choose_action(&Situation {
+            cluster_id: &self.cluster_id,
             input,
             configuration: &self.configuration,
             reports: &self.reports,
@@ -94,11 +101,12 @@ impl Learner {
             leader,
             has_failures,
         });
+        let (leader_order, trusted_count) = ranking.draw_leader_order(choice.leader, &mut random);
         self.configuration = self.tuning.create_configuration(
             input.epoch.saturating_add(1),
             choice.arm.apply_rules(&input.protocol_rules),
-            ranking.create_leader_order(choice.leader),
-            ranking.count_trusted_members(),
+            leader_order,
+            trusted_count,
         );
         if let Some(slow_leader) = choice.slow_leader {
             self.standings.bar_leader(slow_leader, input.epoch);

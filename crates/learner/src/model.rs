@@ -113,9 +113,8 @@ impl Model<'_> {
             ProtocolKind::Sbft => self.predict_collected_commits(round),
             ProtocolKind::CheapBft => self.predict_active_commits(round),
             ProtocolKind::HotStuff2 => {
-                // The tail comes from the least central of the rotating leaders. A batch waits up
-                // to one round for a proposal, and commits two rounds after it.
-                let leader = round.leader_order[quorum - 1];
+                // A batch waits up to one round for a proposal, and commits two rounds after it.
+                let leader = self.find_worst_rotating_member(round);
                 let voted_at = self.add_voting_time(self.delays.get_row(leader));
                 let round_time = self.gather_at(&voted_at, leader, quorum) + self.get_step_time();
                 self.broadcast_from(leader, 3 * round_time + self.compute_loss_penalty(3))
@@ -123,8 +122,16 @@ impl Model<'_> {
         }
     }
 
+    /// The tail of a rotating role comes from its least central member.
+    fn find_worst_rotating_member(&self, round: &FirstRound) -> usize {
+        let members = round.leader_order[..get_quorum(self.get_size())].iter().copied();
+        members
+            .max_by_key(|&member| (self.conditions.quorum_round_trips_us[member], member))
+            .unwrap_or(0)
+    }
+
     fn predict_collected_commits(&self, round: &FirstRound) -> Times {
-        let (collector, size) = (round.leader_order[1], self.get_size());
+        let (collector, size) = (self.find_worst_rotating_member(round), self.get_size());
         let fast_at =
             self.gather_at(&round.voted_at, collector, size) + self.compute_loss_penalty(2 * size);
         let prepared_at = round.prepared_at[collector] + self.get_step_time();

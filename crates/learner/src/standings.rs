@@ -9,7 +9,7 @@ use crate::arm::Arm;
 use crate::conditions::Conditions;
 use crate::model::Model;
 use crate::reports::{MAX_DELAY_US, ReportTable};
-use crate::statistics::compute_median;
+use crate::statistics::{Random, compute_median};
 
 /// The bar after a first failure. Each further failure doubles it.
 const BAR_EPOCHS: Epoch = 64;
@@ -28,7 +28,11 @@ struct LeaderRecord {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Standing {
     Good,
-    FailedLeader { barred_until: Epoch },
+    /// Farther from a quorum than most members, so it would slow a rotation.
+    Remote,
+    FailedLeader {
+        barred_until: Epoch,
+    },
     SlowVoter,
     Silent,
     Barred,
@@ -146,6 +150,8 @@ impl Standings {
                 Standing::FailedLeader { barred_until: record.barred_until }
             } else if self.voter_delays_us[member] > delay_limit {
                 Standing::SlowVoter
+            } else if conditions.is_some_and(|conditions| conditions.is_remote(member)) {
+                Standing::Remote
             } else {
                 Standing::Good
             }
@@ -163,22 +169,28 @@ pub(crate) struct Ranking<'a> {
 }
 
 impl Ranking<'_> {
-    /// Keeps `incumbent` until it fails. Its successor has the fewest failures, then the nearest quorum.
-    pub fn choose_leader(&self, incumbent: ReplicaId) -> ReplicaId {
-        if self.standings[usize::from(incumbent)] == Standing::Good {
+    /// Keeps `incumbent` until it fails. Its successor is drawn from the central members with the
+    /// fewest failures, since liars can make themselves look slightly nearer than they are.
+    pub fn choose_leader(&self, incumbent: ReplicaId, random: &mut Random) -> ReplicaId {
+        if self.standings[usize::from(incumbent)] <= Standing::Remote {
             return incumbent;
         }
-        let successor = self.previous_order.iter().copied().min_by_key(|&member| {
+        let get_rank = |&member: &ReplicaId| {
             let member = usize::from(member);
-            let distance = self.conditions.map(|conditions| {
-                (conditions.links.is_contradicted[member], conditions.quorum_round_trips_us[member])
-            });
-            (self.standings[member], self.records.get_failure_count(member), distance)
-        });
-        successor.unwrap_or(incumbent)
+            let is_contradicted =
+                self.conditions.is_some_and(|conditions| conditions.links.is_contradicted[member]);
+            (self.standings[member], self.records.get_failure_count(member), is_contradicted)
+        };
+        let best_rank = self.previous_order.iter().map(get_rank).min();
+        let successors: Vec<_> = self
+            .previous_order
+            .iter()
+            .filter(|member| Some(get_rank(member)) == best_rank)
+            .collect();
+        *successors[random.draw_index(successors.len())]
     }
 
-    /// Puts the members nearest to `leader` first, since collectors and active voters come from the front.
+    /// Puts the members nearest to `leader` first, since the first quorum are the active voters.
     pub fn create_leader_order(&self, leader: ReplicaId) -> Vec<ReplicaId> {
         let mut order = self.previous_order.to_vec();
         order.sort_by_key(|&member| {
@@ -190,8 +202,22 @@ impl Ranking<'_> {
         order
     }
 
-    pub fn count_trusted_members(&self) -> u16 {
-        let good_count = self.standings.iter().filter(|&&standing| standing == Standing::Good);
-        good_count.count().max(get_quorum(self.standings.len())) as u16
+    /// Returns the order for a configuration, and how many members at its front are trusted. The
+    /// first quorum is shuffled, so that neither colluders nor one site follow each other as leaders.
+    pub fn draw_leader_order(
+        &self,
+        leader: ReplicaId,
+        random: &mut Random,
+    ) -> (Vec<ReplicaId>, u16) {
+        let mut order = self.create_leader_order(leader);
+        let quorum = get_quorum(order.len());
+        let is_good = |&&member: &&ReplicaId| self.standings[usize::from(member)] == Standing::Good;
+        let good_count = 1 + order[1..].iter().filter(is_good).count();
+        if self.conditions.is_some() {
+            for index in 2..good_count.min(quorum) {
+                order.swap(index, 1 + random.draw_index(index));
+            }
+        }
+        (order, good_count.max(quorum) as u16)
     }
 }

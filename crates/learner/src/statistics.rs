@@ -1,6 +1,6 @@
 //! Order statistics and a specified random number generator.
 
-use wulan_types::{Digest, hash_value};
+use wulan_types::{Digest, Epoch, hash_value};
 
 /// Returns the `rank`-th smallest value, counted from 1 and clamped to the length, or the default.
 pub(crate) fn select_rank<T: Ord + Copy + Default>(values: &mut [T], rank: usize) -> T {
@@ -20,12 +20,19 @@ pub(crate) fn compute_median<T: Ord + Copy + Default>(values: impl IntoIterator<
     select_percentile(&mut values.into_iter().collect::<Vec<_>>(), 50)
 }
 
+/// Separates the uses of randomness in one epoch.
+pub(crate) enum Stream {
+    Leaders,
+    Ties,
+    Bootstrap,
+}
+
 /// SplitMix64. Decisions depend on its exact output, which no library's sampling guarantees.
 pub(crate) struct Random(u64);
 
 impl Random {
-    pub fn new(cluster_id: &Digest, stream: (u64, u64)) -> Self {
-        let digest = hash_value("learner-seed", &(cluster_id, stream));
+    pub fn new(cluster_id: &Digest, stream: Stream, epoch: Epoch) -> Self {
+        let digest = hash_value("learner-seed", &(cluster_id, stream as u8, epoch));
         Self(u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])))
     }
 

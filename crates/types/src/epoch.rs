@@ -89,9 +89,9 @@ pub struct EpochConfiguration {
     pub epoch: Epoch,
     pub protocol: ProtocolKind,
     /// A permutation of all members. View v is led by entry v mod n. Collectors and active
-    /// voters are taken from the front, and suspected members are at the back.
+    /// voters are taken from the front. Remote and then suspected members are at the back.
     pub leader_order: Vec<ReplicaId>,
-    /// How many members at the front of `leader_order` are in good standing: at least a quorum.
+    /// How many members at the front of `leader_order` take rotating roles: at least a quorum.
     pub trusted_count: u16,
     /// The most blocks in the epoch.
     pub block_count: u64,

@@ -16,7 +16,7 @@ use super::{Choice, Situation};
 use crate::arm::{Arm, list_allowed_protocols};
 use crate::conditions::compute_field_median;
 use crate::reports::MAX_REPORT_AGE;
-use crate::statistics::{Random, compute_median};
+use crate::statistics::{Random, Stream, compute_median};
 
 const FEATURE_COUNT: usize = 8;
 const SPLIT_FEATURE_COUNT: usize = 3;
@@ -49,7 +49,6 @@ struct PendingSample {
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ForestPolicy {
-    cluster_id: Digest,
     buckets: Vec<Bucket>,
     pending_samples: Vec<PendingSample>,
 }
@@ -77,9 +76,9 @@ fn extract_features(situation: &Situation) -> Features {
 }
 
 impl ForestPolicy {
-    pub fn new(cluster_id: Digest) -> Self {
+    pub fn new() -> Self {
         let buckets = vec![Bucket::default(); ProtocolKind::ALL.len().pow(2)];
-        Self { cluster_id, buckets, pending_samples: Vec::new() }
+        Self { buckets, pending_samples: Vec::new() }
     }
 
     pub fn choose_action(&mut self, situation: &Situation) -> Choice {
@@ -89,13 +88,17 @@ impl ForestPolicy {
         }
         let (epoch, previous) = (situation.input.epoch, situation.configuration.protocol);
         let features = extract_features(situation);
-        let mut random = Random::new(&self.cluster_id, (0, epoch));
+        let mut random = Random::new(situation.cluster_id, Stream::Ties, epoch);
         // An empty bucket predicts zero, so it is tried first. Ties are random.
         let predictions: Vec<_> = list_allowed_protocols(&situation.input.protocol_rules)
             .into_iter()
             .map(|next| {
                 let bucket = &self.buckets[get_bucket_index(previous, next)];
-                (self.predict_latency(bucket, &features), random.draw_index(1 << 16), next)
+                (
+                    bucket.predict_latency(situation.cluster_id, &features),
+                    random.draw_index(1 << 16),
+                    next,
+                )
             })
             .collect();
         let (latency_us, _, next) = predictions.iter().copied().min().unwrap_or((0, 0, previous));
@@ -134,13 +137,15 @@ impl ForestPolicy {
             false
         });
     }
+}
 
-    fn predict_latency(&self, bucket: &Bucket, features: &Features) -> u64 {
-        if bucket.samples.is_empty() {
+impl Bucket {
+    fn predict_latency(&self, cluster_id: &Digest, features: &Features) -> u64 {
+        if self.samples.is_empty() {
             return 0;
         }
-        let mut random = Random::new(&self.cluster_id, (1, bucket.updated_in));
-        let resample = draw_resample(&Vec::from(bucket.samples.clone()), &mut random);
+        let mut random = Random::new(cluster_id, Stream::Bootstrap, self.updated_in);
+        let resample = draw_resample(&Vec::from(self.samples.clone()), &mut random);
         let mut sum = 0;
         for _ in 0..TREE_COUNT {
             sum += predict_with_tree(draw_resample(&resample, &mut random), features, &mut random);

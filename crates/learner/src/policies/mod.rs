@@ -7,7 +7,7 @@ mod rewards;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    CandidateScore, DecisionInput, Epoch, EpochConfiguration, Genesis, Policy, ProtocolKind,
+    CandidateScore, DecisionInput, Digest, Epoch, EpochConfiguration, Policy, ProtocolKind,
     ReplicaId,
 };
 
@@ -26,6 +26,7 @@ const ROTATION: [usize; 36] = [
 
 /// What a policy may use in one decision.
 pub(crate) struct Situation<'a> {
+    pub cluster_id: &'a Digest,
     pub input: &'a DecisionInput,
     /// The configuration of the epoch that is ending.
     pub configuration: &'a EpochConfiguration,
@@ -78,15 +79,15 @@ fn get_rotation_arm(epoch: Epoch) -> Arm {
 }
 
 impl PolicyState {
-    pub fn new(genesis: &Genesis) -> Self {
-        match genesis.parameters.policy {
+    pub fn new(policy: Policy) -> Self {
+        match policy {
             Policy::Fixed(protocol) => Self::Fixed(Arm::from_protocol(protocol)),
             Policy::WaitingZyzzyva => Self::Fixed(Arm {
                 waits_for_fast_path: true,
                 ..Arm::from_protocol(ProtocolKind::Zyzzyva)
             }),
             Policy::Rotate => Self::Rotate,
-            Policy::Forest => Self::Forest(ForestPolicy::new(genesis.compute_cluster_id())),
+            Policy::Forest => Self::Forest(ForestPolicy::new()),
             Policy::Learned => Self::Learned(LearnedPolicy::default()),
         }
     }

@@ -19,16 +19,13 @@ pub(super) fn nominate_leader(
 ) -> Option<(u32, ReplicaId)> {
     let (conditions, ranking) = (model.conditions, situation.ranking);
     let round_trips = &conditions.quorum_round_trips_us;
-    // Faulty members that pose as distant banks cannot pull the leader farther from a quorum than
-    // some correct member is.
-    let round_trip_limit =
-        select_rank(&mut round_trips.clone(), get_quorum(round_trips.len())) * 9 / 8;
+    // Remote members are left out, so faulty members that pose as distant banks cannot pull the
+    // leader much farther from a quorum than some correct member is.
     let mut members: Vec<_> = (0..round_trips.len())
         .filter(|&member| {
             member != usize::from(situation.leader)
                 && ranking.standings[member] == Standing::Good
                 && !conditions.links.is_contradicted[member]
-                && round_trips[member] <= round_trip_limit
         })
         .collect();
     members.sort_by_cached_key(|&member| {

@@ -34,7 +34,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["6d92206f36e88ec5", "3959bdc48be137a6", "9d0172a4c56877cb"]);
+        assert_eq!(digests, ["eabb8dee859c2f5a", "a7dc49c2e7742160", "66b964533e84a32c"]);
     }
 }
 

@@ -43,10 +43,11 @@ fn leader_stays_until_it_fails_and_then_goes_to_the_back() {
         assert!(fixture.run_epochs(5).iter().all(|epoch| epoch.leader_order[0] == 0));
         let order = fixture.get_configuration().leader_order.clone();
         let next = fixture.decide_with(|input| fail_leader(input, &order)).decision.configuration;
-        assert_eq!((next.leader_order[30], next.trusted_count), (0, 30));
+        assert_eq!((next.leader_order[30], next.trusted_count), (0, 23));
         let epochs = fixture.run_epochs(100);
         assert!(epochs.iter().all(|epoch| epoch.leader_order[0] == next.leader_order[0]));
-        assert_eq!(fixture.get_configuration().trusted_count, 31);
+        // The seven members of sites d and e are remote.
+        assert_eq!(fixture.get_configuration().trusted_count, 24);
     }
 }
 
