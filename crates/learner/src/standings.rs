@@ -169,17 +169,27 @@ pub(crate) struct Ranking<'a> {
 }
 
 impl Ranking<'_> {
-    /// Keeps `incumbent` until it fails. Its successor is drawn from the central members with the
-    /// fewest failures, since liars can make themselves look slightly nearer than they are.
+    /// Keeps `incumbent` until it fails.
     pub fn choose_leader(&self, incumbent: ReplicaId, random: &mut Random) -> ReplicaId {
-        if self.standings[usize::from(incumbent)] <= Standing::Remote {
-            return incumbent;
+        match self.standings[usize::from(incumbent)] {
+            Standing::Good | Standing::Remote => incumbent,
+            _ => self.draw_successor(incumbent, random),
         }
-        let get_rank = |&member: &ReplicaId| {
-            let member = usize::from(member);
+    }
+
+    /// Draws one of the central members with the fewest failures. Taking the nearest would favour
+    /// liars, which can make themselves look slightly nearer than they are.
+    pub fn draw_successor(&self, incumbent: ReplicaId, random: &mut Random) -> ReplicaId {
+        let get_rank = |&id: &ReplicaId| {
+            let member = usize::from(id);
             let is_contradicted =
                 self.conditions.is_some_and(|conditions| conditions.links.is_contradicted[member]);
-            (self.standings[member], self.records.get_failure_count(member), is_contradicted)
+            (
+                id == incumbent,
+                self.standings[member],
+                self.records.get_failure_count(member),
+                is_contradicted,
+            )
         };
         let best_rank = self.previous_order.iter().map(get_rank).min();
         let successors: Vec<_> = self

@@ -17,6 +17,7 @@ use crate::arm::Arm;
 use crate::explain::format_duration;
 use crate::model::{Model, Times};
 use crate::reports::{MAX_DELAY_US, MAX_REPORT_AGE};
+use crate::statistics::{Random, Stream};
 use dwell::Dwell;
 use scores::Scores;
 use trials::Trials;
@@ -183,21 +184,26 @@ impl LearnedPolicy {
         slow_leader_excess_us: Option<u32>,
         choice: &mut Choice,
     ) {
-        let (epoch, leader, arm) = (situation.input.epoch, situation.leader, choice.arm);
+        let (epoch, arm) = (situation.input.epoch, choice.arm);
+        if let Some(excess_us) = slow_leader_excess_us {
+            let mut random = Random::new(situation.cluster_id, Stream::Ties, epoch);
+            let (slow_leader, excess) = (situation.leader, format_duration(excess_us.into()));
+            choice.slow_leader = Some(slow_leader);
+            choice.leader = situation.ranking.draw_successor(slow_leader, &mut random);
+            choice.reason += &format!(
+                "; leader {slow_leader} adds {excess}, member {} takes over",
+                choice.leader
+            );
+            self.slow_epoch_count = 0;
+            self.slow_leader_dwell.extend_time(epoch);
+        }
         let Some((nominee_us, nominee)) = nominate_leader(situation, model, arm) else { return };
         let error_us = scores.incumbent.score_us - scores.incumbent.predicted_us;
         let score_us = (i64::from(nominee_us) + error_us).max(1) as u64;
         choice.scores.push(arm.create_score(nominee, nominee_us.into(), score_us));
+        let leader = choice.leader;
         let is_new_leader = leader != situation.configuration.leader_order[0];
-        if let Some(excess_us) = slow_leader_excess_us {
-            let excess = format_duration(excess_us.into());
-            choice.reason +=
-                &format!("; leader {leader} adds {excess}, member {nominee} takes over");
-            (choice.leader, choice.slow_leader) = (nominee, Some(leader));
-            self.slow_epoch_count = 0;
-            return self.slow_leader_dwell.extend_time(epoch);
-        }
-        if self.trials.is_running() || !(is_new_leader || self.dwell.has_passed(epoch)) {
+        if !is_new_leader && (self.trials.is_running() || !self.dwell.has_passed(epoch)) {
             return;
         }
         let lower_model = model.use_lower_bounds();
