@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -28,6 +28,8 @@ pub(super) struct DiskContents {
     pub snapshot: Option<SnapshotCertificate>,
     /// The highest block among the synced records.
     pub synced_height: Height,
+    /// Every start reports damage until a snapshot above this height replaces the log.
+    pub damaged_height: Option<Height>,
     unsynced_records: VecDeque<Record>,
     /// Logged batches and blocks that no certificate covers yet.
     open_batches: BTreeMap<BatchId, Arc<Batch>>,
@@ -113,6 +115,18 @@ impl DiskContents {
         let records = std::mem::take(&mut self.synced_records);
         records.iter().for_each(|record| self.open_record(record));
         self.synced_records = records;
+    }
+
+    /// Destroys the synced records at `indexes`. The real log keeps several copies of the standing.
+    pub fn damage_records(&mut self, indexes: Range<usize>) {
+        self.damaged_height = Some(self.synced_height);
+        let is_exposed = |record: &mut Record| !matches!(record, Record::Standing { .. });
+        for record in self.synced_records.extract_if(indexes, is_exposed) {
+            if let Record::Block(block) = record {
+                self.history.remove(&block.header.height);
+            }
+        }
+        self.drop_unsynced_records();
     }
 
     fn get_snapshot_height(&self) -> Height {
@@ -233,6 +247,7 @@ impl Store for Disk {
             return Err(io::Error::other(format!("snapshot {height} lacks a chunk")));
         }
         contents.chunks.retain(|&(owner, _), _| owner >= height || owner == previous_height);
+        contents.damaged_height.take_if(|damaged_height| *damaged_height < height);
         // The real log also replays some records that the snapshot covers.
         if let Some(previous) = contents.snapshot.replace(certificate.clone()) {
             contents.synced_records.retain(|record| record.is_needed_after(&previous.manifest));

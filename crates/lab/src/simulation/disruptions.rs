@@ -68,6 +68,13 @@ impl World<'_> {
             &DisruptionKind::SlowDisk { replica, extra_us } => {
                 self.machines[usize::from(replica)].extra_sync_us += extra_us;
             }
+            &DisruptionKind::FullDisk { replica } => {
+                self.machines[usize::from(replica)].full_disk_count += 1
+            }
+            &DisruptionKind::LogDamage { replica } => {
+                self.stop_machine(index, replica.into(), false);
+                self.damage_log(replica);
+            }
             DisruptionKind::TwinAudience { audience } => {
                 self.twin_audience = audience;
                 (0..self.machines.len()).for_each(|machine| self.reconnect_machine(machine));
@@ -89,7 +96,12 @@ impl World<'_> {
                     }
                 }
             }
-            DisruptionKind::PowerLoss { .. } => self.end_fault(FaultKind::Crash, targets),
+            DisruptionKind::PowerLoss { .. } | DisruptionKind::LogDamage { .. } => {
+                self.end_fault(FaultKind::Crash, targets)
+            }
+            &DisruptionKind::FullDisk { replica } => {
+                self.machines[usize::from(replica)].full_disk_count -= 1
+            }
             &DisruptionKind::CrashAtWrite { replica, .. } => {
                 let pending_crash = &mut self.machines[usize::from(replica)].pending_crash;
                 pending_crash.take_if(|crash| crash.disruption_index == index);
@@ -111,6 +123,17 @@ impl World<'_> {
         self.disruption_states[index].targets.push(machine);
         self.machines[machine].stop_count += 1;
         self.kill_process(machine, loses_power);
+    }
+
+    fn damage_log(&mut self, replica: ReplicaId) {
+        let machine = &mut self.machines[usize::from(replica)];
+        machine.has_lost_disk = true;
+        self.invariants.choices.mark_faulty(replica);
+        let mut disk = machine.disk.lock_contents();
+        let record_count = disk.synced_records.len();
+        let start = self.rng.random_range(0..=record_count);
+        let length = 1 << self.rng.random_range(0..8);
+        disk.damage_records(start..record_count.min(start + length));
     }
 
     /// Returns the leader that most running replicas name.

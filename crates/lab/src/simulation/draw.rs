@@ -4,6 +4,8 @@
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use wulan_mempool::VerificationPolicy;
+use wulan_replica::ReplicaConfig;
 use wulan_types::{
     MILLISECOND, Micros, Parameters, Policy, ProtocolKind, ReplicaId, SECOND,
     TRANSFER_OVERHEAD_BYTES, VoteKind, get_fault_bound,
@@ -88,6 +90,7 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
         seed,
         scenario,
         parameters,
+        config: drawer.draw_config(),
         noise: drawer.draw_noise(),
         skips_startup: drawer.rng.random_bool(0.2),
         disruptions: drawer.disruptions,
@@ -177,6 +180,25 @@ impl Drawer {
         }
     }
 
+    /// Lowers some limits so far that the small load reaches them.
+    fn draw_config(&mut self) -> ReplicaConfig {
+        let mut config = ReplicaConfig::default();
+        let mempool = &mut config.mempool;
+        mempool.verification_policy =
+            self.choose_item(&[VerificationPolicy::Adaptive, VerificationPolicy::Assigned]);
+        mempool.spare_verifier_count = self.choose_item(&[0, mempool.spare_verifier_count]);
+        mempool.min_share_bytes_per_s = self.choose_item(&[500, mempool.min_share_bytes_per_s]);
+        if self.rng.random_bool(0.3) {
+            mempool.batch_bytes = self.choose_item(&[300, mempool.batch_bytes]);
+            mempool.cluster_requests_per_s =
+                self.choose_item(&[200, mempool.cluster_requests_per_s]);
+            mempool.cluster_window_bytes = self.choose_item(&[0, mempool.cluster_window_bytes]);
+            mempool.retention_us = self.choose_item(&[0, mempool.retention_us]);
+            config.max_pending_requests = self.choose_item(&[10, config.max_pending_requests]);
+        }
+        config
+    }
+
     fn draw_noise(&mut self) -> Noise {
         Noise {
             tick_us: self.choose_item(&[250, 1_000, 2_000]),
@@ -233,7 +255,10 @@ impl Drawer {
         for id in forgetful {
             for _ in 0..self.rng.random_range(1..=2) {
                 let kind = self.choose_item(&[FaultKind::Wipe, FaultKind::Rollback]);
-                let kind = self.draw_fault(kind, FaultTargets::List(vec![id]));
+                let kind = match self.rng.random_bool(0.25) {
+                    true => DisruptionKind::LogDamage { replica: id },
+                    false => self.draw_fault(kind, FaultTargets::List(vec![id])),
+                };
                 self.add_disruption(kind);
             }
         }
@@ -329,6 +354,7 @@ impl Drawer {
                 let offset_us = self.draw_length() as i64 * self.choose_item(&[-1, 1]);
                 DisruptionKind::ClockSkew { replica, offset_us }
             }
+            11 if self.rng.random_bool(0.3) => DisruptionKind::FullDisk { replica },
             11 => DisruptionKind::SlowDisk { replica, extra_us: self.draw_length() / 4 },
             selector => {
                 let kind =

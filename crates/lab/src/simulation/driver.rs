@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use rand::RngExt;
 use wulan_client::ConnectionFailure;
-use wulan_replica::{Action, Core, Event, PeerMessage, Recovery, ReplicaConfig, Setup};
+use wulan_replica::{Action, Core, Event, PeerMessage, Recovery, Setup};
 use wulan_types::{
     ClientMessage, Digest, Environment, LinkMeasurement, MILLISECOND, Micros, Recipients, Record,
     ReplicaId, Request, SECOND, ServerMessage,
@@ -34,14 +34,15 @@ impl World<'_> {
         let setup = Setup {
             genesis: self.keys.genesis.clone(),
             keyring: self.keys.create_keyring(machine.id),
-            config: ReplicaConfig::default(),
+            config: self.plan.config.clone(),
             nonce: Digest(self.rng.random()),
         };
         let snapshot = machine.disk.lock_contents().snapshot.clone();
         let mut recovery = Recovery::new(setup, snapshot, &machine.disk);
         let records = machine.disk.lock_contents().synced_records.clone();
         records.into_iter().for_each(|record| recovery.replay_record(record));
-        let (replica, liar_seed) = (recovery.finish(0, false), self.rng.random());
+        let is_damaged = machine.disk.lock_contents().damaged_height.is_some();
+        let (replica, liar_seed) = (recovery.finish(0, is_damaged), self.rng.random());
         let core: Box<dyn Core> = match &machine.faults {
             Some(faults) => Box::new(Liar::new(replica, faults.clone(), FLOOD_RATE, liar_seed)),
             None => Box::new(replica),
@@ -138,7 +139,7 @@ impl World<'_> {
             cpu_permille: CPU_PERMILLE,
             sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
             clock_offset_us: (UNIX_START + process.started_at) as i64 + machine.clock_skew_us,
-            is_disk_full: false,
+            is_disk_full: machine.full_disk_count > 0,
         };
         process.core.handle_event(now - process.started_at, Event::Environment(environment));
         machine.needs_turn = true;
@@ -240,6 +241,7 @@ impl World<'_> {
             }
             Action::VerifyForward { from, mut requests } => {
                 requests.retain(|request| self.verify_request(request));
+                self.forward_count += usize::from(!self.machines[usize::from(from)].has_lied);
                 self.finish_verification(index, Event::ForwardVerified { from, requests });
             }
             Action::Reply { connection, message } => self.send_reply(index, connection, message),

@@ -42,10 +42,11 @@ pub(super) struct Machine {
     /// Counts the machine's crashes.
     pub generation: u32,
     pub disk: Disk,
-    /// How many active disruptions stop, pause and isolate the machine.
+    /// How many active disruptions stop, pause and isolate the machine, and fill its disk.
     pub stop_count: u32,
     pub pause_count: u32,
     pub isolation_count: u32,
+    pub full_disk_count: u32,
     pub pending_crash: Option<PendingCrash>,
     pub clock_skew_us: i64,
     pub extra_sync_us: Micros,

@@ -160,6 +160,7 @@ impl World<'_> {
         let jumps = self.machines.iter().flat_map(|machine| machine.history.windows(2));
         let counts = [
             ("events", self.event_count as usize),
+            ("forwards", self.forward_count),
             ("blocks", blocks().count()),
             ("executions", self.invariants.executions.len()),
             ("epochs", blocks().filter(|block| block.header.ends_epoch).count()),

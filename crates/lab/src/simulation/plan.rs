@@ -1,7 +1,7 @@
 //! The complete input of one simulated run.
 
 use wulan_consensus::Message;
-use wulan_replica::PeerMessage;
+use wulan_replica::{PeerMessage, ReplicaConfig};
 use wulan_types::{MILLISECOND, Micros, Parameters, Policy, ReplicaId, SECOND, VoteKind};
 
 use crate::scenario::{Fault, Scenario};
@@ -17,6 +17,7 @@ pub struct Plan {
     /// The workload and the links. Its faults count only through `disruptions`.
     pub scenario: Scenario,
     pub parameters: Parameters,
+    pub config: ReplicaConfig,
     pub noise: Noise,
     pub disruptions: Vec<Disruption>,
     /// Replicas that run twice under one identity.
@@ -94,6 +95,13 @@ pub enum DisruptionKind {
         replica: ReplicaId,
         extra_us: Micros,
     },
+    FullDisk {
+        replica: ReplicaId,
+    },
+    /// Crashes the replica and destroys some of its synced records, which it notices.
+    LogDamage {
+        replica: ReplicaId,
+    },
     /// `audience` talks to the second copy of every twin, and all others to the first.
     TwinAudience {
         audience: Vec<ReplicaId>,
@@ -156,6 +164,7 @@ impl Plan {
         Self {
             seed: scenario.seed,
             parameters: Parameters { policy, ..Parameters::default() },
+            config: ReplicaConfig::default(),
             noise: Noise::default(),
             disruptions: disruptions.collect(),
             twins: Vec::new(),

@@ -46,6 +46,7 @@ pub(super) struct World<'a> {
     pub started_at: Micros,
     pub observations: Observations,
     pub event_count: u64,
+    pub forward_count: usize,
     /// Covers the time and the number of events of every tick.
     pub schedule_hasher: DefaultHasher,
 }
@@ -85,6 +86,7 @@ impl<'a> World<'a> {
             started_at: 0,
             observations: Observations::default(),
             event_count: 0,
+            forward_count: 0,
             schedule_hasher: DefaultHasher::new(),
             keys,
         }
