@@ -5,6 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::implement_borsh_as_bytes;
+use crate::request::SIGNATURE_BYTES;
 use crate::{
     Committee, Control, DecodeError, Digest, Hasher, Keyring, Micros, ReplicaId, Request, Signable,
     SignatureCheck, Signed, Tip, encode, encode_into, hash_value,
@@ -131,14 +132,19 @@ impl Batch {
                 controls.len()
             )));
         }
-        let mut requests = Vec::with_capacity(rest.len() / 1024);
+        let mut encodings = Vec::with_capacity(rest.len() / 1024);
         while !rest.is_empty() {
             let length = <u32 as BorshDeserialize>::deserialize(&mut rest)? as usize;
-            let request = rest
+            // This bounds the memory of a batch that consists of empty requests.
+            if length < SIGNATURE_BYTES {
+                return Err(DecodeError(format!("request length {length} is below a signature's")));
+            }
+            let encoding = rest
                 .split_off(..length)
                 .ok_or_else(|| DecodeError(format!("request length {length} exceeds the batch")))?;
-            requests.push(Request::decode(bytes.slice_ref(request))?);
+            encodings.push(encoding);
         }
+        let requests = Request::decode_each(&bytes, &encodings)?;
         if hash_payload(&controls, &requests) != header.value.payload_digest {
             return Err(DecodeError("batch payload does not match payload_digest".into()));
         }

@@ -1,9 +1,13 @@
 //! SHA-256 digests with domain separation.
 
 use borsh::BorshSerialize;
+use commonware_cryptography::Hasher as _;
 use sha2::{Digest as _, Sha256};
 
 use crate::encoding::{define_byte_string, encode_into};
+
+/// The messages that the AVX-512 code hashes at once.
+const VECTOR_LANE_COUNT: usize = 16;
 
 define_byte_string!(
     /// A SHA-256 digest.
@@ -57,4 +61,32 @@ pub fn hash_value<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Digest
 /// Hashes raw bytes in `domain`.
 pub fn hash_bytes(domain: &str, bytes: &[u8]) -> Digest {
     Hasher::new(domain).add_bytes(bytes).finish()
+}
+
+/// Returns [`hash_bytes`] of each message. With AVX-512, messages of one length are hashed in
+/// parallel.
+pub fn hash_each(domain: &str, messages: &[&[u8]]) -> Vec<Digest> {
+    if messages.len() < VECTOR_LANE_COUNT / 2 {
+        return messages.iter().map(|message| hash_bytes(domain, message)).collect();
+    }
+    let mut indexes: Vec<usize> = (0..messages.len()).collect();
+    indexes.sort_by_key(|&index| messages[index].len());
+    let mut digests = vec![Digest::default(); messages.len()];
+    let mut buffer = Vec::new();
+    let runs = indexes.chunk_by(|&left, &right| messages[left].len() == messages[right].len());
+    for group in runs.flat_map(|run| run.chunks(VECTOR_LANE_COUNT)) {
+        let input_length = 1 + domain.len() + messages[group[0]].len();
+        buffer.clear();
+        buffer.reserve(group.len() * input_length);
+        for &index in group {
+            buffer.push(domain.len() as u8);
+            buffer.extend_from_slice(domain.as_bytes());
+            buffer.extend_from_slice(messages[index]);
+        }
+        let inputs: Vec<&[u8]> = buffer.chunks(input_length).collect();
+        let outputs =
+            commonware_cryptography::Sha256::hash_many(&inputs, &commonware_parallel::Sequential);
+        group.iter().zip(outputs).for_each(|(&index, output)| digests[index] = Digest(output.0));
+    }
+    digests
 }

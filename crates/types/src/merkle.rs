@@ -1,6 +1,6 @@
 //! The Merkle tree over a block's entries. A node without a sibling moves up unchanged.
 
-use crate::{Digest, Entry, Hasher, encode_into, hash_bytes};
+use crate::{Digest, Entry, Hasher, encode_into, hash_each, hash_value};
 
 /// All levels of a tree, leaves first.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -8,27 +8,41 @@ pub struct MerkleTree {
     levels: Vec<Vec<Digest>>,
 }
 
-fn hash_leaf(entry: &Entry, buffer: &mut Vec<u8>) -> Digest {
-    buffer.clear();
-    encode_into(buffer, entry);
-    hash_bytes("leaf", buffer)
+const LEAF_DOMAIN: &str = "leaf";
+const NODE_DOMAIN: &str = "node";
+/// The encoded size of a settled transfer's entry, rounded up.
+const TYPICAL_ENTRY_BYTES: usize = 128;
+
+fn hash_leaves(entries: &[Entry]) -> Vec<Digest> {
+    let mut buffer = Vec::with_capacity(entries.len() * TYPICAL_ENTRY_BYTES);
+    let encode_entry = |entry| {
+        let start = buffer.len();
+        encode_into(&mut buffer, entry);
+        start..buffer.len()
+    };
+    let ranges: Vec<_> = entries.iter().map(encode_entry).collect();
+    hash_each(LEAF_DOMAIN, &ranges.into_iter().map(|range| &buffer[range]).collect::<Vec<_>>())
+}
+
+fn hash_level(level: &[Digest]) -> Vec<Digest> {
+    let (pairs, unpaired) = level.as_chunks::<2>();
+    let pairs: Vec<_> = pairs.iter().map(|[left, right]| [left.0, right.0]).collect();
+    let messages: Vec<_> = pairs.iter().map(|pair| pair.as_flattened()).collect();
+    let mut parents = hash_each(NODE_DOMAIN, &messages);
+    parents.extend(unpaired);
+    parents
 }
 
 fn hash_children(left: &Digest, right: &Digest) -> Digest {
-    Hasher::new("node").add_bytes(&left.0).add_bytes(&right.0).finish()
+    Hasher::new(NODE_DOMAIN).add_bytes(&left.0).add_bytes(&right.0).finish()
 }
 
 impl MerkleTree {
     /// Builds the tree over `entries`.
     pub fn new(entries: &[Entry]) -> Self {
-        let mut buffer = Vec::new();
-        let mut levels =
-            vec![entries.iter().map(|entry| hash_leaf(entry, &mut buffer)).collect::<Vec<_>>()];
+        let mut levels = vec![hash_leaves(entries)];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let combine = |pair: &[Digest]| {
-                pair.get(1).map_or(pair[0], |right| hash_children(&pair[0], right))
-            };
-            levels.push(level.chunks(2).map(combine).collect());
+            levels.push(hash_level(level));
         }
         Self { levels }
     }
@@ -61,7 +75,7 @@ pub fn compute_merkle_root(
         return None;
     }
     let mut siblings = path.iter();
-    let mut node = hash_leaf(entry, &mut Vec::with_capacity(128));
+    let mut node = hash_value(LEAF_DOMAIN, entry);
     let mut width = entry_count;
     while width > 1 {
         if index % 2 == 1 {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::implement_borsh_as_bytes;
 use crate::{
     BankAction, ConsortiumRequest, DecodeError, Digest, Micros, PublicKey, ReplicaId, Signable,
-    Signature, SignatureCheck, Signer, encode_into, hash_bytes,
+    Signature, SignatureCheck, Signer, encode_into, hash_bytes, hash_each,
 };
 
 /// The largest encoded request.
@@ -19,7 +19,7 @@ pub const MAX_REQUEST_BYTES: usize = 128 * 1024;
 pub const TRANSFER_OVERHEAD_BYTES: usize = 162;
 
 const REQUEST_VERSION: u8 = 1;
-const SIGNATURE_BYTES: usize = 64;
+pub(crate) const SIGNATURE_BYTES: usize = 64;
 const CLUSTER_ID_RANGE: std::ops::Range<usize> = 1..33;
 
 /// An account. Its text form is `BANK-NUMBER`, such as `7-1042`.
@@ -179,7 +179,26 @@ impl Request {
     /// Parses and hashes a request without copying it.
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
         check_size(bytes.len())?;
-        let body = &bytes[..bytes.len().saturating_sub(SIGNATURE_BYTES)];
+        let digest = hash_bytes("request", get_body(&bytes));
+        Self::parse_fields(bytes, digest)
+    }
+
+    /// Like [`Self::decode`] for each of `encodings`, which are slices of `buffer`.
+    pub(crate) fn decode_each(
+        buffer: &Bytes,
+        encodings: &[&[u8]],
+    ) -> Result<Vec<Self>, DecodeError> {
+        encodings.iter().try_for_each(|encoding| check_size(encoding.len()))?;
+        let bodies: Vec<_> = encodings.iter().map(|encoding| get_body(encoding)).collect();
+        let mut requests = Vec::with_capacity(encodings.len());
+        for (encoding, digest) in encodings.iter().zip(hash_each("request", &bodies)) {
+            requests.push(Self::parse_fields(buffer.slice_ref(encoding), digest)?);
+        }
+        Ok(requests)
+    }
+
+    fn parse_fields(bytes: Bytes, digest: Digest) -> Result<Self, DecodeError> {
+        let body = get_body(&bytes);
         let mut rest = body;
         let (version, _, id, operation, remittance_length): (
             u8,
@@ -200,7 +219,7 @@ impl Request {
             )));
         }
         let remittance_offset = (body.len() - rest.len()) as u32;
-        Ok(Self { id, digest: hash_bytes("request", body), operation, bytes, remittance_offset })
+        Ok(Self { id, digest, operation, bytes, remittance_offset })
     }
 
     /// Returns the encoding.
@@ -240,6 +259,11 @@ impl Request {
         }
         true
     }
+}
+
+/// Returns the part of an encoded request that its digest covers.
+fn get_body(encoding: &[u8]) -> &[u8] {
+    &encoding[..encoding.len().saturating_sub(SIGNATURE_BYTES)]
 }
 
 fn check_size(byte_count: usize) -> Result<(), DecodeError> {

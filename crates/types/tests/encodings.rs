@@ -151,3 +151,14 @@ fn evidence_needs_two_different_statements_for_one_step() {
     assert!(!is_proof(0, Vote { view: 1, ..other }));
     assert!(!is_proof(0, Vote { kind: VoteKind::Commit, ..other }));
 }
+
+#[test]
+fn hashing_many_messages_equals_hashing_each() {
+    let bytes: Vec<u8> = (0..2_000u32).map(|index| (index * 7 % 251) as u8).collect();
+    for message_count in [0, 1, 8, 16, 17, 100] {
+        let create_message = |index: usize| &bytes[index..][..[960, 0, 960, 59, 960][index % 5]];
+        let messages: Vec<_> = (0..message_count).map(create_message).collect();
+        let expected: Vec<_> = messages.iter().map(|message| hash_bytes("test", message)).collect();
+        assert_eq!(hash_each("test", &messages), expected);
+    }
+}
