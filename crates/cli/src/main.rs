@@ -21,6 +21,10 @@ use clap::{Args, Parser, Subcommand};
 
 use crate::output::{EXIT_CODE_HELP, Exit, Printer};
 
+/// How long freed memory stays with the process. Each page that the kernel gets back costs a page
+/// fault and zeroing when it is needed again. See `journal/single-machine.md`.
+const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -118,6 +122,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let arguments = Arguments::parse();
     let printer = Printer { is_json: arguments.json };
     run_command(arguments.command, printer).unwrap_or_else(|error| {
