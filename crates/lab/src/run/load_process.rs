@@ -19,8 +19,9 @@ use crate::statistics::Latencies;
 pub(super) const RECORD_EXTENSION: &str = "requests";
 /// Half of a process's files are left for failover and retry connections.
 const MAX_TERMINALS_PER_PROCESS: usize = 10_000;
-/// Keeps a thread well below saturation, so that its queue adds no latency.
-const MAX_RATE_PER_THREAD: f64 = 5_000.0;
+/// Keeps a thread well below saturation, so that its queue adds no latency. On a saturated
+/// machine that means below the share of a core that the scheduler gives each thread.
+const MAX_RATE_PER_THREAD: f64 = 2_000.0;
 
 /// What the timeline tells the load processes.
 #[derive(Debug, Clone, Copy, Default)]
