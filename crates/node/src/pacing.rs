@@ -8,6 +8,11 @@ use wulan_types::Micros;
 const PRESSURE_RANGE: (u64, u64) = (500, 900);
 const TURN_INTERVAL_RANGE: (Micros, Micros) = (250, 2_000);
 const GROUP_SIZE_RANGE: (u64, u64) = (256, 1_024);
+/// The utilisation over which the delays below grow from zero. There, queueing for the CPU would
+/// add more latency than they do. See `journal/single-machine.md`.
+const SATURATION_RANGE: (u64, u64) = (750, 950);
+const MAX_GROUP_DELAY: Micros = 20_000;
+const MAX_WAKEUP_DELAY: Micros = 3_000;
 
 /// The machine's CPU utilisation, and the settings that follow from it.
 #[derive(Default)]
@@ -22,16 +27,29 @@ impl CpuPressure {
 
     /// Returns the least time between the starts of two turns of a thread that is woken often.
     pub fn get_turn_interval(&self) -> Micros {
-        self.interpolate_range(TURN_INTERVAL_RANGE)
+        self.interpolate_range(PRESSURE_RANGE, TURN_INTERVAL_RANGE) + self.get_wakeup_delay()
+    }
+
+    /// Returns how long a thread without work sleeps before it looks for more.
+    pub fn get_wakeup_delay(&self) -> Micros {
+        self.interpolate_range(SATURATION_RANGE, (0, MAX_WAKEUP_DELAY))
+    }
+
+    /// Returns how long signatures may wait for a full group.
+    pub fn get_group_delay(&self) -> Micros {
+        self.interpolate_range(SATURATION_RANGE, (0, MAX_GROUP_DELAY))
     }
 
     /// Returns the most signatures that one worker verifies together.
     pub fn get_group_size(&self) -> usize {
-        self.interpolate_range(GROUP_SIZE_RANGE) as usize
+        self.interpolate_range(PRESSURE_RANGE, GROUP_SIZE_RANGE) as usize
     }
 
-    fn interpolate_range(&self, (idle_value, busy_value): (u64, u64)) -> u64 {
-        let (low, high) = PRESSURE_RANGE;
+    fn interpolate_range(
+        &self,
+        (low, high): (u64, u64),
+        (idle_value, busy_value): (u64, u64),
+    ) -> u64 {
         let pressure = self.cpu_permille.load(Ordering::Relaxed).clamp(low, high) - low;
         idle_value + (busy_value - idle_value) * pressure / (high - low)
     }

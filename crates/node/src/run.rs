@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
@@ -82,16 +83,21 @@ struct Node {
 
 impl Node {
     fn new(home: Home, keyring: Keyring, storage: Arc<Storage>, file_limit: u64) -> Result<Self> {
+        let pressure = Arc::<CpuPressure>::default();
+        let park_pressure = pressure.clone();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads((home.config.get_thread_count() / 2).clamp(2, 6))
             .thread_name("client")
+            // One wakeup then serves all sockets that have become ready meanwhile.
+            .on_thread_park(move || {
+                std::thread::sleep(Duration::from_micros(park_pressure.get_wakeup_delay()));
+            })
             .enable_all()
             .build()?;
         let clock = Clock::new();
         let committee = keyring.committee.clone();
         let cluster_id = committee.cluster_id;
         let inbox = Arc::new(Inbox::new(committee.get_size()));
-        let pressure = Arc::<CpuPressure>::default();
         let activity = Activity::new();
         let counters = activity.counters.clone();
         let verifier = Verifier::new(committee, inbox.clone(), pressure.clone(), counters, clock);

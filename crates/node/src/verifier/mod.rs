@@ -193,7 +193,8 @@ impl Verifier {
         pool.register_worker();
         loop {
             pool.take_group(&mut group, self.clock.get_remaining(next_start));
-            next_start = pacer.start_turn(self.clock.get_time(), self.pressure.get_turn_interval());
+            let interval = self.pressure.get_turn_interval().max(self.pressure.get_group_delay());
+            next_start = pacer.start_turn(self.clock.get_time(), interval);
             self.process_group(&mut group);
         }
     }

@@ -21,7 +21,7 @@ struct State {
     terminal_bytes: usize,
     /// Workers that are verifying a group.
     active_count: usize,
-    /// Workers that will check the queue within one turn interval without being woken.
+    /// Workers that will check the queue after their pause without being woken.
     pausing_count: usize,
 }
 
@@ -41,7 +41,8 @@ impl Pool {
         self.state.lock().active_count += 1;
     }
 
-    /// Queues and empties `works`. The core has already grouped them, so they end a pause.
+    /// Queues and empties `works`. The core has already grouped them, so they end a pause
+    /// unless the CPU is saturated.
     pub fn push_member_work(&self, works: &mut Vec<Work>) {
         if works.is_empty() {
             return;
@@ -50,7 +51,8 @@ impl Pool {
         let mut state = self.state.lock();
         state.signature_count += signature_count;
         state.works.extend(works.drain(..));
-        let is_attended = state.active_count > 0;
+        let is_attended =
+            state.active_count > 0 || (state.pausing_count > 0 && self.waits_for_full_groups());
         self.wake_worker(state, is_attended);
     }
 
@@ -68,6 +70,10 @@ impl Pool {
         None
     }
 
+    fn waits_for_full_groups(&self) -> bool {
+        self.pressure.get_group_delay() > 0
+    }
+
     fn wake_worker(&self, state: MutexGuard<'_, State>, is_attended: bool) {
         let has_full_group = state.signature_count >= self.pressure.get_group_size();
         drop(state);
@@ -83,7 +89,8 @@ impl Pool {
         let mut state = self.state.lock();
         state.active_count -= 1;
         let is_alone = state.active_count + state.pausing_count == 0;
-        if is_alone && state.works.is_empty() && !pause.is_zero() {
+        let min_count = if self.waits_for_full_groups() { group_size } else { 1 };
+        if is_alone && state.signature_count < min_count && !pause.is_zero() {
             state.pausing_count += 1;
             self.wakeup.wait_for(&mut state, pause);
             state.pausing_count -= 1;
