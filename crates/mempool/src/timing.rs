@@ -74,7 +74,19 @@ impl Timing {
 
     /// Returns how long a replica that is not assigned to a batch waits for f + 1 acks.
     pub fn get_verification_fallback(&self) -> Micros {
-        self.round_trip + 3 * self.get_ack_delay() + 10 * MILLISECOND
+        self.round_trip + 3 * self.get_ack_delay() + 10 * MILLISECOND + self.get_saturation_margin()
+    }
+
+    /// Returns the same for a batch that a vote waits for, from the proposal on. The acks of the
+    /// assigned verifiers are up to one ack interval behind the proposal.
+    pub fn get_urgent_verification_fallback(&self) -> Micros {
+        self.get_ack_delay() * 3 / 2 + self.get_saturation_margin()
+    }
+
+    /// On a saturated CPU a needless verification delays the acks of other batches, and so causes
+    /// further ones. The batch interval grows with the saturation.
+    fn get_saturation_margin(&self) -> Micros {
+        if self.is_cpu_saturated { 2 * self.batch_interval } else { 0 }
     }
 
     /// Returns how long a needed batch may still be on its way from its owner.

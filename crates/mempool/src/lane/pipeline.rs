@@ -127,8 +127,7 @@ impl Lane {
 
     /// Speeds up the verification and the fetch of what a vote for `tip` waits for.
     pub fn await_tip(&mut self, context: &mut Context, mut tip: Tip) {
-        // The acks of the assigned verifiers are up to one ack interval behind the proposal.
-        let verify_at = context.now + context.timing.get_ack_delay() * 3 / 2;
+        let verify_at = context.now + context.timing.get_urgent_verification_fallback();
         while self.is_pending(tip) {
             let Some(held) = self.batches.get_mut(&tip) else {
                 return self.require_batch(context, tip, Need::Proposed);
