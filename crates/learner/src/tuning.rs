@@ -12,11 +12,13 @@ use crate::statistics::compute_median;
 
 /// Epoch 0 assumes this round trip, so that its timeouts hold on any usual network.
 const INITIAL_ROUND_TRIP_US: Micros = 200 * MILLISECOND;
-/// The interval of a saturated cluster of `REFERENCE_REPLICA_COUNT` members or more.
+/// Half the interval of a saturated cluster of `REFERENCE_REPLICA_COUNT` members or more.
 const SATURATED_INTERVAL_US: Micros = 45 * MILLISECOND;
 const REFERENCE_REPLICA_COUNT: u64 = 31;
 /// The CPU utilisation from which the interval grows, quadratically.
 const LOW_CPU_PERMILLE: u64 = 500;
+/// From this utilisation on, the interval grows by up to `SATURATED_INTERVAL_US` more, linearly.
+const HIGH_CPU_PERMILLE: u64 = 800;
 /// Covers a commit after a jump to a 200 ms round trip, so that the pipeline does not drain.
 const MIN_OVERLAP_US: Micros = 600 * MILLISECOND;
 const MIN_VIEW_TIMEOUT_US: Micros = 200 * MILLISECOND;
@@ -36,6 +38,14 @@ pub(crate) struct Tuning {
     has_measurements: bool,
 }
 
+/// Returns the interval for `REFERENCE_REPLICA_COUNT` members at a utilisation of `cpu_permille`.
+fn compute_cpu_interval(cpu_permille: u64) -> Micros {
+    let pressure = cpu_permille.saturating_sub(LOW_CPU_PERMILLE);
+    let saturation = cpu_permille.saturating_sub(HIGH_CPU_PERMILLE);
+    SATURATED_INTERVAL_US * pressure.pow(2) / (1_000 - LOW_CPU_PERMILLE).pow(2)
+        + SATURATED_INTERVAL_US * saturation / (1_000 - HIGH_CPU_PERMILLE)
+}
+
 impl Tuning {
     pub fn new(replica_count: usize, min_epoch_duration_us: Micros) -> Self {
         Self {
@@ -52,12 +62,13 @@ impl Tuning {
     }
 
     pub fn update_from_conditions(&mut self, conditions: &Conditions) {
-        let pressure = u64::from(conditions.cpu_permille).saturating_sub(LOW_CPU_PERMILLE);
-        let target = SATURATED_INTERVAL_US * pressure.pow(2) / (1_000 - LOW_CPU_PERMILLE).pow(2)
+        let target = compute_cpu_interval(conditions.cpu_permille.into())
             * self.replica_count.min(REFERENCE_REPLICA_COUNT)
             / REFERENCE_REPLICA_COUNT;
-        // A longer interval lowers the utilisation, so a full step would oscillate.
-        self.cpu_interval_us = (2 * self.cpu_interval_us + target) / 3;
+        // A longer interval lowers the utilisation, so a full step would oscillate. A backlog
+        // builds up while the interval is too short, so it rises faster than it falls.
+        let weight = if target > self.cpu_interval_us { 2 } else { 1 };
+        self.cpu_interval_us = ((3 - weight) * self.cpu_interval_us + weight * target) / 3;
         self.round_trip_us = conditions.round_trip_us.into();
         self.sync_us = conditions.sync_us.into();
         self.reported_latency_us = conditions.latency_us.into();

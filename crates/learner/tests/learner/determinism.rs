@@ -34,7 +34,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["eabb8dee859c2f5a", "a7dc49c2e7742160", "66b964533e84a32c"]);
+        assert_eq!(digests, ["94df8faa7158eb5c", "ec7ce2d1e1c37372", "ea94b42c65e7ac1f"]);
     }
 }
 
@@ -125,7 +125,7 @@ proptest! {
             prop_assert!(members.into_iter().eq(0..replica_count as ReplicaId));
             prop_assert!((get_quorum(replica_count)..=replica_count).contains(&next.trusted_count.into()));
             prop_assert!(next.epoch == epoch + 1 && 0 < next.overlap && next.overlap < next.block_count);
-            prop_assert!((MILLISECOND..=50 * MILLISECOND).contains(&next.block_interval_us));
+            prop_assert!((MILLISECOND..=90 * MILLISECOND).contains(&next.block_interval_us));
             prop_assert!(encode(&learner).len() < 100_000 && explain_decision(&record).len() < 10_000);
         }
     }

@@ -91,7 +91,7 @@ fn intervals_follow_the_round_trip_and_cpu_pressure() {
     fixture.network = NEAR;
     assert!((3..=5).contains(&get_interval(&mut fixture)));
     fixture.cpu_permille = 1_000;
-    assert!((20..=50).contains(&get_interval(&mut fixture)));
+    assert!((80..=90).contains(&get_interval(&mut fixture)));
     fixture.cpu_permille = 300;
     assert!((3..=5).contains(&get_interval(&mut fixture)));
 }
