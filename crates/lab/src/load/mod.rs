@@ -36,6 +36,8 @@ pub struct LoadPlan {
     pub emulates_links: bool,
     /// Connects on demand, and skips the requests that were due before the process started.
     pub is_resumed: bool,
+    /// The Unix time from which a request counts as unanswered, since replicas may then stop.
+    pub drain_deadline: Option<Micros>,
 }
 
 /// One line of the process's standard output, as JSON.

@@ -30,6 +30,7 @@ pub(super) struct Shared {
     cluster: Arc<Cluster>,
     emulates_links: bool,
     is_resumed: bool,
+    drain_deadline: Micros,
     phase_index: Arc<AtomicUsize>,
 }
 
@@ -41,6 +42,7 @@ impl Shared {
             cluster,
             emulates_links: plan.emulates_links,
             is_resumed: plan.is_resumed,
+            drain_deadline: plan.drain_deadline.unwrap_or(Micros::MAX),
             phase_index: Arc::default(),
         }
     }
@@ -166,19 +168,26 @@ impl Worker {
         mut record: RequestRecord,
         retry: Option<Retry>,
     ) {
-        let resolution = match retry {
-            // Boxed, so that the rare path does not enlarge every task.
-            Some(retry) => {
-                record.is_retry = true;
-                Box::pin(tokio::time::sleep(Duration::from_micros(retry.delay))).await;
-                Box::pin(client.submit_request_to(request.clone(), retry.replica)).await
-            }
-            None => {
-                record.sent_at = get_unix_time();
-                client.submit_request(request.clone()).await
+        let submission = async {
+            match retry {
+                // Boxed, so that the rare path does not enlarge every task.
+                Some(retry) => {
+                    record.is_retry = true;
+                    Box::pin(tokio::time::sleep(Duration::from_micros(retry.delay))).await;
+                    Box::pin(client.submit_request_to(request.clone(), retry.replica)).await
+                }
+                None => {
+                    record.sent_at = get_unix_time();
+                    client.submit_request(request.clone()).await
+                }
             }
         };
+        let deadline = self.shared.drain_deadline;
+        let remaining = Duration::from_micros(deadline.saturating_sub(get_unix_time()));
+        let resolution = tokio::time::timeout(remaining, submission).await.ok();
         record.answered_at = get_unix_time();
+        let resolution =
+            resolution.filter(|_| record.answered_at < deadline).unwrap_or(Resolution::Unknown);
         let cluster_id = &self.shared.cluster.get_committee().cluster_id;
         record.answer = match resolution {
             Resolution::Saved(receipt) => Answer::from_receipt(&request, &receipt, cluster_id),

@@ -70,6 +70,9 @@ pub struct HostOptions {
     /// The first port; replica R listens on the three from PORT + 3 R [default: 7400]
     #[arg(long, value_name = "PORT", requires = "hosts")]
     pub base_port: Option<u16>,
+    /// How long after the last phase terminals wait for answers [default: 8]
+    #[arg(long, value_name = "SECONDS", requires = "hosts")]
+    pub drain_s: Option<u16>,
     /// Continues this host's interrupted run, with its disks and history, at the current time
     #[arg(long, requires = "hosts")]
     pub resume: bool,

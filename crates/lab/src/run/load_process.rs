@@ -65,6 +65,7 @@ pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
             terminals: threads.map(Vec::from).collect(),
             emulates_links: !plan.arguments.process_options.no_emulation,
             is_resumed: plan.is_resumed(),
+            drain_deadline: plan.get_drain_deadline(),
         }
     });
     plans.collect()

@@ -17,6 +17,7 @@ use crate::report::write_output;
 use crate::scenario::{FaultTargets, Scenario, ScheduledFault};
 use crate::workload::Workload;
 
+const DEFAULT_DRAIN_S: u16 = 8;
 const PARAMETER_PREFIX: &str = "parameters.";
 const GENESIS_FILE: &str = "genesis.json";
 /// The start time, which tells `--resume` that the directory belongs to its run.
@@ -73,6 +74,13 @@ impl Plan {
         };
         plan.packet_bytes = plan.create_config(0)?.network.packet_bytes.into();
         Ok(plan)
+    }
+
+    /// Returns the time at which the terminals of a run on several hosts stop waiting for answers.
+    pub fn get_drain_deadline(&self) -> Option<Micros> {
+        let drain_s = self.arguments.host_options.drain_s.unwrap_or(DEFAULT_DRAIN_S);
+        let started_at = self.get_agreed_start().filter(|_| self.placement.hosts.len() > 1)?;
+        Some(started_at + self.scenario.get_duration() + Micros::from(drain_s) * SECOND)
     }
 
     pub fn is_resumed(&self) -> bool {

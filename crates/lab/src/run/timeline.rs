@@ -1,5 +1,6 @@
 //! Runs one host's part of a scenario: start-up, phases and faults, and the final catch-up.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use anyhow::{Result, bail};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use wulan_node::{NodeStatus, fetch_status, get_unix_time};
-use wulan_replica::ReplicaStatus;
+use wulan_replica::{MemberStatus, ReplicaStatus};
 use wulan_types::{MILLISECOND, Micros, ProtocolKind, ReplicaId, SECOND};
 
 use super::load_process::{LoadProgress, LoadSchedule};
@@ -17,6 +18,7 @@ use super::placement::Port;
 use super::plan::Plan;
 use super::replica::{Command, DesiredState, Supervisor};
 use super::sleep_until;
+use crate::checker::CLOCK_TOLERANCE_MS;
 use crate::records::Observations;
 use crate::scenario::{FaultKind, FaultTargets};
 
@@ -27,13 +29,11 @@ const STARTUP_TIMEOUT: Micros = 120 * SECOND;
 const START_DELAY: Micros = 300 * MILLISECOND;
 /// The copy for a rollback is 30 s old at the crash even if copying takes 5 s.
 const COPY_LEAD_TIME: Micros = 35 * SECOND;
-const CATCH_UP_TIMEOUT: Micros = 90 * SECOND;
-/// How long replicas assume that terminals on other hosts still send after the last phase.
-const REMOTE_DRAIN_TIME: Micros = 5 * SECOND;
+const CATCH_UP_TIMEOUT: Micros = 60 * SECOND;
 /// Keeps a quorum up for hosts that end a little later.
 const REMOTE_LINGER: Duration = Duration::from_secs(2);
 /// A member that is silent for this long has ended its run.
-const DEPARTURE_SILENCE: Micros = 10 * SECOND;
+const DEPARTURE_SILENCE: Micros = 3 * SECOND;
 
 /// The newest status of each local replica; `None` while it does not answer.
 pub(super) type Statuses = BTreeMap<ReplicaId, watch::Receiver<Option<NodeStatus>>>;
@@ -124,7 +124,7 @@ impl Timeline {
         }
         let mut progress = self.load_progress.subscribe();
         progress.wait_for(|progress| progress.finished_count == load_process_count).await?;
-        self.wait_for_catch_up(started_at + plan.scenario.get_duration()).await;
+        self.wait_for_catch_up().await;
         Ok(())
     }
 
@@ -235,48 +235,59 @@ impl Timeline {
 
     /// Returns the local replicas that have not lied.
     pub fn list_honest_replicas(&self) -> Vec<ReplicaId> {
-        let has_lied = |id: &ReplicaId| {
-            let mut faults = self.targets.iter();
-            faults.any(|(index, ids)| {
-                self.plan.faults[*index].fault.kind.is_byzantine() && ids.contains(id)
-            })
-        };
-        self.commands.keys().copied().filter(|id| !has_lied(id)).collect()
+        self.commands.keys().copied().filter(|&id| !self.has_lied(id)).collect()
     }
 
-    /// Waits until every replica has every block that holds a request. After a timeout the checker
-    /// names the replicas that are behind.
-    async fn wait_for_catch_up(&self, ended_at: Micros) {
-        let has_remote_hosts = self.plan.placement.hosts.len() > 1;
-        let mut ids = self.list_honest_replicas();
+    fn has_lied(&self, replica_id: ReplicaId) -> bool {
+        self.targets.iter().any(|(index, ids)| {
+            self.plan.faults[*index].fault.kind.is_byzantine() && ids.contains(&replica_id)
+        })
+    }
+
+    /// Waits until every honest replica has every block that a receipt names. After a timeout the
+    /// checker names the replicas that are behind.
+    async fn wait_for_catch_up(&self) {
+        let drain_deadline = self.plan.get_drain_deadline();
+        // No receipt that a terminal has recorded can name a block with this ledger time.
+        let final_time = drain_deadline.map_or_else(get_unix_time, |deadline| {
+            deadline + 2 * Micros::from(CLOCK_TOLERANCE_MS) * MILLISECOND
+        });
+        let ids = self.list_honest_replicas();
         if ids.is_empty() {
-            ids = self.commands.keys().copied().collect();
+            // Liars are not checked, and may be cut off, but the others may need their votes.
+            if drain_deadline.is_some() && !self.commands.is_empty() {
+                sleep_until(final_time + DEPARTURE_SILENCE).await;
+            }
+            return;
         }
         let holds_for_all = |condition: &dyn Fn(ReplicaStatus) -> bool| {
             ids.iter().all(|&id| self.get_status(id).is_some_and(condition))
         };
-        let mut quiet_at = get_unix_time();
-        let deadline = quiet_at + CATCH_UP_TIMEOUT;
-        if has_remote_hosts && !ids.is_empty() {
-            sleep_until(ended_at + REMOTE_DRAIN_TIME).await;
-            let expired_at = ended_at + self.plan.genesis.parameters.validity_after_us;
-            wait_until(expired_at, || holds_for_all(&|status| status.pending_request_count == 0))
-                .await;
-            quiet_at = get_unix_time();
-        }
-        wait_until(deadline, || holds_for_all(&|status| status.ledger_time >= quiet_at)).await;
+        let deadline = final_time + CATCH_UP_TIMEOUT;
+        let early_height = Cell::new(0);
+        let has_final_time = |status: ReplicaStatus| {
+            if status.ledger_time < final_time {
+                early_height.set(early_height.get().max(status.executed_height));
+            }
+            status.ledger_time >= final_time
+        };
+        wait_until(deadline, || holds_for_all(&has_final_time)).await;
         let heights = ids.iter().filter_map(|&id| Some(self.get_status(id)?.executed_height));
         let height = heights.max().unwrap_or(0);
+        // A member that falls silent above `early_height` has finished. One that is silent below
+        // it is still restarting, and will need this host to catch up.
+        let has_finished = |(id, member): (ReplicaId, &MemberStatus)| {
+            member.certified_height >= height
+                || self.has_lied(id)
+                || (member.silence_us > DEPARTURE_SILENCE
+                    && member.certified_height > early_height.get())
+        };
         let has_caught_up = |status: ReplicaStatus| {
-            // A replica on another host may need this one to catch up.
-            let mut members = status.members.iter().filter(|_| has_remote_hosts);
             status.certified_height >= height
-                && members.all(|member| {
-                    member.certified_height >= height || member.silence_us > DEPARTURE_SILENCE
-                })
+                && (drain_deadline.is_none() || (0..).zip(&status.members).all(has_finished))
         };
         wait_until(deadline, || holds_for_all(&has_caught_up)).await;
-        if has_remote_hosts && !ids.is_empty() {
+        if drain_deadline.is_some() {
             tokio::time::sleep(REMOTE_LINGER).await;
         }
     }
