@@ -52,7 +52,7 @@ pub struct MempoolConfig {
     pub is_forwarding_enabled: bool,
     /// A lane carries this much of its own terminals' traffic, however idle the others are.
     pub min_share_bytes_per_s: u64,
-    /// What this replica serves to each fetching peer.
+    /// What this replica serves to each fetching peer. All peers together get three times as much.
     pub fetch_bytes_per_s: u64,
     /// How long executed batches stay available to fetches.
     pub retention_us: Micros,

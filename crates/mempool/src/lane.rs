@@ -291,25 +291,6 @@ impl Lane {
         Ok(())
     }
 
-    /// Returns the end of the held chain above the executed position. A lane that is known to have
-    /// forked reports none of it, because the held fork may not be the committed one.
-    pub fn get_held_position(&self) -> u64 {
-        let mut end = self.executed;
-        for (&tip, held) in &self.batches {
-            if tip.position == end.position {
-                return self.executed.position;
-            }
-            let is_first = end == self.executed && tip.position - 1 == end.position;
-            if !is_first && get_parent_tip(&held.batch) != end {
-                break;
-            }
-            end = tip;
-        }
-        let mut rivals = self.missing.range(get_tip_range(0, end.position));
-        let has_rival = rivals.any(|(_, missing)| missing.need >= Some(Need::Vouched));
-        if has_rival { self.executed.position } else { end.position }
-    }
-
     /// Moves the executed prefix, and returns the batches that are no longer pending.
     pub fn advance_prefix(&mut self, progress: LaneProgress) -> Vec<HeldBatch> {
         let position = progress.executed.position;

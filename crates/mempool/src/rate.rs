@@ -36,6 +36,11 @@ impl Throttle {
         self.get_ready_at() <= now
     }
 
+    /// Returns whether earlier charges have not drained yet.
+    pub fn is_busy(&self, now: Micros) -> bool {
+        self.busy_until / NANOS_PER_MICRO > now
+    }
+
     pub fn charge_cost(&mut self, now: Micros, cost: Nanos) {
         let start = self.busy_until.max(now.saturating_mul(NANOS_PER_MICRO));
         let limit = (now + self.burst + Self::MAX_DEBT).saturating_mul(NANOS_PER_MICRO);

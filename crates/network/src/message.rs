@@ -39,4 +39,9 @@ pub trait Receiver: Send + Sync + 'static {
     /// Reports that the link to `peer` accepts messages, and that earlier ones may have been
     /// dropped. Called after each connection, and after a queue that overflowed has drained.
     fn handle_connected(&self, peer: u16);
+
+    /// Returns whether the link to `peer` must stay closed for now.
+    fn is_suspended(&self, _peer: u16) -> bool {
+        false
+    }
 }

@@ -34,6 +34,7 @@ pub(crate) struct Counters {
     pub evicted_connections: Counter,
     pub dropped_peer_messages: Counter,
     pub malformed_peer_messages: Counter,
+    pub peer_suspensions: Counter,
     pub dropped_outputs: Counter,
     pub executed_requests: Counter,
     pub protocol_switches: Counter,

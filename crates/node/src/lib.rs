@@ -16,6 +16,7 @@ mod core_loop;
 pub mod history;
 mod home;
 mod inbox;
+mod offenders;
 mod operator;
 mod pacing;
 mod peers;

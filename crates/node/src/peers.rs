@@ -11,12 +11,16 @@ use wulan_types::{Keyring, LinkMeasurement, Member, Recipients, ReplicaId, encod
 
 use crate::Home;
 use crate::activity::Counters;
+use crate::clock::Clock;
 use crate::inbox::Inbox;
+use crate::offenders::Offenders;
 
 /// Runs on the network's threads, which thereby do all decoding and hashing of payloads.
-struct Decoder {
-    inbox: Arc<Inbox>,
-    counters: Arc<Counters>,
+pub(crate) struct Decoder {
+    pub inbox: Arc<Inbox>,
+    pub counters: Arc<Counters>,
+    pub offenders: Arc<Offenders>,
+    pub clock: Clock,
 }
 
 impl Decoder {
@@ -42,6 +46,10 @@ impl Receiver for Decoder {
     fn handle_connected(&self, peer: ReplicaId) {
         self.push_event(peer, Event::Connected(peer), 0);
     }
+
+    fn is_suspended(&self, peer: ReplicaId) -> bool {
+        self.offenders.is_suspended(self.clock.get_time(), peer)
+    }
 }
 
 /// The links to all other replicas.
@@ -52,12 +60,7 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn start_network(
-        home: &Home,
-        keyring: Keyring,
-        inbox: Arc<Inbox>,
-        counters: Arc<Counters>,
-    ) -> Result<Self> {
+    pub fn start_network(home: &Home, keyring: Keyring, decoder: Decoder) -> Result<Self> {
         let listen_address = home.config.peer_listen_address;
         let create_peer = |member: &Member| Peer {
             address: resolve_address(member, listen_address),
@@ -71,10 +74,7 @@ impl Peers {
             peers: home.genesis.members.iter().map(create_peer).collect(),
             options: home.config.network.clone(),
         };
-        Ok(Self {
-            network: Network::start(config, Arc::new(Decoder { inbox, counters }))?,
-            keyring,
-        })
+        Ok(Self { network: Network::start(config, Arc::new(decoder))?, keyring })
     }
 
     /// Encodes `message` once for all its recipients.

@@ -18,7 +18,7 @@ use crate::history::HistoryWriter;
 use crate::inbox::Inbox;
 use crate::operator::serve_operator_port;
 use crate::pacing::CpuPressure;
-use crate::peers::Peers;
+use crate::peers::{Decoder, Peers};
 use crate::process::{install_panic_hook, spawn_thread, start_logging, stop_process};
 use crate::sampler::{ConditionsWatcher, Sampler};
 use crate::status::StatusSource;
@@ -198,12 +198,13 @@ impl Node {
     ) -> Result<CoreLoop> {
         let config = &self.home.config;
         let counters = self.activity.counters.clone();
-        let peers = Peers::start_network(
-            &self.home,
-            self.keyring.clone(),
-            self.inbox.clone(),
-            counters.clone(),
-        )?;
+        let decoder = Decoder {
+            inbox: self.inbox.clone(),
+            counters: counters.clone(),
+            offenders: self.verifier.offenders.clone(),
+            clock: self.clock,
+        };
+        let peers = Peers::start_network(&self.home, self.keyring.clone(), decoder)?;
         if let Some(path) = config.link_conditions_file.clone() {
             let mut watcher = ConditionsWatcher::new(path, peers.clone(), self.gateway.clone());
             watcher.apply_changes();

@@ -13,7 +13,7 @@ pub struct ReplicaConfig {
     pub foreign_bank_requests_per_s: u64,
     /// The most requests that wait for a receipt.
     pub max_pending_requests: usize,
-    /// Bytes a second of history and snapshots served to one peer.
+    /// Bytes a second of history and snapshots served to all peers together.
     pub served_bytes_per_s: u64,
     /// Bytes a second at which missed history is fetched in the background.
     pub history_fill_bytes_per_s: u64,

@@ -1,11 +1,17 @@
 //! Passes each event to the part of the replica that handles it.
 
-use wulan_types::{Control, MILLISECOND, Micros, Observation, Recipients, ReplicaId};
+use wulan_ledger::Admission;
+use wulan_mempool::Message as MempoolMessage;
+use wulan_types::{Control, MILLISECOND, Micros, Observation, Recipients, ReplicaId, Request};
 
 use crate::gateway::GatewayInputs;
 use crate::job::TaskResult;
+use crate::membership::HANDSHAKE_INTERVAL;
 use crate::replica::PEER_DEMAND_INTERVAL;
-use crate::{Event, HandshakeAnswer, PeerMessage, Replica, TransferResponse};
+use crate::{Action, Event, HandshakeAnswer, PeerMessage, Replica, TransferResponse};
+
+/// How often a request of one peer's declined forwards is verified.
+const SAMPLE_INTERVAL: Micros = 10 * MILLISECOND;
 
 impl Replica {
     pub(crate) fn dispatch_event(&mut self, now: Micros, event: Event) {
@@ -60,7 +66,8 @@ impl Replica {
             Event::BatchVerified { id, is_valid } => {
                 self.mempool.handle_batch_verified(now, id, is_valid)
             }
-            Event::ForwardVerified { from, requests } => {
+            Event::ForwardVerified { from, mut requests } => {
+                requests.retain(|request| self.is_new_request(request));
                 self.mempool.handle_forward_verified(now, from, requests)
             }
             Event::JobFinished(result) => self.handle_task_result(result.0),
@@ -73,6 +80,10 @@ impl Replica {
         context.peers.get_peer_mut(from).heard_at = now;
         match message {
             PeerMessage::HandshakeRequest { nonce } => {
+                let limit = &mut context.peers.get_peer_mut(from).handshake_limit;
+                if !limit.try_pass(now, HANDSHAKE_INTERVAL / 2) {
+                    return;
+                }
                 let answer = HandshakeAnswer {
                     nonce,
                     batch: self.mempool.get_newest_header(from),
@@ -94,6 +105,9 @@ impl Replica {
             // Nothing may reach the disk before the handshake has judged it.
             _ if self.membership.is_starting() => {}
             PeerMessage::Batch(batch) => self.mempool.handle_batch(now, from, batch),
+            PeerMessage::Mempool(MempoolMessage::Forward { sequence_number, requests }) => {
+                self.handle_forward(from, sequence_number, requests)
+            }
             PeerMessage::Mempool(message) => self.mempool.handle_message(now, from, message),
             PeerMessage::Consensus { epoch, message } => {
                 self.epochs.handle_message(context, &mut self.mempool, from, epoch, message)
@@ -137,16 +151,31 @@ impl Replica {
         }
     }
 
+    fn is_new_request(&self, request: &Request) -> bool {
+        matches!(self.executor.ledger.check_admission(request), Admission::New)
+    }
+
+    /// Declines requests that cannot execute, which every replica would otherwise store.
+    fn handle_forward(&mut self, from: ReplicaId, sequence_number: u64, requests: Vec<Request>) {
+        let now = self.context.now;
+        let Some(request) = requests.iter().find(|request| !self.is_new_request(request)) else {
+            let forward = MempoolMessage::Forward { sequence_number, requests };
+            return self.mempool.handle_message(now, from, forward);
+        };
+        let decline = MempoolMessage::Decline { sequence_number };
+        self.context.send_to_peer(from, PeerMessage::Mempool(decline));
+        // A sample is still verified, because the driver suspends the sender of an invalid one.
+        if self.context.peers.get_peer_mut(from).sample_limit.try_pass(now, SAMPLE_INTERVAL) {
+            let requests = vec![request.clone()];
+            self.context.actions.push(Action::VerifyForward { from, requests });
+        }
+    }
+
     fn handle_transfer_response(&mut self, from: ReplicaId, id: u64, response: TransferResponse) {
         let context = &mut self.context;
         if self.downloader.has_request(from, id) {
-            self.downloader.handle_response(
-                context,
-                from,
-                id,
-                response,
-                &self.mempool.get_held_positions(),
-            );
+            self.downloader
+                .handle_response(context, from, id, response, |id| self.mempool.holds_batch(id));
         } else if self.history_fill.downloader.has_request(from, id) {
             self.history_fill.handle_response(context, from, id, response);
         } else if self.snapshot_fetch.has_request(from, id) {

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::epochs::Epochs;
 use crate::{HandshakeAnswer, PeerMessage};
 
-const HANDSHAKE_INTERVAL: Micros = 100 * MILLISECOND;
+pub(crate) const HANDSHAKE_INTERVAL: Micros = 100 * MILLISECOND;
 
 pub(crate) struct Membership {
     nonce: Digest,

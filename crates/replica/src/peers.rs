@@ -11,6 +11,8 @@ pub(crate) struct Peer {
     pub progress: Progress,
     /// A claimed height that is old enough for consensus to have delivered it here too.
     pub overdue_height: Height,
+    pub handshake_limit: IntervalLimit,
+    pub sample_limit: IntervalLimit,
     pub resume_limit: IntervalLimit,
     pub rejoin_limit: IntervalLimit,
     pub evidence_limit: IntervalLimit,

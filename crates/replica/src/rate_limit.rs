@@ -26,6 +26,11 @@ impl RateLimit {
         self.0 / 1_000 < now + SECOND
     }
 
+    /// Returns whether the bucket has not refilled yet.
+    pub fn is_busy(&self, now: Micros) -> bool {
+        self.0 / 1_000 > now
+    }
+
     /// Takes `amount` from the bucket, which may go into debt.
     pub fn charge_amount(&mut self, now: Micros, amount: u64, rate_per_s: u64) {
         let cost_ns = amount.saturating_mul(1_000 * SECOND) / rate_per_s.max(1);

@@ -28,6 +28,10 @@ impl Conspirator {
         self.faults.has_fault(kind)
     }
 
+    pub fn is_flooding(&self) -> bool {
+        self.has_fault(FaultKind::Flood) || self.has_fault(FaultKind::FloodValid)
+    }
+
     /// Returns whether both this replica and `peer` lie.
     pub fn is_colluder(&self, peer: ReplicaId) -> bool {
         !self.faults.is_empty() && self.faults.colluders.contains(&peer)

@@ -1,4 +1,5 @@
-//! `flood`: valid and invalid traffic of every kind that costs its receiver work.
+//! `flood`: valid and invalid traffic of every kind that costs its receiver work. `flood_valid`
+//! leaves out the invalid request signatures, so that receivers have no proof to suspend it.
 
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use wulan_types::{
 };
 
 use super::conspirator::Conspirator;
+use crate::scenario::FaultKind;
 
 const REMITTANCE_BYTES: usize = 900;
 
@@ -97,7 +99,8 @@ impl Flooder {
         let (digest, number) = (conspirator.draw_digest(), conspirator.rng.random::<u64>());
         // Near distances stay within the receivers' windows, and far ones test their limits.
         let distance = 1 + (number >> conspirator.rng.random_range(20..64));
-        let requests = || self.requests[number as usize % 2].clone();
+        let is_valid = number % 2 == 1 || conspirator.has_fault(FaultKind::FloodValid);
+        let requests = || self.requests[usize::from(is_valid)].clone();
         let keyring = &conspirator.keyring;
         Some(match conspirator.rng.random_range(0..12) {
             0 => PeerMessage::Batch(self.newest_batch.clone()?),

@@ -115,15 +115,14 @@ impl Core for Liar {
         }
         actions.append(&mut self.reactions);
         self.vote_delay.delay_votes(now, conspirator, &self.replica, &mut actions);
-        if conspirator.has_fault(FaultKind::Flood) {
+        if conspirator.is_flooding() {
             self.flooder.add_traffic(now, conspirator, &mut actions);
         }
         actions
     }
 
     fn get_deadline(&self) -> Micros {
-        let flood_at =
-            self.conspirator.has_fault(FaultKind::Flood).then_some(self.flooder.next_burst_at);
+        let flood_at = self.conspirator.is_flooding().then_some(self.flooder.next_burst_at);
         let deadlines = [flood_at, self.vote_delay.get_deadline()];
         deadlines.into_iter().flatten().fold(self.replica.get_deadline(), Micros::min)
     }

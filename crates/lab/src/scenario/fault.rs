@@ -49,6 +49,7 @@ pub enum FaultKind {
     SlowLanes,
     SlowFastPath,
     Corrupt,
+    FloodValid,
 }
 
 impl FaultKind {

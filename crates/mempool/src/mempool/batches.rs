@@ -15,6 +15,8 @@ use crate::{FetchRange, Output};
 const WITHHOLDING_DURATION: Micros = SECOND / 2;
 /// What a fetch is charged for each range, even if it finds nothing.
 const RANGE_OVERHEAD_BYTES: usize = 256;
+/// How many peers are served at `fetch_bytes_per_s`. More of them share that total evenly.
+const FULL_RATE_PEER_COUNT: u64 = 3;
 
 impl Mempool {
     /// Restores a batch from the log: it is synced but unverified. No limit applies.
@@ -183,14 +185,19 @@ impl Mempool {
     }
 
     pub(super) fn serve_fetch(&mut self, peer: ReplicaId, ranges: &[FetchRange]) {
+        let now = self.context.now;
+        let busy_count = self.quotas.iter().filter(|quotas| quotas.fetches.is_busy(now)).count();
+        let bytes_per_s =
+            self.context.config.fetch_bytes_per_s.saturating_mul(FULL_RATE_PEER_COUNT)
+                / FULL_RATE_PEER_COUNT.max(busy_count as u64);
         for range in ranges.iter().take(MAX_RANGES_PER_MESSAGE) {
             let mut id = range.tip;
             let mut response_weight = 0;
             while id.position > range.above_position && response_weight < MAX_RESPONSE_WEIGHT {
                 let batch = self.find_servable_batch(&id).cloned();
                 let weight = batch.as_deref().map_or(RANGE_OVERHEAD_BYTES, compute_batch_weight);
-                let cost = compute_cost(weight, self.context.config.fetch_bytes_per_s);
-                if !self.quotas[usize::from(peer)].fetches.admit_cost(self.context.now, cost) {
+                let cost = compute_cost(weight, bytes_per_s);
+                if !self.quotas[usize::from(peer)].fetches.admit_cost(now, cost) {
                     return;
                 }
                 let Some(batch) = batch else { break };

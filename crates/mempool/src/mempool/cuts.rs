@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Batch, Cut, Micros, Observation, Tip, TipMode};
+use wulan_types::{Batch, BatchId, Cut, Micros, Observation, Tip, TipMode};
 
 use super::Mempool;
 use crate::lane::{Durability, Lane, Need};
@@ -168,9 +168,10 @@ impl Mempool {
         Some(batches)
     }
 
-    /// Returns, for each lane, the position up to which one unbroken chain is held or executed.
-    pub fn get_held_positions(&self) -> Vec<u64> {
-        self.lanes.iter().map(Lane::get_held_position).collect()
+    /// Returns whether the batch `id` is held, or its position is executed.
+    pub fn holds_batch(&self, id: &BatchId) -> bool {
+        let (lane, tip) = (self.lanes.get(usize::from(id.lane)), id.get_tip());
+        lane.is_some_and(|lane| !lane.is_pending(tip) || lane.batches.contains_key(&tip))
     }
 
     /// Moves the executed prefix, after a block or by any distance after a snapshot.

@@ -333,7 +333,7 @@ fn closed_lane_is_not_acked_and_resumes_in_its_next_incarnation() {
     );
     fixture.advance_lane(1, start, false);
     assert_eq!(fixture.run_turn(0).persisted, [first.id, second.id]);
-    assert_eq!(fixture.mempool.get_held_positions(), [0, start.position + 2, 0, 0]);
+    assert!(fixture.mempool.holds_batch(&second.id));
 }
 
 #[test]
@@ -363,7 +363,7 @@ fn committed_cut_fetches_its_fork_and_speculation_does_not() {
     assert_eq!(fixture.mempool.collect_batches(fixture.now, &cut, &executed, true), None);
     assert_eq!(fixture.run_turn(20 * MILLISECOND).fetched[0].tip, child.id);
     fixture.mempool.handle_batch(fixture.now, 2, child.clone());
-    assert_eq!(fixture.mempool.get_held_positions()[1], 0);
+    assert!(fixture.mempool.holds_batch(&child.id) && !fixture.mempool.holds_batch(&parent.id));
 
     // The walk ends above the executed position, whatever the parent is.
     executed[1] = rival.id.get_tip();

@@ -39,9 +39,11 @@ const MAX_ACK_DELAY: Micros = 20 * MILLISECOND;
 const OUTAGE_GAP: Micros = 150 * MILLISECOND;
 /// The link has failed when a packet is neither acknowledged nor overtaken for this long.
 const FAILURE_TIMEOUT: Micros = 3 * SECOND;
-/// Charged to the receive rate limit for each delivery, to bound the rate of tiny messages.
-const DELIVERY_COST_BYTES: usize = 1_024;
-/// Decoding is charged too, at this many bytes of work for one received byte.
+/// Each delivery costs the receiver's core thread time, however small the message. A correct
+/// replica sends a peer under 3,000 a second. The burst covers the backlog of an outage.
+const MAX_DELIVERIES_PER_S: f64 = 8_000.0;
+const DELIVERY_BURST: f64 = WINDOW_MESSAGES as f64;
+/// Decoding is charged to the receive rate limit, at this many bytes of work for one received byte.
 const DECODING_COST_DIVISOR: usize = 2;
 /// Approximate IP, UDP and encryption bytes of a packet.
 const PACKET_OVERHEAD_BYTES: usize = 56;
@@ -85,6 +87,7 @@ pub struct Link {
     controller: RateController,
     pacer: TokenBucket,
     receive_limiter: TokenBucket,
+    delivery_limiter: TokenBucket,
     received_at: Micros,
     acknowledged_at: Micros,
     ping_deadline: Micros,
@@ -112,6 +115,7 @@ impl Link {
             controller: RateController::new(now, config.max_rate),
             pacer: TokenBucket::new(),
             receive_limiter: TokenBucket::new(),
+            delivery_limiter: TokenBucket::new(),
             received_at: now,
             acknowledged_at: now,
             ping_deadline: now,
@@ -159,7 +163,10 @@ impl Link {
     ) -> Result<(), LinkError> {
         // The margin keeps a correct sender at `max_rate` clear of the limit.
         self.receive_limiter.refill(now, 1.25 * self.config.max_rate, self.config.max_rate);
-        if self.receive_limiter.get_tokens() < 0.0 || !self.received.insert_packet(now, number) {
+        self.delivery_limiter.refill(now, MAX_DELIVERIES_PER_S, DELIVERY_BURST);
+        let is_limited =
+            self.receive_limiter.get_tokens() < 0.0 || self.delivery_limiter.get_tokens() < 0.0;
+        if is_limited || !self.received.insert_packet(now, number) {
             return Ok(());
         }
         self.received_at = now;
@@ -169,7 +176,7 @@ impl Link {
             let frame = Frame::decode(&mut frames)?;
             needs_ack |= !matches!(frame, Frame::Ack(_));
             if let Some(message) = self.handle_frame(now, frame)? {
-                self.receive_limiter.spend(DELIVERY_COST_BYTES);
+                self.delivery_limiter.spend(1);
                 deliver(message);
             }
         }

@@ -140,6 +140,11 @@ impl RemotePeer {
 
     /// Runs timers, sends what is due, and returns when to be called again at the latest.
     pub fn run_turn(&mut self, turn: &mut Turn, output: &mut PacketOutput) -> Micros {
+        if turn.context.receiver.is_suspended(self.index) {
+            self.close_connection(turn, output);
+            self.handshakes.drain(..).for_each(|session| turn.router.remove_session(&session));
+            return Micros::MAX;
+        }
         self.check_connection(turn, output);
         self.dial_if_needed(turn);
         self.advance_handshakes(turn);

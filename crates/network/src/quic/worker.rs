@@ -263,7 +263,8 @@ fn accept_handshake(
 ) -> Option<Transmit> {
     let endpoint = &mut turn.router.endpoint;
     let claimed_index = endpoint::parse_claimed_index(incoming.orig_dst_cid())
-        .filter(|index| *index < turn.context.config.own_index);
+        .filter(|index| *index < turn.context.config.own_index)
+        .filter(|index| !turn.context.receiver.is_suspended(*index));
     let Some((index, peer)) = claimed_index.and_then(|i| Some((i, peers.find_peer(i)?))) else {
         endpoint.ignore(incoming);
         return None;

@@ -123,7 +123,9 @@ impl Acceptor {
         let mut reader = BufReader::with_capacity(STREAM_BUFFER_BYTES, reader);
         loop {
             let length = reader.read_u32_le().await?;
-            if length == PING {
+            if self.context.receiver.is_suspended(peer_index) {
+                return Err(io::Error::other("the peer is suspended"));
+            } else if length == PING {
                 // A correct dialer has one ping outstanding, so the channel has room.
                 let _ = pings.try_send(reader.read_u64_le().await?);
             } else if length as usize <= MAX_MESSAGE_BYTES {

@@ -19,6 +19,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Recorder {
     pub messages: Mutex<Vec<(u16, Bytes)>>,
     pub connections: Mutex<Vec<u16>>,
+    pub suspended_peer: Mutex<Option<u16>>,
 }
 
 impl Receiver for Recorder {
@@ -28,6 +29,10 @@ impl Receiver for Recorder {
 
     fn handle_connected(&self, peer: u16) {
         self.connections.lock().push(peer);
+    }
+
+    fn is_suspended(&self, peer: u16) -> bool {
+        *self.suspended_peer.lock() == Some(peer)
     }
 }
 

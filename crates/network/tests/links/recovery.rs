@@ -59,3 +59,18 @@ fn dropping_the_last_handle_closes_the_links() {
     wait_until(|| !replicas[0].get_link(1).connected);
     std::net::UdpSocket::bind(configs[1].listen_address).unwrap();
 }
+
+#[test]
+fn suspension_by_either_side_closes_the_link_until_it_ends() {
+    let replicas = start_cluster(&create_configs(2, &NetworkOptions::default()));
+    for (receiver, offender) in [(&replicas[0], 1), (&replicas[1], 0)] {
+        *receiver.recorder.suspended_peer.lock() = Some(offender);
+        wait_until(|| !replicas[0].get_link(1).connected && !replicas[1].get_link(0).connected);
+        let connection_count = receiver.count_connections();
+        std::thread::sleep(std::time::Duration::from_millis(400));
+        assert_eq!(receiver.count_connections(), connection_count);
+        *receiver.recorder.suspended_peer.lock() = None;
+        wait_until(|| replicas[0].get_link(1).connected && replicas[1].get_link(0).connected);
+        check_exchange(&replicas);
+    }
+}

@@ -49,6 +49,7 @@ fn register_activity(registry: &mut Registry, activity: &Activity) {
         ("core_events", "Events that the core thread handled", &counters.core_events),
         ("dropped_peer_messages", "Messages over a peer's limit", &counters.dropped_peer_messages),
         ("malformed_peer_messages", "Undecodable messages", &counters.malformed_peer_messages),
+        ("peer_suspensions", "Links closed for an invalid signature", &counters.peer_suspensions),
         ("dropped_outputs", "Outputs dropped at a full queue", &counters.dropped_outputs),
     ] {
         registry.register(name, help, counter.clone());

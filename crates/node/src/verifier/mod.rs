@@ -8,24 +8,20 @@ mod pool;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use wulan_replica::Event;
 use wulan_types::{
-    Batch, ClientMessage, Committee, Digest, Micros, Refusal, ReplicaId, Request, SECOND,
-    SignatureCheck,
+    Batch, ClientMessage, Committee, Digest, Refusal, ReplicaId, Request, SignatureCheck,
 };
 
 use self::pool::Pool;
 use crate::activity::Counters;
 use crate::clock::Clock;
 use crate::inbox::{Inbox, MESSAGE_OVERHEAD_BYTES};
+use crate::offenders::Offenders;
 use crate::pacing::{CpuPressure, Pacer};
 use crate::process::spawn_thread;
 use crate::terminals::Session;
-
-/// How long a member's work stays apart after it has sent an invalid signature.
-const SUSPICION_DURATION: Micros = 60 * SECOND;
 
 /// Something whose signatures are not yet verified.
 pub(crate) enum Work {
@@ -114,7 +110,7 @@ pub(crate) struct Verifier {
     /// For connections that have not yet shown an enrolled key.
     new_pool: Pool,
     suspect_pool: Pool,
-    suspected_until: Vec<AtomicU64>,
+    pub offenders: Arc<Offenders>,
     committee: Arc<Committee>,
     inbox: Arc<Inbox>,
     pressure: Arc<CpuPressure>,
@@ -134,7 +130,7 @@ impl Verifier {
             trusted_pool: Pool::new(pressure.clone()),
             new_pool: Pool::new(pressure.clone()),
             suspect_pool: Pool::new(pressure.clone()),
-            suspected_until: committee.get_ids().map(|_| AtomicU64::new(0)).collect(),
+            offenders: Arc::new(Offenders::new(committee.get_size())),
             committee,
             inbox,
             pressure,
@@ -159,7 +155,7 @@ impl Verifier {
     pub fn submit_member_work(&self, works: &mut Vec<Work>) {
         let now = self.clock.get_time();
         let is_suspect = |work: &mut Work| {
-            self.get_suspicion(work).is_some_and(|until| until.load(Ordering::Relaxed) > now)
+            work.get_member().is_some_and(|member| self.offenders.is_suspected(now, member))
         };
         let mut suspect_works = works.extract_if(.., is_suspect).collect();
         self.suspect_pool.push_member_work(&mut suspect_works);
@@ -182,8 +178,11 @@ impl Verifier {
         }
     }
 
-    fn get_suspicion(&self, work: &Work) -> Option<&AtomicU64> {
-        self.suspected_until.get(usize::from(work.get_member()?))
+    fn record_offence(&self, member: ReplicaId) {
+        if let Some(duration_us) = self.offenders.record_offence(self.clock.get_time(), member) {
+            self.counters.peer_suspensions.inc();
+            tracing::warn!(member, duration_us, "suspending the link after an invalid signature");
+        }
     }
 
     fn run_worker(&self, pool: &Pool) {
@@ -207,8 +206,8 @@ impl Verifier {
         let verdicts = verify_group(&self.committee, group);
         let mut results = GroupResults::default();
         for (work, is_valid) in group.drain(..).zip(verdicts) {
-            if !is_valid && let Some(until) = self.get_suspicion(&work) {
-                until.store(self.clock.get_time() + SUSPICION_DURATION, Ordering::Relaxed);
+            if !is_valid && let Some(member) = work.get_member() {
+                self.record_offence(member);
             }
             results.add_result(&self.committee, work, is_valid);
         }

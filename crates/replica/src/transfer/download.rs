@@ -18,7 +18,7 @@ const MAX_BUFFERED_BYTES: usize = 128 * 1024 * 1024;
 
 #[derive(Clone)]
 enum BatchState {
-    /// The mempool seems to hold it.
+    /// The mempool held it when the outline arrived.
     Skipped,
     Missing,
     Requested,
@@ -46,7 +46,7 @@ impl DownloadedBlock {
         })
     }
 
-    /// Fetches the skipped batches too: the mempool held another fork, or has dropped them.
+    /// Fetches the skipped batches too: the mempool has dropped them.
     pub fn require_all_batches(&mut self) {
         self.states
             .iter_mut()
@@ -179,7 +179,7 @@ impl Downloader {
         Some(())
     }
 
-    /// Handles the response to request `id`. Batches at or below `held_positions` are not fetched.
+    /// Handles the response to request `id`. Batches that satisfy `is_held` are not fetched.
     /// Returns the bytes of the batches that it added.
     pub fn handle_response(
         &mut self,
@@ -187,7 +187,7 @@ impl Downloader {
         from: ReplicaId,
         id: u64,
         response: TransferResponse,
-        held_positions: &[u64],
+        is_held: impl Fn(&BatchId) -> bool,
     ) -> usize {
         let Some(tag) = self.requests.take_request(id) else { return 0 };
         let bytes_before = self.buffered_bytes;
@@ -202,7 +202,7 @@ impl Downloader {
                 let valid: Vec<_> = valid.collect();
                 let is_useful = !valid.is_empty();
                 valid.into_iter().for_each(|(height, outline)| {
-                    self.add_outline(from, height, outline, held_positions)
+                    self.add_outline(from, height, outline, &is_held)
                 });
                 is_useful
             }
@@ -227,11 +227,8 @@ impl Downloader {
         source: ReplicaId,
         height: Height,
         outline: BlockOutline,
-        held_positions: &[u64],
+        is_held: impl Fn(&BatchId) -> bool,
     ) {
-        let is_held = |id: &BatchId| {
-            held_positions.get(usize::from(id.lane)).is_some_and(|&held| id.position <= held)
-        };
         let states = outline
             .batches
             .iter()

@@ -73,7 +73,7 @@ impl HistoryFill {
         id: u64,
         response: TransferResponse,
     ) {
-        let byte_count = self.downloader.handle_response(context, from, id, response, &[]);
+        let byte_count = self.downloader.handle_response(context, from, id, response, |_| false);
         self.bytes.charge_amount(
             context.now,
             byte_count as u64,

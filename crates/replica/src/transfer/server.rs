@@ -1,4 +1,4 @@
-//! Serves stored blocks and snapshots to peers, within a quota for each.
+//! Serves stored blocks and snapshots to peers, which share one byte rate evenly.
 
 use std::collections::BTreeMap;
 
@@ -16,9 +16,10 @@ const MAX_JOB_COUNT: usize = 4;
 const READ_BYTE_LIMIT: usize = 3 * 1024 * 1024;
 /// What a request costs its quota besides the bytes read.
 const REQUEST_COST_BYTES: usize = 32 * 1024;
-/// The approximate stored size of an entry, and of the rest of a block.
+/// What an outline costs for each entry, and for the rest. Finding and decoding a block takes as
+/// long as serving this many bytes of batches.
 const ENTRY_BYTES: usize = 100;
-const OUTLINE_BYTES: usize = 4 * 1024;
+const OUTLINE_BYTES: usize = 16 * 1024;
 
 #[derive(Default)]
 struct Quota {
@@ -32,6 +33,17 @@ pub(crate) struct TransferServer {
 }
 
 impl TransferServer {
+    /// Charges `peer` at its share of the rate, so that f peers cost no more than one.
+    fn charge_request(&mut self, context: &Context, peer: ReplicaId, byte_count: usize) {
+        let others = self.quotas.iter().filter(|(other, _)| **other != peer);
+        let busy_count = others.filter(|(_, quota)| quota.bytes.is_busy(context.now)).count();
+        self.quotas.entry(peer).or_default().bytes.charge_amount(
+            context.now,
+            (REQUEST_COST_BYTES + byte_count) as u64,
+            context.config.served_bytes_per_s / (1 + busy_count as u64),
+        );
+    }
+
     pub fn handle_request(
         &mut self,
         context: &mut Context,
@@ -45,11 +57,7 @@ impl TransferServer {
         {
             TransferResponse::Unavailable
         } else if matches!(request, TransferRequest::SnapshotCertificate) {
-            quota.bytes.charge_amount(
-                context.now,
-                REQUEST_COST_BYTES as u64,
-                context.config.served_bytes_per_s,
-            );
+            self.charge_request(context, peer, 0);
             snapshot.map_or(TransferResponse::Unavailable, |snapshot| {
                 TransferResponse::SnapshotCertificate(Box::new(snapshot.clone()))
             })
@@ -70,11 +78,7 @@ impl TransferServer {
     ) {
         let quota = self.quotas.entry(peer).or_default();
         quota.job_count = quota.job_count.saturating_sub(1);
-        quota.bytes.charge_amount(
-            context.now,
-            (REQUEST_COST_BYTES + byte_count) as u64,
-            context.config.served_bytes_per_s,
-        );
+        self.charge_request(context, peer, byte_count);
         context.send_to_peer(peer, PeerMessage::TransferResponse { id, response });
     }
 }
