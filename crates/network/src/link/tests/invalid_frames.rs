@@ -92,7 +92,7 @@ fn limits_the_rate_of_tiny_messages() {
         let packet = encode_frames(&[create_message(id)]);
         link.handle_packet(0, id.into(), &packet, |_| count += 1).unwrap();
     }
-    assert!((100_000..125_000).contains(&count), "delivered {count} messages");
+    assert!((16_384..=16_385).contains(&count), "delivered {count} messages");
 }
 
 #[test]
