@@ -4,6 +4,7 @@ mod admin;
 mod audit;
 mod files;
 mod output;
+mod payment_file;
 mod proposals;
 mod queries;
 mod receipts;
@@ -53,7 +54,7 @@ enum Command {
     Init(setup::InitArguments),
     /// Run a replica until SIGTERM or SIGINT
     Start(HomeArguments),
-    /// Move money between two accounts, and wait for the receipt
+    /// Move money between two accounts, or pay a CSV file, and wait for the receipts
     Transfer(transfer::TransferArguments),
     /// Read a balance; the answer carries a proof
     Balance(transfer::BalanceArguments),
@@ -104,7 +105,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
             wulan_node::run_node(&arguments.home_directory, |replica| Box::new(replica))
                 .map(|()| Exit::Success)
         }
-        Command::Transfer(arguments) => run_async(transfer::run_transfer(arguments, printer)),
+        Command::Transfer(arguments) => transfer::run_transfer(arguments, printer),
         Command::Balance(arguments) => run_async(transfer::run_balance(arguments, printer)),
         Command::Lookup(arguments) => run_async(queries::run_lookup(arguments, printer)),
         Command::Statement(arguments) => run_async(queries::run_statement(arguments, printer)),

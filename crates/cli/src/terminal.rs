@@ -55,13 +55,10 @@ impl TerminalArguments {
         let genesis = Arc::new(self.genesis.read_genesis()?);
         let signer = read_key_file(&self.key)?;
         let public_key = signer.get_public_key();
-        let key_bank = genesis.members.iter().position(|member| {
-            member.admin_key == public_key || member.terminals.contains(&public_key)
-        });
         for bank in self.replica.into_iter().chain(likely_bank) {
             check_bank(&genesis, bank)?;
         }
-        let replica = self.replica.or(key_bank.map(|bank| bank as ReplicaId)).or(likely_bank);
+        let replica = self.replica.or(genesis.find_bank(&public_key)).or(likely_bank);
         let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
         let cluster = Cluster::new(genesis.clone())?;
         let client = Client::new(cluster, signer, replica.unwrap_or(0), options);

@@ -5,24 +5,28 @@ use clap::Args;
 use wulan_types::{AccountId, Operation};
 
 use crate::output::{Exit, Printer};
+use crate::payment_file::{FileArguments, run_file_transfer};
+use crate::run_async;
 use crate::terminal::SubmissionArguments;
 
 #[derive(Args)]
 pub struct TransferArguments {
     /// The account to debit, such as 7-1042
-    #[arg(long, value_name = "ACCOUNT")]
-    from: AccountId,
+    #[arg(long, value_name = "ACCOUNT", required_unless_present = "file")]
+    from: Option<AccountId>,
     /// The account to credit
-    #[arg(long, value_name = "ACCOUNT")]
-    to: AccountId,
+    #[arg(long, value_name = "ACCOUNT", required_unless_present = "file")]
+    to: Option<AccountId>,
     /// A whole number of minor units, such as cents
-    #[arg(long, value_parser = parse_amount)]
-    amount: u64,
+    #[arg(long, value_parser = parse_amount, required_unless_present = "file")]
+    amount: Option<u64>,
     /// Text that travels with the payment
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     remittance: String,
     #[command(flatten)]
     submission: SubmissionArguments,
+    #[command(flatten)]
+    many: FileArguments,
 }
 
 #[derive(Args)]
@@ -40,11 +44,16 @@ pub fn parse_amount(text: &str) -> Result<u64> {
     })
 }
 
-pub async fn run_transfer(arguments: TransferArguments, printer: Printer) -> Result<Exit> {
-    let TransferArguments { from, to, amount, remittance, submission } = arguments;
+pub fn run_transfer(arguments: TransferArguments, printer: Printer) -> Result<Exit> {
+    let TransferArguments { from, to, amount, remittance, submission, many } = arguments;
+    if let Some(path) = &many.file {
+        return run_file_transfer(path, &many, &submission.terminal, printer);
+    }
+    let ((from, to), amount) =
+        from.zip(to).zip(amount).context("--from, --to and --amount are required")?;
     let terminal = submission.terminal.create_terminal(Some(from.bank))?;
     let operation = Operation::Transfer { from, to, amount };
-    submission.submit_operation(&terminal, operation, remittance.as_bytes(), printer).await
+    run_async(submission.submit_operation(&terminal, operation, remittance.as_bytes(), printer))
 }
 
 pub async fn run_balance(arguments: BalanceArguments, printer: Printer) -> Result<Exit> {

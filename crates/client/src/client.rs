@@ -84,9 +84,9 @@ impl Drop for CancelGuard<'_> {
 
 /// One terminal. Clones share its connections, which close when the last clone is dropped.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client(pub(crate) Arc<Shared>);
 
-fn get_unix_time() -> Micros {
+pub(crate) fn get_unix_time() -> Micros {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, convert_duration)
 }
 

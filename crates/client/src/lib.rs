@@ -7,11 +7,13 @@ mod client;
 mod cluster;
 mod connection;
 mod health;
+mod settlement;
 mod terminal;
 mod verifier;
 
 pub use client::{Client, ClientOptions, DelayFunction};
 pub use cluster::Cluster;
+pub use settlement::Settlement;
 pub use terminal::{Completion, ConnectionFailure, Output, Terminal, Ticket};
 use wulan_types::{Absence, DecodeError, GenesisError, Receipt, Refusal, ReplicaId, Signed};
 

@@ -21,15 +21,18 @@ pub enum BankAction {
 pub enum ConsortiumAction {
     Issue {
         account: AccountId,
+        #[serde(with = "crate::decimal")]
         amount: u64,
     },
     Withdraw {
         account: AccountId,
+        #[serde(with = "crate::decimal")]
         amount: u64,
     },
     /// Limits how far the bank's net position may fall below zero. `None` removes the limit.
     SetDebitCap {
         bank: ReplicaId,
+        #[serde(with = "crate::decimal::optional")]
         cap: Option<u64>,
     },
     SetProtocolRules(ProtocolRules),
@@ -49,6 +52,7 @@ pub struct ProtocolRules {
 pub struct ConsortiumProposal {
     pub action: ConsortiumAction,
     /// Distinguishes proposals that are otherwise equal.
+    #[serde(with = "crate::decimal")]
     pub nonce: u64,
     /// The ledger time after which the approvals are void.
     pub expires_at: Micros,

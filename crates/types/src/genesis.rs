@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, DecodeError, Digest, Micros, ProtocolKind, PublicKey, SECOND, SignatureScheme,
-    hash_value,
+    Committee, DecodeError, Digest, Micros, ProtocolKind, PublicKey, ReplicaId, SECOND,
+    SignatureScheme, hash_value,
 };
 
 /// The fewest members that tolerate a fault.
@@ -186,6 +186,12 @@ impl Genesis {
     /// Returns the digest that every signature in the cluster covers.
     pub fn compute_cluster_id(&self) -> Digest {
         hash_value("genesis", self)
+    }
+
+    /// Returns the bank that lists `key` as its admin key or as one of its terminals.
+    pub fn find_bank(&self, key: &PublicKey) -> Option<ReplicaId> {
+        let is_owner = |member: &Member| member.admin_key == *key || member.terminals.contains(key);
+        self.members.iter().position(is_owner).map(|index| index as ReplicaId)
     }
 
     /// Returns the verifier for the members' signatures.

@@ -9,6 +9,7 @@ mod client_message;
 mod committee;
 mod control;
 mod cut;
+mod decimal;
 mod encoding;
 mod epoch;
 mod genesis;

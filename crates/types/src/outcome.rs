@@ -13,7 +13,7 @@ use crate::{Digest, Operation, RequestId};
 pub enum Outcome {
     /// The transfer moved its amount.
     Settled,
-    Balance(u64),
+    Balance(#[serde(with = "crate::decimal")] u64),
     /// The administrative action took effect.
     Applied,
     Rejected(Rejection),

@@ -127,6 +127,7 @@ pub enum Operation {
     Transfer {
         from: AccountId,
         to: AccountId,
+        #[serde(with = "crate::decimal")]
         amount: u64,
     },
     Balance {

@@ -1,0 +1,81 @@
+//! Follows one signed request through overload and expiry to its final outcome.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use wulan_types::{Receipt, Refusal, Request};
+
+use crate::client::get_unix_time;
+use crate::{Client, ClientError, Lookup, Resolution};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// The default time for lookups after the request's expiry.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// What [`Client::settle_request`] found out.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Settlement {
+    /// Final. The receipt is verified and names the request's digest.
+    Saved(Box<Receipt>),
+    /// Final. The request expired, or another one used its id.
+    NeverExecuted,
+    /// Not final: the request may have executed, or may until it expires.
+    Refused(Refusal),
+    /// Not final: the timeout passed.
+    Unknown,
+}
+
+impl Client {
+    /// Submits `request` and, unlike [`Self::submit_request`], waits out `Busy` and looks the id up
+    /// once the request has expired. It is the call for a request stored before a restart.
+    pub async fn settle_request(&self, request: Request) -> Settlement {
+        let validity = self.get_remaining_validity(&request);
+        let limit = self.0.options.timeout.unwrap_or(validity.saturating_add(LOOKUP_TIMEOUT));
+        timeout(limit, self.repeat_attempts(&request)).await.unwrap_or(Settlement::Unknown)
+    }
+
+    /// Returns the time until `request` expires, by this machine's clock.
+    pub fn get_remaining_validity(&self, request: &Request) -> Duration {
+        let parameters = &self.0.cluster.get_genesis().parameters;
+        let expires_at = *parameters.get_validity_window(request.id.created_at).end();
+        Duration::from_micros(expires_at.saturating_sub(get_unix_time()))
+    }
+
+    async fn repeat_attempts(&self, request: &Request) -> Settlement {
+        let mut backoff = FIRST_BACKOFF;
+        loop {
+            if let Some(settlement) = self.run_attempt(request).await {
+                return settlement;
+            }
+            // The digest spreads the retries of requests that were refused together.
+            sleep(backoff.mul_f32(0.5 + f32::from(request.digest.0[0]) / 256.0)).await;
+            backoff = (2 * backoff).min(MAX_BACKOFF);
+        }
+    }
+
+    /// Returns `None` if a later attempt may learn more.
+    async fn run_attempt(&self, request: &Request) -> Option<Settlement> {
+        let convert_refusal = |reason| {
+            (!matches!(reason, Refusal::Busy | Refusal::NotReady))
+                .then_some(Settlement::Refused(reason))
+        };
+        if !self.get_remaining_validity(request).is_zero() {
+            match self.submit_request(request.clone()).await {
+                Resolution::Saved(receipt) => return Some(Settlement::Saved(receipt)),
+                Resolution::Refused(Refusal::TooOld) | Resolution::Unknown => {}
+                Resolution::Refused(reason) => return convert_refusal(reason),
+            }
+        }
+        match self.look_up(request.id).await {
+            Ok(Lookup::Executed(receipt))
+                if receipt.proof.entry.request_digest == request.digest =>
+            {
+                Some(Settlement::Saved(receipt))
+            }
+            Ok(Lookup::Executed(_) | Lookup::NeverExecuted(_)) => Some(Settlement::NeverExecuted),
+            Err(ClientError::Refused(reason)) => convert_refusal(reason),
+            Ok(Lookup::Undecided) | Err(_) => None,
+        }
+    }
+}

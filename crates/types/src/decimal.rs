@@ -1,0 +1,48 @@
+//! A `u64` as a decimal string in JSON, because many parsers round numbers above 2^53.
+//! Input may also be an integer.
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serializer};
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "expected a whole number below 2^64, such as \"1250\"")]
+enum Decimal {
+    Number(u64),
+    Text(String),
+}
+
+impl Decimal {
+    fn parse_value<E: Error>(self) -> Result<u64, E> {
+        match self {
+            Self::Number(value) => Ok(value),
+            Self::Text(text) => text
+                .parse()
+                .map_err(|_| E::custom(format!("{text:?} is not a whole number below 2^64"))),
+        }
+    }
+}
+
+pub fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(value)
+}
+
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    Decimal::deserialize(deserializer)?.parse_value()
+}
+
+/// The same for `Option<u64>`.
+pub mod optional {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Decimal;
+
+    pub fn serialize<S: Serializer>(value: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+        value.map(|value| value.to_string()).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<u64>, D::Error> {
+        Option::<Decimal>::deserialize(deserializer)?.map(Decimal::parse_value).transpose()
+    }
+}
