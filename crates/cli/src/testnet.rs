@@ -10,7 +10,7 @@ use clap::Args;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
-use wulan_node::{Home, NodeConfig, TerminationSignals, create_home, read_genesis_file};
+use wulan_node::{ApiConfig, Home, NodeConfig, TerminationSignals, create_home, read_genesis_file};
 use wulan_types::{AccountRange, Genesis, MAX_REPLICAS, MIN_REPLICAS, Parameters, Policy};
 
 use crate::files::{create_key_file, write_json_file};
@@ -44,6 +44,7 @@ struct ReplicaProcess {
     child: Child,
     log_path: PathBuf,
     operator_address: SocketAddr,
+    api_address: Option<SocketAddr>,
 }
 
 fn get_home_directory(directory: &Path, bank: usize) -> PathBuf {
@@ -89,10 +90,10 @@ fn create_cluster(directory: &Path, replica_count: usize, policy: Policy) -> Res
         (MIN_REPLICAS..=MAX_REPLICAS).contains(&replica_count),
         "--replicas is {replica_count}, expected {MIN_REPLICAS} to {MAX_REPLICAS}"
     );
-    let addresses = find_free_addresses(3 * replica_count)?;
-    let (addresses, _) = addresses.as_chunks::<3>();
+    let addresses = find_free_addresses(4 * replica_count)?;
+    let (addresses, _) = addresses.as_chunks::<4>();
     let (mut members, mut homes) = (Vec::new(), Vec::new());
-    for (bank, &[peer, client, operator]) in addresses.iter().enumerate() {
+    for (bank, &[peer, client, operator, api]) in addresses.iter().enumerate() {
         let home_directory = get_home_directory(directory, bank);
         let name = format!("bank-{bank}");
         let (mut member, secrets) =
@@ -104,6 +105,7 @@ fn create_cluster(directory: &Path, replica_count: usize, policy: Policy) -> Res
             peer_listen_address: peer,
             client_listen_address: client,
             operator_listen_address: operator,
+            api: ApiConfig { listen_address: Some(api), ..ApiConfig::default() },
             thread_count: Some(NodeConfig::default().get_thread_count().div_ceil(replica_count)),
             ..NodeConfig::default()
         };
@@ -134,7 +136,7 @@ fn find_free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
 }
 
 fn start_replica(home_directory: &Path) -> Result<ReplicaProcess> {
-    let operator_address = Home::read_config(home_directory)?.operator_listen_address;
+    let config = Home::read_config(home_directory)?;
     let log_path = home_directory.join("replica.log");
     let log = File::options().create(true).append(true).open(&log_path)?;
     let child = Command::new(std::env::current_exe()?)
@@ -145,7 +147,12 @@ fn start_replica(home_directory: &Path) -> Result<ReplicaProcess> {
         .kill_on_drop(true)
         .spawn()
         .context("cannot start a replica")?;
-    Ok(ReplicaProcess { child, log_path, operator_address })
+    Ok(ReplicaProcess {
+        child,
+        log_path,
+        operator_address: config.operator_listen_address,
+        api_address: config.api.listen_address,
+    })
 }
 
 impl ReplicaProcess {
@@ -201,6 +208,7 @@ fn print_instructions(processes: &[ReplicaProcess], directory: &Path, printer: P
     let text = format!(
         "{replica_count} replicas are ready. Each bank B has accounts B-0 to B-{last_number}, which started with {balance} each.
 Dashboard: http://{dashboard}/
+HTTP API:  {api}
 
 Try this in another shell:
 
@@ -218,6 +226,7 @@ Press Ctrl-C to stop. The same command reopens the cluster.",
         replica_count = processes.len(),
         last_number = SAMPLE_ACCOUNTS.count - 1,
         balance = SAMPLE_ACCOUNTS.balance,
+        api = processes[0].api_address.map_or("off".into(), |address| format!("http://{address}/openapi.yaml")),
         dashboard = addresses[0],
         genesis = quote_path(&genesis_path),
         key = quote_path(&key_path),
@@ -227,6 +236,7 @@ Press Ctrl-C to stop. The same command reopens the cluster.",
         "genesis": genesis_path.to_string_lossy(),
         "key": key_path.to_string_lossy(),
         "operator_addresses": addresses,
+        "api_addresses": processes.iter().map(|process| process.api_address).collect::<Vec<_>>(),
         "process_ids": processes.iter().map(|process| process.child.id()).collect::<Vec<_>>(),
     });
     printer.print_result(&value, &text);

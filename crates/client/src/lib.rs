@@ -13,7 +13,7 @@ mod verifier;
 
 pub use client::{Client, ClientOptions, DelayFunction};
 pub use cluster::Cluster;
-pub use settlement::Settlement;
+pub use settlement::{SETTLEMENT_WINDOW, Settlement, get_window_weight};
 pub use terminal::{Completion, ConnectionFailure, Output, Terminal, Ticket};
 use wulan_types::{Absence, DecodeError, GenesisError, Receipt, Refusal, ReplicaId, Signed};
 

@@ -13,6 +13,16 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// The default time for lookups after the request's expiry.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// The total weight of requests that a bulk submitter keeps in flight. It allows 16,000 requests a
+/// second at a latency of 500 ms.
+pub const SETTLEMENT_WINDOW: usize = 8_192;
+
+/// Returns a request's share of [`SETTLEMENT_WINDOW`]. A lookup may need the replica's disk, which
+/// serves few reads at a time.
+pub fn get_window_weight(is_lookup: bool) -> usize {
+    if is_lookup { 256 } else { 1 }
+}
+
 /// What [`Client::settle_request`] found out.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Settlement {

@@ -9,7 +9,7 @@ use wulan_replica::ReplicaConfig;
 use wulan_storage::StorageConfig;
 use wulan_types::Digest;
 
-use crate::ClientPortConfig;
+use crate::{ApiConfig, ClientPortConfig};
 
 /// The format of the log lines on standard error.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +47,7 @@ pub struct NodeConfig {
     /// because it writes about 95 bytes for each request. See `journal/driver.md`.
     pub export_entries: bool,
     pub client_port: ClientPortConfig,
+    pub api: ApiConfig,
     pub network: NetworkOptions,
     pub storage: StorageConfig,
     pub replica: ReplicaConfig,
@@ -66,6 +67,7 @@ impl Default for NodeConfig {
             history_file: None,
             export_entries: false,
             client_port: ClientPortConfig::default(),
+            api: ApiConfig::default(),
             network: NetworkOptions::default(),
             storage: StorageConfig::default(),
             replica: ReplicaConfig::default(),

@@ -10,6 +10,7 @@
 //! | `sampler`, `recorder` | Measurements for the core; metrics and the history file |
 
 mod activity;
+mod api;
 mod clock;
 mod config;
 mod core_loop;
@@ -30,6 +31,7 @@ mod tests;
 mod verifier;
 mod workers;
 
+pub use api::ApiConfig;
 pub use clock::get_unix_time;
 pub use config::{LogFormat, NodeConfig};
 pub use home::{

@@ -12,6 +12,7 @@ use wulan_storage::{Log, Storage};
 use wulan_types::{Digest, Keyring};
 
 use crate::activity::Activity;
+use crate::api::start_api;
 use crate::clock::Clock;
 use crate::core_loop::{CoreLoop, Outputs};
 use crate::history::HistoryWriter;
@@ -154,7 +155,7 @@ impl Node {
         Ok(sender)
     }
 
-    /// Opens the client port. Before recovery has ended, a refused connection makes terminals
+    /// Opens the client port and the HTTP API. Before recovery has ended, a refused connection makes terminals
     /// fail over sooner than silence would.
     fn start_client_port(&self) -> Result<()> {
         let config = &self.home.config;
@@ -166,7 +167,7 @@ impl Node {
         let acceptor = Arc::new(tls_config).into();
         let limits = config.client_port.clone();
         tokio::spawn(serve_client_port(listener, acceptor, self.gateway.clone(), limits));
-        Ok(())
+        start_api(&self.home, self.gateway.clone())
     }
 
     fn recover_replica(&self, mut disk: wulan_storage::Recovery) -> Result<(Replica, Log)> {

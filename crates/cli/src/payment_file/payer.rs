@@ -7,20 +7,16 @@ use anyhow::Result;
 use indicatif::ProgressBar;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
-use wulan_client::{Client, Settlement};
+use wulan_client::{Client, SETTLEMENT_WINDOW, Settlement, get_window_weight};
 use wulan_node::TerminationSignals;
 use wulan_types::{EntryPosition, Outcome, Refusal};
 
 use super::journal::{Attempt, FinalResult, Journal};
 use super::table::Payment;
 
-/// 16,000 requests a second at a latency of 500 ms.
-const MAX_WINDOW: usize = 8_192;
 /// The requests that share one sync of the journal. It is also the first window, which grows with
 /// each result, so that a wrong key or a stopped cluster leaves few requests unresolved.
 const GROUP_SIZE: usize = 512;
-/// A lookup may read a replica's disk, so it takes this much of the window.
-const LOOKUP_WEIGHT: usize = 256;
 /// How long a signal leaves for the results of requests in flight.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -50,10 +46,6 @@ pub struct Payer {
     tasks: JoinSet<Completion>,
     window: usize,
     used_window: usize,
-}
-
-fn get_weight(is_lookup: bool) -> usize {
-    if is_lookup { LOOKUP_WEIGHT } else { 1 }
 }
 
 impl Payer {
@@ -89,7 +81,7 @@ impl Payer {
         for index in unresolved {
             let validity = self.client.get_remaining_validity(&self.attempts[index].request);
             let is_lookup = validity.is_zero() || is_orphan(&index);
-            if !self.wait_for_window(get_weight(is_lookup)).await? {
+            if !self.wait_for_window(get_window_weight(is_lookup)).await? {
                 break;
             }
             self.start_attempt(index, is_lookup);
@@ -123,7 +115,7 @@ impl Payer {
 
     /// With `is_lookup`, it waits for the request's expiry, after which the client only looks it up.
     fn start_attempt(&mut self, index: usize, is_lookup: bool) {
-        let weight = get_weight(is_lookup);
+        let weight = get_window_weight(is_lookup);
         let (client, request) = (self.client.clone(), self.attempts[index].request.clone());
         self.used_window += weight;
         self.tasks.spawn(async move {
@@ -170,7 +162,7 @@ impl Payer {
     fn record_completion(&mut self, completion: Completion) -> Result<()> {
         let Completion { index, weight, settlement } = completion;
         self.used_window -= weight;
-        self.window = (self.window + weight).min(MAX_WINDOW);
+        self.window = (self.window + weight).min(SETTLEMENT_WINDOW);
         let result = match settlement {
             Settlement::Saved(receipt) if receipt.proof.entry.is_execution() => {
                 let height = receipt.certificate.header.height;

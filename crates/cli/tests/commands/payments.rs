@@ -8,8 +8,9 @@ use serde_json::{Value, json};
 use crate::harness::{Testnet, expect_error, run_wulan};
 
 fn list_amounts(page: &Value) -> Vec<u64> {
-    let get_amount =
-        |row: &Value| row["entry"]["operation"]["transfer"]["amount"].as_u64().unwrap();
+    let get_amount = |row: &Value| {
+        row["entry"]["operation"]["transfer"]["amount"].as_str().unwrap().parse::<u64>().unwrap()
+    };
     page["rows"].as_array().unwrap().iter().map(get_amount).collect()
 }
 

@@ -4,18 +4,16 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use wulan_replica::ConnectionId;
-use wulan_types::{CertifiedBlock, ClientMessage, Digest, Refusal, ServerMessage};
+use wulan_types::{CertifiedBlock, ClientMessage, Digest, ServerMessage};
 
 use super::session::{Delivery, Session};
 use crate::activity::Activity;
 use crate::clock::Clock;
 use crate::verifier::{Verifier, get_message_digest};
-
-/// The most in-process submissions that await their reply.
-const MAX_LOCAL_SESSIONS: usize = 65_536;
 
 /// Output of the core for terminals.
 pub(crate) enum Reply {
@@ -74,6 +72,15 @@ impl Drop for Registration<'_> {
     }
 }
 
+/// Returns the digest of the request or query that `reply` answers.
+fn get_reply_digest(reply: &ServerMessage) -> Digest {
+    match reply {
+        ServerMessage::Receipt(receipt) => receipt.proof.entry.request_digest,
+        ServerMessage::ShortReceipt { proof, .. } => proof.entry.request_digest,
+        ServerMessage::Refusal { digest, .. } | ServerMessage::Answer { digest, .. } => *digest,
+    }
+}
+
 impl Gateway {
     pub(crate) fn new(
         max_connections: usize,
@@ -95,31 +102,45 @@ impl Gateway {
         })
     }
 
-    /// Verifies and submits `message` as if a terminal had sent it, and returns the first reply,
-    /// which is never a `ShortReceipt`.
+    /// Verifies and submits `messages` as if one terminal had sent them, and returns the first reply
+    /// to each, or `None` after `timeout`. No reply is a `ShortReceipt`.
     ///
-    /// The reply does not come while the cluster is stalled, so the caller sets a timeout.
-    /// Dropping the future does not withdraw a request.
-    pub async fn exchange_message(&self, message: ClientMessage) -> ServerMessage {
+    /// The caller bounds the number of messages. Dropping the future withdraws no request.
+    pub async fn exchange_messages(
+        &self,
+        messages: Vec<ClientMessage>,
+        timeout: Duration,
+    ) -> Vec<Option<ServerMessage>> {
         let registration = Registration { gateway: self, session: self.create_session() };
         let session = &registration.session;
-        {
-            let mut table = self.table.lock();
-            if table.local_sessions.len() >= MAX_LOCAL_SESSIONS {
-                let digest = get_message_digest(&message, &self.cluster_id);
-                return ServerMessage::Refusal { digest, reason: Refusal::Busy };
+        self.table.lock().local_sessions.insert(session.id, session.clone());
+        let mut replies = vec![None; messages.len()];
+        let mut unsent = messages.into_iter().enumerate();
+        let mut indexes = HashMap::<Digest, Vec<usize>>::new();
+        let exchange = async {
+            loop {
+                while session.can_read()
+                    && let Some((index, message)) = unsent.next()
+                {
+                    let digest = get_message_digest(&message, &self.cluster_id);
+                    indexes.entry(digest).or_default().push(index);
+                    self.submit_message(session, message);
+                }
+                if indexes.is_empty() && unsent.len() == 0 {
+                    return;
+                }
+                session.wait_for_change().await;
+                let deliveries = session.take_deliveries().into_iter();
+                for reply in deliveries.filter_map(|delivery| delivery.create_message(&mut None)) {
+                    for index in indexes.remove(&get_reply_digest(&reply)).unwrap_or_default() {
+                        replies[index] = Some(reply.clone());
+                    }
+                }
+                session.release_deliveries();
             }
-            table.local_sessions.insert(session.id, session.clone());
-        }
-        self.submit_message(session, message);
-        loop {
-            session.wait_for_change().await;
-            let mut deliveries = session.take_deliveries().into_iter();
-            if let Some(reply) = deliveries.find_map(|delivery| delivery.create_message(&mut None))
-            {
-                return reply;
-            }
-        }
+        };
+        let _ = tokio::time::timeout(timeout, exchange).await;
+        replies
     }
 
     /// Returns the number of open TLS connections.

@@ -213,17 +213,27 @@ async fn a_stalled_core_makes_the_port_answer_busy() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_in_process_submission_gets_its_reply() {
+async fn in_process_submissions_get_their_replies_in_order() {
     let port = Port::start_port(ClientPortConfig::default());
-    let (gateway, request) = (port.gateway.clone(), port.fixture.sign_request(1, 0));
-    let reply =
-        tokio::spawn(
-            async move { gateway.exchange_message(ClientMessage::Request(request)).await },
-        );
+    let (gateway, valid) = (port.gateway.clone(), port.fixture.sign_request(1, 0));
+    let requests = [valid.clone(), port.fixture.forge_request(2), valid.clone()];
+    let messages = requests.map(ClientMessage::Request).into();
+    let replies =
+        tokio::spawn(async move { gateway.exchange_messages(messages, TEST_TIMEOUT).await });
     let (id, request) = port.wait_for_requests(1).remove(0);
-    port.send_receipts(id, 1, std::slice::from_ref(&request));
-    let ServerMessage::Receipt(receipt) = reply.await.unwrap() else {
-        panic!("expected a receipt")
+    port.send_receipts(id, 1, &[request]);
+    let replies = replies.await.unwrap();
+    let [
+        Some(ServerMessage::Receipt(receipt)),
+        Some(ServerMessage::Refusal { reason, .. }),
+        repeat,
+    ] = &replies[..]
+    else {
+        panic!("unexpected replies {replies:?}")
     };
-    assert_eq!(receipt.proof.entry.request_digest, request.digest);
+    assert_eq!(
+        (receipt.proof.entry.request_digest, *reason),
+        (valid.digest, Refusal::InvalidSignature)
+    );
+    assert_eq!(*repeat, replies[0]);
 }

@@ -1,0 +1,307 @@
+openapi: 3.1.0
+info:
+  title: Wulan terminal API
+  version: "1"
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    Submits signed requests and queries to one replica. Signatures authenticate every message, so
+    there are no sessions or tokens. `docs/wire-format.md` defines the signed bytes and how to
+    verify a receipt.
+
+    Only a verified receipt is final. After `refused`, `unknown` or a lost connection, the request
+    may still execute: send the same bytes again, to any replica, or look its id up.
+
+    Amounts are decimal strings of minor units. Times are microseconds since the Unix epoch.
+security: []
+paths:
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: The cluster id and the replica's clock
+      responses:
+        "200":
+          description: Compare `cluster_id` with the digest of your genesis.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+  /v1/requests:
+    post:
+      operationId: submitRequest
+      summary: Submit a transfer, a balance read or an administrative action
+      description: Idempotent. The same bytes execute at most once.
+      parameters: [{$ref: "#/components/parameters/Timeout"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [request]
+              properties: {request: {$ref: "#/components/schemas/SignedBytes"}}
+      responses:
+        "200":
+          description: The result. `status` says whether the request took effect.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RequestResult"}}}
+        "400": {$ref: "#/components/responses/InvalidInput"}
+        "408": {$ref: "#/components/responses/SlowBody"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Overloaded"}
+  /v1/requests/batch:
+    post:
+      operationId: submitBatch
+      summary: Submit many requests
+      description: They execute independently and in any order.
+      parameters: [{$ref: "#/components/parameters/Timeout"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [requests]
+              properties:
+                requests: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/SignedBytes"}}
+      responses:
+        "200":
+          description: One result for each request, in the order of `requests`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BatchResults"}}}
+        "400": {$ref: "#/components/responses/InvalidInput"}
+        "408": {$ref: "#/components/responses/SlowBody"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Overloaded"}
+  /v1/queries:
+    post:
+      operationId: submitQuery
+      summary: Read a request's receipt, a statement, a bank's feed or the net positions
+      description: A terminal reads only its own bank's requests and accounts.
+      parameters: [{$ref: "#/components/parameters/Timeout"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [query]
+              properties: {query: {$ref: "#/components/schemas/SignedBytes"}}
+      responses:
+        "200":
+          description: The answer. Pages and net positions are this replica's word.
+          content: {application/json: {schema: {$ref: "#/components/schemas/QueryResult"}}}
+        "400": {$ref: "#/components/responses/InvalidInput"}
+        "408": {$ref: "#/components/responses/SlowBody"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Overloaded"}
+components:
+  parameters:
+    Timeout:
+      name: timeout_ms
+      in: query
+      description: After this time, what has no reply is reported as `unknown`.
+      schema: {type: integer, minimum: 1, maximum: 60000, default: 10000}
+  responses:
+    InvalidInput:
+      description: The JSON, a parameter or an encoding is invalid. The call submitted nothing.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    SlowBody:
+      description: The body took over 10 s. The call submitted nothing.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    TooLarge:
+      description: The body exceeds 8 MiB or 2,000 requests. The call submitted nothing.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Overloaded:
+      description: Too many requests are in flight. The call submitted nothing.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    SignedBytes:
+      description: A `Request` or a `SignedQuery` of the wire format, in hexadecimal.
+      type: string
+      pattern: "^[0-9a-fA-F]+$"
+    Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Key: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+    Amount: {type: string, pattern: "^[0-9]+$", description: An unsigned 64-bit number of minor units.}
+    Account: {type: string, pattern: "^[0-9]+-[0-9]+$", examples: ["7-1042"]}
+    Integer: {type: integer, format: int64, minimum: 0}
+    Error:
+      type: object
+      required: [status, error]
+      properties: {status: {const: error}, error: {type: string}}
+    Cluster:
+      type: object
+      required: [cluster_id, replica, time, validity_before_us, validity_after_us]
+      properties:
+        cluster_id: {$ref: "#/components/schemas/Digest"}
+        replica: {type: integer}
+        time: {$ref: "#/components/schemas/Integer"}
+        validity_before_us: {$ref: "#/components/schemas/Integer"}
+        validity_after_us: {$ref: "#/components/schemas/Integer"}
+    RequestResult:
+      oneOf:
+        - $ref: "#/components/schemas/Settled"
+        - $ref: "#/components/schemas/Rejected"
+        - $ref: "#/components/schemas/Refused"
+        - $ref: "#/components/schemas/Unknown"
+    BatchResults:
+      type: object
+      required: [results]
+      properties: {results: {type: array, items: {$ref: "#/components/schemas/RequestResult"}}}
+    QueryResult:
+      oneOf:
+        - $ref: "#/components/schemas/Settled"
+        - $ref: "#/components/schemas/Rejected"
+        - $ref: "#/components/schemas/Absent"
+        - $ref: "#/components/schemas/Page"
+        - $ref: "#/components/schemas/NetPositions"
+        - $ref: "#/components/schemas/Refused"
+        - $ref: "#/components/schemas/Unknown"
+    Settled:
+      description: Final. The request took effect.
+      type: object
+      required: [status, receipt]
+      properties: {status: {const: settled}, receipt: {$ref: "#/components/schemas/Receipt"}}
+    Rejected:
+      description: Final. The request had no effect and never will.
+      type: object
+      required: [status, code, message, receipt]
+      properties:
+        status: {const: rejected}
+        code: {$ref: "#/components/schemas/Rejection"}
+        message: {type: string}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+    Refused:
+      description: Not final. The same bytes may have executed, or may until they expire.
+      type: object
+      required: [status, code, message]
+      properties:
+        status: {const: refused}
+        code:
+          enum: [busy, not_ready, too_early, unknown_terminal, too_old, invalid_signature, malformed,
+                 not_authorized, undecided]
+        message: {type: string}
+    Unknown:
+      description: Not final. The timeout passed.
+      type: object
+      required: [status, message]
+      properties: {status: {const: unknown}, message: {type: string}}
+    Absent:
+      description: This replica's signed statement that the id never executed. Proof needs f + 1 replicas.
+      type: object
+      required: [status, absence]
+      properties:
+        status: {const: absent}
+        absence:
+          type: object
+          required: [value, signer, signature]
+          properties:
+            value: {type: object, required: [id], properties: {id: {$ref: "#/components/schemas/RequestId"}}}
+            signer: {type: integer}
+            signature: {$ref: "#/components/schemas/Signature"}
+    Page:
+      type: object
+      required: [status, rows, next, is_complete]
+      properties:
+        status: {const: page}
+        rows:
+          type: array
+          items:
+            type: object
+            required: [position, ledger_time, entry]
+            properties:
+              position: {$ref: "#/components/schemas/Position"}
+              ledger_time: {$ref: "#/components/schemas/Integer"}
+              entry: {$ref: "#/components/schemas/Entry"}
+        next: {$ref: "#/components/schemas/Position", description: The `start` of the next page.}
+        is_complete: {type: boolean, description: Whether the page reaches the newest block.}
+    NetPositions:
+      type: object
+      required: [status, height, positions]
+      properties:
+        status: {const: net_positions}
+        height: {$ref: "#/components/schemas/Integer"}
+        positions:
+          description: Each bank's credits minus debits, as signed 128-bit numbers.
+          type: array
+          items: {type: string, pattern: "^-?[0-9]+$"}
+    Position:
+      type: object
+      required: [height, index]
+      properties: {height: {$ref: "#/components/schemas/Integer"}, index: {$ref: "#/components/schemas/Integer"}}
+    RequestId:
+      type: object
+      required: [terminal, created_at]
+      properties: {terminal: {$ref: "#/components/schemas/Key"}, created_at: {$ref: "#/components/schemas/Integer"}}
+    Rejection:
+      enum: [insufficient_funds, unknown_account, not_authorized, account_frozen, invalid_amount,
+             same_account, debit_cap_exceeded, conflict, expired, already_exists,
+             insufficient_approvals, invalid_argument, proposal_expired, limit_reached]
+    Operation:
+      type: object
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        transfer:
+          type: object
+          required: [from, to, amount]
+          properties:
+            from: {$ref: "#/components/schemas/Account"}
+            to: {$ref: "#/components/schemas/Account"}
+            amount: {$ref: "#/components/schemas/Amount"}
+        balance: {type: object, required: [account], properties: {account: {$ref: "#/components/schemas/Account"}}}
+        bank: {type: object, description: "A `BankAction` of the wire format, keyed by its name."}
+        consortium: {type: object, description: "A `proposal` and its `approvals`, as in the wire format."}
+    Outcome:
+      oneOf:
+        - enum: [settled, applied]
+        - {type: object, required: [balance], properties: {balance: {$ref: "#/components/schemas/Amount"}}}
+        - {type: object, required: [rejected], properties: {rejected: {$ref: "#/components/schemas/Rejection"}}}
+    Entry:
+      type: object
+      required: [id, request_digest, operation, outcome]
+      properties:
+        id: {$ref: "#/components/schemas/RequestId"}
+        request_digest: {$ref: "#/components/schemas/Digest"}
+        operation: {$ref: "#/components/schemas/Operation"}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+    Header:
+      type: object
+      required: [height, epoch, slot, protocol, parent, cut_digest, ledger_time, entry_count,
+                 entries_root, summary_digest, decision_digest, ends_epoch]
+      properties:
+        height: {$ref: "#/components/schemas/Integer"}
+        epoch: {$ref: "#/components/schemas/Integer"}
+        slot: {$ref: "#/components/schemas/Integer"}
+        protocol: {enum: [pbft, zyzzyva, sbft, cheapbft, prime, hotstuff2]}
+        parent: {$ref: "#/components/schemas/Digest"}
+        cut_digest: {$ref: "#/components/schemas/Digest"}
+        ledger_time: {$ref: "#/components/schemas/Integer"}
+        entry_count: {$ref: "#/components/schemas/Integer"}
+        entries_root: {$ref: "#/components/schemas/Digest"}
+        summary_digest: {$ref: "#/components/schemas/Digest"}
+        decision_digest: {oneOf: [{$ref: "#/components/schemas/Digest"}, {type: "null"}]}
+        ends_epoch: {type: boolean}
+    Receipt:
+      description: "`wulan verify-receipt` and the Python package verify this object as it is."
+      type: object
+      required: [proof, certificate]
+      properties:
+        proof:
+          type: object
+          required: [entry, index, path]
+          properties:
+            entry: {$ref: "#/components/schemas/Entry"}
+            index: {$ref: "#/components/schemas/Integer"}
+            path: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+        certificate:
+          type: object
+          required: [header, signatures]
+          properties:
+            header: {$ref: "#/components/schemas/Header"}
+            signatures:
+              description: Pairs of a replica's index and its signature.
+              type: array
+              items:
+                type: array
+                minItems: 2
+                maxItems: 2
+                prefixItems: [{type: integer}, {$ref: "#/components/schemas/Signature"}]

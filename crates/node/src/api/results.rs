@@ -1,0 +1,54 @@
+//! The JSON form of a replica's replies.
+
+use serde::Serialize;
+use wulan_types::{
+    Absence, Height, Outcome, Page, QueryAnswer, Receipt, Refusal, Rejection, ServerMessage, Signed,
+};
+
+/// The reply to one request or query.
+#[derive(Serialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub(super) enum ApiResult {
+    Settled { receipt: Box<Receipt> },
+    Rejected { code: Rejection, message: String, receipt: Box<Receipt> },
+    Refused { code: Refusal, message: String },
+    Unknown { message: &'static str },
+    Absent { absence: Signed<Absence> },
+    Page(Page),
+    NetPositions { height: Height, positions: Vec<String> },
+}
+
+impl ApiResult {
+    /// `reply` is `None` after a timeout.
+    pub fn from_reply(reply: Option<ServerMessage>) -> Self {
+        match reply {
+            Some(ServerMessage::Receipt(receipt)) => Self::from_receipt(receipt),
+            Some(ServerMessage::Answer { answer, .. }) => Self::from_answer(answer),
+            Some(ServerMessage::Refusal { reason, .. }) => {
+                Self::Refused { code: reason, message: reason.to_string() }
+            }
+            Some(ServerMessage::ShortReceipt { .. }) | None => {
+                Self::Unknown { message: "no reply arrived before the timeout" }
+            }
+        }
+    }
+
+    fn from_receipt(receipt: Box<Receipt>) -> Self {
+        match receipt.proof.entry.outcome {
+            Outcome::Rejected(code) => Self::Rejected { code, message: code.to_string(), receipt },
+            Outcome::Settled | Outcome::Balance(_) | Outcome::Applied => Self::Settled { receipt },
+        }
+    }
+
+    fn from_answer(answer: QueryAnswer) -> Self {
+        match answer {
+            QueryAnswer::Receipt(receipt) => Self::from_receipt(receipt),
+            QueryAnswer::Absence(absence) => Self::Absent { absence },
+            QueryAnswer::Page(page) => Self::Page(page),
+            QueryAnswer::NetPositions { height, positions } => Self::NetPositions {
+                height,
+                positions: positions.iter().map(i128::to_string).collect(),
+            },
+        }
+    }
+}

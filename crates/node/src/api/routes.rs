@@ -1,0 +1,245 @@
+//! The handlers. A call that gets an HTTP error has submitted nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{Query, Request as HttpRequest, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::block_in_place;
+use tokio::time::timeout;
+use wulan_types::{ClientMessage, DecodeError, Request, decode};
+
+use super::results::ApiResult;
+use crate::{Gateway, Home, get_unix_time};
+
+const MAX_BODY_BYTES: usize = 8 * 1024 * 1024;
+const MAX_BATCH_REQUESTS: usize = 2_000;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const DEFAULT_TIMEOUT_MS: u64 = 10_000;
+const MAX_TIMEOUT_MS: u64 = 60_000;
+/// Bounds the bodies and the responses of all calls together.
+const MEMORY_BUDGET_BYTES: usize = 256 * 1024 * 1024;
+/// The JSON of a receipt with 11 signatures, and of a full page.
+const RECEIPT_BYTES: usize = 4 * 1024;
+const PAGE_BYTES: usize = 512 * 1024;
+
+#[derive(Clone)]
+struct Api {
+    gateway: Arc<Gateway>,
+    memory_budget: Arc<Semaphore>,
+    cluster: Arc<Value>,
+}
+
+struct ApiError(StatusCode, String);
+
+impl ApiError {
+    fn from_input(error: impl ToString) -> Self {
+        Self(StatusCode::BAD_REQUEST, error.to_string())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (self.0, Json(json!({"status": "error", "error": self.1}))).into_response()
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Options {
+    timeout_ms: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RequestBody {
+    request: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BatchBody {
+    requests: Vec<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct QueryBody {
+    query: String,
+}
+
+#[derive(Serialize)]
+struct BatchResults {
+    results: Vec<ApiResult>,
+}
+
+pub(super) fn create_router(home: &Home, gateway: Arc<Gateway>) -> Router {
+    let parameters = &home.genesis.parameters;
+    let cluster = Arc::new(json!({
+        "cluster_id": home.genesis.compute_cluster_id(),
+        "replica": home.replica_id,
+        "validity_before_us": parameters.validity_before_us,
+        "validity_after_us": parameters.validity_after_us,
+    }));
+    let memory_budget = Arc::new(Semaphore::new(MEMORY_BUDGET_BYTES));
+    let document = ([(header::CONTENT_TYPE, "application/yaml")], include_str!("openapi.yaml"));
+    Router::new()
+        .route("/openapi.yaml", get(document))
+        .route("/v1/cluster", get(get_cluster))
+        .route("/v1/requests", post(submit_request))
+        .route("/v1/requests/batch", post(submit_batch))
+        .route("/v1/queries", post(submit_query))
+        .fallback(async || {
+            ApiError(StatusCode::NOT_FOUND, "unknown path; see /openapi.yaml".into())
+        })
+        .with_state(Api { gateway, memory_budget, cluster })
+}
+
+async fn get_cluster(State(api): State<Api>) -> Json<Value> {
+    let mut cluster = Value::clone(&api.cluster);
+    cluster["time"] = get_unix_time().into();
+    Json(cluster)
+}
+
+async fn submit_request(State(api): State<Api>, http: HttpRequest) -> Result<Response, ApiError> {
+    let (mut call, body) = Call::read_input::<RequestBody>(api, http).await?;
+    let message = decode_request("request", &body.request)?;
+    let results = call.exchange_messages(vec![message], RECEIPT_BYTES).await?;
+    Ok(call.create_response(&results.first()))
+}
+
+async fn submit_batch(State(api): State<Api>, http: HttpRequest) -> Result<Response, ApiError> {
+    let (mut call, body) = Call::read_input::<BatchBody>(api, http).await?;
+    let request_count = body.requests.len();
+    if request_count > MAX_BATCH_REQUESTS {
+        let message =
+            format!("requests has {request_count} elements, the limit is {MAX_BATCH_REQUESTS}");
+        return Err(ApiError(StatusCode::PAYLOAD_TOO_LARGE, message));
+    }
+    // Milliseconds of work here and below must not delay the tasks of other terminals.
+    let messages = block_in_place(|| {
+        (body.requests.into_iter().enumerate())
+            .map(|(index, text)| decode_request(&format!("requests[{index}]"), &text))
+            .collect::<Result<_, _>>()
+    })?;
+    let results = call.exchange_messages(messages, RECEIPT_BYTES).await?;
+    Ok(block_in_place(|| call.create_response(&BatchResults { results })))
+}
+
+async fn submit_query(State(api): State<Api>, http: HttpRequest) -> Result<Response, ApiError> {
+    let (mut call, body) = Call::read_input::<QueryBody>(api, http).await?;
+    let query = decode_field("query", &body.query, |bytes| decode(&bytes))?;
+    let results = call.exchange_messages(vec![ClientMessage::Query(query)], PAGE_BYTES).await?;
+    Ok(call.create_response(&results.first()))
+}
+
+fn decode_request(name: &str, text: &str) -> Result<ClientMessage, ApiError> {
+    decode_field(name, text, Request::decode).map(ClientMessage::Request)
+}
+
+fn decode_field<T>(
+    name: &str,
+    text: &str,
+    decode_bytes: impl FnOnce(Bytes) -> Result<T, DecodeError>,
+) -> Result<T, ApiError> {
+    hex::decode(text)
+        .map_err(|error| DecodeError(format!("expected hexadecimal digits: {error}")))
+        .and_then(|bytes| decode_bytes(bytes.into()))
+        .map_err(|error| ApiError::from_input(format!("{name}: {error}")))
+}
+
+/// One call, and its share of the memory budget.
+struct Call {
+    api: Api,
+    timeout: Duration,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+/// Holds its call's share of the budget until it is written.
+struct ResponseBuffer {
+    json: Vec<u8>,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl AsRef<[u8]> for ResponseBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.json
+    }
+}
+
+impl Call {
+    async fn read_input<T: DeserializeOwned>(
+        api: Api,
+        http: HttpRequest,
+    ) -> Result<(Self, T), ApiError> {
+        let options = Query::<Options>::try_from_uri(http.uri()).map_err(ApiError::from_input)?;
+        let timeout_ms = options.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
+        if !(1..=MAX_TIMEOUT_MS).contains(&timeout_ms) {
+            let message = format!("timeout_ms is {timeout_ms}, expected 1 to {MAX_TIMEOUT_MS}");
+            return Err(ApiError::from_input(message));
+        }
+        let mut call = Self { api, timeout: Duration::from_millis(timeout_ms), permit: None };
+        let bytes =
+            timeout(BODY_TIMEOUT, call.read_body(http.into_body())).await.map_err(|_| {
+                let message = format!("the body did not arrive within {BODY_TIMEOUT:?}");
+                ApiError(StatusCode::REQUEST_TIMEOUT, message)
+            })??;
+        let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+        Ok((call, serde_json::from_slice(json).map_err(ApiError::from_input)?))
+    }
+
+    /// Charges the budget as bytes arrive, so that announcing a large body reserves nothing.
+    async fn read_body(&mut self, mut body: Body) -> Result<Vec<u8>, ApiError> {
+        let mut bytes = Vec::new();
+        loop {
+            if body.size_hint().lower().saturating_add(bytes.len() as u64) > MAX_BODY_BYTES as u64 {
+                let message = format!("the body exceeds {MAX_BODY_BYTES} bytes");
+                return Err(ApiError(StatusCode::PAYLOAD_TOO_LARGE, message));
+            }
+            let Some(frame) = body.frame().await else { return Ok(bytes) };
+            let data = frame.map_err(ApiError::from_input)?.into_data().unwrap_or_default();
+            self.reserve_memory(data.len())?;
+            bytes.extend_from_slice(&data);
+        }
+    }
+
+    fn reserve_memory(&mut self, byte_count: usize) -> Result<(), ApiError> {
+        let byte_count = byte_count.try_into().unwrap_or(u32::MAX);
+        let permit = self.api.memory_budget.clone().try_acquire_many_owned(byte_count);
+        let permit = permit.map_err(|_| {
+            let message = "too many requests are in flight; send the same bytes again later";
+            ApiError(StatusCode::SERVICE_UNAVAILABLE, message.into())
+        })?;
+        match &mut self.permit {
+            Some(held) => held.merge(permit),
+            None => self.permit = Some(permit),
+        }
+        Ok(())
+    }
+
+    async fn exchange_messages(
+        &mut self,
+        messages: Vec<ClientMessage>,
+        reply_bytes: usize,
+    ) -> Result<Vec<ApiResult>, ApiError> {
+        self.reserve_memory(messages.len() * reply_bytes)?;
+        let replies = self.api.gateway.exchange_messages(messages, self.timeout).await;
+        Ok(replies.into_iter().map(ApiResult::from_reply).collect())
+    }
+
+    fn create_response(self, value: &impl Serialize) -> Response {
+        let json = serde_json::to_vec(value).expect("results have only string keys");
+        let body = Bytes::from_owner(ResponseBuffer { json, _permit: self.permit });
+        ([(header::CONTENT_TYPE, "application/json")], body).into_response()
+    }
+}

@@ -1,0 +1,36 @@
+//! `wulan._native`: the Rust SDK for the Python package. `wulan/_native.pyi` documents it.
+
+mod client;
+mod runtime;
+mod values;
+
+use pyo3::create_exception;
+use pyo3::exceptions::{PyException, PyValueError};
+use pyo3::prelude::*;
+
+create_exception!(wulan, InvalidReceiptError, PyValueError, "A receipt failed verification.");
+create_exception!(
+    wulan,
+    RefusedError,
+    PyException,
+    "The replicas refused a read. The arguments are the code and a message."
+);
+
+#[pymodule]
+mod _native {
+    #[pymodule_export]
+    use super::client::Terminal;
+    #[pymodule_export]
+    use super::values::{Cluster, Key, Receipt, Request};
+    #[pymodule_export]
+    use super::{InvalidReceiptError, RefusedError};
+}
+
+fn create_value_error(error: impl ToString) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}
+
+/// Returns the stable name of a rejection or a refusal.
+fn format_code(reason: impl serde::Serialize) -> String {
+    serde_json::json!(reason).as_str().unwrap_or_default().into()
+}

@@ -1,0 +1,142 @@
+//! Immutable values: the cluster, a key, a signed request and a verified receipt.
+
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use wulan_types::{Ed25519, Genesis, Operation, Outcome, SignatureScheme, Signer};
+
+use crate::{InvalidReceiptError, create_value_error, format_code};
+
+#[pyclass(frozen, module = "wulan")]
+pub struct Cluster(pub Arc<wulan_client::Cluster>);
+
+#[pymethods]
+impl Cluster {
+    #[new]
+    fn new(genesis_json: &str) -> PyResult<Self> {
+        let genesis = Genesis::parse_json(genesis_json).map_err(create_value_error)?;
+        wulan_client::Cluster::new(Arc::new(genesis)).map(Self).map_err(create_value_error)
+    }
+
+    #[getter]
+    fn get_id(&self) -> String {
+        self.0.get_committee().cluster_id.to_string()
+    }
+
+    #[pyo3(signature = (receipt_json, request=None))]
+    fn verify_receipt(&self, receipt_json: &str, request: Option<&Request>) -> PyResult<Receipt> {
+        let receipt: wulan_types::Receipt =
+            serde_json::from_str(receipt_json.trim_start_matches('\u{feff}'))
+                .map_err(|error| InvalidReceiptError::new_err(format!("not a receipt: {error}")))?;
+        if !self.0.verify_receipt(&receipt) {
+            return Err(InvalidReceiptError::new_err(format!(
+                "the Merkle path or the signatures are invalid for cluster {}",
+                self.get_id()
+            )));
+        }
+        let digest = receipt.proof.entry.request_digest;
+        if let Some(request) = request.filter(|request| request.0.digest != digest) {
+            return Err(InvalidReceiptError::new_err(format!(
+                "the receipt is for request digest {digest}, expected {}",
+                request.0.digest
+            )));
+        }
+        Ok(Receipt(Box::new(receipt)))
+    }
+}
+
+#[pyclass(frozen, module = "wulan")]
+pub struct Key(pub Arc<dyn Signer>);
+
+#[pymethods]
+impl Key {
+    #[new]
+    fn new(seed: &[u8]) -> PyResult<Self> {
+        let seed = seed.try_into().map_err(|_| {
+            create_value_error(format!("seed has {} bytes, expected 32", seed.len()))
+        })?;
+        Ok(Self(Ed25519.create_signer(seed)))
+    }
+
+    #[getter]
+    fn get_public_key(&self) -> String {
+        self.0.get_public_key().to_string()
+    }
+}
+
+#[pyclass(frozen, eq, module = "wulan")]
+#[derive(PartialEq)]
+pub struct Request(pub wulan_types::Request);
+
+#[pymethods]
+impl Request {
+    #[staticmethod]
+    fn from_bytes(data: &[u8]) -> PyResult<Self> {
+        wulan_types::Request::decode(data.to_vec().into()).map(Self).map_err(create_value_error)
+    }
+
+    fn to_bytes(&self) -> &[u8] {
+        self.0.get_bytes()
+    }
+
+    #[getter]
+    fn get_id(&self) -> String {
+        self.0.id.to_string()
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<Request {}>", self.0.id)
+    }
+}
+
+/// Python can obtain one only through verification.
+#[pyclass(frozen, eq, module = "wulan")]
+#[derive(PartialEq)]
+pub struct Receipt(pub Box<wulan_types::Receipt>);
+
+#[pymethods]
+impl Receipt {
+    #[getter]
+    fn get_request_id(&self) -> String {
+        self.0.proof.entry.id.to_string()
+    }
+
+    #[getter]
+    fn get_position(&self) -> (u64, u32) {
+        (self.0.certificate.header.height, self.0.proof.index)
+    }
+
+    #[getter]
+    fn get_ledger_time_us(&self) -> u64 {
+        self.0.certificate.header.ledger_time
+    }
+
+    #[getter]
+    fn get_transfer(&self) -> Option<(String, String, u64)> {
+        let Operation::Transfer { from, to, amount } = self.0.proof.entry.operation else {
+            return None;
+        };
+        Some((from.to_string(), to.to_string(), amount))
+    }
+
+    #[getter]
+    fn get_balance(&self) -> Option<u64> {
+        let Outcome::Balance(balance) = self.0.proof.entry.outcome else { return None };
+        Some(balance)
+    }
+
+    #[getter]
+    pub fn get_rejection(&self) -> Option<String> {
+        let Outcome::Rejected(reason) = self.0.proof.entry.outcome else { return None };
+        Some(format_code(reason))
+    }
+
+    fn to_json(&self) -> PyResult<String> {
+        serde_json::to_string(&self.0).map_err(create_value_error)
+    }
+
+    fn __repr__(&self) -> String {
+        let (height, index) = self.get_position();
+        format!("<Receipt {:?} at {height}:{index}>", self.0.proof.entry.outcome)
+    }
+}

@@ -1,0 +1,80 @@
+"""One terminal."""
+
+import json
+from collections.abc import Iterable
+
+from wulan._native import Cluster, Key, Request, Terminal
+from wulan._results import NetPositions, Page, Result, Status, parse_page
+
+
+class Client:
+    """Signs requests, retries them, fails over between replicas and verifies every receipt.
+
+    It is thread-safe, and its calls release the GIL while they wait. `replica` is tried first; it
+    defaults to the key's bank if the genesis lists the key. Without `timeout_s`, a request waits
+    until 15 s past its expiry and a read 10 s.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        key: Key,
+        *,
+        replica: int | None = None,
+        timeout_s: float | None = None,
+    ) -> None:
+        self._terminal = Terminal(cluster, key, replica, timeout_s)
+
+    def sign_transfer(
+        self, from_account: str, to_account: str, amount: int, remittance: str | bytes = b""
+    ) -> Request:
+        """Sign a transfer of `amount` minor units. Store the request before submitting it."""
+        if isinstance(amount, bool) or not hasattr(amount, "__index__"):
+            raise TypeError(f"amount is {amount!r}, expected an int of minor units")
+        if not 0 < amount < 2**64:
+            raise ValueError(f"amount is {amount}, expected 1 to 2^64 - 1")
+        data = remittance.encode() if isinstance(remittance, str) else remittance
+        return self._terminal.sign_transfer(from_account, to_account, amount, data)
+
+    def submit_request(self, request: Request) -> Result:
+        """Submit `request` and wait for its result. Repeating the call is safe at any age."""
+        return self.submit_requests([request])[0]
+
+    def submit_requests(self, requests: Iterable[Request]) -> list[Result]:
+        """Submit many requests at once, and return their results in the same order.
+
+        They execute independently and in any order. Each must execute before it expires, which by
+        default is 30 s after it was signed.
+        """
+        requests = list(requests)
+        results = self._terminal.submit_requests(requests)
+        return [
+            Result(request.id, Status(status), code, receipt)
+            for request, (status, code, receipt) in zip(requests, results, strict=True)
+        ]
+
+    def read_balance(self, account: str) -> Result:
+        """Read a balance with a proof. If the result is settled, `receipt.balance` holds it."""
+        return self.submit_request(self._terminal.sign_balance(account))
+
+    def look_up(self, request_id: str) -> Result:
+        """Find out what became of a request of this bank. A final result is proven."""
+        status, code, receipt = self._terminal.look_up(request_id)
+        return Result(request_id, Status(status), code, receipt)
+
+    def read_statement(
+        self, account: str, start: tuple[int, int] = (0, 0), row_limit: int = 100
+    ) -> Page:
+        """Read an account's debits and credits, on one replica's word.
+
+        Like the other reads of history, it raises RefusedError or TimeoutError.
+        """
+        return parse_page(self._terminal.read_statement(account, start, row_limit))
+
+    def read_feed(self, bank: int, start: tuple[int, int] = (0, 0), row_limit: int = 100) -> Page:
+        """Read the debits and credits of all accounts of `bank`, on one replica's word."""
+        return parse_page(self._terminal.read_feed(bank, start, row_limit))
+
+    def read_net_positions(self, height: int | None = None) -> NetPositions:
+        """Read the net positions after block `height` or the newest, on one replica's word."""
+        return NetPositions(**json.loads(self._terminal.read_net_positions(height))["net_positions"])

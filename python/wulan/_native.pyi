@@ -1,0 +1,83 @@
+from collections.abc import Sequence
+from typing import TypeAlias, final
+
+_RawResult: TypeAlias = tuple[str, str | None, Receipt | None]
+
+class InvalidReceiptError(ValueError):
+    """A receipt failed verification."""
+
+class RefusedError(Exception):
+    """The replicas refused a read. The arguments are the code and a message."""
+
+@final
+class Cluster:
+    """A genesis, and the signatures verified so far. Share one among a process's clients."""
+
+    def __new__(cls, genesis_json: str) -> Cluster: ...
+    @property
+    def id(self) -> str:
+        """The digest of the genesis."""
+
+    def verify_receipt(self, receipt_json: str, request: Request | None = None) -> Receipt:
+        """Verify a receipt offline, and that it belongs to `request` if one is given.
+
+        Raises InvalidReceiptError. A valid receipt may prove a rejection: check `rejection`.
+        """
+
+@final
+class Key:
+    """A terminal's Ed25519 key."""
+
+    def __new__(cls, seed: bytes) -> Key: ...
+    @property
+    def public_key(self) -> str: ...
+
+@final
+class Request:
+    """A signed request. Its bytes execute at most once, however often they are submitted."""
+
+    @staticmethod
+    def from_bytes(data: bytes) -> Request: ...
+    def to_bytes(self) -> bytes: ...
+    @property
+    def id(self) -> str:
+        """KEY:CREATED_AT, as `Client.look_up` takes it."""
+
+@final
+class Receipt:
+    """A verified proof of a request's outcome."""
+
+    @property
+    def request_id(self) -> str: ...
+    @property
+    def position(self) -> tuple[int, int]:
+        """The block's height, and the entry's index in it."""
+
+    @property
+    def ledger_time_us(self) -> int: ...
+    @property
+    def transfer(self) -> tuple[str, str, int] | None:
+        """The debited account, the credited account and the amount, if it is a transfer."""
+
+    @property
+    def balance(self) -> int | None: ...
+    @property
+    def rejection(self) -> str | None:
+        """The code of the rejection, or None if the request took effect."""
+
+    def to_json(self) -> str: ...
+
+@final
+class Terminal:
+    def __new__(
+        cls, cluster: Cluster, key: Key, replica: int | None, timeout_s: float | None
+    ) -> Terminal: ...
+    def sign_transfer(
+        self, from_account: str, to_account: str, amount: int, remittance: bytes
+    ) -> Request: ...
+    def sign_balance(self, account: str) -> Request: ...
+    def submit_requests(self, requests: Sequence[Request]) -> list[_RawResult]: ...
+    def look_up(self, request_id: str) -> _RawResult: ...
+    def read_statement(self, account: str, start: tuple[int, int], row_limit: int) -> str: ...
+    def read_feed(self, bank: int, start: tuple[int, int], row_limit: int) -> str: ...
+    def read_net_positions(self, height: int | None) -> str: ...

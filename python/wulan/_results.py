@@ -1,0 +1,97 @@
+"""What the client's calls return."""
+
+import json
+from dataclasses import dataclass
+from enum import Enum
+from typing import Any
+
+from wulan._native import Receipt
+
+
+class Status(str, Enum):
+    """What is known of a request."""
+
+    SETTLED = "settled"
+    """Final: it took effect."""
+    REJECTED = "rejected"
+    """Final: it had no effect and never will."""
+    NEVER_EXECUTED = "never_executed"
+    """Final: it expired, or another request used its id."""
+    REFUSED = "refused"
+    """Not final: it may have executed, or may until it expires."""
+    UNKNOWN = "unknown"
+    """Not final: no receipt arrived before the timeout."""
+
+
+@dataclass(frozen=True, slots=True)
+class Result:
+    """The result of one request. `code` names a rejection or a refusal."""
+
+    request_id: str
+    status: Status
+    code: str | None
+    receipt: Receipt | None
+
+    @property
+    def is_final(self) -> bool:
+        """If false, submit the same request again; signing a new one could pay twice."""
+        return self.status not in (Status.REFUSED, Status.UNKNOWN)
+
+    def __bool__(self) -> bool:
+        raise TypeError("a Result is neither true nor false, because it may be unknown; use status")
+
+
+@dataclass(frozen=True, slots=True)
+class Row:
+    """An entry that moved money. An issue has no `from_account`, a withdrawal no `to_account`."""
+
+    position: tuple[int, int]
+    ledger_time_us: int
+    request_id: str
+    from_account: str | None
+    to_account: str | None
+    amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class Page:
+    """Consecutive rows. Pass `next` as `start` to continue without a gap or a repeat."""
+
+    rows: list[Row]
+    next: tuple[int, int]
+    is_complete: bool
+
+
+@dataclass(frozen=True, slots=True)
+class NetPositions:
+    """Each bank's credits minus debits after block `height`."""
+
+    height: int
+    positions: list[int]
+
+
+def parse_page(answer_json: str) -> Page:
+    page = json.loads(answer_json)["page"]
+    rows = [_parse_row(row) for row in page["rows"]]
+    return Page(rows, _parse_position(page["next"]), page["is_complete"])
+
+
+def _parse_position(position: dict[str, int]) -> tuple[int, int]:
+    return position["height"], position["index"]
+
+
+def _parse_row(row: dict[str, Any]) -> Row:
+    request_id = "{terminal}:{created_at}".format(**row["entry"]["id"])
+    movement = _parse_movement(row["entry"]["operation"])
+    return Row(_parse_position(row["position"]), row["ledger_time"], request_id, *movement)
+
+
+def _parse_movement(operation: dict[str, Any]) -> tuple[str | None, str | None, int]:
+    match operation:
+        case {"transfer": transfer}:
+            return transfer["from"], transfer["to"], int(transfer["amount"])
+        case {"consortium": {"proposal": {"action": {"issue": issue}}}}:
+            return None, issue["account"], int(issue["amount"])
+        case {"consortium": {"proposal": {"action": {"withdraw": withdrawal}}}}:
+            return withdrawal["account"], None, int(withdrawal["amount"])
+    raise ValueError(f"the replica listed an operation that moves no money: {operation}")
