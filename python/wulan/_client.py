@@ -77,4 +77,6 @@ class Client:
 
     def read_net_positions(self, height: int | None = None) -> NetPositions:
         """Read the net positions after block `height` or the newest, on one replica's word."""
-        return NetPositions(**json.loads(self._terminal.read_net_positions(height))["net_positions"])
+        return NetPositions(
+            **json.loads(self._terminal.read_net_positions(height))["net_positions"]
+        )

@@ -1,5 +1,6 @@
 //! The handlers. A call that gets an HTTP error has submitted nothing.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -113,7 +114,7 @@ async fn get_cluster(State(api): State<Api>) -> Json<Value> {
 
 async fn submit_request(State(api): State<Api>, http: HttpRequest) -> Result<Response, ApiError> {
     let (mut call, body) = Call::read_input::<RequestBody>(api, http).await?;
-    let message = decode_request("request", &body.request)?;
+    let message = ClientMessage::Request(decode_field("request", &body.request, Request::decode)?);
     let results = call.exchange_messages(vec![message], RECEIPT_BYTES).await?;
     Ok(call.create_response(&results.first()))
 }
@@ -127,11 +128,7 @@ async fn submit_batch(State(api): State<Api>, http: HttpRequest) -> Result<Respo
         return Err(ApiError(StatusCode::PAYLOAD_TOO_LARGE, message));
     }
     // Milliseconds of work here and below must not delay the tasks of other terminals.
-    let messages = block_in_place(|| {
-        (body.requests.into_iter().enumerate())
-            .map(|(index, text)| decode_request(&format!("requests[{index}]"), &text))
-            .collect::<Result<_, _>>()
-    })?;
+    let messages = block_in_place(|| decode_batch(body.requests))?;
     let results = call.exchange_messages(messages, RECEIPT_BYTES).await?;
     Ok(block_in_place(|| call.create_response(&BatchResults { results })))
 }
@@ -143,8 +140,21 @@ async fn submit_query(State(api): State<Api>, http: HttpRequest) -> Result<Respo
     Ok(call.create_response(&results.first()))
 }
 
-fn decode_request(name: &str, text: &str) -> Result<ClientMessage, ApiError> {
-    decode_field(name, text, Request::decode).map(ClientMessage::Request)
+/// Replies name only a digest, so copies that differ in their signature cannot share a call.
+fn decode_batch(texts: Vec<String>) -> Result<Vec<ClientMessage>, ApiError> {
+    let mut signatures = HashMap::new();
+    let decode_element = |(index, text): (usize, String)| {
+        let name = format!("requests[{index}]");
+        let request = decode_field(&name, &text, Request::decode)?;
+        let signature = request.get_signature();
+        if *signatures.entry(request.digest).or_insert(signature) != signature {
+            return Err(ApiError::from_input(format!(
+                "{name} repeats a request with another signature"
+            )));
+        }
+        Ok(ClientMessage::Request(request))
+    };
+    texts.into_iter().enumerate().map(decode_element).collect()
 }
 
 fn decode_field<T>(

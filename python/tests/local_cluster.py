@@ -1,0 +1,84 @@
+"""Runs `wulan testnet` for tests and measurements."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import wulan
+
+INITIAL_BALANCE = 100_000_000
+TEST_TIMEOUT_S = 120
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TEST_TIMEOUT_S
+    while not condition():
+        assert time.monotonic() < deadline, "timeout"
+        time.sleep(0.01)
+
+
+class LocalCluster:
+    """Four replicas on loopback."""
+
+    def __init__(self, directory: Path, description: dict) -> None:
+        self.directory = directory
+        self.api_addresses: list[str] = description["api_addresses"]
+        self.process_ids: list[int] = description["process_ids"]
+        self.genesis_path = directory / "genesis.json"
+        self.key_path = directory / "bank-0/terminal.key"
+        self.cluster = wulan.read_cluster(self.genesis_path)
+
+    def create_client(self, bank: int = 0, **options) -> wulan.Client:
+        key = wulan.read_key(self.directory / f"bank-{bank}/terminal.key")
+        return wulan.Client(self.cluster, key, **options)
+
+    def create_command(self, *arguments: object) -> list[str]:
+        """Return a terminal's command that uses bank 0's key."""
+        options = ["--json", "--genesis", self.genesis_path, "--key", self.key_path]
+        return [os.environ["WULAN_BINARY"], *map(str, [*arguments, *options])]
+
+    def read_credit(self, account: str) -> int:
+        """Return the change of the account's balance since the genesis."""
+        result = self.create_client(int(account.split("-")[0])).read_balance(account)
+        return result.receipt.balance - INITIAL_BALANCE
+
+    @contextlib.contextmanager
+    def pause_replicas(self, *indexes: int) -> Iterator[None]:
+        for index in indexes:
+            os.kill(self.process_ids[index], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for index in indexes:
+                os.kill(self.process_ids[index], signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def run_cluster(directory: Path) -> Iterator[LocalCluster]:
+    """Create or reopen a cluster, and yield it once it is ready."""
+    command = [os.environ["WULAN_BINARY"], "testnet", "--json", "--directory", directory]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            description = json.loads(process.stdout.readline())
+            assert "error" not in description, description["error"]
+            yield LocalCluster(directory, description)
+        finally:
+            process.terminate()
+
+
+def create_cluster(directory: Path, **parameters: int) -> None:
+    """Create a stopped cluster without history, whose genesis has `parameters`."""
+    with run_cluster(directory) as cluster:
+        genesis = json.loads(cluster.genesis_path.read_text())
+    genesis["parameters"].update(parameters)
+    for path in directory.glob("**/genesis.json"):
+        path.write_text(json.dumps(genesis))
+    for data_directory in directory.glob("bank-*/data"):
+        shutil.rmtree(data_directory)
+        data_directory.mkdir()

@@ -1,0 +1,151 @@
+"""The HTTP API, driven by the example's independent signer and checked against its OpenAPI."""
+
+import datetime
+import http.client
+import json
+import re
+import ssl
+import struct
+import subprocess
+import sys
+
+import http_terminal
+import jsonschema
+import openapi_spec_validator
+import pytest
+import yaml
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from local_cluster import TEST_TIMEOUT_S, create_cluster, run_cluster
+
+
+class Api:
+    def __init__(self, network):
+        self.address = network.api_addresses[0]
+        self.signer = http_terminal.Signer(network.cluster.id, network.key_path)
+        self.document = yaml.safe_load(self.send_call("GET", "/openapi.yaml")[1])
+
+    def send_call(self, method, path, body=None, headers=None):
+        connection = http.client.HTTPConnection(self.address, timeout=TEST_TIMEOUT_S)
+        connection.request(method, path, body, headers or {})
+        with connection.getresponse() as response:
+            return response.status, response.read()
+
+    def send_json(self, path, body=None, expected_status=200, timeout_ms=60_000):
+        """Return the response, which must match the document's schema for its status."""
+        method = "get" if body is None else "post"
+        data = None if body is None else json.dumps(body)
+        status, text = self.send_call(method.upper(), f"{path}?timeout_ms={timeout_ms}", data)
+        assert status == expected_status, text
+        components = self.document["components"]
+        response = self.document["paths"][path][method]["responses"][str(status)]
+        if "$ref" in response:
+            response = components["responses"][response["$ref"].rpartition("/")[2]]
+        schema = {**response["content"]["application/json"]["schema"], "components": components}
+        jsonschema.validate(json.loads(text), schema)
+        return json.loads(text)
+
+    def send_query(self, encoded_kind):
+        return self.send_json("/v1/queries", {"query": self.signer.sign_query(encoded_kind)})
+
+
+@pytest.fixture(scope="module")
+def api(network):
+    return Api(network)
+
+
+def test_the_document_is_valid(api, network):
+    openapi_spec_validator.validate(api.document)
+    assert api.send_json("/v1/cluster")["cluster_id"] == network.cluster.id
+
+
+def test_the_example_gets_a_valid_receipt(network):
+    arguments = [f"http://{network.api_addresses[0]}", network.cluster.id, network.key_path]
+    output = subprocess.check_output(
+        [sys.executable, http_terminal.__file__, *arguments, "0-1", "1-1", "1250"]
+    )
+    receipt = network.cluster.verify_receipt(json.dumps(json.loads(output)["receipt"]))
+    assert (receipt.transfer, receipt.rejection) == (("0-1", "1-1", 1250), None)
+
+
+def test_a_batch_has_one_result_for_each_request(api, network):
+    valid = [api.signer.sign_transfer("0-2", "1-2", 1) for _ in range(100)]
+    overdraft = api.signer.sign_transfer("0-2", "1-2", 2**64 - 1)
+    forged = api.signer.sign_transfer("0-2", "1-2", 9)[:-128] + valid[0][-128:]
+    body = {"requests": [overdraft, forged, *valid, valid[0]]}
+    results = api.send_json("/v1/requests/batch", body)["results"]
+    expected_codes = ["insufficient_funds", "invalid_signature"] + [None] * 101
+    assert [result.get("code") for result in results] == expected_codes
+    entry = results[0]["receipt"]["proof"]["entry"]
+    assert entry["operation"]["transfer"]["amount"] == str(2**64 - 1)
+    assert results[-1]["receipt"]["proof"] == results[2]["receipt"]["proof"]
+    assert network.read_credit("1-2") == 100
+    assert api.send_json("/v1/requests/batch", {"requests": []}) == {"results": []}
+
+
+def test_a_forged_copy_does_not_hide_a_receipt(api):
+    valid = api.signer.sign_transfer("0-6", "1-6", 1)
+    body = {"requests": [valid[:-128] + "00" * 64, valid]}
+    assert "another signature" in api.send_json("/v1/requests/batch", body, 400)["error"]
+
+
+def test_reads_cover_only_the_own_bank(api):
+    request = api.signer.sign_transfer("0-3", "1-3", 42)
+    receipt = api.send_json("/v1/requests", {"request": request})["receipt"]
+    request_id = bytes.fromhex(request)[33:73]
+    assert api.send_query(b"\x00" + request_id)["receipt"]["proof"] == receipt["proof"]
+    assert api.send_query(b"\x00" + request_id[:32] + struct.pack("<Q", 1))["status"] == "absent"
+    first_page = struct.pack("<QII", 0, 0, 100)
+    page = api.send_query(b"\x01" + http_terminal.encode_account("0-3") + first_page)
+    assert [row["entry"] for row in page["rows"]] == [receipt["proof"]["entry"]]
+    foreign = api.send_query(b"\x01" + http_terminal.encode_account("1-3") + first_page)
+    assert foreign["code"] == "not_authorized"
+    assert int(api.send_query(b"\x03\x00")["positions"][0]) <= -42
+
+
+def test_invalid_input_submits_nothing(api, network):
+    valid = api.signer.sign_transfer("0-4", "1-4", 1)
+    path = "/v1/requests/batch"
+    assert "requests[1]" in api.send_json(path, {"requests": [valid, "00"]}, 400)["error"]
+    assert "2000" in api.send_json(path, {"requests": [valid] * 2_001}, 413)["error"]
+    assert "timeout_ms" in api.send_json(path, {"requests": [valid]}, 400, timeout_ms=0)["error"]
+    assert "unknown field" in api.send_json(path, {"request": valid}, 400)["error"]
+    assert api.send_call("POST", path, headers={"Content-Length": str(2**40)})[0] == 413
+    assert network.read_credit("1-4") == 0
+
+
+def test_a_timeout_is_unknown_and_a_retry_pays_once(api, network):
+    body = {"request": api.signer.sign_transfer("0-5", "1-5", 3)}
+    with network.pause_replicas(1, 2):
+        assert api.send_json("/v1/requests", body, timeout_ms=100)["status"] == "unknown"
+    while (result := api.send_json("/v1/requests", body))["status"] == "refused":
+        assert result["code"] in ("busy", "not_ready")
+    assert (result["status"], network.read_credit("1-5")) == ("settled", 3)
+
+
+def write_certificate(home_directory):
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = x509.Name.from_rfc4514_string("CN=localhost")
+    now, day = datetime.datetime.now(datetime.timezone.utc), datetime.timedelta(days=1)
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
+    pem = serialization.Encoding.PEM
+    (home_directory / "api.crt").write_bytes(builder.sign(key, hashes.SHA256()).public_bytes(pem))
+    (home_directory / "api.key").touch(0o600)
+    (home_directory / "api.key").write_bytes(
+        key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    )
+
+
+def test_the_api_serves_tls(tmp_path):
+    create_cluster(tmp_path)
+    write_certificate(tmp_path / "bank-0")
+    config_path = tmp_path / "bank-0/config.toml"
+    settings = '[api]\ntls_certificate_file = "api.crt"\ntls_key_file = "api.key"'
+    config_path.write_text(re.sub(r"(?m)^\[api\]", settings, config_path.read_text()))
+    context = ssl.create_default_context(cafile=tmp_path / "bank-0/api.crt")
+    context.check_hostname = False
+    with run_cluster(tmp_path) as network:
+        connection = http.client.HTTPSConnection(network.api_addresses[0], context=context)
+        connection.request("GET", "/v1/cluster")
+        assert json.load(connection.getresponse())["cluster_id"] == network.cluster.id

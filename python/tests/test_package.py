@@ -1,0 +1,107 @@
+"""The Python package against real replicas."""
+
+import json
+import multiprocessing
+import os
+import signal
+import threading
+
+import pytest
+
+import wulan
+from wulan import Status
+
+
+def test_a_stored_request_pays_once(network):
+    request = network.create_client().sign_transfer("0-1", "1-1", 1250, "invoice 7")
+    stored = wulan.Request.from_bytes(request.to_bytes())
+    first = network.create_client().submit_request(request)
+    second = network.create_client(replica=2).submit_request(stored)
+    assert (first.status, first.receipt.transfer) == (Status.SETTLED, ("0-1", "1-1", 1250))
+    assert second.receipt.position == first.receipt.position
+    assert network.create_client().look_up(request.id).receipt.position == first.receipt.position
+    assert network.read_credit("1-1") == 1250
+
+
+def test_a_forged_receipt_is_rejected(network):
+    client = network.create_client()
+    request = client.sign_transfer("0-2", "1-2", 5)
+    text = client.submit_request(request).receipt.to_json()
+    assert network.cluster.verify_receipt(text, request).transfer == ("0-2", "1-2", 5)
+    changed, truncated, repeated = (json.loads(text) for _ in range(3))
+    changed["proof"]["entry"]["operation"]["transfer"]["amount"] = "500"
+    del truncated["certificate"]["signatures"][1:]
+    repeated["certificate"]["signatures"] = truncated["certificate"]["signatures"] * 2
+    for forgery in [changed, truncated, repeated, {}]:
+        with pytest.raises(wulan.InvalidReceiptError):
+            network.cluster.verify_receipt(json.dumps(forgery))
+    with pytest.raises(wulan.InvalidReceiptError, match="is for request digest"):
+        network.cluster.verify_receipt(text, client.sign_transfer("0-2", "1-2", 5))
+
+
+def test_a_batch_returns_results_in_order(network):
+    client = network.create_client()
+    amounts = [*range(1, 251), 2**64 - 1]
+    results = client.submit_requests(client.sign_transfer("0-3", "1-3", n) for n in amounts)
+    assert [result.receipt.transfer[2] for result in results] == amounts
+    assert (results[-1].status, results[-1].code) == (Status.REJECTED, "insufficient_funds")
+    assert network.read_credit("1-3") == sum(amounts[:-1])
+    rows, page = [], wulan.Page([], (0, 0), False)
+    while not page.is_complete:
+        page = client.read_statement("0-3", page.next)
+        rows += page.rows
+    assert sorted(row.amount for row in rows) == amounts[:-1]
+    assert client.read_feed(0, rows[0].position, 1).rows == rows[:1]
+    positions = client.read_net_positions().positions
+    assert sum(positions) == 0 and positions[1] >= sum(amounts[:-1])
+
+
+def test_refusals_and_timeouts_are_not_final(network):
+    stranger = wulan.Client(network.cluster, wulan.Key(bytes(32)))
+    refused = stranger.submit_request(stranger.sign_transfer("0-4", "1-4", 1))
+    assert (refused.code, refused.is_final) == ("unknown_terminal", False)
+    with pytest.raises(wulan.RefusedError, match="not_authorized"):
+        network.create_client().read_statement("1-4")
+    client = network.create_client(timeout_s=0.2)
+    request = client.sign_transfer("0-4", "1-4", 7)
+    with network.pause_replicas(1, 2):
+        unknown = client.submit_request(request)
+    assert (unknown.status, unknown.is_final) == (Status.UNKNOWN, False)
+    with pytest.raises(TypeError):
+        bool(unknown)
+    assert network.create_client().submit_request(request).status is Status.SETTLED
+    assert network.read_credit("1-4") == 7
+
+
+def test_a_client_fails_over_from_a_silent_replica(network):
+    client = network.create_client(replica=3)
+    with network.pause_replicas(3):
+        result = client.submit_request(client.sign_transfer("0-5", "1-5", 1))
+    assert result.status is Status.SETTLED
+
+
+def test_a_signal_interrupts_a_waiting_call(network):
+    client = network.create_client()
+    with network.pause_replicas(0, 1), pytest.raises(KeyboardInterrupt):
+        threading.Timer(0.2, os.kill, (os.getpid(), signal.SIGINT)).start()
+        client.read_balance("0-6")
+
+
+def test_a_forked_process_needs_its_own_client(network):
+    inherited = network.create_client()
+
+    def run_child():
+        with pytest.raises(RuntimeError, match="fork"):
+            inherited.read_balance("0-7")
+        assert network.read_credit("0-7") == 0
+
+    child = multiprocessing.get_context("fork").Process(target=run_child)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+
+
+@pytest.mark.parametrize("amount", [12.5, 12.0, "12", True, 0, -1, 2**64])
+def test_an_amount_is_never_guessed(network, amount):
+    with pytest.raises((TypeError, ValueError), match="amount is"):
+        network.create_client().sign_transfer("0-8", "1-8", amount)
