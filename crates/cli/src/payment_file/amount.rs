@@ -18,7 +18,8 @@ pub struct AmountFormat {
 impl FromStr for AmountFormat {
     type Err = Error;
 
-    /// Parses the number 1234 in the format, such as `1,234.56` or `1234,567`.
+    /// Parses an example such as `1,234.56` or `1234,567`. The digits are fixed, because `1234.00`
+    /// could mean minor units with decimals that are always zero.
     fn from_str(example: &str) -> Result<Self> {
         let parse_example = || {
             let (group, fraction) = example.strip_prefix('1')?.split_once("234")?;
@@ -33,13 +34,13 @@ impl FromStr for AmountFormat {
             let is_valid = decimal_separator.is_none_or(|separator| {
                 ".,".contains(separator)
                     && Some(separator) != group_separator
-                    && is_digits(decimals)
+                    && ["56", "567", "5678"].contains(&decimals)
             });
             let decimal_count = decimals.len();
             is_valid.then_some(Self { group_separator, decimal_separator, decimal_count })
         };
         parse_example().context(
-            "expected 1234 as the file would write it, with one decimal for each place of the minor unit, such as 1,234.56 or 1.234,56 or 1234.56",
+            "expected the digits 123456 as the file would write that many minor units, such as 1234.56 or 1,234.56 or 1.234,56; 1234.567 if the minor unit is a thousandth, and 1,234 for whole minor units",
         )
     }
 }
@@ -52,7 +53,9 @@ impl AmountFormat {
     /// Returns the amount in minor units. It never rounds.
     pub fn parse_amount(&self, text: &str) -> Result<u64> {
         self.convert_digits(&text.replace(SPACES, " ")).with_context(|| {
-            if *self == Self::default() {
+            if text.to_uppercase().contains("E+") {
+                format!("amount {text:?} has an exponent, which may hide digits; format the column as a number")
+            } else if *self == Self::default() {
                 format!(
                     "amount {text:?} is not a whole number of minor units below 2^64; for separators or decimals, name the file's format, such as --amount-format 1,234.56"
                 )

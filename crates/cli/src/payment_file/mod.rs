@@ -37,7 +37,7 @@ pub struct FileArguments {
     /// from FILE.journal, and pays no row twice. Results go to FILE.results.csv
     #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "remittance", "receipt"])]
     pub file: Option<PathBuf>,
-    /// How the file writes 1234, such as 1,234.56 or 1.234,56 [default: whole minor units]
+    /// How the file writes 123456 minor units, such as 1,234.56 or 1.234,56 [default: digits only]
     #[arg(long, value_name = "EXAMPLE", conflicts_with = "from")]
     amount_format: Option<AmountFormat>,
     /// Try again the rows that an earlier run reported as rejected

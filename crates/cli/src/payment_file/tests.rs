@@ -61,7 +61,7 @@ fn an_ambiguous_file_is_an_error_that_names_the_cause() {
     let cases: [(&[u8], &str); 12] = [
         (b"from,to,amount\n\n\n0-1,1-1,12.50", "line 4: amount \"12.50\""),
         (b"from,to,amount\r\n0-1,1-1,1\r\n0-1,1-1,1,000", "line 3: cell \"000\" has no column"),
-        (b"from,to,amount\n0-1,1-1,1E+3", "1E+3"),
+        (b"from,to,amount\n0-1,1-1,1E+3", "exponent"),
         (b"from,to,amount\n0-1,1-1,0", "amount is zero"),
         (b"from,to,amount\n0-1,1-Jan,5", "date"),
         (b"from,to,amount\n0-1,4-1,5", "bank below 4"),
@@ -98,7 +98,7 @@ fn amounts_follow_the_named_format_exactly() {
         let format: AmountFormat = example.parse().unwrap();
         assert_eq!(format.parse_amount(text).ok(), expected, "{text} as {example}");
     }
-    for example in ["12.50", "1,234,56", "1234.", "1234x5"] {
+    for example in ["12.50", "1,234,56", "1234.", "1234x56", "1234.00"] {
         assert!(example.parse::<AmountFormat>().is_err(), "{example}");
     }
 }
