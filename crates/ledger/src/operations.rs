@@ -103,6 +103,7 @@ impl State {
                 Undo::Frozen(self.accounts.frozen.set_value(pack_account(account), is_frozen))
             }
             BankAction::EnrolTerminal { terminal } => {
+                require_condition(!terminal.is_weak(), Rejection::InvalidArgument)?;
                 match self.find_authority(&terminal) {
                     Some(authority) => require_condition(
                         authority.bank == bank && authority.role == Role::Revoked,

@@ -179,7 +179,7 @@ pub fn create_home_with_config_text(
         write_new_file(&config_path, config_text, false)?;
     }
     let data_directory = Home::read_config(home_directory)?.data_directory.unwrap_or_default();
-    fs::create_dir_all(&data_directory)
+    create_directory(&data_directory)
         .with_context(|| format!("cannot create {}", data_directory.display()))
 }
 
@@ -202,12 +202,21 @@ pub fn read_private_file(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(describe_failure)
 }
 
+/// Creates `path` and its missing ancestors. Each new name is durable only once its parent is synced.
+fn create_directory(path: &Path) -> std::io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(&path)?;
+    let mut parents = path.ancestors().skip(1).take(missing_count);
+    parents.try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
 /// Creates and syncs a text file and its directory. Fails if the file exists.
 pub fn write_new_file(path: &Path, text: &str, is_private: bool) -> Result<()> {
     let write_file = || {
         let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
         let directory = directory.unwrap_or(Path::new("."));
-        fs::create_dir_all(directory)?;
+        create_directory(directory)?;
         let mode = if is_private { 0o600 } else { 0o644 };
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
         writeln!(file, "{}", text.trim_end())?;

@@ -1,6 +1,6 @@
 //! Collects header signatures into block certificates, in order of height.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use wulan_types::{
     BlockCertificate, CertifiedBlock, Committee, Digest, Height, MILLISECOND, Micros, Recipients,
@@ -19,35 +19,32 @@ const RESEND_COUNT: usize = 64;
 /// The members' signatures at one height. Each member has one try.
 #[derive(Default)]
 pub(crate) struct SignatureCollector {
-    /// `None` marks a member whose signature was invalid.
-    signatures: BTreeMap<ReplicaId, Option<HeightSignature>>,
+    signers: BTreeSet<ReplicaId>,
+    unverified: VecDeque<(ReplicaId, HeightSignature)>,
+    valid: SignatureSet,
 }
 
 impl SignatureCollector {
     pub fn add_signature(&mut self, signer: ReplicaId, signature: HeightSignature) {
-        self.signatures.entry(signer).or_insert(Some(signature));
+        if self.signers.insert(signer) {
+            self.unverified.push_back((signer, signature));
+        }
     }
 
-    /// Returns f + 1 valid signatures on `digest`. None is verified until that many are present.
+    /// Returns f + 1 strictly valid signatures on `digest`, which is the same in every call. Each
+    /// call verifies what has arrived, so only the last signature delays the certificate.
     pub fn create_set(&mut self, committee: &Committee, digest: Digest) -> Option<SignatureSet> {
-        let threshold = committee.get_weak_quorum();
-        while self.signatures.len() >= threshold {
-            let matching = self.signatures.iter().filter_map(|(&signer, signature)| {
-                signature
-                    .filter(|signature| signature.digest == digest)
-                    .map(|signature| (signer, signature.signature))
-            });
-            let set: SignatureSet = matching.take(threshold).collect();
-            let verdicts = committee
-                .scheme
-                .verify_each(&committee.create_set_checks(digest, &set, threshold)?);
-            if !verdicts.contains(&false) {
-                return Some(set);
+        while self.valid.len() < committee.get_weak_quorum() {
+            let (signer, signed) = self.unverified.pop_front()?;
+            let check = committee.create_check(signer, digest, signed.signature);
+            if signed.digest == digest
+                && check.is_some_and(|check| committee.scheme.verify_strictly(&check))
+            {
+                self.valid.push((signer, signed.signature));
             }
-            let invalid = set.iter().zip(verdicts).filter(|(_, is_valid)| !is_valid);
-            self.signatures.extend(invalid.map(|((signer, _), _)| (*signer, None)));
         }
-        None
+        self.valid.sort_unstable_by_key(|(signer, _)| *signer);
+        Some(self.valid.clone())
     }
 }
 

@@ -29,6 +29,8 @@ mod status;
 mod transfer;
 
 #[cfg(test)]
+mod certifier_tests;
+#[cfg(test)]
 mod chain_tests;
 
 pub use config::ReplicaConfig;

@@ -42,13 +42,15 @@ pub struct BlockCertificate {
 }
 
 impl BlockCertificate {
-    /// Verifies that f + 1 distinct members signed the header.
+    /// Verifies that f + 1 distinct members signed the header. The rule is the strict one, since a
+    /// replica hands the certificates that it accepts to terminals.
     pub fn verify_signatures(&self, committee: &Committee) -> bool {
-        committee.verify_set(
-            self.header.compute_digest(&committee.cluster_id),
-            &self.signatures,
-            committee.get_weak_quorum(),
-        )
+        let digest = self.header.compute_digest(&committee.cluster_id);
+        committee
+            .create_set_checks(digest, &self.signatures, committee.get_weak_quorum())
+            .is_some_and(|checks| {
+                checks.iter().all(|check| committee.scheme.verify_strictly(check))
+            })
     }
 }
 

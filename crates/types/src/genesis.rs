@@ -230,11 +230,16 @@ impl Genesis {
         let mut supply = 0u128;
         for member in &self.members {
             let own_keys = [member.signing_key, member.transport_key, member.admin_key];
-            if let Some(key) =
-                own_keys.iter().chain(&member.terminals).find(|key| !keys.insert(**key))
-            {
+            for key in own_keys.iter().chain(&member.terminals) {
+                let defect = if key.is_weak() {
+                    "has small order, so anyone can sign for it"
+                } else if !keys.insert(*key) {
+                    "appears twice"
+                } else {
+                    continue;
+                };
                 return Err(GenesisError(format!(
-                    "key {key} of member {:?} appears twice",
+                    "key {key} of member {:?} {defect}",
                     member.name
                 )));
             }

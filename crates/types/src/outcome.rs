@@ -56,7 +56,9 @@ pub enum Rejection {
     AlreadyExists,
     #[error("fewer than a quorum of banks approved the proposal")]
     InsufficientApprovals,
-    #[error("the action names an unknown bank or terminal, or leaves no protocol to run")]
+    #[error(
+        "the action names an unknown bank or terminal or a weak key, or leaves no protocol to run"
+    )]
     InvalidArgument,
     #[error("the proposal's approvals have expired")]
     ProposalExpired,

@@ -1,9 +1,11 @@
 //! Ed25519 keys and signatures. Single and batch verification both follow ZIP-215.
+//! Signatures that go into receipts must also pass the strict rule.
 //!
 //! Only digests are signed. The Ed25519 message is `"\x05wulan"` followed by the digest.
 
 use std::sync::Arc;
 
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
@@ -12,6 +14,19 @@ use crate::Digest;
 use crate::encoding::define_byte_string;
 
 const NAMESPACE: &[u8] = b"wulan";
+/// How the signing library puts `NAMESPACE` before a digest.
+const MESSAGE_PREFIX: &[u8] = b"\x05wulan";
+/// The y coordinates of the points of order 1, 2, 4 and 8, and the two non-canonical ones, as
+/// their low and high 128 bits.
+const SMALL_ORDER_COORDINATES: [(u128, u128); 7] = [
+    (1, 0),
+    (u128::MAX - 19, u128::MAX >> 1),
+    (0, 0),
+    (0xf098_eff2_89f4_c345_b027_b2c2_8f95_e826, 0x05fc_536d_8802_38b1_3933_c6d3_05ac_dfd5),
+    (0x0f67_100d_760b_3cba_4fd8_4d3d_706a_17c7, 0x7a03_ac92_77fd_c74e_c6cc_392c_fa53_202a),
+    (u128::MAX - 18, u128::MAX >> 1),
+    (u128::MAX - 17, u128::MAX >> 1),
+];
 
 define_byte_string!(
     /// An Ed25519 public key.
@@ -23,6 +38,20 @@ define_byte_string!(
     Signature,
     64
 );
+
+impl PublicKey {
+    /// Returns whether the key has small order, as 32 zero bytes do. Anyone can sign for such a key.
+    pub fn is_weak(&self) -> bool {
+        has_small_order(&self.0)
+    }
+}
+
+/// Checks the point that is encoded in the first 32 bytes of `bytes`.
+fn has_small_order(bytes: &[u8]) -> bool {
+    let [low, high, ..] = bytes.as_chunks().0 else { return false };
+    let y = (u128::from_le_bytes(*low), u128::from_le_bytes(*high) & (u128::MAX >> 1));
+    SMALL_ORDER_COORDINATES.contains(&y)
+}
 
 /// The claim that `key` signed `digest`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -44,6 +73,14 @@ pub trait SignatureScheme: Send + Sync {
 
     /// Returns whether every check holds.
     fn verify_all(&self, checks: &[SignatureCheck]) -> bool;
+
+    /// Returns whether every Ed25519 library accepts the signature.
+    ///
+    /// A signer can add a point of small order to its signature. ZIP-215 accepts the result, but
+    /// OpenSSL, libsodium and Go do not. This rule has no batch form.
+    fn verify_strictly(&self, check: &SignatureCheck) -> bool {
+        self.verify_all(&[*check])
+    }
 
     /// Returns the verdict on each check. Valid input costs one batch verification.
     fn verify_each(&self, checks: &[SignatureCheck]) -> Vec<bool> {
@@ -83,6 +120,13 @@ impl SignatureScheme for Ed25519 {
     fn create_signer(&self, seed: &[u8; 32]) -> Arc<dyn Signer> {
         let key = signing::SigningKey::decode(Copying(seed)).expect("any 32 bytes are a seed");
         Arc::new(Ed25519Signer(key))
+    }
+
+    fn verify_strictly(&self, SignatureCheck { key, digest, signature }: &SignatureCheck) -> bool {
+        let message = [MESSAGE_PREFIX, &digest.0].concat();
+        !key.is_weak()
+            && !has_small_order(&signature.0)
+            && UnparsedPublicKey::new(&ED25519, key.0).verify(&message, &signature.0).is_ok()
     }
 
     fn verify_all(&self, checks: &[SignatureCheck]) -> bool {

@@ -1,4 +1,5 @@
-//! One verification rule on every path, checked against an independent ZIP-215 implementation.
+//! Single and batch verification agree with an independent ZIP-215 implementation, and the strict
+//! rule rejects all on which libraries disagree.
 
 use std::sync::Arc;
 
@@ -27,6 +28,7 @@ fn create_valid_check(index: u8) -> SignatureCheck {
 fn assert_verdict(check: SignatureCheck, expected: bool) {
     assert_eq!(verify_with_zebra(&check), expected, "reference verdict on {check:?}");
     assert_eq!(Ed25519.verify_all(&[check]), expected, "single verdict on {check:?}");
+    assert!(expected || !Ed25519.verify_strictly(&check), "strict verdict on {check:?}");
     let mut batch: Vec<_> = (0..20).map(create_valid_check).collect();
     batch[7] = check;
     assert_eq!(Ed25519.verify_all(&batch), expected, "batch verdict on {check:?}");
@@ -79,27 +81,57 @@ fn accepts_all_small_order_vectors() {
     }
 }
 
-#[test]
-fn accepts_a_torsion_component_in_the_commitment() {
-    let (secret, nonce, digest) =
-        (Scalar::from(12_345u64), Scalar::from(67_890u64), Digest([9; 32]));
+/// Signs `digest` with the commitment `nonce` × B + `torsion`.
+fn sign_with_torsion(digest: Digest, nonce: Scalar, torsion: EdwardsPoint) -> SignatureCheck {
+    let secret = Scalar::from(12_345u64);
     let key = (ED25519_BASEPOINT_POINT * secret).compress().to_bytes();
-    for torsion in EIGHT_TORSION {
-        let point = (EdwardsPoint::mul_base(&nonce) + torsion).compress().to_bytes();
-        let hash = Sha512::new()
-            .chain_update(point)
-            .chain_update(key)
-            .chain_update(create_message(&digest))
-            .finalize();
-        let scalar = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
-        assert_verdict(
-            SignatureCheck {
-                key: PublicKey(key),
-                digest,
-                signature: join_signature(point, scalar.to_bytes()),
-            },
-            true,
-        );
+    let point = (EdwardsPoint::mul_base(&nonce) + torsion).compress().to_bytes();
+    let hash = Sha512::new()
+        .chain_update(point)
+        .chain_update(key)
+        .chain_update(create_message(&digest))
+        .finalize();
+    let scalar = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
+    SignatureCheck {
+        key: PublicKey(key),
+        digest,
+        signature: join_signature(point, scalar.to_bytes()),
+    }
+}
+
+#[test]
+fn only_the_strict_rule_rejects_torsion_in_the_commitment() {
+    assert!(Ed25519.verify_strictly(&create_valid_check(1)));
+    for (index, torsion) in EIGHT_TORSION.into_iter().enumerate() {
+        for nonce in [Scalar::ZERO, Scalar::from(67_890u64)] {
+            let check = sign_with_torsion(Digest([9; 32]), nonce, torsion);
+            assert_verdict(check, true);
+            assert_eq!(Ed25519.verify_strictly(&check), index == 0 && nonce != Scalar::ZERO);
+        }
+    }
+}
+
+#[test]
+fn block_certificates_follow_the_strict_rule() {
+    let header: BlockHeader = borsh::BorshDeserialize::deserialize(&mut &[0; 512][..]).unwrap();
+    let cluster_id = Digest([4; 32]);
+    for (torsion, expected) in [(EIGHT_TORSION[0], true), (EIGHT_TORSION[1], false)] {
+        let check = sign_with_torsion(header.compute_digest(&cluster_id), Scalar::ONE, torsion);
+        let committee = Committee { cluster_id, keys: vec![check.key], scheme: Arc::new(Ed25519) };
+        let certificate =
+            BlockCertificate { header: header.clone(), signatures: vec![(0, check.signature)] };
+        assert_eq!(certificate.verify_signatures(&committee), expected);
+    }
+}
+
+#[test]
+fn genesis_refuses_keys_of_small_order() {
+    let members = (0..4).map(|bank| create_member(&Ed25519, bank, 1, 0, 0)).collect();
+    let mut genesis = Genesis { name: "test".into(), parameters: Parameters::default(), members };
+    assert_eq!(genesis.validate_contents(), Ok(()));
+    for encoding in list_small_order_encodings() {
+        genesis.members[2].terminals = vec![PublicKey(encoding)];
+        assert!(genesis.validate_contents().is_err_and(|error| error.0.contains("small order")));
     }
 }
 

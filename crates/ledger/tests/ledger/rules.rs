@@ -163,3 +163,9 @@ fn protocol_rules_leave_a_protocol_to_run() {
     assert_eq!(fixture.run_consortium_action(ConsortiumAction::SetProtocolRules(rules)), Applied);
     assert_eq!(fixture.commit_requests(&[]).protocol_rules.barred, [ProtocolKind::Sbft]);
 }
+
+#[test]
+fn key_that_anyone_can_sign_for_is_not_enrolled() {
+    let action = BankAction::EnrolTerminal { terminal: PublicKey([0; 32]) };
+    assert_eq!(Fixture::new().run_bank_action(0, action), Rejected(InvalidArgument));
+}

@@ -1,0 +1,44 @@
+use std::sync::Arc;
+
+use wulan_types::testing::{HashScheme, derive_seed};
+use wulan_types::{Committee, Digest, SignatureCheck, SignatureScheme, Signer};
+
+use crate::HeightSignature;
+use crate::certifier::SignatureCollector;
+
+/// Accepts every signature, except under the strict rule.
+struct LenientScheme;
+
+impl SignatureScheme for LenientScheme {
+    fn create_signer(&self, seed: &[u8; 32]) -> Arc<dyn Signer> {
+        HashScheme.create_signer(seed)
+    }
+
+    fn verify_all(&self, _: &[SignatureCheck]) -> bool {
+        true
+    }
+
+    fn verify_strictly(&self, check: &SignatureCheck) -> bool {
+        HashScheme.verify_all(&[*check])
+    }
+}
+
+#[test]
+fn certificate_holds_only_strictly_valid_first_signatures() {
+    let signers = [0, 1, 2, 3].map(|id| HashScheme.create_signer(&derive_seed("signing", id, 0)));
+    let keys = signers.iter().map(|signer| signer.get_public_key()).collect();
+    let committee =
+        Committee { cluster_id: Digest([0; 32]), keys, scheme: Arc::new(LenientScheme) };
+    let digest = Digest([1; 32]);
+    let signatures = signers.map(|signer| signer.sign_digest(&digest));
+    let mut collector = SignatureCollector::default();
+    let mut add_signature = |signer, signature| {
+        collector.add_signature(signer, HeightSignature { height: 1, digest, signature });
+        collector.create_set(&committee, digest)
+    };
+    assert_eq!(add_signature(3, signatures[3]), None);
+    assert_eq!(add_signature(3, signatures[3]), None);
+    assert_eq!(add_signature(0, signatures[2]), None);
+    assert_eq!(add_signature(0, signatures[0]), None);
+    assert_eq!(add_signature(1, signatures[1]), Some(vec![(1, signatures[1]), (3, signatures[3])]));
+}
