@@ -49,7 +49,7 @@ impl Verifier {
             return true;
         }
         let digest = header.compute_digest(&self.committee.cluster_id);
-        let is_valid = self.committee.verify_set(digest, &unseen, 0);
+        let is_valid = self.committee.verify_set_strictly(digest, &unseen, 0);
         if is_valid {
             self.insert_signatures(header, unseen);
         }

@@ -46,11 +46,7 @@ impl BlockCertificate {
     /// replica hands the certificates that it accepts to terminals.
     pub fn verify_signatures(&self, committee: &Committee) -> bool {
         let digest = self.header.compute_digest(&committee.cluster_id);
-        committee
-            .create_set_checks(digest, &self.signatures, committee.get_weak_quorum())
-            .is_some_and(|checks| {
-                checks.iter().all(|check| committee.scheme.verify_strictly(check))
-            })
+        committee.verify_set_strictly(digest, &self.signatures, committee.get_weak_quorum())
     }
 }
 

@@ -115,6 +115,17 @@ impl Committee {
         self.create_set_checks(digest, signatures, threshold)
             .is_some_and(|checks| self.scheme.verify_all(&checks))
     }
+
+    /// Like [`Self::verify_set`], by [`SignatureScheme::verify_strictly`].
+    pub fn verify_set_strictly(
+        &self,
+        digest: Digest,
+        signatures: &[(ReplicaId, Signature)],
+        threshold: usize,
+    ) -> bool {
+        self.create_set_checks(digest, signatures, threshold)
+            .is_some_and(|checks| checks.iter().all(|check| self.scheme.verify_strictly(check)))
+    }
 }
 
 /// Returns f for `replica_count` members.

@@ -15,6 +15,8 @@ use crate::config::MAX_PACKET_BYTES;
 use crate::{NetworkConfig, NetworkError, NetworkOptions, Transport, tls};
 
 const CONNECTION_ID_BYTES: usize = 8;
+/// More than a link at 1 Gbit/s sends before it stalls.
+pub const MAX_UNACKNOWLEDGED_PACKETS: u64 = 1 << 17;
 
 /// Creates the endpoint of thread `thread_index`.
 pub fn create_endpoint(
@@ -67,7 +69,7 @@ fn create_transport_config(options: &NetworkOptions) -> Arc<TransportConfig> {
         .initial_rtt(Duration::from_millis(100))
         .mtu_discovery_config(None)
         .ack_frequency_config(Some(ack_frequency))
-        .congestion_controller_factory(Arc::new(UnlimitedWindow));
+        .congestion_controller_factory(Arc::new(PacketWindow::default()));
     if options.transport == Transport::Quic {
         transport.initial_mtu(options.packet_bytes).min_mtu(options.packet_bytes);
     }
@@ -103,17 +105,31 @@ impl ConnectionIdGenerator for SteeredIdGenerator {
     }
 }
 
-/// Leaves congestion control to the link. A window above `u32::MAX` also disables quinn's pacer.
-#[derive(Clone, Copy)]
-struct UnlimitedWindow;
+/// Leaves congestion control to the link. quinn tracks each packet until it or a later one is
+/// acknowledged, so this closes the window to a peer that acknowledges only the link's packets.
+#[derive(Clone, Copy, Default)]
+pub struct PacketWindow {
+    sent_number: u64,
+    acknowledged_number: u64,
+}
 
-impl Controller for UnlimitedWindow {
+impl Controller for PacketWindow {
+    fn on_sent(&mut self, _: Instant, _: u64, last_packet_number: u64) {
+        self.sent_number = last_packet_number;
+    }
+
+    fn on_end_acks(&mut self, _: Instant, _: u64, _: bool, largest_number: Option<u64>) {
+        self.acknowledged_number = largest_number.unwrap_or(0);
+    }
+
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
 
     fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
-        1 << 33
+        let count = self.sent_number.saturating_sub(self.acknowledged_number);
+        // A window above `u32::MAX` disables quinn's pacer, which requires one above zero.
+        if count < MAX_UNACKNOWLEDGED_PACKETS { 1 << 33 } else { 1 }
     }
 
     fn initial_window(&self) -> u64 {
@@ -129,7 +145,7 @@ impl Controller for UnlimitedWindow {
     }
 }
 
-impl ControllerFactory for UnlimitedWindow {
+impl ControllerFactory for PacketWindow {
     fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
         Box::new(*self)
     }

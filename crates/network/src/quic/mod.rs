@@ -1,5 +1,6 @@
 //! Links over UDP, set up by QUIC handshakes. Each thread owns a socket and a share of the peers.
 
+mod admission;
 mod coalescing;
 mod endpoint;
 mod mailbox;

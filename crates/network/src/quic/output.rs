@@ -1,9 +1,8 @@
 //! Groups packets into segmented sends, and passes them through the emulator.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 
-use super::socket::Socket;
+use super::socket::{Route, Socket};
 use crate::emulator::{Bottleneck, EmulatedPath};
 use crate::{LinkConditions, Micros};
 
@@ -14,7 +13,7 @@ const MAX_DELAYED_BYTES: usize = 64 << 20;
 
 /// Packets for one system call. All but the last have `segment_bytes`.
 struct Burst {
-    destination: SocketAddr,
+    route: Route,
     packets: Vec<u8>,
     segment_bytes: usize,
     due_at: Micros,
@@ -44,7 +43,7 @@ impl DelayLine {
     pub fn release_packets(&mut self, now: Micros, socket: &Socket) {
         while let Some(burst) = self.bursts.pop_front_if(|burst| burst.due_at <= now) {
             self.bytes -= burst.packets.len();
-            socket.send_packets(burst.destination, &burst.packets, burst.segment_bytes);
+            socket.send_packets(burst.route, &burst.packets, burst.segment_bytes);
         }
     }
 }
@@ -57,7 +56,7 @@ pub struct PacketOutput<'a> {
     line: &'a mut DelayLine,
     /// The burst under construction. The buffer is shared by all peers, so it stays in cache.
     buffer: &'a mut Vec<u8>,
-    destination: Option<SocketAddr>,
+    route: Option<Route>,
     segment_bytes: usize,
     departure: Micros,
     /// Drawn once, so that all packets of one turn are released by one wake-up.
@@ -72,30 +71,25 @@ impl<'a> PacketOutput<'a> {
         line: &'a mut DelayLine,
         buffer: &'a mut Vec<u8>,
     ) -> Self {
-        let (destination, segment_bytes, departure, delay) = (None, 0, now, None);
-        Self { now, socket, bottleneck, line, buffer, destination, segment_bytes, departure, delay }
+        let (route, segment_bytes, departure, delay) = (None, 0, now, None);
+        Self { now, socket, bottleneck, line, buffer, route, segment_bytes, departure, delay }
     }
 
     /// Sends a packet of `length` bytes, which `write` appends to the buffer that it is given.
-    pub fn push_packet(
-        &mut self,
-        destination: SocketAddr,
-        length: usize,
-        write: impl FnOnce(&mut Vec<u8>),
-    ) {
+    pub fn push_packet(&mut self, route: Route, length: usize, write: impl FnOnce(&mut Vec<u8>)) {
         let Some(departure) = self.line.path.admit_packet(self.now, length, self.bottleneck) else {
             return;
         };
-        if !self.can_append(destination, length) {
+        if !self.can_append(route, length) {
             self.flush_burst();
-            (self.destination, self.segment_bytes) = (Some(destination), length);
+            (self.route, self.segment_bytes) = (Some(route), length);
         }
         self.departure = departure;
         write(self.buffer);
     }
 
-    fn can_append(&self, destination: SocketAddr, length: usize) -> bool {
-        self.destination == Some(destination)
+    fn can_append(&self, route: Route, length: usize) -> bool {
+        self.route == Some(route)
             && length <= self.segment_bytes
             && self.buffer.len().is_multiple_of(self.segment_bytes)
             && self.buffer.len() + length <= MAX_BURST_BYTES
@@ -103,16 +97,16 @@ impl<'a> PacketOutput<'a> {
     }
 
     fn flush_burst(&mut self) {
-        let Some(destination) = self.destination.take() else { return };
+        let Some(route) = self.route.take() else { return };
         let delay = *self.delay.get_or_insert_with(|| self.line.path.draw_delay());
         let due_at = self.departure.saturating_add(delay);
         let segment_bytes = self.segment_bytes;
         if due_at <= self.now && self.line.bursts.is_empty() {
-            self.socket.send_packets(destination, self.buffer, segment_bytes);
+            self.socket.send_packets(route, self.buffer, segment_bytes);
         } else if self.line.bytes < MAX_DELAYED_BYTES {
             self.line.bytes += self.buffer.len();
             let packets = self.buffer.clone();
-            self.line.bursts.push_back(Burst { destination, packets, segment_bytes, due_at });
+            self.line.bursts.push_back(Burst { route, packets, segment_bytes, due_at });
         }
         self.buffer.clear();
     }

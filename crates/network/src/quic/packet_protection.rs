@@ -44,15 +44,20 @@ impl KeyExporter for quinn_proto::Connection {
 }
 
 /// The keys of one direction of one connection.
+///
+/// As in RFC 9001, 6.3, only the current generation and its neighbours are accepted, and each key
+/// is derived once. So a forged or replayed packet costs at most one decryption.
 pub struct PacketKeys {
     sender: u16,
-    /// The newest even and odd generation, so that both sides of a key change are at hand.
-    keys: [Option<(u64, LessSafeKey)>; 2],
+    /// The generation of the highest packet number that was sealed or opened.
+    generation: u64,
+    /// The keys of the previous, the current and the next generation, derived on first use.
+    keys: [Option<LessSafeKey>; 3],
 }
 
 impl PacketKeys {
     pub fn new(sender: u16) -> Self {
-        Self { sender, keys: [None, None] }
+        Self { sender, generation: 0, keys: [None, None, None] }
     }
 
     /// Appends the protected packet to `output`, or nothing if `session` exports no key.
@@ -92,8 +97,8 @@ impl PacketKeys {
         Some((number, frames))
     }
 
-    /// Runs `operation` with the key and nonce of packet `number`. A newly derived key is kept
-    /// only on success, so a forged packet cannot evict a key in use.
+    /// Runs `operation` with the key and nonce of packet `number`. Only its success advances the
+    /// generation. A link stalls long before it has lost a whole generation of packets.
     fn apply_key<T>(
         &mut self,
         session: &impl KeyExporter,
@@ -104,13 +109,16 @@ impl PacketKeys {
         nonce[..size_of::<u64>()].copy_from_slice(&number.to_le_bytes());
         let nonce = Nonce::assume_unique_for_key(nonce);
         let generation = number >> KEY_GENERATION_SHIFT;
-        let slot = &mut self.keys[(generation % 2) as usize];
-        if let Some((_, key)) = slot.as_ref().filter(|(cached, _)| *cached == generation) {
-            return operation(key, nonce);
+        let slot = self.keys.get_mut((generation + 1).checked_sub(self.generation)? as usize)?;
+        if slot.is_none() {
+            *slot = derive_key(session, self.sender, generation);
         }
-        let key = derive_key(session, self.sender, generation)?;
-        let result = operation(&key, nonce)?;
-        *slot = Some((generation, key));
+        let result = operation(slot.as_ref()?, nonce)?;
+        if generation > self.generation {
+            self.generation = generation;
+            self.keys.rotate_left(1);
+            self.keys[2] = None;
+        }
         Some(result)
     }
 }

@@ -6,6 +6,7 @@
 //! short outage loses no message.
 
 use std::fmt::Display;
+use std::net::SocketAddr;
 use std::time::Instant;
 
 use quinn_proto::{ClientConfig, ConnectionEvent, ConnectionHandle};
@@ -94,12 +95,16 @@ impl RemotePeer {
         self.handshakes.len() >= MAX_HANDSHAKES / 2
     }
 
+    /// Returns whether `address` is on the peer's configured host.
+    pub fn has_host(&self, address: SocketAddr) -> bool {
+        address.ip() == self.identity.address.ip()
+    }
+
     /// Adds a handshake. At the limit it evicts the oldest, sparing the configured address.
     pub fn add_handshake(&mut self, session: Session, router: &mut Router) {
         if self.handshakes.len() >= MAX_HANDSHAKES {
-            let is_foreign = |session: &Session| {
-                session.connection.remote_address().ip() != self.identity.address.ip()
-            };
+            let is_foreign =
+                |session: &Session| !self.has_host(session.connection.remote_address());
             let index = self.handshakes.iter().position(is_foreign).unwrap_or(0);
             router.remove_session(&self.handshakes.remove(index));
         }
@@ -289,7 +294,7 @@ impl Connection {
             return;
         }
         let uses_datagrams = turn.context.config.options.transport == Transport::Quic;
-        let destination = session.connection.remote_address();
+        let route = session.get_route();
         link.write_packets(turn.now, turn.frame_buffer, |number, frames| {
             if uses_datagrams {
                 // Writing each at once keeps quinn from merging the copies of a small message.
@@ -297,8 +302,7 @@ impl Connection {
                 session.write_packets(turn.instant, turn.quic_buffer, output);
             } else {
                 let length = frames.len() + packet_protection::OVERHEAD_BYTES;
-
-                output.push_packet(destination, length, |burst| {
+                output.push_packet(route, length, |burst| {
                     send_keys.seal_packet(&session.connection, number, frames, burst);
                 });
             }

@@ -9,18 +9,21 @@ use quinn_proto::{
 };
 use rustls::pki_types::CertificateDer;
 
+use super::admission::HandshakeLimiter;
 use super::output::PacketOutput;
+use super::socket::Route;
 use crate::{Micros, tls};
 
 /// A thread's QUIC endpoint, and the peer of each of its connections.
 pub struct Router {
     pub endpoint: Endpoint,
+    pub limiter: HandshakeLimiter,
     peer_indexes: HashMap<ConnectionHandle, u16>,
 }
 
 impl Router {
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, peer_indexes: HashMap::new() }
+        Self { endpoint, limiter: HandshakeLimiter::default(), peer_indexes: HashMap::new() }
     }
 
     pub fn get_peer_index(&self, handle: ConnectionHandle) -> Option<u16> {
@@ -58,6 +61,10 @@ impl Session {
     pub fn handle_event(&mut self, event: ConnectionEvent) {
         self.connection.handle_event(event);
         self.has_input = true;
+    }
+
+    pub fn get_route(&self) -> Route {
+        Route { destination: self.connection.remote_address(), source: self.connection.local_ip() }
     }
 
     /// Returns the peer's key once the handshake is complete.
@@ -112,7 +119,8 @@ impl Session {
         buffer.clear();
         while let Some(transmit) = self.connection.poll_transmit(instant, 1, buffer) {
             let packet = &buffer[..transmit.size];
-            output.push_packet(transmit.destination, packet.len(), |burst| burst.put_slice(packet));
+            output
+                .push_packet(Route::from(&transmit), packet.len(), |burst| burst.put_slice(packet));
             buffer.clear();
         }
     }

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::io::{self, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
@@ -13,6 +13,20 @@ use crate::NetworkOptions;
 const RECEIVE_BUFFER_BYTES: usize = 1 << 16;
 const MIN_ADVISED_BUFFER_BYTES: usize = 2 << 20;
 const RECEIVE_BATCH_SIZE: usize = 16;
+
+/// The addresses of an outgoing packet. A QUIC dialer accepts replies only from the address that
+/// it dialed, which on a host with several need not be the kernel's choice.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Route {
+    pub destination: SocketAddr,
+    pub source: Option<IpAddr>,
+}
+
+impl From<&quinn_proto::Transmit> for Route {
+    fn from(transmit: &quinn_proto::Transmit) -> Self {
+        Self { destination: transmit.destination, source: transmit.src_ip }
+    }
+}
 
 pub struct Socket {
     socket: UdpSocket,
@@ -57,13 +71,14 @@ impl Socket {
     }
 
     /// Sends `packets`, of which all but the last have `segment_bytes`. A failure counts as loss.
-    pub fn send_packets(&self, destination: SocketAddr, packets: &[u8], segment_bytes: usize) {
+    pub fn send_packets(&self, route: Route, packets: &[u8], segment_bytes: usize) {
+        let Route { destination, source } = route;
         let transmit = Transmit {
             destination,
             ecn: None,
             contents: packets,
             segment_size: Some(segment_bytes),
-            src_ip: None,
+            src_ip: source,
         };
         if let Err(error) = self.state.try_send((&self.socket).into(), &transmit)
             && error.kind() != io::ErrorKind::WouldBlock
@@ -81,6 +96,11 @@ impl Socket {
         let result = self.state.recv((&self.socket).into(), &mut buffers, &mut batch.metadata);
         // An error is an empty socket, or an ICMP report about an earlier packet.
         batch.count = result.unwrap_or(0);
+        // An IPv6 socket reports IPv4 peers as mapped addresses, which equal no configured one.
+        for metadata in &mut batch.metadata[..batch.count] {
+            metadata.addr.set_ip(metadata.addr.ip().to_canonical());
+            metadata.dst_ip = metadata.dst_ip.map(|address| address.to_canonical());
+        }
     }
 }
 

@@ -1,8 +1,16 @@
-use aws_lc_rs::hmac;
+use std::cell::Cell;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::time::Instant;
 
+use aws_lc_rs::hmac;
+use quinn_proto::congestion::Controller;
+
+use super::admission::{HandshakeLimiter, Origin};
 use super::coalescing::CoalescingPolicy;
+use super::endpoint::{MAX_UNACKNOWLEDGED_PACKETS, PacketWindow};
 use super::packet_protection::{KeyExporter, PacketKeys, parse_sender};
-use crate::NetworkOptions;
+use super::socket::{Route, bind_sockets};
+use crate::{NetworkOptions, SECOND};
 
 /// Stands for a TLS session with this secret.
 struct Secret(u8);
@@ -18,14 +26,18 @@ const FRAMES: &[u8] = b"the frames of a packet";
 
 fn seal_packet(sender: u16, number: u64) -> Vec<u8> {
     let mut packet = Vec::new();
-    PacketKeys::new(sender).seal_packet(&Secret(1), number, FRAMES, &mut packet);
+    let mut keys = PacketKeys::new(sender);
+    for generation in 0..number >> 20 {
+        keys.seal_packet(&Secret(1), generation << 20, FRAMES, &mut Vec::new());
+    }
+    keys.seal_packet(&Secret(1), number, FRAMES, &mut packet);
     packet
 }
 
 #[test]
 fn packets_open_across_key_changes_in_any_order() {
     let mut keys = PacketKeys::new(300);
-    for number in [0, 1 << 20, (1 << 20) - 1, 2 << 20, 5, u64::MAX] {
+    for number in [0, 1 << 20, (1 << 20) - 1, 2 << 20, (1 << 20) + 5, 3 << 20] {
         let mut packet = seal_packet(300, number);
         assert_eq!(parse_sender(&packet), Some(300));
         assert!(!packet.windows(FRAMES.len()).any(|window| window == FRAMES));
@@ -56,4 +68,66 @@ fn coalescing_follows_scheduling_delay() {
         (0..2_000).for_each(|_| policy.record_lateness(lateness));
         assert_eq!((policy.get_send_interval(), policy.get_poll_interval()), expected);
     }
+}
+
+/// Counts the derivations of keys.
+struct CountingExporter(Cell<usize>);
+
+impl KeyExporter for CountingExporter {
+    fn export_key(&self, context: &[u8]) -> Option<[u8; 16]> {
+        self.0.update(|count| count + 1);
+        Secret(1).export_key(context)
+    }
+}
+
+#[test]
+fn forged_and_replayed_packets_cause_no_repeated_key_derivation() {
+    let (mut keys, exporter) = (PacketKeys::new(3), CountingExporter(Cell::new(0)));
+    for generation in 0..=2 {
+        assert!(keys.open_packet(&exporter, &mut seal_packet(3, generation << 20)).is_some());
+    }
+    for generation in (0..100).chain([3, u64::MAX >> 20]) {
+        let mut forged = seal_packet(3, 1);
+        forged[3..11].copy_from_slice(&(generation << 20).to_le_bytes());
+        assert_eq!(keys.open_packet(&exporter, &mut forged), None);
+    }
+    assert_eq!(keys.open_packet(&exporter, &mut seal_packet(3, 0)), None);
+    assert!(keys.open_packet(&exporter, &mut seal_packet(3, (1 << 20) + 1)).is_some());
+    assert_eq!(exporter.0.get(), 4);
+}
+
+#[test]
+fn handshake_flood_is_limited_and_spares_other_peers() {
+    let mut limiter = HandshakeLimiter::default();
+    let mut count_admitted =
+        |now, origin| (0..10_000).filter(|_| limiter.admit_handshake(now, origin)).count();
+    assert_eq!(count_admitted(0, Origin::Unvalidated), 128);
+    assert_eq!(count_admitted(0, Origin::Foreign), 0);
+    assert_eq!(count_admitted(0, Origin::Peer(1)), 16);
+    assert_eq!(count_admitted(0, Origin::Peer(2)), 16);
+    assert_eq!(count_admitted(SECOND, Origin::Foreign), 50);
+    assert_eq!(count_admitted(SECOND, Origin::Peer(1)), 10);
+}
+
+#[test]
+fn quic_window_closes_without_acknowledgements() {
+    let (mut window, now) = (PacketWindow::default(), Instant::now());
+    window.on_sent(now, 1_200, MAX_UNACKNOWLEDGED_PACKETS - 1);
+    assert!(window.window() > u32::MAX.into());
+    window.on_sent(now, 1_200, MAX_UNACKNOWLEDGED_PACKETS);
+    assert_eq!(window.window(), 1);
+    window.on_end_acks(now, 0, false, Some(1));
+    assert!(window.window() > u32::MAX.into());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn packets_leave_from_the_source_of_their_route() {
+    let receiver = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    receiver.set_read_timeout(Some(std::time::Duration::from_secs(30))).unwrap();
+    let sockets = bind_sockets((Ipv4Addr::LOCALHOST, 0).into(), &NetworkOptions::default());
+    let source = Ipv4Addr::new(127, 0, 0, 2);
+    let route = Route { destination: receiver.local_addr().unwrap(), source: Some(source.into()) };
+    sockets.unwrap()[0].send_packets(route, FRAMES, FRAMES.len());
+    assert_eq!(receiver.recv_from(&mut [0; 64]).unwrap().1.ip(), source);
 }

@@ -8,12 +8,13 @@ use quinn_proto::{DatagramEvent, Incoming, Transmit};
 use quinn_udp::RecvMeta;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use super::admission::Origin;
 use super::coalescing::CoalescingPolicy;
 use super::mailbox::{Inbox, Mailbox};
 use super::output::{DelayLine, PacketOutput};
 use super::peer::{RemotePeer, Turn};
 use super::session::Router;
-use super::socket::{ReceiveBatch, Socket};
+use super::socket::{ReceiveBatch, Route, Socket};
 use super::{endpoint, get_thread_index, packet_protection};
 use crate::network::Context;
 use crate::{MILLISECOND, Micros, NetworkError, Priority};
@@ -223,7 +224,11 @@ impl Worker {
                     peer.handle_protected_packet(turn.now, turn.context, packet);
                 }
             } else if let Some(reply) = handle_quic_packet(&mut turn, peers, metadata, packet) {
-                socket.send_packets(reply.destination, &turn.quic_buffer[..reply.size], reply.size);
+                socket.send_packets(
+                    Route::from(&reply),
+                    &turn.quic_buffer[..reply.size],
+                    reply.size,
+                );
             }
         }
     }
@@ -241,7 +246,7 @@ fn handle_quic_packet(
     match turn.router.endpoint.handle(
         instant,
         metadata.addr,
-        None,
+        metadata.dst_ip,
         None,
         packet,
         turn.quic_buffer,
@@ -269,7 +274,14 @@ fn accept_handshake(
         endpoint.ignore(incoming);
         return None;
     };
-    if peer.has_many_handshakes() && !incoming.remote_address_validated() {
+    let origin = match incoming.remote_address_validated() {
+        false => Origin::Unvalidated,
+        true if peer.has_host(incoming.remote_address()) => Origin::Peer(index),
+        true => Origin::Foreign,
+    };
+    let needs_validation = origin == Origin::Unvalidated && peer.has_many_handshakes();
+    if needs_validation || !turn.router.limiter.admit_handshake(turn.now, origin) {
+        // A retry is cheap and stateless. It fails for a dialer that has already had one.
         let result = endpoint.retry(incoming, turn.quic_buffer);
         return result.map_err(|error| endpoint.ignore(error.into_incoming())).ok();
     }

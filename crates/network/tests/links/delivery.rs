@@ -124,3 +124,19 @@ fn refuses_invalid_configurations() {
     let _replica = Replica::start(&running);
     assert!(get_error(|c| c.options.thread_count = 2).contains("cannot listen"));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn ipv6_sockets_reach_ipv4_peers() {
+    let mut configs = create_configs(2, &NetworkOptions::default());
+    let mapped_address = std::net::Ipv4Addr::LOCALHOST.to_ipv6_mapped();
+    if std::net::UdpSocket::bind((mapped_address, 0)).is_err() {
+        return eprintln!("skipped: this machine has no IPv6 sockets");
+    }
+    configs.iter_mut().for_each(|config| config.listen_address.set_ip(mapped_address.into()));
+    let (replicas, messages) = (start_cluster(&configs), create_messages([10, 100_000]));
+    for (sender, recipient) in [(0, 1), (1, 0)] {
+        replicas[usize::from(sender)].send(&[recipient], Priority::Batch, &messages);
+        replicas[usize::from(recipient)].expect_messages(label_messages(sender, &messages));
+    }
+}
