@@ -63,7 +63,7 @@ impl EpochVotes {
 
 pub(super) struct Choices {
     replica_count: usize,
-    /// The replicas that have lied or lost their disks.
+    /// The replicas that have lied, or have voted after an unnoticed loss of their disks.
     faulty_replicas: ReplicaSet,
     epochs: BTreeMap<Epoch, EpochVotes>,
 }

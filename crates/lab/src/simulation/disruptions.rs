@@ -127,8 +127,7 @@ impl World<'_> {
 
     fn damage_log(&mut self, replica: ReplicaId) {
         let machine = &mut self.machines[usize::from(replica)];
-        machine.has_lost_disk = true;
-        self.invariants.choices.mark_faulty(replica);
+        (machine.has_lost_disk, machine.has_amnesia) = (true, true);
         let mut disk = machine.disk.lock_contents();
         let record_count = disk.synced_records.len();
         let start = self.rng.random_range(0..=record_count);
@@ -178,13 +177,13 @@ impl World<'_> {
                         .unwrap_or_default();
                     contents.drop_unsynced_records();
                     *machine.disk.lock_contents() = contents;
-                    machine.has_lost_disk = true;
+                    (machine.has_lost_disk, machine.has_amnesia) = (true, true);
                 }
                 FaultKind::Pause => machine.pause_count += 1,
                 FaultKind::Isolate => machine.isolation_count += 1,
                 _ => machine.has_lied = true,
             }
-            if machine.has_lied || machine.has_lost_disk {
+            if machine.has_lied {
                 self.invariants.choices.mark_faulty(replica);
             }
         }

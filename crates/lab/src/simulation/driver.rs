@@ -280,6 +280,7 @@ impl World<'_> {
         let machine = &mut self.machines[index];
         match &mut record {
             Record::Block(block) => *block = self.invariants.check_block(block)?,
+            Record::Standing { is_rejoining: false } => machine.has_amnesia = false,
             Record::Standing { is_rejoining: true } => require!(
                 machine.has_lied || machine.has_lost_disk,
                 "found that its intact disk lacks a statement that it had sent"
@@ -314,10 +315,15 @@ impl World<'_> {
         message: PeerMessage,
     ) -> Verdict {
         self.trace_event(index, format_args!("sends to {to:?}: {message:?}"));
-        let machine = &self.machines[index];
+        let machine = &mut self.machines[index];
         let from = machine.id;
         self.invariants.observe_message(self.queue.now, &message);
-        if !machine.has_lied && !machine.has_lost_disk {
+        // No peer that answered the handshake could prove the loss.
+        if machine.has_amnesia && matches!(message, PeerMessage::Consensus { .. }) {
+            machine.has_voted_with_amnesia = true;
+            self.invariants.choices.mark_faulty(from);
+        }
+        if !machine.has_lied && !machine.has_amnesia && !machine.has_voted_with_amnesia {
             self.invariants.check_message(from, &machine.disk.lock_contents(), &message)?;
         }
         if machine.isolation_count > 0 {

@@ -176,7 +176,7 @@ impl Invariants {
         self.proposals.entry((vote.value.epoch, vote.value.slot)).or_insert(proposal);
     }
 
-    /// Checks a message of a replica that neither lies nor has lost its disk.
+    /// Checks a message of a correct replica.
     pub fn check_message(
         &mut self,
         sender: ReplicaId,

@@ -54,6 +54,10 @@ pub(super) struct Machine {
     pub faults: Option<SharedFaults>,
     pub has_lied: bool,
     pub has_lost_disk: bool,
+    /// Whether the replica has lost its disk and has not rejoined since.
+    pub has_amnesia: bool,
+    /// Whether it has voted in that state, which makes it one of the f faults.
+    pub has_voted_with_amnesia: bool,
     /// The events of the current tick.
     pub inbox: Vec<ProcessEvent>,
     pub needs_turn: bool,

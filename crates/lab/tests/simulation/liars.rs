@@ -105,3 +105,14 @@ fn leader_cannot_hide_censorship_in_short_epochs() {
     add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::Censor, &[leader]));
     assert!(run_checked(&plan).recovery_time < 3 * SECOND);
 }
+
+#[test]
+fn ten_of_31_colluders_get_no_invalid_signature_executed_and_cause_no_fork() {
+    let mut plan = create_plan(31, Policy::Rotate, SECOND / 2);
+    plan.noise.tick_us *= 2;
+    let liars: Vec<_> = (0..30).step_by(3).collect();
+    for kind in [FaultKind::Corrupt, FaultKind::Equivocate, FaultKind::WrongReplies] {
+        add_disruption(&mut plan, 0..SECOND / 2, create_fault(kind, &liars));
+    }
+    assert!(run_checked(&plan).coverage.counts["evidence_records"] > 0);
+}

@@ -55,3 +55,21 @@ fn replica_without_header_signatures_catches_up() {
     add_disruption(&mut plan, SECOND..SECOND + 1, DisruptionKind::PowerLoss { replicas: vec![2] });
     run_checked(&plan);
 }
+
+#[test]
+fn ledger_survives_the_loss_of_every_disk_in_turn() {
+    for kind in [FaultKind::Wipe, FaultKind::Rollback] {
+        let mut plan = create_plan(4, Policy::Rotate, 9 * SECOND);
+        plan.parameters.snapshot_interval_us = SECOND;
+        for id in EVERYONE {
+            let start = (1 + 2 * u64::from(id)) * SECOND;
+            add_disruption(&mut plan, start..start + SECOND / 10, create_fault(kind, &[id]));
+        }
+        let members = &run_checked(&plan).statuses[0].members;
+        assert!(
+            members
+                .iter()
+                .all(|member| member.lane_position >> 40 == 1 && member.offence_count == 0)
+        );
+    }
+}

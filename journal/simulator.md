@@ -1,0 +1,64 @@
+# The simulator: what it checks, and whether it can fail
+
+## Problem
+
+A run that ends without a fork says little. An unsafe view change forks the ledger only if one replica happens to see the
+first commit and another the second, and a missing sync only matters if a crash falls into half a millisecond.
+
+## Choices
+
+- **Check at the cause.** Each message is compared with the sender's disk as it leaves, so a missing sync needs no crash.
+- **Check what is chosen, not only what is committed.** The simulator counts the correct replicas' votes on the wire and adds
+  any that the faulty ones could have signed. That is the invariant of the safety proofs.
+- **Hit a block by running twice.** The decision block depends on ledger time, so no trigger can know it in advance. A
+  fault-free run gives its proposal's time and leader, and a second run is identical up to that tick.
+- **A scenario's links are reliable, a drawn run's are not.** The first predicts latency, and the second checks that progress
+  never depends on one message.
+
+## Deliberate bugs
+
+Each was applied alone, and drawn seeds at n = 4 ran from 0 until one failed. The first column of numbers is for the simulator
+before the changes listed under the table. None survives.
+
+| Bug | Seeds at first | Seeds after | Found as |
+|---|---|---|---|
+| The published Zyzzyva rule: any lock beats newer fast-path votes | survived 1,000 | 842 | two chosen cuts |
+| A quorum one too small | 28 | | two chosen cuts |
+| A vote sent before its sync | 1 | | an intact disk lacks a statement |
+| A reply before commit: speculative cuts execute as final | 2 | | fork |
+| Void slots execute after the closing cut | 1 | | void slot |
+| A header signed before its sync | 1 | | sync order |
+| A batch with an invalid client signature is acked | 17 | | invalid signature executed |
+| HotStuff-2 ignores its lock | survived 1,000 | 759 | two chosen cuts |
+| HotStuff-2 commits without consecutive views | survived 1,000 | 20 | executed without the certificates |
+| Speculation is not rolled back | 2 | | fork |
+| A view change ignores locks | 3 | | two chosen cuts |
+| A view change ignores fast-path votes | 4 | | two chosen cuts |
+| A lock is not logged | 1 | | an intact disk lacks a statement |
+| An ack sent before its sync | survived 1,000 | 1 | sync order |
+| The client accepts f signatures | 7 | | invalid receipt |
+| A cut may omit overdue tips (see below) | 751 | | stall |
+| Entering a view is not logged | 2 | | conflicting proposals |
+| Voters do not check the forced cut | 18 | | two chosen cuts |
+| A snapshot signed before its certificates are durable (see below) | survived 1,000 | 1 | sync order |
+| Votes for unavailable batches | 53 | | stall |
+
+I had expected random faults to find all of these. The five survivors needed: chosen blocks for HotStuff-2, liars that fork its
+chain and that deny their votes in view changes, storms that also drop f view reports, and two more checks of the sync order.
+
+## Bugs found in the product
+
+| Seed (n = 4) | Cause | Fix |
+|---|---|---|
+| 308 | The censorship timer restarts with each instance, and a leader can end its epoch sooner than that expires. It left out one lane for 216 epochs. | Voters refuse a cut that omits a tip which was overdue when the instance began. Carrying the timer over would not do: the leader can propose all of an epoch's slots before a view change completes, and those are then forced. |
+| 954 | A replica signed a snapshot before it held its blocks' certificates. Its peers skipped those blocks by installing the snapshot, so nobody could certify them again, and the signer stayed at height 4. | A snapshot is signed once those certificates are durable. |
+| 3810 | A peer that answers no transfer got a share of every snapshot's chunks again after each back-off. Recovery took 39 s. | Such a peer is the last resort. |
+
+Seeds 415 and 547 were faults of the lab: the progress check ended before a replica had exported its newest block, and a liar
+overflowed. A seed's run changes with the code and with the drawing, so each product bug also has a directed test or an invariant.
+
+## Speed
+
+The aim was 20 to 50 ms for a seed at n = 4, and it takes 70 ms on a busy machine: 20,000 events at 3.5 µs. The profile is flat
+(allocation 9%, copies 6%, SHA-256 4%, then nothing above 2.2%), so only shorter runs would gain much, and they would see fewer
+view changes. At n = 31 a flooding seed takes minutes, because every flood message reaches 30 replicas for the whole run.
