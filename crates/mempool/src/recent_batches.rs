@@ -9,14 +9,24 @@ use crate::config::compute_batch_weight;
 
 pub struct RecentBatches {
     batches: BTreeMap<BatchId, Arc<Batch>>,
-    insertions: VecDeque<(Micros, BatchId)>,
+    insertions: VecDeque<(Micros, u64, BatchId)>,
+    /// Each insertion belongs to a generation. No limit evicts from the newest `pinned_count` ones.
+    generation: u64,
+    pinned_count: u64,
     weight: usize,
     max_weight: usize,
 }
 
 impl RecentBatches {
     pub fn new(max_weight: usize) -> Self {
-        Self { batches: BTreeMap::new(), insertions: VecDeque::new(), weight: 0, max_weight }
+        Self {
+            batches: BTreeMap::new(),
+            insertions: VecDeque::new(),
+            generation: 0,
+            pinned_count: 0,
+            weight: 0,
+            max_weight,
+        }
     }
 
     pub fn get_weight(&self) -> usize {
@@ -34,29 +44,36 @@ impl RecentBatches {
         (found.lane == id.lane && found.position == id.position).then_some(batch)
     }
 
+    pub fn start_generation(&mut self) {
+        self.generation += 1;
+    }
+
+    pub fn set_pinned_count(&mut self, generation_count: u64) {
+        self.pinned_count = generation_count;
+    }
+
     pub fn insert_batch(&mut self, now: Micros, batch: Arc<Batch>) {
         let (id, weight) = (batch.id, compute_batch_weight(&batch));
         if self.batches.insert(id, batch).is_none() {
-            self.insertions.push_back((now, id));
+            self.insertions.push_back((now, self.generation, id));
             self.weight += weight;
         }
-        while self.weight > self.max_weight {
-            self.evict_oldest();
-        }
+        while self.weight > self.max_weight && self.evict_oldest() {}
     }
 
     /// Evicts the batches that were inserted more than `max_age` ago.
     pub fn evict_expired(&mut self, now: Micros, max_age: Micros) {
-        while self.insertions.front().is_some_and(|&(time, _)| now.saturating_sub(time) > max_age) {
-            self.evict_oldest();
-        }
+        while self.insertions.front().is_some_and(|&(time, ..)| now.saturating_sub(time) > max_age)
+            && self.evict_oldest()
+        {}
     }
 
-    fn evict_oldest(&mut self) {
-        if let Some(batch) =
-            self.insertions.pop_front().and_then(|(_, id)| self.batches.remove(&id))
-        {
-            self.weight -= compute_batch_weight(&batch);
-        }
+    /// Returns false if the oldest batch is pinned.
+    fn evict_oldest(&mut self) -> bool {
+        let oldest = self
+            .insertions
+            .pop_front_if(|(_, generation, _)| self.generation - *generation >= self.pinned_count);
+        let evicted = oldest.and_then(|(.., id)| self.batches.remove(&id));
+        evicted.map(|batch| self.weight -= compute_batch_weight(&batch)).is_some()
     }
 }

@@ -12,6 +12,8 @@ use crate::{Action, Replica};
 const BLOCKS_PER_TURN: usize = 8;
 /// Downloads can outrun the disk, so they pause while this many records are not durable.
 const MAX_UNSYNCED_RECORDS: u64 = 1_024;
+/// Uncertified blocks and their batches stay in memory, so execution pauses at this many.
+const MAX_UNCERTIFIED_BLOCKS: u64 = 256;
 
 impl Replica {
     /// Orders, executes and certifies as far as the events of this turn allow.
@@ -37,6 +39,7 @@ impl Replica {
     fn execute_blocks(&mut self) -> bool {
         let mut block_count = 0;
         while block_count < BLOCKS_PER_TURN
+            && self.count_uncertified_blocks() < MAX_UNCERTIFIED_BLOCKS
             && let Some(executed) = self.execute_next_block()
         {
             block_count += 1;
@@ -122,6 +125,15 @@ impl Replica {
         self.certifier.add_block(now, executed, record_count);
     }
 
+    fn count_uncertified_blocks(&self) -> u64 {
+        self.executor.state.height - self.certifier.certified_height
+    }
+
+    pub(crate) fn advance_lanes(&mut self) {
+        self.mempool.set_uncertified_block_count(self.count_uncertified_blocks());
+        self.mempool.advance_lanes(self.context.now, &self.executor.state.get_lane_progress());
+    }
+
     /// Moves the lanes to the executed state, and starts or stops the own lane as that requires.
     fn follow_state(&mut self) {
         let (state, was_admitted) = (&self.executor.state, self.membership.is_admitted());
@@ -131,7 +143,7 @@ impl Replica {
             &mut self.epochs,
             state,
         );
-        self.mempool.advance_lanes(self.context.now, &state.get_lane_progress());
+        self.advance_lanes();
         if self.membership.is_admitted() && !was_admitted {
             self.mempool.set_producing(self.context.now, true);
         }

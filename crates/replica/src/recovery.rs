@@ -72,7 +72,7 @@ impl Recovery {
             executed.block.header, block.header,
             "the replayed header differs from the logged header"
         );
-        replica.mempool.advance_lanes(0, &replica.executor.state.get_lane_progress());
+        replica.advance_lanes();
         replica.add_executed_block(executed, 0);
         Some(())
     }

@@ -73,3 +73,26 @@ fn ledger_survives_the_loss_of_every_disk_in_turn() {
         );
     }
 }
+
+#[test]
+fn batches_stay_servable_until_their_block_is_certified() {
+    // Only replica 3 gets the batches of replica 0, which then dies. Their blocks commit, but
+    // only replica 3 can execute them, and it goes on doing so for longer than the retention.
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 2 * SECOND);
+    plan.config.mempool.retention_us = 0;
+    plan.parameters.epoch_duration_us = 10 * SECOND;
+    let start = SECOND / 2;
+    add_disruption(&mut plan, start..SECOND, create_partition(&[0, 3], &[1, 2], Traffic::Batches));
+    add_disruption(
+        &mut plan,
+        start..NEVER,
+        create_partition(&[0], &EVERYONE, Traffic::HeaderSignatures),
+    );
+    add_disruption(
+        &mut plan,
+        start..SECOND,
+        create_partition(&[3], &[0], Traffic::HeaderSignatures),
+    );
+    add_disruption(&mut plan, SECOND..NEVER, create_fault(FaultKind::Crash, &[0]));
+    run_checked(&plan);
+}

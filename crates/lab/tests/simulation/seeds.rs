@@ -2,8 +2,9 @@
 
 use wulan_lab::simulation::{DrawOptions, draw_plan, run_plan, run_sweep};
 
-/// Every seed that has ever failed, with its replica count.
-const FAILED_SEEDS: [(usize, u64); 5] = [(4, 308), (4, 415), (4, 547), (4, 954), (4, 3_810)];
+/// Every seed that has ever failed, with its `--replicas`.
+const FAILED_SEEDS: [(Option<usize>, u64); 6] =
+    [(Some(4), 308), (Some(4), 415), (Some(4), 547), (Some(4), 954), (Some(4), 3_810), (None, 39)];
 
 #[test]
 fn quick_share_passes_and_reaches_rare_situations() {
@@ -17,9 +18,9 @@ fn quick_share_passes_and_reaches_rare_situations() {
 #[test]
 fn seeds_that_once_failed_pass() {
     for (replica_count, seed) in FAILED_SEEDS {
-        let options = DrawOptions { replica_count: Some(replica_count), ..Default::default() };
+        let options = DrawOptions { replica_count, ..Default::default() };
         let check = run_plan(&draw_plan(seed, options), false).summary.check;
-        assert!(check.passed, "seed {seed} of {replica_count} replicas: {:?}", check.violations);
+        assert!(check.passed, "seed {seed} of {replica_count:?} replicas: {:?}", check.violations);
     }
 }
 

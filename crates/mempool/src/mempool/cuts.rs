@@ -174,9 +174,17 @@ impl Mempool {
         lane.is_some_and(|lane| !lane.is_pending(tip) || lane.batches.contains_key(&tip))
     }
 
+    /// Keeps the batches of the newest `block_count` calls of [`Self::advance_lanes`] servable,
+    /// whatever the retention limits. Until a block is certified, catch-up cannot serve its
+    /// batches, and its certificate may need the signatures of peers that lack them.
+    pub fn set_uncertified_block_count(&mut self, block_count: u64) {
+        self.executed_batches.set_pinned_count(block_count);
+    }
+
     /// Moves the executed prefix, after a block or by any distance after a snapshot.
     pub fn advance_lanes(&mut self, now: Micros, progress: &[LaneProgress]) {
         self.context.set_time(now);
+        self.executed_batches.start_generation();
         let context = &self.context;
         for (lane, &progress) in self.lanes.iter_mut().zip(progress) {
             let previous_weight = lane.pending_weight;
