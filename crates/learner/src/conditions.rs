@@ -16,7 +16,9 @@ pub(crate) struct Conditions {
     pub quorum_round_trips_us: Vec<u32>,
     /// The median of `quorum_round_trips_us`.
     pub round_trip_us: u32,
-    /// The quorum-th smallest of them, which is at most that of some correct member.
+    /// The same by the lower bounds. The true value lies between the two.
+    pub least_round_trip_us: u32,
+    /// The quorum-th smallest of `quorum_round_trips_us`, which is at most that of some correct member.
     pub central_round_trip_us: u32,
     pub loss_ppm: u32,
     pub cpu_permille: u32,
@@ -53,14 +55,17 @@ impl Conditions {
             return None;
         }
         let links = Links::from_reports(table);
-        let quorum_round_trips_us: Vec<_> = (0..replica_count)
-            .map(|member| links.upper.compute_quorum_round_trip(member))
-            .collect();
+        let [least_round_trips_us, quorum_round_trips_us] =
+            [&links.lower, &links.upper].map(|delays| {
+                Vec::from_iter(
+                    (0..replica_count).map(|member| delays.compute_quorum_round_trip(member)),
+                )
+            });
         let is_short_epoch = input.duration_us < MIN_SILENCE_US;
         let is_live = (0..replica_count)
             .map(|member| {
                 (is_short_epoch || input.lane_batch_counts.get(member) != Some(&0))
-                    && links.lower.compute_quorum_round_trip(member) < MAX_DELAY_US / 2
+                    && least_round_trips_us[member] < MAX_DELAY_US / 2
             })
             .collect();
         let round_trip_us = compute_median(quorum_round_trips_us.iter().copied());
@@ -83,6 +88,7 @@ impl Conditions {
             central_round_trip_us: select_rank(&mut quorum_round_trips_us.clone(), quorum),
             quorum_round_trips_us,
             round_trip_us,
+            least_round_trip_us: compute_median(least_round_trips_us),
             loss_ppm: compute_field_median(table, |report| {
                 select_rank(&mut report.loss_ppm.clone(), quorum)
             }),

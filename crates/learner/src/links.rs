@@ -47,8 +47,6 @@ pub(crate) struct Links {
     pub upper: DelayMatrix,
     /// Members whose claims were dropped.
     pub is_contradicted: Vec<bool>,
-    /// False if more than f members are contradicted, which means that the network is changing.
-    pub is_consistent: bool,
 }
 
 fn iterate_pairs(replica_count: usize) -> impl Iterator<Item = (usize, usize)> {
@@ -68,8 +66,8 @@ impl Links {
             .collect();
         let mut is_contradicted = find_contradicted_members(&claims);
         let contradicted_count = is_contradicted.iter().filter(|&&flag| flag).count();
-        let is_consistent = contradicted_count <= get_fault_bound(replica_count);
-        if !is_consistent {
+        // More than f means that the links are changing or noisy, so a dispute proves nothing.
+        if contradicted_count > get_fault_bound(replica_count) {
             is_contradicted.fill(false);
         }
         for (row, _) in claims.iter_mut().zip(&is_contradicted).filter(|(_, flag)| **flag) {
@@ -89,7 +87,7 @@ impl Links {
             lower.set_delay(first, second, low / 2);
             upper.set_delay(first, second, high / 2);
         }
-        let mut links = Self { lower, upper, is_contradicted, is_consistent };
+        let mut links = Self { lower, upper, is_contradicted };
         links.apply_triangle_bounds();
         links
     }

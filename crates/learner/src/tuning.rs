@@ -27,7 +27,9 @@ const MIN_VIEW_TIMEOUT_US: Micros = 200 * MILLISECOND;
 pub(crate) struct Tuning {
     replica_count: u64,
     min_epoch_duration_us: Micros,
+    /// The upper bound sets the timeouts and the lower one the interval, so liars lengthen no interval.
     round_trip_us: Micros,
+    least_round_trip_us: Micros,
     /// The interval that CPU pressure demands.
     cpu_interval_us: Micros,
     sync_us: Micros,
@@ -52,6 +54,7 @@ impl Tuning {
             replica_count: replica_count as u64,
             min_epoch_duration_us,
             round_trip_us: INITIAL_ROUND_TRIP_US,
+            least_round_trip_us: INITIAL_ROUND_TRIP_US,
             cpu_interval_us: 0,
             sync_us: 0,
             reported_latency_us: 0,
@@ -70,6 +73,7 @@ impl Tuning {
         let weight = if target > self.cpu_interval_us { 2 } else { 1 };
         self.cpu_interval_us = ((3 - weight) * self.cpu_interval_us + weight * target) / 3;
         self.round_trip_us = conditions.round_trip_us.into();
+        self.least_round_trip_us = conditions.least_round_trip_us.into();
         self.sync_us = conditions.sync_us.into();
         self.reported_latency_us = conditions.latency_us.into();
         self.delayed_lanes.clone_from(&conditions.fetched_lanes);
@@ -92,7 +96,7 @@ impl Tuning {
     /// proportion to the member count, so it is a small share of the round trip.
     pub fn get_interval(&self) -> Micros {
         let floor = (150 * self.replica_count).max(2 * MILLISECOND);
-        (floor + (self.round_trip_us / 20).min(10 * MILLISECOND)).max(self.cpu_interval_us)
+        (floor + (self.least_round_trip_us / 20).min(10 * MILLISECOND)).max(self.cpu_interval_us)
     }
 
     /// Returns the wait that covers the last vote, up to the cost of the second round.

@@ -36,6 +36,8 @@ pub(super) struct LeaderWatch {
     newest_proposal: Option<(Micros, ReplicaId, Micros)>,
     /// For rotating leaders: the longest delay that each one's proposals caused.
     turn_delays: Vec<Micros>,
+    /// The moving average of the latency of own batches.
+    latency_us: Micros,
     complaints: VecDeque<(Micros, Epoch, ReplicaId)>,
 }
 
@@ -49,6 +51,7 @@ impl LeaderWatch {
             late_window_counts: vec![0; replica_count],
             newest_proposal: None,
             turn_delays: vec![0; replica_count],
+            latency_us: 0,
             complaints: VecDeque::new(),
         }
     }
@@ -56,6 +59,10 @@ impl LeaderWatch {
     pub fn record_proposal(&mut self, now: Micros, leader: ReplicaId) {
         let gap = self.newest_proposal.map_or(0, |(time, ..)| now.saturating_sub(time));
         self.newest_proposal = Some((now, leader, gap));
+    }
+
+    pub fn record_latency(&mut self, latency_us: Micros) {
+        self.latency_us = (3 * self.latency_us).saturating_add(latency_us) / 4;
     }
 
     pub fn record_lane_delay(&mut self, lane: ReplicaId, delay_us: Micros) {
@@ -100,8 +107,11 @@ impl LeaderWatch {
         self.complaints
             .retain(|&(time, epoch, _)| time + memory > now || epoch == configuration.epoch);
         let slack = self.compute_slack(environment);
-        let compute_bound =
-            |leader| get_round_trip(leader) + configuration.block_interval_us + slack;
+        // Overload delays every step, so a slow leader must explain half of the whole delay.
+        let least_bound = self.latency_us.saturating_sub(quorum_round_trip * 5 / 2) / 2;
+        let compute_bound = |leader| {
+            (get_round_trip(leader) + configuration.block_interval_us + slack).max(least_bound)
+        };
         let mut slow_leaders = match leader {
             _ if !is_same_leader || !is_steady => {
                 self.late_window_counts.fill(0);
@@ -121,6 +131,8 @@ impl LeaderWatch {
                 .collect(),
         };
         self.watched_leader = leader;
+        // An idle bank has no new samples, so old ones must fade.
+        self.latency_us /= 2;
         self.window_started_at = now;
         self.initial_round_trip_us = round_trip;
         self.lane_delays.iter_mut().for_each(Vec::clear);

@@ -76,10 +76,13 @@ impl Monitor {
     /// Records one event in constant time.
     pub fn record_observation(&mut self, now: Micros, observation: Observation) {
         match observation {
-            Observation::BatchLatency { latency_us, .. }
-                if now.saturating_sub(latency_us) < self.action_started_at =>
-            {
-                return;
+            // A heartbeat may wait for the idle interval, which no request does.
+            Observation::BatchLatency { request_count: 0, .. } => return,
+            Observation::BatchLatency { latency_us, .. } => {
+                if now.saturating_sub(latency_us) < self.action_started_at {
+                    return;
+                }
+                self.leader_watch.record_latency(latency_us);
             }
             Observation::Proposal { leader, .. } => self.leader_watch.record_proposal(now, leader),
             Observation::LaneDelay { lane, delay_us } => {

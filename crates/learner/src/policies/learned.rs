@@ -63,12 +63,11 @@ impl LearnedPolicy {
         let Some(model) = &situation.model else { return situation.keep_without_reports() };
         let epoch = situation.input.epoch;
         let features = Features::from_conditions(model.conditions);
-        let has_same_network = (self.past_epochs.back())
+        let is_steady = (self.past_epochs.back())
             .is_some_and(|past| past.features.has_similar_network(&features));
-        if !has_same_network {
+        if !is_steady {
             self.dwell.release_once();
         }
-        let is_steady = has_same_network && model.conditions.links.is_consistent;
         let slow_leader_excess = self.check_leader(situation, model, is_steady);
         if situation.has_failures || (1..=SLOW_LEADER_EPOCHS).contains(&self.slow_epoch_count) {
             // The leader is to blame for this epoch, not the arm.
@@ -110,7 +109,10 @@ impl LearnedPolicy {
         is_steady: bool,
     ) -> Option<u32> {
         let conditions = model.conditions;
-        let limit_us = (conditions.round_trip_us * 5 / 2 * SLOW_LEADER_PERCENT / 100)
+        let network_latency_us = conditions.round_trip_us * 5 / 2;
+        // Overload delays every step, so a slow leader must explain half of the whole delay.
+        let limit_us = (network_latency_us * SLOW_LEADER_PERCENT / 100)
+            .max(conditions.latency_us.saturating_sub(network_latency_us) / 2)
             .max(MIN_SLOW_LEADER_EXCESS_US + conditions.sync_us);
         let excess_us = compute_lane_excess(situation, model, limit_us);
         let is_slow = excess_us > limit_us
@@ -124,9 +126,6 @@ impl LearnedPolicy {
 
     /// Credits each new report to the arm and context of the epoch that it measured.
     fn learn_from_rewards(&mut self, situation: &Situation, model: &Model, features: &Features) {
-        if !model.conditions.links.is_consistent {
-            return;
-        }
         let replica_count = situation.reports.reports.len();
         let mut predictions: BTreeMap<Epoch, Times> = BTreeMap::new();
         for &reporter in situation.new_reporters {
@@ -141,8 +140,11 @@ impl LearnedPolicy {
                     model.predict_latencies(past.arm, &model.predict_first_round(&order))
                 })[reporter];
                 let observed_us = compute_cost(report, model.conditions.requests_per_s);
-                let reward = Reward { reporter, observed_us, predicted_us };
-                context.add_reward(past.arm, reward, replica_count);
+                // A far lower latency was measured on another network, or not at all.
+                if observed_us >= predicted_us / 2 {
+                    let reward = Reward { reporter, observed_us, predicted_us };
+                    context.add_reward(past.arm, reward, replica_count);
+                }
             }
         }
     }
@@ -210,7 +212,7 @@ impl LearnedPolicy {
         let round = lower_model.predict_first_round(&situation.ranking.create_leader_order(leader));
         let gain_us =
             i64::from(lower_model.predict_worst_latency(arm, &round)) - i64::from(nominee_us);
-        if model.conditions.links.is_consistent && gain_us > scores.margin_us {
+        if gain_us > scores.margin_us {
             let gain = format_duration(gain_us as u64);
             choice.reason += &format!("; leader {nominee} saves the worst bank {gain}");
             choice.leader = nominee;

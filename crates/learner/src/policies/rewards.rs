@@ -23,6 +23,7 @@ pub(super) const CPU_PRESSURE_PERMILLE: u32 = 650;
 /// The conditions under which the model's errors are taken to be alike.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct Features {
+    least_round_trip_us: u32,
     round_trip_us: u32,
     loss_ppm: u32,
     requests_per_s: u32,
@@ -37,6 +38,7 @@ fn are_close(first: u32, second: u32, offset: u64, percent: u64) -> bool {
 impl Features {
     pub fn from_conditions(conditions: &Conditions) -> Self {
         Self {
+            least_round_trip_us: conditions.least_round_trip_us,
             round_trip_us: conditions.round_trip_us,
             loss_ppm: conditions.loss_ppm,
             requests_per_s: conditions.requests_per_s,
@@ -44,8 +46,11 @@ impl Features {
         }
     }
 
+    /// Compares the ranges of the round trip. Liars can widen a range, but not move it off the truth.
     pub fn has_similar_network(&self, other: &Self) -> bool {
-        are_close(self.round_trip_us, other.round_trip_us, 10_000, 30)
+        let start = self.least_round_trip_us.max(other.least_round_trip_us);
+        let end = self.round_trip_us.min(other.round_trip_us);
+        are_close(start.min(end), start, 10_000, 30)
             && are_close(self.loss_ppm, other.loss_ppm, 5_000, 100)
     }
 

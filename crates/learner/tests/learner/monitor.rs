@@ -127,6 +127,24 @@ fn stall_jump_and_overload_draw_no_complaint() {
 }
 
 #[test]
+fn leader_is_not_blamed_for_a_small_share_of_the_latency() {
+    for (latency_ms, expected) in [(500, &NOBODY[..]), (150, &[0])] {
+        let mut watch = Watch::new(ProtocolKind::Pbft);
+        watch.run_for(600, |_| 0);
+        for _ in 0..200 {
+            let latency_us = latency_ms * MILLISECOND;
+            watch.record_observation(Observation::BatchLatency {
+                epoch: 1,
+                latency_us,
+                request_count: 1,
+            });
+            watch.run_for(5, |_| 80);
+        }
+        assert_eq!(watch.list_accused(), expected);
+    }
+}
+
+#[test]
 fn rotating_leader_is_blamed_only_for_its_own_turn() {
     let mut watch = Watch::new(ProtocolKind::HotStuff2);
     for leader in (0..30).cycle().take(300) {
