@@ -51,6 +51,7 @@ pub struct HeldBatch {
     is_awaited: bool,
     /// When to verify it even if this replica is not assigned to the lane.
     verify_at: Micros,
+    acked_at: Option<Micros>,
 }
 
 /// A smaller window for admitted batches, imposed on a flooding lane.
@@ -198,6 +199,7 @@ impl Lane {
             is_admitted: false,
             is_awaited: false,
             verify_at: Micros::MAX,
+            acked_at: None,
         };
         self.batches.insert(tip, held);
         self.unacked.insert(tip);
@@ -265,6 +267,13 @@ impl Lane {
             context.vouched_batches.push(held.batch.clone());
             tip = get_parent_tip(&held.batch);
         }
+    }
+
+    /// Returns whether the lowest uncertified batch was acked here before `time`.
+    pub fn is_uncertified_since(&self, time: Micros) -> bool {
+        let position = self.ordering.get_certified_position().max(self.executed.position);
+        let mut forks = self.list_forks(position.saturating_add(1));
+        forks.any(|held| held.acked_at.is_some_and(|acked_at| acked_at < time))
     }
 
     /// Returns whether a vote may cover `tip`.

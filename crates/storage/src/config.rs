@@ -20,8 +20,9 @@ pub struct StorageConfig {
     pub archive_directory: Option<PathBuf>,
     /// The size at which the log starts a new segment. Small retentions reduce it.
     pub segment_bytes: u64,
-    /// The disk counts as full below this much free space, or a tenth of its size if that is less.
-    pub reserve_bytes: u64,
+    /// The disk counts as full below this much free space. The default is 4 GiB, or a tenth of the
+    /// disk if that is less.
+    pub reserve_bytes: Option<u64>,
     /// Writes the log past the page cache where the file system supports that.
     pub direct_io: bool,
 }
@@ -32,7 +33,7 @@ impl Default for StorageConfig {
             retention_bytes: None,
             archive_directory: None,
             segment_bytes: 64 * MEBIBYTE,
-            reserve_bytes: 4096 * MEBIBYTE,
+            reserve_bytes: None,
             direct_io: true,
         }
     }
@@ -49,6 +50,10 @@ impl StorageConfig {
             )));
         }
         Ok(())
+    }
+
+    pub(crate) fn get_reserve_bytes(&self, disk_bytes: u64) -> u64 {
+        self.reserve_bytes.unwrap_or((disk_bytes / 10).min(4096 * MEBIBYTE))
     }
 
     /// Returns a segment size that lets pruning stay within about an eighth of the retention.

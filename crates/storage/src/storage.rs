@@ -134,7 +134,7 @@ impl Storage {
         let status = rustix::fs::statvfs(&self.layout.root).with_path(&self.layout.root)?;
         let free_bytes = status.f_bavail.saturating_mul(status.f_frsize);
         let reserve_bytes =
-            self.config.reserve_bytes.min(status.f_blocks.saturating_mul(status.f_frsize) / 10);
+            self.config.get_reserve_bytes(status.f_blocks.saturating_mul(status.f_frsize));
         let is_disk_full = free_bytes < reserve_bytes;
         if self.is_disk_full.swap(is_disk_full, Relaxed) != is_disk_full {
             tracing::warn!(

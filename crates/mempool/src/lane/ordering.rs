@@ -44,7 +44,7 @@ impl OrderingState {
         state
     }
 
-    fn get_certified_position(&self) -> u64 {
+    pub fn get_certified_position(&self) -> u64 {
         self.certified.back().map_or(0, |entry| entry.tip.position)
     }
 

@@ -105,6 +105,7 @@ impl Lane {
         let verify_at = held.start_verification(context, is_verifier || is_own);
         if is_parent_acked && held.is_ready_for_ack() {
             held.is_acked = true;
+            held.acked_at = Some(context.now);
             // An own batch is its own ack.
             let is_urgent = !is_own && has_payload(&held.batch);
             context.ack_queue.push_ack(context.now, held.batch.id, is_urgent);

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchId, Cut, Micros, Observation, Tip, TipMode};
+use wulan_types::{Batch, BatchId, Cut, MILLISECOND, Micros, Observation, Tip, TipMode};
 
 use super::Mempool;
 use crate::lane::{Durability, Lane, Need};
 use crate::{LaneProgress, Output};
+
+/// How much later than expected a certification must be to count as an outage.
+const OUTAGE_MARGIN: Micros = 300 * MILLISECOND;
 
 impl Mempool {
     /// Returns one tip for each lane. A lane with nothing pending gets the default tip, which
@@ -28,6 +31,12 @@ impl Mempool {
 
     fn find_optimistic_tip(&self, lane: &Lane) -> Option<Tip> {
         let acked = lane.ordering.find_optimistic_tip(self.context.now)?;
+        // After an outage, voters would have to download the whole backlog for one vote. Certified
+        // tips follow their downloads instead, in blocks of a normal size.
+        let timeout = self.context.timing.get_certification_timeout() + OUTAGE_MARGIN;
+        if lane.is_uncertified_since(self.context.now.saturating_sub(timeout)) {
+            return None;
+        }
         if lane.owner != self.context.keyring.own_id {
             return Some(acked);
         }

@@ -392,3 +392,40 @@ fn executed_batch_is_served_within_quota_until_retention_ends() {
     fixture.mempool.handle_message(fixture.now, 3, create_fetch(batch.id));
     assert_eq!(fixture.run_turn(0).sent, []);
 }
+
+#[test]
+fn backlog_of_an_outage_is_proposed_as_it_becomes_certified() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let first = fixture.create_batch(1, Tip::default());
+    let second = fixture.create_batch(1, first.id.get_tip());
+    let get_tip = |fixture: &mut Fixture| {
+        fixture.mempool.get_proposal_tips(fixture.now, TipMode::Optimistic)[1]
+    };
+    fixture.store_batch(&first);
+    fixture.store_batch(&second);
+    assert_eq!(get_tip(&mut fixture), second.id.get_tip());
+    fixture.run_turn(SECOND);
+    assert_eq!(get_tip(&mut fixture), Tip::default());
+    for batch in [first, second] {
+        fixture.receive_ack(2, batch.id);
+        assert_eq!(get_tip(&mut fixture), batch.id.get_tip());
+    }
+}
+
+#[test]
+fn many_fetching_peers_share_one_rate() {
+    let count_served = |peer_count: ReplicaId| {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        let config = MempoolConfig { fetch_bytes_per_s: 200_000, ..MempoolConfig::default() };
+        fixture.keys = TestCluster::new(13);
+        fixture.mempool = Mempool::new(fixture.keys.create_keyring(0), config, &[]);
+        let batch = fixture.create_batch(1, Tip::default());
+        fixture.store_batch(&batch);
+        for peer in (1..=peer_count).cycle().take(5_000) {
+            fixture.mempool.handle_message(fixture.now, peer, create_fetch(batch.id));
+        }
+        fixture.run_turn(0).sent.len()
+    };
+    let counts = [1, 3, 12].map(count_served);
+    assert!(counts[1] == 3 * counts[0] && counts[2] < counts[1] * 5 / 4, "{counts:?}");
+}
