@@ -51,7 +51,7 @@ calls in three alternating rounds, development builds:
 | Option | Before, ms | After, ms | Verdict |
 |---|---|---|---|
 | The ring provider for terminals | 62.5, 63.4, 57.2 | 15.9, 15.7, 13.4 | Reverted: it loses post-quantum key exchange for payment data |
-| `AWS_LC_SYS_NO_JITTER_ENTROPY` in `.cargo/config.toml` | 66.0, 63.8, 62.6 | 19.5, 18.6, 13.8 | Chosen. `cargo install --git` ignores that file, so the deployment page names the variable. |
+| `AWS_LC_SYS_NO_JITTER_ENTROPY` in `.cargo/config.toml` | 66.0, 63.8, 62.6 | 19.5, 18.6, 13.8 | Chosen. `cargo install --git` ignores that file, which `client-interfaces.md` deals with. |
 
 **`wulan audit`** read 3,379 blocks with 573,104 entries of 4 replicas in 0.63 s.
 

@@ -6,6 +6,7 @@
 mod config;
 mod emulator;
 mod erasure;
+mod key_exchange;
 mod link;
 mod message;
 mod network;

@@ -17,6 +17,7 @@ use rustls::{
     PeerIncompatible, ServerConfig, SignatureScheme, WantsVerifier,
 };
 
+use crate::key_exchange::{HybridGroup, SystemRandom};
 use crate::{NetworkConfig, NetworkError};
 
 /// The DNS name in every certificate. Clients may send any name.
@@ -38,7 +39,12 @@ pub fn create_server_config(transport_secret: &[u8; 32]) -> Result<ServerConfig,
 
 /// Creates a terminal's configuration, which accepts only the holder of `server_key`.
 pub fn create_client_config(server_key: &[u8; 32]) -> Result<ClientConfig, NetworkError> {
-    Ok(create_client_builder(server_key)?.with_no_client_auth())
+    let provider = CryptoProvider {
+        kx_groups: vec![&HybridGroup],
+        secure_random: &SystemRandom,
+        ..create_provider()
+    };
+    Ok(create_client_builder(provider, server_key)?.with_no_client_auth())
 }
 
 /// Returns the Ed25519 public key of the seed `transport_secret`.
@@ -67,8 +73,8 @@ pub(crate) fn create_link_client_config(
     server_key: &[u8; 32],
 ) -> Result<ClientConfig, NetworkError> {
     let (certificate, key) = create_identity(&config.transport_secret)?;
-    let mut tls =
-        create_client_builder(server_key)?.with_client_auth_cert(vec![certificate], key)?;
+    let mut tls = create_client_builder(create_provider(), server_key)?
+        .with_client_auth_cert(vec![certificate], key)?;
     tls.alpn_protocols = vec![[PROTOCOL_PREFIX, &config.cluster_id].concat()];
     tls.resumption = Resumption::disabled();
     Ok(tls)
@@ -91,25 +97,26 @@ fn create_identity(
     Ok((certificate.into(), key.into()))
 }
 
-fn create_provider() -> Arc<CryptoProvider> {
+fn create_provider() -> CryptoProvider {
     let mut provider = aws_lc_rs::default_provider();
     // AES-128-GCM is the fastest suite, so it goes first.
     provider
         .cipher_suites
         .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
-    Arc::new(provider)
+    provider
 }
 
 fn create_server_builder() -> Result<ConfigBuilder<ServerConfig, WantsVerifier>, Error> {
-    ServerConfig::builder_with_provider(create_provider()).with_protocol_versions(&[&TLS13])
+    ServerConfig::builder_with_provider(create_provider().into()).with_protocol_versions(&[&TLS13])
 }
 
 fn create_client_builder(
+    provider: CryptoProvider,
     server_key: &[u8; 32],
 ) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>, Error> {
     let verifier = Arc::new(PinnedKeyVerifier::new(vec![*server_key]));
     let builder =
-        ClientConfig::builder_with_provider(create_provider()).with_protocol_versions(&[&TLS13])?;
+        ClientConfig::builder_with_provider(provider.into()).with_protocol_versions(&[&TLS13])?;
     Ok(builder.dangerous().with_custom_certificate_verifier(verifier))
 }
 
