@@ -1,8 +1,9 @@
 """Time each client interface against a local cluster of four replicas.
 
-Needs the installed package, `cryptography`, and a release binary in WULAN_BINARY.
+Needs the installed package, and a release binary in WULAN_BINARY.
 """
 
+import argparse
 import http.client
 import json
 import random
@@ -124,9 +125,14 @@ def measure_reads(network, client):
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--history", type=int, default=0, help="transfers to add before the reads")
+    history_count = parser.parse_args().history
     with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory)) as network:
         client = network.create_client()
         measure_single_calls(network, client)
         measure_bulk_calls(network, client)
         measure_files(network)
+        for _ in range(history_count // BULK_COUNT):
+            pay_in_python(client, draw_transfers(BULK_COUNT))
         measure_reads(network, client)
