@@ -4,6 +4,7 @@
 
 mod administration;
 mod batch;
+mod batch_verification;
 mod block;
 mod client_message;
 mod committee;
@@ -26,6 +27,7 @@ pub mod testing;
 
 pub use administration::*;
 pub use batch::*;
+pub use batch_verification::verify_batch_with_avx2;
 pub use block::*;
 pub use client_message::*;
 pub use committee::*;

@@ -5,17 +5,18 @@
 
 use std::sync::Arc;
 
-use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
 
 use crate::Digest;
+use crate::batch_verification::{prefers_avx2, verify_batch_with_avx2};
 use crate::encoding::define_byte_string;
 
 const NAMESPACE: &[u8] = b"wulan";
-/// How the signing library puts `NAMESPACE` before a digest.
-const MESSAGE_PREFIX: &[u8] = b"\x05wulan";
+/// How the verifying library puts `NAMESPACE` before a digest.
+pub(crate) const MESSAGE_PREFIX: &[u8] = b"\x05wulan";
 /// The y coordinates of the points of order 1, 2, 4 and 8, and the two non-canonical ones, as
 /// their low and high 128 bits.
 const SMALL_ORDER_COORDINATES: [(u128, u128); 7] = [
@@ -96,15 +97,15 @@ pub trait SignatureScheme: Send + Sync {
 #[derive(Debug, Clone, Copy)]
 pub struct Ed25519;
 
-struct Ed25519Signer(signing::SigningKey);
+struct Ed25519Signer(Ed25519KeyPair);
 
 impl Signer for Ed25519Signer {
     fn get_public_key(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key().as_ref().try_into().expect("a public key has 32 bytes"))
+        PublicKey(self.0.public_key().as_ref().try_into().expect("a public key has 32 bytes"))
     }
 
     fn sign_digest(&self, digest: &Digest) -> Signature {
-        let signature = self.0.sign(NAMESPACE, &digest.0);
+        let signature = self.0.sign(&[MESSAGE_PREFIX, &digest.0].concat());
         Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
     }
 }
@@ -118,7 +119,7 @@ fn convert_check(
 
 impl SignatureScheme for Ed25519 {
     fn create_signer(&self, seed: &[u8; 32]) -> Arc<dyn Signer> {
-        let key = signing::SigningKey::decode(Copying(seed)).expect("any 32 bytes are a seed");
+        let key = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
         Arc::new(Ed25519Signer(key))
     }
 
@@ -130,6 +131,9 @@ impl SignatureScheme for Ed25519 {
     }
 
     fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
+        if prefers_avx2() {
+            return verify_batch_with_avx2(checks);
+        }
         let Some(items) = checks.iter().map(convert_check).collect::<Option<Vec<_>>>() else {
             return false;
         };

@@ -32,6 +32,8 @@ fn assert_verdict(check: SignatureCheck, expected: bool) {
     let mut batch: Vec<_> = (0..20).map(create_valid_check).collect();
     batch[7] = check;
     assert_eq!(Ed25519.verify_all(&batch), expected, "batch verdict on {check:?}");
+    assert_eq!(verify_batch_with_avx2(&[check]), expected, "single AVX2 verdict on {check:?}");
+    assert_eq!(verify_batch_with_avx2(&batch), expected, "AVX2 verdict on {check:?}");
     let verdicts = Ed25519.verify_each(&batch);
     assert!(
         verdicts.iter().enumerate().all(|(index, &is_valid)| is_valid == (index != 7 || expected))
@@ -154,6 +156,18 @@ fn rejects_altered_signatures() {
         carry >>= 8;
     }
     assert_verdict(altered, false);
+}
+
+#[test]
+fn rejects_errors_that_cancel_in_a_large_group() {
+    let mut checks: Vec<_> = (0..=255).map(create_valid_check).collect();
+    assert!(Ed25519.verify_all(&checks) && verify_batch_with_avx2(&checks));
+    for (check, error) in checks.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
+        let &[point, scalar] = check.signature.0.as_chunks().0 else { unreachable!() };
+        let scalar = Scalar::from_bytes_mod_order(scalar) + error;
+        check.signature = join_signature(point, scalar.to_bytes());
+    }
+    assert!(!Ed25519.verify_all(&checks) && !verify_batch_with_avx2(&checks));
 }
 
 #[test]
