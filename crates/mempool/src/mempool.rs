@@ -132,7 +132,8 @@ impl Mempool {
         }
     }
 
-    /// Sets whether this replica proposes. A leader verifies every batch at once.
+    /// Sets whether this replica proposes. A leader verifies every batch at once, unless its CPU is
+    /// exhausted.
     pub fn set_leading(&mut self, is_leading: bool) {
         if is_leading && !self.is_leading {
             self.lanes.iter_mut().for_each(|lane| lane.process_at = 0);
@@ -223,7 +224,7 @@ impl Mempool {
 
     fn process_lanes(&mut self) {
         let context = &mut self.context;
-        let verifies_all = self.is_leading || verifies_all_lanes(context);
+        let verifies_all = verifies_all_lanes(context, self.is_leading);
         let certification_timeout = context.timing.get_certification_timeout();
         for lane in &mut self.lanes {
             if lane.process_at <= context.now {

@@ -10,6 +10,8 @@ const NEAR_MARGIN: Micros = 10 * MILLISECOND;
 const SATURATED_CPU_PERMILLE: u16 = 750;
 /// Low enough that verifying every batch again does not saturate the CPU.
 const RELAXED_CPU_PERMILLE: u16 = 400;
+/// From here on, no batch is verified by more than f + 1 replicas unless one of them is late.
+const EXHAUSTED_CPU_PERMILLE: u16 = 900;
 const MIN_SATURATION_DURATION: Micros = 2 * SECOND;
 
 #[derive(Default)]
@@ -21,7 +23,9 @@ pub struct Timing {
     pub batch_interval: Micros,
     pub heartbeat_interval: Micros,
     pub is_cpu_saturated: bool,
+    pub is_cpu_exhausted: bool,
     saturated_until: Micros,
+    exhausted_until: Micros,
     ack_interval: Micros,
     sync_duration: Micros,
     verification_duration: Micros,
@@ -50,6 +54,12 @@ impl Timing {
             self.saturated_until = now + MIN_SATURATION_DURATION;
         }
         self.is_cpu_saturated = now < self.saturated_until;
+        let threshold =
+            if self.is_cpu_exhausted { SATURATED_CPU_PERMILLE } else { EXHAUSTED_CPU_PERMILLE };
+        if environment.cpu_permille >= threshold {
+            self.exhausted_until = now + MIN_SATURATION_DURATION;
+        }
+        self.is_cpu_exhausted = now < self.exhausted_until;
     }
 
     pub fn record_verification(&mut self, duration: Micros) {

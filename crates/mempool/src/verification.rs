@@ -41,16 +41,19 @@ impl VerifierAssignment {
                 peer.wrapping_sub(own_id),
             )
         });
+        let spare_count =
+            if context.timing.is_cpu_exhausted { 0 } else { context.config.spare_verifier_count };
         // The owner is the first of the f + 1.
-        peers.truncate(
-            (context.weak_quorum - 1).saturating_add(context.config.spare_verifier_count),
-        );
+        peers.truncate((context.weak_quorum - 1).saturating_add(spare_count));
         self.verifiers = peers;
     }
 }
 
 /// Returns whether this replica verifies lanes that it is not assigned to.
-pub fn verifies_all_lanes(context: &Context) -> bool {
+pub fn verifies_all_lanes(context: &Context, is_leading: bool) -> bool {
+    if is_leading && !context.timing.is_cpu_exhausted {
+        return true;
+    }
     match context.config.verification_policy {
         VerificationPolicy::Adaptive => !context.timing.is_cpu_saturated,
         VerificationPolicy::All => true,

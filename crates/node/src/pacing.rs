@@ -11,7 +11,7 @@ const GROUP_SIZE_RANGE: (u64, u64) = (256, 1_024);
 /// The utilisation over which the delays below grow from zero. There, queueing for the CPU would
 /// add more latency than they do. See `journal/single-machine.md`.
 const SATURATION_RANGE: (u64, u64) = (750, 950);
-const MAX_GROUP_DELAY: Micros = 20_000;
+const MAX_GROUP_DELAY: Micros = 40_000;
 const MAX_WAKEUP_DELAY: Micros = 3_000;
 
 /// The machine's CPU utilisation, and the settings that follow from it.

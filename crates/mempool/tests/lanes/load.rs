@@ -50,8 +50,9 @@ fn saturated_replicas_skip_most_verification_without_delay() {
         (verified_count / cluster.results.latencies.len(), cluster.results.compute_percentile(99))
     };
     let (all_count, all_latency) = run_cluster(100);
-    let (assigned_count, assigned_latency) = run_cluster(900);
-    assert_eq!((all_count, assigned_count), (30, 12));
+    let (assigned_count, assigned_latency) = run_cluster(800);
+    let (exhausted_count, _) = run_cluster(900);
+    assert_eq!((all_count, assigned_count, exhausted_count), (30, 12, 10));
     assert!(assigned_latency <= all_latency + 10 * MILLISECOND, "{assigned_latency} {all_latency}");
 }
 
