@@ -18,8 +18,9 @@ pub(crate) struct Conditions {
     pub round_trip_us: u32,
     /// The same by the lower bounds. The true value lies between the two.
     pub least_round_trip_us: u32,
-    /// The quorum-th smallest of `quorum_round_trips_us`, which is at most that of some correct member.
-    pub central_round_trip_us: u32,
+    /// Whether each member is much farther from a quorum than some correct member is. Lower bounds
+    /// decide, so that liars cannot make a correct member look remote.
+    pub is_remote: Vec<bool>,
     pub loss_ppm: u32,
     pub cpu_permille: u32,
     pub sync_us: u32,
@@ -41,10 +42,6 @@ pub(crate) fn compute_field_median(table: &ReportTable, get_field: impl Fn(&Repo
 }
 
 impl Conditions {
-    pub fn is_remote(&self, member: usize) -> bool {
-        self.quorum_round_trips_us[member] > self.central_round_trip_us * 5 / 4 + 5_000
-    }
-
     /// Returns `None` unless a quorum has reported its links.
     pub fn from_reports(table: &ReportTable, input: &DecisionInput) -> Option<Self> {
         let replica_count = table.reports.len();
@@ -72,6 +69,11 @@ impl Conditions {
         if round_trip_us >= MAX_DELAY_US / 2 {
             return None;
         }
+        let central_us = select_rank(&mut least_round_trips_us.clone(), quorum);
+        let is_remote = least_round_trips_us
+            .iter()
+            .map(|&round_trip| round_trip > central_us * 5 / 4 + 5_000)
+            .collect();
         let is_fetched = |report: &Report, lane: usize| {
             let batch_count = input.lane_batch_counts.get(lane).copied().unwrap_or(0);
             let fetch_count = report.lane_fetch_counts.get(lane).copied().unwrap_or(0);
@@ -85,7 +87,7 @@ impl Conditions {
         Some(Self {
             report_count,
             links,
-            central_round_trip_us: select_rank(&mut quorum_round_trips_us.clone(), quorum),
+            is_remote,
             quorum_round_trips_us,
             round_trip_us,
             least_round_trip_us: compute_median(least_round_trips_us),

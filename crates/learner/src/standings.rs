@@ -41,6 +41,8 @@ pub(crate) enum Standing {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Standings {
     records: Vec<LeaderRecord>,
+    /// The configured leader, and the first epoch whose vote lags all follow its proposals.
+    term: (ReplicaId, Epoch),
     /// How much later than its links explain each member votes.
     pub voter_delays_us: Vec<u32>,
 }
@@ -49,6 +51,7 @@ impl Standings {
     pub fn new(replica_count: usize) -> Self {
         Self {
             records: vec![LeaderRecord::default(); replica_count],
+            term: (0, 0),
             voter_delays_us: vec![0; replica_count],
         }
     }
@@ -104,19 +107,27 @@ impl Standings {
     ) {
         let replica_count = self.records.len();
         let quorum = get_quorum(replica_count);
+        let leader = configuration.leader_order[0];
+        if leader != self.term.0 {
+            self.term = (leader, configuration.epoch + 1);
+        }
+        let first_epoch = self.term.1.max(configuration.epoch.saturating_sub(1));
         let reports: Vec<_> = (table.iterate_reports())
             .filter(|(_, report)| !report.vote_lag_us.is_empty())
-            .filter(|(_, report)| report.epoch + 1 >= configuration.epoch)
+            .filter(|(_, report)| report.epoch >= first_epoch)
             .collect();
         if reports.len() < quorum {
             return;
         }
         let round = model.predict_first_round(&configuration.leader_order);
+        // The latest arrival and the earliest quorum, so that disputed links frame no voter.
+        let earliest_round =
+            model.use_lower_bounds().predict_first_round(&configuration.leader_order);
         for (index, &voter) in configuration.leader_order.iter().enumerate() {
             let voter = usize::from(voter);
             let delay = compute_median(reports.iter().map(|&(reporter, report)| {
                 let arrival = round.voted_at[voter] + model.delays.get_row(voter)[reporter];
-                let explained_lag = arrival.saturating_sub(round.prepared_at[reporter]);
+                let explained_lag = arrival.saturating_sub(earliest_round.prepared_at[reporter]);
                 match report.vote_lag_us[voter] {
                     MAX_DELAY_US => MAX_DELAY_US,
                     lag => lag.saturating_sub(explained_lag),
@@ -150,7 +161,7 @@ impl Standings {
                 Standing::FailedLeader { barred_until: record.barred_until }
             } else if self.voter_delays_us[member] > delay_limit {
                 Standing::SlowVoter
-            } else if conditions.is_some_and(|conditions| conditions.is_remote(member)) {
+            } else if conditions.is_some_and(|conditions| conditions.is_remote[member]) {
                 Standing::Remote
             } else {
                 Standing::Good

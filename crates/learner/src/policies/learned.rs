@@ -127,7 +127,7 @@ impl LearnedPolicy {
     /// Credits each new report to the arm and context of the epoch that it measured.
     fn learn_from_rewards(&mut self, situation: &Situation, model: &Model, features: &Features) {
         let replica_count = situation.reports.reports.len();
-        let mut predictions: BTreeMap<Epoch, Times> = BTreeMap::new();
+        let mut predictions: BTreeMap<Epoch, [Times; 2]> = BTreeMap::new();
         for &reporter in situation.new_reporters {
             if let Some(report) = situation.reports.get_report(reporter)
                 && report.latency_sample_count > 0
@@ -135,13 +135,18 @@ impl LearnedPolicy {
                 && past.features.has_similar_demand(features)
                 && let Some(context) = self.memory.find_context(past.context_id)
             {
-                let predicted_us = predictions.entry(past.epoch).or_insert_with(|| {
+                let bounds = predictions.entry(past.epoch).or_insert_with(|| {
                     let order = situation.ranking.create_leader_order(past.leader);
-                    model.predict_latencies(past.arm, &model.predict_first_round(&order))
-                })[reporter];
+                    [model.use_lower_bounds(), *model].map(|model| {
+                        model.predict_latencies(past.arm, &model.predict_first_round(&order))
+                    })
+                });
+                let (low_us, high_us) = (bounds[0][reporter], bounds[1][reporter]);
+                let predicted_us = low_us.midpoint(high_us);
                 let observed_us = compute_cost(report, model.conditions.requests_per_s);
-                // A far lower latency was measured on another network, or not at all.
-                if observed_us >= predicted_us / 2 {
+                // Disputed links would let liars choose the error, and a far lower latency was
+                // measured on another network.
+                if low_us.abs_diff(high_us) <= observed_us / 8 && observed_us >= predicted_us / 2 {
                     let reward = Reward { reporter, observed_us, predicted_us };
                     context.add_reward(past.arm, reward, replica_count);
                 }
@@ -158,7 +163,7 @@ impl LearnedPolicy {
     ) -> Choice {
         let (epoch, incumbent, best) =
             (situation.input.epoch, scores.incumbent, scores.find_best());
-        let gain_us = incumbent.score_us - best.score_us;
+        let gain_us = scores.confirm_gain(situation, model, best);
         if gain_us > scores.margin_us {
             let is_degraded = gain_us > DEGRADATION_MARGINS * scores.margin_us;
             if self.dwell.allows_switch(epoch, best.arm, is_degraded) {

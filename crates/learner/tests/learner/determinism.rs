@@ -34,7 +34,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["0086c492188db764", "0cf335c5c5b6cc5d", "30b56126495cd04e"]);
+        assert_eq!(digests, ["ea482ce9a908a8fe", "fe1fa5d0e77f5d6d", "bc488c81e85c09e8"]);
     }
 }
 

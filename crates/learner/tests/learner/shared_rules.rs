@@ -73,6 +73,17 @@ fn slow_voter_leaves_the_active_quorum_and_ends_the_fast_path_wait() {
 }
 
 #[test]
+fn vote_lags_of_a_leader_change_blame_nobody() {
+    let mut fixture = Fixture::new(PBFT, NEAR);
+    fixture.decide_with(|input| input.alarms.push(Alarm::SlowLeader(0)));
+    let leader = fixture.get_leader();
+    let epochs = fixture
+        .run_altered_epochs(2, |_, report| report.vote_lag_us[usize::from(leader)] = 150_000);
+    assert_eq!(epochs[0].leader_order[0], leader);
+    assert_ne!(epochs[1].leader_order[0], leader);
+}
+
+#[test]
 fn lane_is_delayed_only_on_the_word_of_a_correct_member() {
     for (reporter_count, expected) in [(10, vec![]), (11, vec![7])] {
         let epochs = Fixture::new(PBFT, NEAR).run_altered_epochs(1, |member, report| {

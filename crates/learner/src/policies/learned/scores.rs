@@ -87,6 +87,22 @@ impl Scores {
         best.copied().unwrap_or(self.incumbent)
     }
 
+    /// Returns the gain of `candidate` on the links' upper or lower bounds, whichever is less.
+    pub fn confirm_gain(&self, situation: &Situation, model: &Model, candidate: Candidate) -> i64 {
+        let gain_us = self.incumbent.score_us - candidate.score_us;
+        if gain_us <= self.margin_us {
+            return gain_us;
+        }
+        let model = model.use_lower_bounds();
+        let round =
+            model.predict_first_round(&situation.ranking.create_leader_order(situation.leader));
+        let compute_score = |candidate: Candidate| {
+            i64::from(model.predict_worst_latency(candidate.arm, &round)) + candidate.score_us
+                - candidate.predicted_us
+        };
+        gain_us.min(compute_score(self.incumbent) - compute_score(candidate))
+    }
+
     pub fn find_candidate(&self, arm: Arm) -> Option<Candidate> {
         self.candidates.iter().copied().find(|candidate| candidate.arm == arm)
     }
