@@ -27,7 +27,7 @@ const MIN_VIEW_TIMEOUT_US: Micros = 200 * MILLISECOND;
 pub(crate) struct Tuning {
     replica_count: u64,
     min_epoch_duration_us: Micros,
-    /// The upper bound sets the timeouts and the lower one the interval, so liars lengthen no interval.
+    /// The lower bound sets the interval and the epoch length, so that liars cannot stretch them.
     round_trip_us: Micros,
     least_round_trip_us: Micros,
     /// The interval that CPU pressure demands.
@@ -116,9 +116,10 @@ impl Tuning {
         trusted_count: u16,
     ) -> EpochConfiguration {
         let interval = self.get_interval();
-        let latency = 3 * self.round_trip_us + 6 * self.sync_us + 2 * interval;
+        let [least_latency, latency] = [self.least_round_trip_us, self.round_trip_us]
+            .map(|round_trip| 3 * round_trip + 6 * self.sync_us + 2 * interval);
         // Queues can add much to that. The bound keeps a slow leader from buying a long timeout.
-        let latency = self.reported_latency_us.clamp(latency, 2 * latency);
+        let latency = self.reported_latency_us.clamp(least_latency, 2 * latency);
         // Reports lose one latency at each end of the epoch, and should still sample a third of it.
         let stretched_duration = if self.has_measurements { 3 * latency } else { 0 };
         let max_duration_us =

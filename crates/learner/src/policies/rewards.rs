@@ -127,7 +127,12 @@ impl Context {
         let estimate_us = previous.map_or(error_us, |error| clip_error(error.get_estimate()));
         // Stalls only add latency, so a lower sample is believed more readily than a higher one.
         let change_us = (error_us - estimate_us).min(reward.predicted_us as i32);
+        let is_degraded = error_us - estimate_us > reward.observed_us as i32 / 3;
         let (step_us, drift_us) = match sample_count {
+            // Faulty members can hurt such an arm in ways that the model does not see.
+            SETTLING_SAMPLE_COUNT.. if is_degraded && arm.needs_all_votes() => {
+                (error_us - estimate_us, 0)
+            }
             SETTLING_SAMPLE_COUNT.. => {
                 (change_us / AVERAGING_DIVISOR, change_us / AVERAGING_DIVISOR)
             }

@@ -59,6 +59,18 @@ fn cpu_pressure_leads_to_a_protocol_with_fewer_messages() {
 }
 
 #[test]
+fn sabotaged_fast_path_is_left_at_once() {
+    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.cpu_permille = 700;
+    fixture.get_overhead_us =
+        |configuration| if configuration.protocol == ProtocolKind::Sbft { 0 } else { 60_000 };
+    assert_eq!(fixture.run_epochs(20)[19].protocol, ProtocolKind::Sbft);
+    fixture.get_overhead_us =
+        |configuration| if configuration.protocol == ProtocolKind::Sbft { 300_000 } else { 60_000 };
+    assert!(fixture.run_epochs(20).iter().all(|epoch| epoch.protocol != ProtocolKind::Sbft));
+}
+
+#[test]
 fn futile_trials_take_under_one_percent_of_epochs() {
     let mut fixture = Fixture::new(Policy::Learned, NEAR);
     fixture.get_overhead_us = |_| 100_000;
