@@ -13,7 +13,7 @@ use wulan_types::{
 use crate::timeouts::Timeouts;
 use crate::{Ballot, Certificate, Host, Message, Output, Setup};
 
-/// Each peer may cause this many answers or speculative verifications in one `BUDGET_PERIOD`.
+/// Each peer may cause this many answers in one `BUDGET_PERIOD`.
 const BUDGET: u32 = 256;
 const BUDGET_PERIOD: Micros = 100 * MILLISECOND;
 /// The share of `BUDGET` that one retransmission, report or checkpoint costs.

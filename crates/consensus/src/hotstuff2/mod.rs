@@ -203,12 +203,15 @@ impl HotStuff2 {
         let (ballot, leader, now) = (block.get_ballot(), block.vote.signer, host.get_time());
         let is_missing = self.chain.is_missing(&ballot);
         let first_vote = self.chain.get_proposal(ballot.view).map(|first| first.vote.clone());
-        if !self.context.is_proposal(&block.vote)
+        // Each block that passes is stored or raises the certificate, which bounds verification.
+        let is_useful = is_missing
+            || ballot.view.abs_diff(self.get_view()) <= VIEW_WINDOW
+            || get_parent_view(&block) > self.chain.get_certified_view();
+        if !is_useful
+            || !self.context.is_proposal(&block.vote)
             || self.chain.get_block(&ballot.digest).is_some()
             || ballot.slot <= self.context.get_checkpoint_slot()
             || (first_vote.is_some() && !is_missing && self.context.is_offender(leader))
-            || (ballot.view.abs_diff(self.get_view()) > 1
-                && !self.context.spend_budget(now, from, 1))
         {
             return;
         }

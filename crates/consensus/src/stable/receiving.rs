@@ -1,6 +1,6 @@
 //! Admission of the messages that concern one slot.
 
-use wulan_types::{Digest, Recipients, ReplicaId, Signature, Signed, Slot, Vote, VoteKind};
+use wulan_types::{Digest, Recipients, ReplicaId, Signature, Signed, Slot, View, Vote, VoteKind};
 
 use super::StableLeader;
 use super::slot::Decision;
@@ -24,7 +24,11 @@ impl StableLeader {
                 Some(stored) => stored.view < ballot.view,
                 None => true,
             };
-        has_decided_cut || (is_new && leader != self.context.get_own_id())
+        // A proposal can overtake the requests for its view, which skip at most f leaders. A faulty
+        // member leads one view in this range, so it cannot keep replacing its stored proposal.
+        let is_near = ballot.view.saturating_sub(self.get_view())
+            <= self.context.get_committee().get_weak_quorum() as View;
+        has_decided_cut || (is_new && is_near && leader != self.context.get_own_id())
     }
 
     pub(super) fn handle_proposal(
@@ -38,7 +42,6 @@ impl StableLeader {
         if !self.is_in_window(ballot.slot)
             || !self.context.is_proposal(&proposal.vote)
             || !self.is_useful_proposal(&proposal)
-            || (ballot.view != view && !self.context.spend_budget(now, from, 1))
         {
             return;
         }

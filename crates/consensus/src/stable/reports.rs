@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use wulan_types::{BlockCertificate, Cut, Digest, ReplicaId, View, VoteKind};
+use wulan_types::{BlockCertificate, Cut, Digest, ReplicaId, Slot, View, VoteKind};
 
 use super::safe_value::{ViewPlan, compute_plan};
 use crate::context::{Context, get_certified_slot};
@@ -71,7 +71,9 @@ pub fn verify_new_view(
 /// The reports that a future leader has received: each member's for its highest view.
 ///
 /// A report counts only with the proof and the cut of every claim, so any quorum of counted
-/// reports yields a `NewView`, whatever a faulty member claims.
+/// reports yields a `NewView`, whatever a faulty member claims. It also counts only once a correct
+/// replica has reached its checkpoint: f faulty members can complete a block certificate that no
+/// correct replica holds, and the slots below it would be neither proposed nor served.
 #[derive(Default)]
 pub struct ReportCollector {
     /// Each report, and whether it is verified.
@@ -130,16 +132,30 @@ impl ReportCollector {
         report.votes.iter().chain(&report.locks).all(|claim| self.cuts.contains_key(&claim.digest))
     }
 
+    /// Returns a slot up to which some correct replica holds every block certificate.
+    fn find_servable_slot(&self, context: &Context) -> Slot {
+        let mut slots: Vec<_> = self
+            .reports
+            .values()
+            .map(|(message, _)| message.report.value.checkpoint_slot)
+            .collect();
+        slots.sort_unstable();
+        let vouched_slot = slots.iter().rev().nth(context.get_committee().get_fault_bound());
+        context.get_checkpoint_slot().max(vouched_slot.copied().unwrap_or(0))
+    }
+
     /// Returns a quorum of verified reports for `view`, and bans the senders of invalid ones.
     fn select_reports(
         &mut self,
         context: &mut Context,
         view: View,
     ) -> Option<Vec<Arc<ViewChange>>> {
+        let servable_slot = self.find_servable_slot(context);
         let candidates: Vec<_> = self
             .reports
             .values()
             .filter(|(message, _)| message.report.value.view == view)
+            .filter(|(message, _)| message.report.value.checkpoint_slot <= servable_slot)
             .cloned()
             .collect();
         if candidates.len() < context.get_quorum() {

@@ -134,6 +134,9 @@ impl StableLeader {
             && self.is_unstarted_view(view)
             && self.context.spend_budget(host.get_time(), from, LARGE_COST)
         {
+            if let Some(checkpoint) = &message.checkpoint {
+                self.context.handle_checkpoint(host, from, checkpoint);
+            }
             self.reports.add_report(&self.context, message);
         }
     }

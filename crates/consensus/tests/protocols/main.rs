@@ -1,6 +1,7 @@
 //! Runs clusters of protocol instances on virtual time.
 #![allow(clippy::unwrap_used)]
 
+mod attacks;
 mod cluster;
 mod cost;
 mod host;

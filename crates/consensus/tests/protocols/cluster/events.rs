@@ -107,6 +107,7 @@ impl Cluster {
                 node.blocks.push((synced_at, slot));
                 self.schedule_event(synced_at, index, Event::SignHeader { crash_count, slot, cut });
             }
+            Output::Behind { height, .. } if !self.is_servable(height) => {}
             Output::Behind { height, .. } => {
                 self.schedule_event(
                     self.now + 2 * self.delay,
@@ -128,6 +129,13 @@ impl Cluster {
             }
             Output::Observation(_) => {}
         }
+    }
+
+    /// Returns whether a correct node holds the certificate of `slot`. Faulty nodes serve nothing.
+    fn is_servable(&self, slot: Slot) -> bool {
+        let checkpoints =
+            self.nodes.iter().filter(|node| !node.is_faulty).flat_map(|node| &node.checkpoint);
+        checkpoints.map(|checkpoint| checkpoint.header.slot).max() >= Some(slot)
     }
 
     fn check_vote(&mut self, index: usize, message: &Message) {

@@ -1,0 +1,108 @@
+//! Valid messages with which a faulty member tries to stall or to overload the others.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use wulan_consensus::Message;
+use wulan_types::ProtocolKind::{self, HotStuff2, Prime};
+use wulan_types::testing::{HashScheme, TestCluster};
+use wulan_types::{MILLISECOND, SECOND, SignatureCheck, SignatureScheme, Signer, VoteKind};
+
+use crate::cluster::{Cluster, STABLE_PROTOCOLS, create_configuration};
+use crate::host::create_cut;
+use crate::liar::create_ballot;
+
+/// Member 0 lets only node 1 commit slot 1, and adds its own header signature to node 1's. It
+/// shows that certificate to every new leader, and serves the block to nobody.
+#[test]
+fn checkpoint_that_only_a_faulty_member_holds_does_not_empty_the_new_view() {
+    for protocol in STABLE_PROTOCOLS {
+        let mut cluster = Cluster::with_defaults(protocol, 4);
+        cluster.certifies_blocks = false;
+        cluster.make_scripted(0);
+        let cut = create_cut(4, 0, 1);
+        for index in [1, 2] {
+            cluster.inject_message(0, index, cluster.create_proposal(0, 1, &cut));
+        }
+        let commit = cluster.sign_vote(0, VoteKind::Commit, create_ballot(0, 1, &cut));
+        cluster.inject_message(0, 1, Message::Vote(commit));
+        cluster.filter = Box::new(|_, to, message| match message {
+            Message::Certificate(certificate) if certificate.kind == VoteKind::Commit => false,
+            _ => to != 3,
+        });
+        cluster.run_for(100 * MILLISECOND);
+        assert_eq!(cluster.commits[&1].1.len(), 1, "{protocol}");
+
+        for view in 1..4 {
+            let mut report = cluster.create_report(0, view, &[], &[], &[]);
+            report.report.value.checkpoint_slot = 1;
+            report.report = cluster.keys.create_keyring(0).sign_value(report.report.value);
+            report.checkpoint = Some(cluster.create_checkpoint(1));
+            let leader = cluster.get_view_leader(view).into();
+            cluster.inject_message(0, leader, Message::ViewChange(Arc::new(report)));
+        }
+        cluster.filter = Box::new(
+            |_, _, message| !matches!(message, Message::Vote(vote) if vote.value.view == 0),
+        );
+        cluster.assert_progress(3, 2 * SECOND);
+    }
+}
+
+#[derive(Default)]
+struct CountingScheme(AtomicUsize);
+
+impl SignatureScheme for CountingScheme {
+    fn create_signer(&self, seed: &[u8; 32]) -> Arc<dyn Signer> {
+        HashScheme.create_signer(seed)
+    }
+
+    fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
+        self.0.fetch_add(checks.len(), Ordering::Relaxed);
+        HashScheme.verify_all(checks)
+    }
+}
+
+/// Sends node 1 a proposal for a distant view of member 0 every 100 us, for `duration_ms`.
+fn send_future_proposals(cluster: &mut Cluster, duration_ms: u64) {
+    let cut = create_cut(4, 0, 1);
+    let parent = cluster.create_block(0, None, cut.clone()).get_ballot();
+    let parent = cluster.create_certificate(VoteKind::Prepare, parent, &[0, 1, 2]);
+    for _ in 0..10 * duration_ms {
+        let view = 4 * (cluster.now + 1_000);
+        let message = match cluster.configuration.protocol {
+            HotStuff2 => Message::Block(cluster.create_block(view, Some(&parent), cut.clone())),
+            _ => cluster.create_proposal(view, 100, &cut),
+        };
+        cluster.inject_message(0, 1, message);
+        cluster.run_for(100);
+    }
+}
+
+#[test]
+fn proposals_for_distant_views_cause_no_verification() {
+    for protocol in ProtocolKind::ALL {
+        let scheme = Arc::new(CountingScheme::default());
+        let genesis = Arc::unwrap_or_clone(TestCluster::new(4).genesis);
+        let keys = TestCluster::from_genesis(genesis, scheme.clone());
+        let mut cluster = Cluster::with_keys(keys, create_configuration(protocol, 4));
+        [0, 2, 3].into_iter().for_each(|index| cluster.make_scripted(index));
+        send_future_proposals(&mut cluster, 200);
+        // The first block is verified, because its parent raises the highest certificate.
+        let expected = if protocol == HotStuff2 { 4 } else { 0 };
+        assert_eq!(scheme.0.load(Ordering::Relaxed), expected, "{protocol}");
+    }
+}
+
+/// Flooded proposals once used up the forwarder's budget, so that its reports were dropped.
+#[test]
+fn prime_changes_its_view_while_a_faulty_member_sends_proposals_for_distant_views() {
+    let configuration = wulan_types::EpochConfiguration {
+        leader_order: vec![0, 2, 1, 3],
+        ..create_configuration(Prime, 4)
+    };
+    let mut cluster = Cluster::new(configuration);
+    cluster.make_scripted(0);
+    send_future_proposals(&mut cluster, 700);
+    assert_eq!(cluster.get_instance(3).get_view(), 1);
+    assert!(cluster.get_executed_slot() > 0);
+}
