@@ -118,13 +118,18 @@ impl Limits {
 
     pub fn compute_requests_cost(&self, requests: &[Request]) -> Nanos {
         let byte_count = requests.iter().map(|request| request.get_bytes().len()).sum();
-        self.compute_payload_cost(byte_count, requests.len())
+        self.compute_payload_cost(byte_count, count_signatures(requests))
     }
 
     pub fn compute_batch_cost(&self, batch: &Batch) -> Nanos {
-        self.compute_payload_cost(batch.get_bytes().len(), batch.requests.len())
+        self.compute_payload_cost(batch.get_bytes().len(), count_signatures(&batch.requests))
             .max(self.min_batch_cost)
     }
+}
+
+/// The request rate limits verification, so every approval counts as one more request.
+fn count_signatures(requests: &[Request]) -> usize {
+    requests.iter().map(Request::count_signatures).sum()
 }
 
 pub(crate) fn compute_request_weight(request: &Request) -> usize {

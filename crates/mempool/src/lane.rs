@@ -325,7 +325,19 @@ impl Lane {
             }
             self.pending_request_count -= held.batch.requests.len();
         }
+        self.delay_orphan_acks();
         removed
+    }
+
+    /// Makes each batch whose parent has just lost to another fork wait for that block's sync.
+    /// Its ack would otherwise vouch for the unverified parent if a crash undid the block.
+    fn delay_orphan_acks(&mut self) {
+        let position = self.executed.position.saturating_add(1);
+        for (_, held) in self.batches.range_mut(get_tip_range(position, position)) {
+            if !held.is_acked && held.parent_digest != self.executed.digest {
+                held.repeat_write();
+            }
+        }
     }
 
     /// Notes a proposal of `tip`. If it is the first to cover some requests or controls, returns how

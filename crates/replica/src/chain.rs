@@ -41,6 +41,8 @@ pub(crate) struct MemberState {
     pub rejoin_nonce: Digest,
     /// Reports verified since the previous decision.
     pub report_count: u8,
+    /// Whether the lane has carried an invalid signature since the previous decision.
+    pub has_forged: bool,
 }
 
 impl MemberState {
@@ -187,7 +189,9 @@ impl ChainState {
         };
         self.decision_slot = Some(self.slot);
         self.decided_at = self.ledger_time;
-        self.members.iter_mut().for_each(|member| member.report_count = 0);
+        self.members
+            .iter_mut()
+            .for_each(|member| (member.report_count, member.has_forged) = (0, false));
         self.complaints.retain(|&(complaint_epoch, _), _| complaint_epoch >= epoch);
         DecisionRecord { decision: self.learner.decide(&input), input }
     }

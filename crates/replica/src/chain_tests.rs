@@ -189,7 +189,7 @@ fn rejoin_bars_every_decided_epoch_and_cannot_be_replayed_or_forged() {
         .cluster
         .create_keyring(3)
         .sign_value(Rejoin { incarnation: 0, nonce: Digest([7; 32]) });
-    chain.run_block(&[(0, Control::Rejoin(Signed { signer: 2, ..rejoin.clone() }))], false);
+    chain.run_block(&[(1, Control::Rejoin(Signed { signer: 2, ..rejoin.clone() }))], false);
     assert_eq!(chain.executor.state.get_member(2).first_voting_epoch, 0);
     let controls = [(0, Control::Rejoin(rejoin))];
     chain.run_block(&controls, true);
@@ -250,4 +250,25 @@ fn speculation_past_the_last_block_is_undone() {
     assert!(chain.commit_block().header.ends_epoch);
     assert_eq!(chain.executor.ledger.find_execution(&payment.id), None);
     assert_eq!(chain.executor.get_tentative_slot(), 1);
+}
+
+#[test]
+fn lane_that_carries_a_forgery_causes_no_further_verification_until_the_next_decision() {
+    let mut chain = Chain::new();
+    let rejoin = chain
+        .cluster
+        .create_keyring(3)
+        .sign_value(Rejoin { incarnation: 0, nonce: Digest::default() });
+    let forged = (0, Control::Rejoin(Signed { signer: 2, ..rejoin.clone() }));
+    let valid = [(0, Control::Rejoin(rejoin)), (0, chain.create_double_proposal(2))];
+    let get_effects = |chain: &Chain| {
+        let state = &chain.executor.state;
+        (state.get_member(3).first_voting_epoch, state.get_member(2).offence_count)
+    };
+    chain.run_block(&[forged], false);
+    chain.run_block(&valid, false);
+    assert_eq!(get_effects(&chain), (0, 0));
+    chain.run_until_decision();
+    chain.run_block(&valid, false);
+    assert_eq!(get_effects(&chain), (2, 1));
 }

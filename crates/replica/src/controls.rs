@@ -1,6 +1,8 @@
 //! Execution of control records: reports, complaints, evidence and rejoins.
 //!
 //! A faulty lane may carry anything, so each rule checks what is cheap before a signature.
+//! A correct lane carries only verified records. After an invalid one, a lane's evidence and
+//! rejoins are ignored until the next decision, which bounds the verifications that it can cause.
 
 use wulan_types::{
     Alarm, Committee, Control, Epoch, Evidence, Parameters, Rejoin, ReplicaId, Report, Signed,
@@ -27,9 +29,27 @@ impl ChainState {
             }
             Control::Report(_) => {}
             Control::Complaint { epoch, leader } => self.apply_complaint(lane, *epoch, *leader),
-            Control::Evidence(evidence) => self.apply_evidence(committee, parameters, evidence),
-            Control::Rejoin(rejoin) => self.apply_rejoin(committee, rejoin),
+            Control::Evidence(evidence) => {
+                if self.is_evidence_new(evidence)
+                    && self.verify_record(lane, || evidence.verify_conflict(committee))
+                {
+                    self.apply_evidence(parameters, evidence);
+                }
+            }
+            Control::Rejoin(rejoin) => {
+                if self.is_rejoin_new(rejoin)
+                    && self.verify_record(lane, || committee.verify_signed(rejoin))
+                {
+                    self.apply_rejoin(rejoin);
+                }
+            }
         }
+    }
+
+    fn verify_record(&mut self, lane: ReplicaId, is_valid: impl FnOnce() -> bool) -> bool {
+        let carrier = &mut self.members[usize::from(lane)];
+        carrier.has_forged = carrier.has_forged || !is_valid();
+        !carrier.has_forged
     }
 
     fn apply_report(&mut self, committee: &Committee, report: &Signed<Report>) {
@@ -84,15 +104,7 @@ impl ChainState {
         )
     }
 
-    fn apply_evidence(
-        &mut self,
-        committee: &Committee,
-        parameters: &Parameters,
-        evidence: &Evidence,
-    ) {
-        if !self.is_evidence_new(evidence) || !evidence.verify_conflict(committee) {
-            return;
-        }
+    fn apply_evidence(&mut self, parameters: &Parameters, evidence: &Evidence) {
         let offender = evidence.get_offender();
         let newest = self.learner.get_configuration();
         // Without this test, members that never lead could end epochs at will.
@@ -115,17 +127,19 @@ impl ChainState {
         }
     }
 
-    fn apply_rejoin(&mut self, committee: &Committee, rejoin: &Signed<Rejoin>) {
+    fn is_rejoin_new(&self, rejoin: &Signed<Rejoin>) -> bool {
+        self.members.get(usize::from(rejoin.signer)).is_some_and(|member| {
+            rejoin.value.incarnation == get_incarnation(member.executed.position)
+                && member.first_voting_epoch <= self.get_newest_epoch()
+        })
+    }
+
+    fn apply_rejoin(&mut self, rejoin: &Signed<Rejoin>) {
         let newest_epoch = self.get_newest_epoch();
-        let Some(member) = self.members.get_mut(usize::from(rejoin.signer)) else { return };
-        if rejoin.value.incarnation == get_incarnation(member.executed.position)
-            && member.first_voting_epoch <= newest_epoch
-            && committee.verify_signed(rejoin)
-        {
-            member.start_incarnation();
-            // No epoch decided after a fresh nonce was ordered can hold a forgotten vote.
-            member.first_voting_epoch = newest_epoch + 1;
-            member.rejoin_nonce = rejoin.value.nonce;
-        }
+        let member = &mut self.members[usize::from(rejoin.signer)];
+        member.start_incarnation();
+        // No epoch decided after a fresh nonce was ordered can hold a forgotten vote.
+        member.first_voting_epoch = newest_epoch + 1;
+        member.rejoin_nonce = rejoin.value.nonce;
     }
 }

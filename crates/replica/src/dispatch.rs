@@ -92,7 +92,8 @@ impl Replica {
                 context.send_to_peer(from, PeerMessage::HandshakeAnswer(Box::new(answer)));
             }
             PeerMessage::HandshakeAnswer(answer) => {
-                if self.membership.handle_answer(context, &self.epochs, from, &answer) {
+                let state = &self.executor.state;
+                if self.membership.handle_answer(context, &self.epochs, state, from, &answer) {
                     context.peers.reset_silence(now);
                     context.send_message(Recipients::AllPeers, PeerMessage::Resume);
                     self.mempool.set_producing(now, self.membership.is_admitted());
@@ -132,6 +133,7 @@ impl Replica {
                         .get_peer_mut(from)
                         .rejoin_limit
                         .try_pass(now, PEER_DEMAND_INTERVAL)
+                    && context.get_committee().verify_signed(&rejoin)
                 {
                     self.mempool.submit_control(now, Control::Rejoin(rejoin));
                 }

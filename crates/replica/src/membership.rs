@@ -76,6 +76,7 @@ impl Membership {
         &mut self,
         context: &mut Context,
         epochs: &Epochs,
+        state: &ChainState,
         from: ReplicaId,
         answer: &HandshakeAnswer,
     ) -> bool {
@@ -96,7 +97,9 @@ impl Membership {
                 && committee.verify_signed(batch)
         });
         let has_lost_vote = answer.vote.as_ref().is_some_and(|vote| {
+            // The replica casts no vote in the epochs before its newest rejoin.
             vote.signer == own_id
+                && vote.value.epoch >= state.get_member(own_id).first_voting_epoch
                 && committee.verify_signed(vote)
                 && !epochs.has_signed(context, &vote.value)
         });

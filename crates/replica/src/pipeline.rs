@@ -202,7 +202,10 @@ impl Replica {
             !self.snapshots.is_job_running(),
         );
         if self.snapshot_fetch.is_active() {
-            return self.snapshots.abandon_snapshot();
+            self.snapshots.abandon_snapshot();
+        }
+        if self.snapshot_fetch.is_promising(context.now) {
+            return;
         }
         let needs_newest = self.is_behind || !self.epochs.is_voting();
         let heights = self.certifier.certified_height + 1..=Height::MAX;

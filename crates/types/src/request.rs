@@ -238,6 +238,14 @@ impl Request {
         Signature(*self.bytes.last_chunk().expect("a decoded request ends with a signature"))
     }
 
+    /// Returns how many signatures [`Self::add_checks`] appends.
+    pub fn count_signatures(&self) -> usize {
+        match &self.operation {
+            Operation::Consortium(request) => 1 + request.approvals.len(),
+            _ => 1,
+        }
+    }
+
     /// Appends every signature that makes this request valid, approvals included, so that
     /// execution verifies none. Returns false if the request names another cluster.
     #[must_use]

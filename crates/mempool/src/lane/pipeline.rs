@@ -16,6 +16,8 @@ const REPEATED_LOWEST_COUNT: usize = 8;
 pub enum Durability {
     Volatile,
     Writing,
+    /// Being written, and to be written again afterwards.
+    Outdated,
     Synced,
 }
 
@@ -34,6 +36,14 @@ impl HeldBatch {
             self.durability = Durability::Writing;
             context.outputs.push(Output::Persist(self.batch.clone()));
         }
+    }
+
+    /// Makes the ack wait for a new log record, and so for the sync of all earlier records.
+    pub fn repeat_write(&mut self) {
+        self.durability = match self.durability {
+            Durability::Writing | Durability::Outdated => Durability::Outdated,
+            Durability::Volatile | Durability::Synced => Durability::Volatile,
+        };
     }
 
     /// Starts verification if it is needed and due. Returns when it will be due otherwise.
@@ -100,8 +110,8 @@ impl Lane {
             self.admitted_weight += compute_batch_weight(&held.batch);
             held.verify_at =
                 held.verify_at.min(context.now + context.timing.get_verification_fallback());
-            held.start_write(context);
         }
+        held.start_write(context);
         let verify_at = held.start_verification(context, is_verifier || is_own);
         if is_parent_acked && held.is_ready_for_ack() {
             held.is_acked = true;

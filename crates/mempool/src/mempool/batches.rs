@@ -154,12 +154,14 @@ impl Mempool {
         self.context.set_time(now);
         let Some(lane) = self.lanes.get_mut(usize::from(id.lane)) else { return };
         let Some(held) = lane.batches.get_mut(&id.get_tip()) else { return };
-        if held.durability != Durability::Writing {
-            return;
-        }
-        held.durability = Durability::Synced;
+        held.durability = match held.durability {
+            Durability::Writing => Durability::Synced,
+            Durability::Outdated => Durability::Volatile,
+            Durability::Volatile | Durability::Synced => return,
+        };
         lane.process_at = 0;
-        if id.lane == self.context.keyring.own_id && !held.is_vouched {
+        let is_own = id.lane == self.context.keyring.own_id;
+        if is_own && held.durability == Durability::Synced && !held.is_vouched {
             let batch = held.batch.clone();
             self.context.outputs.push(Output::SendBatch { to: Recipients::AllPeers, batch });
         }

@@ -7,9 +7,9 @@ use wulan_mempool::{
 };
 use wulan_types::testing::TestCluster;
 use wulan_types::{
-    AccountId, Batch, BatchId, Control, Cut, Digest, Environment, EpochConfiguration,
-    LinkMeasurement, MILLISECOND, Micros, Observation, Operation, ProtocolKind, Refusal, ReplicaId,
-    Request, SECOND, Tip, TipMode,
+    AccountId, Approval, Batch, BatchId, ConsortiumAction, ConsortiumProposal, ConsortiumRequest,
+    Control, Cut, Digest, Environment, EpochConfiguration, LinkMeasurement, MILLISECOND, Micros,
+    Observation, Operation, ProtocolKind, Refusal, ReplicaId, Request, SECOND, Tip, TipMode,
 };
 
 struct Fixture {
@@ -428,4 +428,80 @@ fn many_fetching_peers_share_one_rate() {
     };
     let counts = [1, 3, 12].map(count_served);
     assert!(counts[1] == 3 * counts[0] && counts[2] < counts[1] * 5 / 4, "{counts:?}");
+}
+
+#[test]
+fn executed_batch_outlasts_the_retention_until_its_block_is_certified() {
+    let mut fixture =
+        Fixture::new(MempoolConfig { retention_bytes: 0, ..MempoolConfig::default() });
+    let first = fixture.create_batch(1, Tip::default());
+    let second = fixture.create_batch(1, first.id.get_tip());
+    fixture.mempool.set_uncertified_block_count(2);
+    for batch in [&first, &second] {
+        fixture.store_batch(batch);
+        fixture.advance_lane(1, batch.id.get_tip(), false);
+        fixture.run_turn(60 * SECOND);
+    }
+    fixture.mempool.set_uncertified_block_count(3);
+    for expected in [vec![second.id, first.id], vec![second.id], vec![]] {
+        fixture.advance_lane(1, second.id.get_tip(), false);
+        fixture.mempool.handle_message(fixture.now, 3, create_fetch(second.id));
+        assert_eq!(fixture.run_turn(0).sent, expected);
+    }
+}
+
+#[test]
+fn child_of_an_invalid_fork_is_acked_only_after_the_block_that_replaces_the_fork_is_synced() {
+    for is_child_synced in [true, false] {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        let (rival, invalid) =
+            (fixture.create_batch(1, Tip::default()), fixture.create_batch(1, Tip::default()));
+        let child = fixture.create_batch(1, invalid.id.get_tip());
+        for batch in [&invalid, &child] {
+            fixture.mempool.handle_batch(fixture.now, 1, batch.clone());
+        }
+        fixture.run_turn(0);
+        fixture.mempool.handle_batch_verified(fixture.now, invalid.id, false);
+        fixture.mempool.handle_batch_verified(fixture.now, child.id, true);
+        if is_child_synced {
+            fixture.mempool.handle_batch_synced(fixture.now, child.id);
+        }
+        fixture.advance_lane(1, rival.id.get_tip(), false);
+        if !is_child_synced {
+            fixture.mempool.handle_batch_synced(fixture.now, child.id);
+        }
+        // The new record follows the block's in the log.
+        let turn = fixture.run_turn(SECOND);
+        assert_eq!((turn.acked, turn.persisted), (vec![], vec![child.id]));
+        fixture.mempool.handle_batch_synced(fixture.now, child.id);
+        assert!(fixture.run_turn(SECOND).acked.contains(&child.id));
+    }
+}
+
+#[test]
+fn approvals_count_against_the_request_rate_of_a_lane() {
+    let config = MempoolConfig { cluster_requests_per_s: 4_000, ..MempoolConfig::default() };
+    let mut fixture = Fixture::new(config);
+    let action = ConsortiumAction::SetDebitCap { bank: 0, cap: None };
+    let approval = Approval { key: Default::default(), signature: Default::default() };
+    let operation = Operation::Consortium(Box::new(ConsortiumRequest {
+        proposal: ConsortiumProposal { action, nonce: 0, expires_at: 0 },
+        approvals: vec![approval; 999],
+    }));
+    let (signer, mut tip) = (fixture.keys.create_signer("admin", 1, 0), Tip::default());
+    for created_at in 0..10 {
+        let request =
+            Request::sign(&*signer, &Digest::default(), created_at, operation.clone(), &[]);
+        let batch = Batch::sign(
+            &fixture.keys.create_keyring(1),
+            tip,
+            0,
+            Vec::new(),
+            vec![request.unwrap()],
+        );
+        tip = batch.id.get_tip();
+        fixture.mempool.handle_batch(fixture.now, 1, Arc::new(batch));
+    }
+    // Each batch has a second's worth of signatures, and the burst is one second.
+    assert_eq!(fixture.run_turn(0).verified.len(), 2);
 }

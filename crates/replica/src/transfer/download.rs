@@ -189,7 +189,7 @@ impl Downloader {
         response: TransferResponse,
         is_held: impl Fn(&BatchId) -> bool,
     ) -> usize {
-        let Some(tag) = self.requests.take_request(id) else { return 0 };
+        let Some(tag) = self.requests.take_request(context.now, id) else { return 0 };
         let bytes_before = self.buffered_bytes;
         let is_useful = match (&tag, response) {
             (&Tag::Outlines { first_height, count }, TransferResponse::Outlines(outlines)) => {

@@ -1,5 +1,6 @@
 //! Requests in flight, and the choice of the peer to ask.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
@@ -12,6 +13,9 @@ const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
 const MAX_BACKOFF_LEVEL: u32 = 7;
 /// A timeout wastes far more time than a refusal, so it counts as this many failures.
 const TIMEOUT_WEIGHT: u32 = 4;
+/// A peer is slow if its response time exceeds the median by this factor and this margin.
+const SLOWNESS_FACTOR: Micros = 4;
+const SLOWNESS_MARGIN: Micros = 50 * MILLISECOND;
 
 #[derive(Default)]
 struct Source {
@@ -20,30 +24,44 @@ struct Source {
     has_timed_out: bool,
 }
 
+struct PendingRequest<T> {
+    peer: ReplicaId,
+    sent_at: Micros,
+    deadline: Micros,
+    tag: T,
+}
+
 /// Requests that each remember a `T`. Peers take turns, and one that fails is avoided with back-off.
 pub(super) struct Requests<T> {
-    in_flight: BTreeMap<u64, (ReplicaId, Micros, T)>,
+    in_flight: BTreeMap<u64, PendingRequest<T>>,
     sources: BTreeMap<ReplicaId, Source>,
+    /// How long each peer took for its newest response.
+    response_times: BTreeMap<ReplicaId, Micros>,
     last_peer: Option<ReplicaId>,
 }
 
 impl<T> Default for Requests<T> {
     fn default() -> Self {
-        Self { in_flight: BTreeMap::new(), sources: BTreeMap::new(), last_peer: None }
+        Self {
+            in_flight: BTreeMap::new(),
+            sources: BTreeMap::new(),
+            response_times: BTreeMap::new(),
+            last_peer: None,
+        }
     }
 }
 
 impl<T> Requests<T> {
     pub fn list_in_flight(&self) -> impl ExactSizeIterator<Item = &T> {
-        self.in_flight.values().map(|(.., tag)| tag)
+        self.in_flight.values().map(|request| &request.tag)
     }
 
     pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
-        self.in_flight.get(&id).is_some_and(|(peer, ..)| *peer == from)
+        self.in_flight.get(&id).is_some_and(|request| request.peer == from)
     }
 
     /// Returns the next live peer that satisfies `is_eligible`. One that has let a request time
-    /// out is the last resort, or it would hold up a share of every transfer.
+    /// out, or is slow, is the last resort, or it would hold up a share of every transfer.
     pub fn choose_peer(
         &self,
         context: &Context,
@@ -58,7 +76,26 @@ impl<T> Requests<T> {
                 && context.now < peer.heard_at + SECOND
                 && self.sources.get(&id).is_none_or(|source| source.retry_at <= context.now)
         });
-        candidates.min_by_key(|id| self.sources.get(id).is_some_and(|source| source.has_timed_out))
+        let slow_peers = LazyCell::new(|| self.find_slow_peers(context));
+        candidates.min_by_key(|id| {
+            (
+                self.sources.get(id).is_some_and(|source| source.has_timed_out),
+                slow_peers.contains(id),
+            )
+        })
+    }
+
+    /// Compares with the median, which f peers cannot raise above that of a correct one.
+    fn find_slow_peers(&self, context: &Context) -> Vec<ReplicaId> {
+        let measure_wait = |peer| {
+            let pending = self.in_flight.values().find(|request| request.peer == peer);
+            let age = pending.map_or(0, |request| context.now.saturating_sub(request.sent_at));
+            (age.max(self.response_times.get(&peer).copied().unwrap_or(0)), peer)
+        };
+        let mut waits: Vec<_> = context.keyring.get_peers().map(measure_wait).collect();
+        waits.sort_unstable();
+        let limit = SLOWNESS_FACTOR * waits[waits.len() / 2].0 + SLOWNESS_MARGIN;
+        waits.into_iter().filter(|&(wait, _)| wait > limit).map(|(_, peer)| peer).collect()
     }
 
     pub fn send_request(
@@ -73,22 +110,26 @@ impl<T> Requests<T> {
         let level = self.sources.get(&peer).map_or(0, |source| source.backoff_level);
         let timeout = (SECOND + 4 * context.environment.get_quorum_round_trip())
             * u64::from(1 + level / TIMEOUT_WEIGHT);
-        self.in_flight.insert(id, (peer, context.now + timeout, tag));
+        let (sent_at, deadline) = (context.now, context.now + timeout);
+        self.in_flight.insert(id, PendingRequest { peer, sent_at, deadline, tag });
         self.last_peer = Some(peer);
         context.send_to_peer(peer, PeerMessage::TransferRequest { id, request });
     }
 
-    pub fn take_request(&mut self, id: u64) -> Option<T> {
-        self.in_flight.remove(&id).map(|(.., tag)| tag)
+    /// Removes the request that a response has just answered.
+    pub fn take_request(&mut self, now: Micros, id: u64) -> Option<T> {
+        let request = self.in_flight.remove(&id)?;
+        self.response_times.insert(request.peer, now.saturating_sub(request.sent_at));
+        Some(request.tag)
     }
 
     /// Removes and returns the requests that have timed out.
     pub fn take_expired(&mut self, now: Micros) -> Vec<T> {
         let expired: Vec<_> =
-            self.in_flight.extract_if(.., |_, (_, deadline, _)| *deadline <= now).collect();
+            self.in_flight.extract_if(.., |_, request| request.deadline <= now).collect();
         expired
             .into_iter()
-            .map(|(_, (peer, _, tag))| {
+            .map(|(_, PendingRequest { peer, tag, .. })| {
                 self.add_failures(now, peer, TIMEOUT_WEIGHT).has_timed_out = true;
                 tag
             })

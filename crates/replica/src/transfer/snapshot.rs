@@ -9,6 +9,7 @@ use super::requests::Requests;
 use crate::chain::ChainState;
 use crate::context::Context;
 use crate::job::Task;
+use crate::peers::Peer;
 use crate::{TransferRequest, TransferResponse};
 
 const MAX_REQUEST_COUNT: usize = 8;
@@ -26,8 +27,17 @@ struct Fetch {
     /// Chunks that are neither stored nor on their way.
     missing: BTreeSet<u32>,
     stored: BTreeSet<u32>,
+    started_at: Micros,
     progressed_at: Micros,
     is_installing: bool,
+}
+
+impl Fetch {
+    /// A faulty peer may have offered a snapshot that no correct one serves. So an overdue fetch
+    /// neither holds back the download of blocks nor excludes a newer snapshot.
+    fn is_overdue(&self, now: Micros) -> bool {
+        !self.is_installing && now >= self.started_at + STALL_TIMEOUT
+    }
 }
 
 #[derive(Default)]
@@ -40,6 +50,11 @@ pub(crate) struct SnapshotFetch {
 impl SnapshotFetch {
     pub fn is_active(&self) -> bool {
         self.fetch.is_some()
+    }
+
+    /// Returns whether a snapshot is about to make the download of blocks unnecessary.
+    pub fn is_promising(&self, now: Micros) -> bool {
+        self.fetch.as_ref().is_some_and(|fetch| !fetch.is_overdue(now))
     }
 
     pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
@@ -62,22 +77,11 @@ impl SnapshotFetch {
                 && (fetch.certificate.manifest.height <= executed_height
                     || now >= fetch.progressed_at + 2 * STALL_TIMEOUT)
         });
-        let Some(fetch) = &mut self.fetch else {
-            if now >= self.inquire_at
-                && let Some(peer) = self
-                    .requests
-                    .choose_peer(context, |peer| peer.progress.snapshot_height > executed_height)
-            {
-                self.inquire_at = now + INQUIRY_INTERVAL;
-                self.requests.send_request(
-                    context,
-                    peer,
-                    TransferRequest::SnapshotCertificate,
-                    Tag::Certificate,
-                );
-            }
-            return;
-        };
+        if now >= self.inquire_at && !self.is_promising(now) {
+            let fetched_height = self.fetch.as_ref().map(|fetch| fetch.certificate.manifest.height);
+            self.request_certificate(context, fetched_height.unwrap_or(executed_height));
+        }
+        let Some(fetch) = &mut self.fetch else { return };
         let manifest = &fetch.certificate.manifest;
         while manifest.chunk_digests.len() - fetch.missing.len() - fetch.stored.len()
             < MAX_REQUEST_COUNT
@@ -105,6 +109,19 @@ impl SnapshotFetch {
         }
     }
 
+    fn request_certificate(&mut self, context: &mut Context, above_height: Height) {
+        let is_eligible = |peer: &Peer| peer.progress.snapshot_height > above_height;
+        if let Some(peer) = self.requests.choose_peer(context, is_eligible) {
+            self.inquire_at = context.now + INQUIRY_INTERVAL;
+            self.requests.send_request(
+                context,
+                peer,
+                TransferRequest::SnapshotCertificate,
+                Tag::Certificate,
+            );
+        }
+    }
+
     /// Handles the response to request `id`. `certified_at` is when the replica last made progress.
     pub fn handle_response(
         &mut self,
@@ -115,22 +132,30 @@ impl SnapshotFetch {
         id: u64,
         response: TransferResponse,
     ) {
-        match (self.requests.take_request(id), response) {
+        match (self.requests.take_request(context.now, id), response) {
             (Some(Tag::Certificate), TransferResponse::SnapshotCertificate(certificate))
                 if certificate.manifest.height > state.height
                     && certificate.verify_signatures(context.get_committee()) =>
             {
                 // A short gap is cheaper to execute, and leaves no history to fill.
-                let gain = certificate.block.header.ledger_time.saturating_sub(state.ledger_time);
-                let is_worthwhile = gain > context.genesis.parameters.snapshot_interval_us / 2
+                let ledger_time = certificate.block.header.ledger_time;
+                let interval = context.genesis.parameters.snapshot_interval_us;
+                let is_worthwhile = ledger_time.saturating_sub(state.ledger_time) > interval / 2
                     || context.now >= certified_at + STALL_TIMEOUT;
-                if is_worthwhile && self.fetch.is_none() {
+                // Peers keep two snapshots.
+                let is_deleted = |fetch: &Fetch| {
+                    let age =
+                        ledger_time.saturating_sub(fetch.certificate.block.header.ledger_time);
+                    fetch.is_overdue(context.now) && age / 2 >= interval.max(1)
+                };
+                if is_worthwhile && self.fetch.as_ref().is_none_or(is_deleted) {
                     tracing::info!(height = certificate.manifest.height, "fetching a snapshot");
                     self.requests.forget_refusals();
                     self.fetch = Some(Fetch {
                         missing: (0..certificate.manifest.chunk_digests.len() as u32).collect(),
                         stored: BTreeSet::new(),
                         certificate: Arc::from(certificate),
+                        started_at: context.now,
                         progressed_at: context.now,
                         is_installing: false,
                     });
