@@ -332,7 +332,7 @@ impl World<'_> {
         let (message, ids) = (Rc::new(message), self.keys.committee.get_ids());
         let mut send_copy = |peer| {
             if peer != from && ids.contains(&peer) {
-                self.transmit_message(index, peer, &message);
+                self.route_message(index, peer, &message);
             }
         };
         match to {
@@ -343,11 +343,13 @@ impl World<'_> {
         Ok(())
     }
 
-    fn transmit_message(
+    /// Puts `message` on a link, where it takes `extra_delay` longer.
+    pub fn transmit_message(
         &mut self,
         index: MachineIndex,
         peer: ReplicaId,
         message: &Rc<PeerMessage>,
+        extra_delay: Micros,
     ) {
         let (from, noise) = (self.machines[index].id, &self.plan.noise);
         let is_listening = |&target: &MachineIndex| {
@@ -359,7 +361,7 @@ impl World<'_> {
         }
         for _ in 0..1 + usize::from(self.draw_mishap(noise.duplicate_fraction)) {
             let delay = self.links.draw_delay(&mut self.rng, self.queue.now, (from, peer), message);
-            let Some(mut delay) = delay else { return };
+            let Some(mut delay) = delay.map(|delay| delay + extra_delay) else { return };
             if self.draw_mishap(noise.straggler_fraction) {
                 delay += self.rng.random_range(0..MAX_STRAGGLER_DELAY);
             }

@@ -10,6 +10,7 @@ use wulan_types::{Block, Control, Epoch, Micros, ProtocolKind, Slot};
 
 use super::invariants::FirstProposal;
 use super::plan::Plan;
+use super::script::Transit;
 use super::world::World;
 use crate::host_summary::HostSummary;
 use crate::records::{BlockRecord, RecordStream, ReplicaHistory, RunDescription};
@@ -57,7 +58,15 @@ pub struct RunOutcome {
 
 /// Runs `plan`. A panic of a replica counts as a violation. `is_traced` prints every message.
 pub fn run_plan(plan: &Plan, is_traced: bool) -> RunOutcome {
-    let mut world = World::new(plan, is_traced);
+    run_world(World::new(plan, is_traced))
+}
+
+/// Runs `plan` as [`run_plan`] does, and passes the replicas' messages through `script`.
+pub fn run_scripted_plan(plan: &Plan, mut script: impl FnMut(&mut Transit)) -> RunOutcome {
+    run_world(World { script: Some(&mut script), ..World::new(plan, false) })
+}
+
+fn run_world(mut world: World) -> RunOutcome {
     let verdict = catch_unwind(AssertUnwindSafe(|| world.run_events())).unwrap_or_else(|panic| {
         // A replica that has panicked may do so again when it is asked for its status.
         world.machines.iter_mut().for_each(|machine| machine.process = None);

@@ -16,6 +16,7 @@ use super::machine::Machine;
 use super::plan::{DisruptionKind, Plan};
 use super::progress::Stage;
 use super::queue::{EventQueue, MachineIndex, ProcessEvent, WorldEvent};
+use super::script::Script;
 use super::terminals::Terminals;
 use crate::records::Observations;
 use crate::workload::Workload;
@@ -29,6 +30,7 @@ pub(super) type Verdict = Result<(), String>;
 pub(super) struct World<'a> {
     pub plan: &'a Plan,
     pub is_traced: bool,
+    pub script: Option<Script<'a>>,
     pub keys: TestCluster,
     pub rng: ChaCha8Rng,
     pub queue: EventQueue,
@@ -73,6 +75,7 @@ impl<'a> World<'a> {
         Self {
             plan,
             is_traced,
+            script: None,
             rng: ChaCha8Rng::seed_from_u64(!plan.seed),
             queue: EventQueue::new(plan.noise.tick_us),
             links: Links::new(&plan.scenario),

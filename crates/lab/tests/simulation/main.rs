@@ -1,9 +1,13 @@
 //! Whole clusters in the simulator.
 #![allow(clippy::unwrap_used)]
 
+mod availability;
+mod boundaries;
 mod learning;
 mod liars;
 mod recovery;
+mod requests;
 mod seeds;
 mod support;
 mod switches;
+mod transfer;

@@ -1,8 +1,14 @@
 //! Plans for directed tests.
 
+use std::sync::Arc;
+
+use wulan_consensus::Message;
 use wulan_lab::scenario::{Fault, FaultKind, FaultTargets, Scenario};
-use wulan_lab::simulation::{Disruption, DisruptionKind, Plan, RunOutcome, Traffic, run_plan};
-use wulan_types::{MILLISECOND, Micros, Policy, ReplicaId, SECOND};
+use wulan_lab::simulation::{
+    Disruption, DisruptionKind, Plan, RunOutcome, Traffic, Transit, run_plan, run_scripted_plan,
+};
+use wulan_replica::PeerMessage;
+use wulan_types::{BlockHeader, Cut, MILLISECOND, Micros, Policy, ReplicaId, SECOND, Vote};
 
 /// Plans 100 requests a second on links with a round trip of 10 ms, and epochs of 100 ms.
 pub fn create_plan(replica_count: usize, policy: Policy, duration: Micros) -> Plan {
@@ -39,7 +45,35 @@ pub fn add_disruption(plan: &mut Plan, interval: std::ops::Range<Micros>, kind: 
 
 /// Runs `plan`, and asserts that it passes the check and that every request is saved.
 pub fn run_checked(plan: &Plan) -> RunOutcome {
-    let outcome = run_plan(plan, false);
+    check_outcome(plan, run_plan(plan, false))
+}
+
+/// Does the same as [`run_checked`], and passes every message through `script`.
+pub fn run_scripted(plan: &Plan, script: impl FnMut(&mut Transit)) -> RunOutcome {
+    check_outcome(plan, run_scripted_plan(plan, script))
+}
+
+/// Exempts `liars` from the demand for progress, so that a script can speak for them.
+pub fn mark_liars(plan: &mut Plan, liars: &[ReplicaId]) {
+    add_disruption(plan, 0..1, create_fault(FaultKind::WrongReplies, liars));
+}
+
+/// Returns the proposal or the vote that `message` carries, with the cut of a proposal.
+pub fn get_vote(message: &PeerMessage) -> Option<(Vote, Option<Arc<Cut>>)> {
+    let PeerMessage::Consensus { message, .. } = message else { return None };
+    match message {
+        Message::Proposal(proposal) => Some((proposal.vote.value, Some(proposal.cut.clone()))),
+        Message::Block(block) => Some((block.vote.value, Some(block.cut.clone()))),
+        Message::Vote(vote) => Some((vote.value, None)),
+        _ => None,
+    }
+}
+
+pub fn list_last_headers(outcome: &RunOutcome) -> impl Iterator<Item = &BlockHeader> {
+    outcome.chain.iter().map(|block| &block.header).filter(|header| header.ends_epoch)
+}
+
+fn check_outcome(plan: &Plan, outcome: RunOutcome) -> RunOutcome {
     let (summary, disruptions) = (&outcome.summary, &plan.disruptions);
     assert!(summary.check.passed, "{:?} with {disruptions:?}", summary.check.violations);
     assert_eq!(summary.phases[0].saved, summary.phases[0].offered, "with {disruptions:?}");

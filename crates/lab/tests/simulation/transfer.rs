@@ -1,0 +1,209 @@
+//! State transfer under load, from peers that lie or stall.
+
+use std::collections::BTreeMap;
+
+use wulan_lab::scenario::{FaultKind, Rate};
+use wulan_lab::simulation::{Plan, RunOutcome, Transit};
+use wulan_replica::{PeerMessage, Progress, TransferRequest, TransferResponse};
+use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, SECOND};
+
+use crate::support::*;
+
+const VICTIM: ReplicaId = 6;
+/// The victim asks these first.
+const LIARS: [ReplicaId; 2] = [0, 1];
+const RETURN_TIME: Micros = 3 * SECOND;
+
+/// Plans an outage of the victim, after which the load goes on for `tail`.
+fn plan_outage(kind: FaultKind, snapshot_interval_us: Micros, tail: Micros) -> Plan {
+    let mut plan = create_plan(7, Policy::Fixed(ProtocolKind::Pbft), RETURN_TIME + tail);
+    plan.noise.tick_us = 2 * MILLISECOND;
+    plan.parameters.snapshot_interval_us = snapshot_interval_us;
+    add_disruption(&mut plan, 0..RETURN_TIME, create_fault(kind, &[VICTIM]));
+    plan
+}
+
+/// Runs `plan`, and passes the liars' messages for the victim to `lie`. Returns how long after its
+/// return the victim is within 20 blocks of the others.
+fn measure_catch_up(plan: &Plan, mut lie: impl FnMut(&mut Transit)) -> (Micros, RunOutcome) {
+    let (mut newest_height, mut caught_up_at) = (0, None);
+    let outcome = run_scripted(plan, |transit| {
+        if let PeerMessage::Progress(Progress { certified_height, .. }) = transit.message {
+            newest_height = certified_height.max(newest_height);
+            let is_victim = transit.from == VICTIM && transit.time > RETURN_TIME;
+            if is_victim && certified_height + 20 >= newest_height {
+                caught_up_at.get_or_insert(transit.time);
+            }
+        }
+        if LIARS.contains(&transit.from) && transit.to == VICTIM {
+            lie(transit);
+        }
+    });
+    (caught_up_at.expect("the victim catches up") - RETURN_TIME, outcome)
+}
+
+fn get_response<'a>(transit: &'a mut Transit) -> Option<&'a mut TransferResponse> {
+    match &mut transit.message {
+        PeerMessage::TransferResponse { response, .. } => Some(response),
+        _ => None,
+    }
+}
+
+#[test]
+fn paused_replica_catches_up_under_load_across_many_snapshots() {
+    let plan = plan_outage(FaultKind::Pause, 300 * MILLISECOND, SECOND);
+    let (duration, outcome) = measure_catch_up(&plan, |_| {});
+    assert!(duration < SECOND, "{duration} us");
+    assert!(outcome.summary.phases[0].longest_gap_ms < 500.0);
+}
+
+/// The liars answer every request with one valid item, just before its timeout.
+#[test]
+fn peers_that_trickle_valid_data_do_not_pace_the_catch_up() {
+    let mut plan = plan_outage(FaultKind::Isolate, 1_000 * SECOND, 4 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(400.0);
+    let mut response_count = 0;
+    let (duration, _) = measure_catch_up(&plan, |transit| {
+        match get_response(transit) {
+            Some(TransferResponse::Outlines(outlines)) => outlines.truncate(1),
+            Some(TransferResponse::Batches(batches)) => batches.truncate(1),
+            _ => return,
+        }
+        response_count += 1;
+        transit.delay = Some(950 * MILLISECOND);
+    });
+    assert!(response_count > 0);
+    assert!(duration < 4 * SECOND, "{duration} us");
+}
+
+/// The liars alternate between a height that does not exist and a low one, and serve nothing.
+#[test]
+fn false_heights_do_not_pin_the_catch_up() {
+    for refuses in [true, false] {
+        let plan = plan_outage(FaultKind::Isolate, 1_000 * SECOND, SECOND);
+        let (duration, outcome) = measure_catch_up(&plan, |transit| {
+            let height = if (transit.time / SECOND) % 2 == 1 { u64::MAX } else { 1 };
+            if let PeerMessage::Progress(progress) = &mut transit.message {
+                *progress = Progress { certified_height: height, snapshot_height: height };
+            }
+            if let Some(response) = get_response(transit) {
+                *response = TransferResponse::Unavailable;
+                transit.drop_if(!refuses);
+            }
+        });
+        assert!(duration < 5 * SECOND, "{duration} us");
+        assert!(outcome.statuses[usize::from(VICTIM)].is_ready);
+    }
+}
+
+/// The liars change one field of each outline, and answer with the batches in another order.
+#[test]
+fn forged_blocks_are_rejected_and_fetched_elsewhere() {
+    for field in 0..5 {
+        let mut forgery_count = 0;
+        let plan = plan_outage(FaultKind::Isolate, 1_000 * SECOND, SECOND / 2);
+        measure_catch_up(&plan, |transit| match get_response(transit) {
+            Some(TransferResponse::Batches(batches)) => batches.reverse(),
+            Some(TransferResponse::Outlines(outlines)) => {
+                for outline in outlines {
+                    forgery_count += 1;
+                    match field {
+                        0 => outline.cut.closes_epoch ^= true,
+                        1 => outline.batches.clear(),
+                        2 => outline.certificate.header.ledger_time += 1,
+                        3 => outline.net_positions[0] += 1,
+                        _ => {
+                            outline.certificate.header.ends_epoch ^= true;
+                            outline.certificate.signatures.clear();
+                        }
+                    }
+                }
+            }
+            _ => {}
+        });
+        assert!(forgery_count > 0);
+    }
+}
+
+/// Only the liars serve chunks at first. They flip another bit of each, or alter the manifest.
+/// Chunk 0 holds the leader order, the learner and the lanes, and the others hold the ledger.
+#[test]
+fn altered_snapshot_is_rejected_and_fetched_elsewhere() {
+    let plan = plan_outage(FaultKind::Wipe, 2 * SECOND, SECOND / 2);
+    let (mut chunk_indexes, mut forgery_counts) = (BTreeMap::new(), BTreeMap::new());
+    let outcome = run_scripted(&plan, |transit| {
+        let (is_liar, time) = (LIARS.contains(&transit.from), transit.time);
+        let is_early = time < RETURN_TIME + 1_500 * MILLISECOND;
+        match &mut transit.message {
+            PeerMessage::TransferRequest { id, request: TransferRequest::Chunk { index, .. } } => {
+                chunk_indexes.insert(*id, *index);
+            }
+            PeerMessage::TransferResponse { id, response } => match response {
+                TransferResponse::Chunk(chunk) if is_liar => {
+                    let offset = (time / MILLISECOND * 7_919) as usize % chunk.len();
+                    chunk[offset] ^= 1;
+                    *forgery_counts.entry(chunk_indexes[id]).or_insert(0) += 1;
+                }
+                TransferResponse::SnapshotCertificate(certificate) if is_liar => {
+                    certificate.manifest.chunk_digests.truncate(1);
+                }
+                TransferResponse::Chunk(_) if is_early => *response = TransferResponse::Unavailable,
+                TransferResponse::Outlines(_) if is_early => {
+                    *response = TransferResponse::Unavailable
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    });
+    assert!(forgery_counts.contains_key(&0) && forgery_counts.len() > 1, "{forgery_counts:?}");
+    assert!(outcome.statuses[usize::from(VICTIM)].snapshot_height > 0);
+}
+
+/// The liars offer a certified snapshot that nobody serves any more. The correct peers serve either
+/// only blocks, or only their newer snapshots, as after pruning.
+#[test]
+fn snapshot_that_nobody_serves_does_not_block_the_catch_up() {
+    for serves_blocks in [true, false] {
+        let plan = plan_outage(FaultKind::Wipe, 500 * MILLISECOND, 4 * SECOND);
+        let (mut old_certificate, mut caught_up_at) = (None, None);
+        run_scripted(&plan, |transit| {
+            let (is_liar, time) = (LIARS.contains(&transit.from), transit.time);
+            if let PeerMessage::Progress(progress) = transit.message {
+                // The liars' claims arrive first.
+                transit.drop_if(
+                    !is_liar && transit.to == VICTIM && time < RETURN_TIME + 200 * MILLISECOND,
+                );
+                if transit.from == VICTIM && progress.certified_height > 200 {
+                    caught_up_at.get_or_insert(time);
+                } else if time > SECOND && old_certificate.is_none() {
+                    let request = TransferRequest::SnapshotCertificate;
+                    transit.injections.push((
+                        1,
+                        0,
+                        PeerMessage::TransferRequest { id: 0, request },
+                    ));
+                }
+            }
+            let Some(response) = get_response(transit) else { return };
+            let is_served = match &mut *response {
+                TransferResponse::SnapshotCertificate(certificate) if is_liar => {
+                    *certificate = old_certificate.get_or_insert(certificate.clone()).clone();
+                    true
+                }
+                _ if is_liar => false,
+                TransferResponse::SnapshotCertificate(_) => !serves_blocks,
+                TransferResponse::Outlines(outlines) => {
+                    serves_blocks
+                        || outlines.iter().all(|outline| outline.certificate.header.height > 200)
+                }
+                _ => true,
+            };
+            if !is_served {
+                *response = TransferResponse::Unavailable;
+            }
+        });
+        let duration = caught_up_at.unwrap() - RETURN_TIME;
+        assert!(duration < 5 * SECOND, "serves_blocks = {serves_blocks}: {duration} us");
+    }
+}
