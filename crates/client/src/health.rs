@@ -14,6 +14,13 @@ const MIN_PROBE_INTERVAL: Micros = 250 * MILLISECOND;
 const MAX_PROBE_INTERVAL: Micros = 4 * SECOND;
 /// How long no receipt clears the suspicion of a replica that sent an invalid answer.
 const QUARANTINE_DURATION: Micros = 10 * SECOND;
+const FULL_SHARE: u64 = 256;
+const MIN_SHARE: u64 = FULL_SHARE / 8;
+const SHED_INTERVAL: Micros = 400 * MILLISECOND;
+/// The time in which a busy replica's share would grow from nothing to all of its terminals.
+const REGROWTH_DURATION: Micros = 60 * SECOND;
+/// Terminals return to a recovered replica over this time, which spreads their handshakes.
+const RETURN_DURATION: Micros = 3 * SECOND;
 /// A penalty outweighs this many timely receipts.
 const PENALTY_WEIGHT: u32 = 4;
 const MAX_PENALTY: u32 = 3 * PENALTY_WEIGHT;
@@ -39,6 +46,8 @@ pub(crate) struct ReplicaHealth {
     last_late_receipt_at: Micros,
     suspicion: Option<Suspicion>,
     recovered_at: Option<Micros>,
+    /// When `Busy` answers last moved terminals away, and the share that they left.
+    shed: Option<(Micros, u64)>,
 }
 
 impl ReplicaHealth {
@@ -52,9 +61,27 @@ impl ReplicaHealth {
         self.suspicion.as_ref().is_some_and(|suspicion| now < suspicion.expires_at)
     }
 
-    /// Returns whether the suspicion ended less than `duration` ago.
-    pub(crate) fn is_recovering(&self, now: Micros, duration: Micros) -> bool {
-        self.recovered_at.is_some_and(|recovered_at| now < recovered_at + duration)
+    /// Returns how many of every [`FULL_SHARE`] terminals should use this replica.
+    pub(crate) fn get_share(&self, now: Micros) -> u64 {
+        let returned = self.recovered_at.map_or(FULL_SHARE, |recovered_at| {
+            now.saturating_sub(recovered_at) * FULL_SHARE / RETURN_DURATION
+        });
+        returned.min(self.get_unshed_share(now))
+    }
+
+    fn get_unshed_share(&self, now: Micros) -> u64 {
+        let regrown = self.shed.map(|(shed_at, share)| {
+            share + now.saturating_sub(shed_at) * FULL_SHARE / REGROWTH_DURATION
+        });
+        regrown.unwrap_or(FULL_SHARE).min(FULL_SHARE)
+    }
+
+    /// Moves a quarter of a busy replica's terminals elsewhere. If all left, it would recover, all
+    /// would return, and their handshakes would overload it again.
+    fn shed_terminals(&mut self, now: Micros) {
+        if self.shed.is_none_or(|(shed_at, _)| now >= shed_at + SHED_INTERVAL) {
+            self.shed = Some((now, (self.get_unshed_share(now) * 3 / 4).max(MIN_SHARE)));
+        }
     }
 
     pub(crate) fn is_silent_since(&self, time: Micros) -> bool {
@@ -112,7 +139,8 @@ impl ReplicaHealth {
         });
         self.last_receipt_at = now;
         if self.suspicion.take_if(|suspicion| sent_at >= suspicion.clearable_from).is_some() {
-            self.recovered_at = Some(now);
+            // A replica that refused everything was faulty, so its answers say nothing of its capacity.
+            (self.recovered_at, self.shed) = (Some(now), None);
         }
         if !was_retried {
             self.penalty = self.penalty.saturating_sub(1);
@@ -183,6 +211,7 @@ impl Health {
 
     pub(crate) fn record_busy(&self, now: Micros, replica: ReplicaId) {
         self.busy_until[usize::from(replica)].store(now + OVERLOAD_WINDOW, Relaxed);
+        self.lock_replica(replica).shed_terminals(now);
     }
 
     /// Returns whether f + 1 replicas, and so a correct one, have just answered `Busy`.

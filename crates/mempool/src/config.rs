@@ -50,8 +50,10 @@ pub struct MempoolConfig {
     /// How many assigned verifiers a lane has beyond f + 1.
     pub spare_verifier_count: usize,
     pub is_forwarding_enabled: bool,
-    /// A lane carries this much of its own terminals' traffic, however idle the others are.
-    pub min_share_bytes_per_s: u64,
+    /// A replica forwards once its egress exceeds this share of the mean over all live lanes.
+    pub egress_share_percent: u64,
+    /// A replica whose egress is below this forwards nothing, however idle the others are.
+    pub min_egress_bytes_per_s: u64,
     /// What this replica serves to each fetching peer. All peers together get three times as much.
     pub fetch_bytes_per_s: u64,
     /// How long executed batches stay available to fetches.
@@ -73,7 +75,8 @@ impl Default for MempoolConfig {
             verification_policy: VerificationPolicy::Adaptive,
             spare_verifier_count: 2,
             is_forwarding_enabled: true,
-            min_share_bytes_per_s: 3_000_000,
+            egress_share_percent: 110,
+            min_egress_bytes_per_s: 50_000_000,
             fetch_bytes_per_s: 12_000_000,
             retention_us: 3 * SECOND,
             retention_bytes: 256 * MEBIBYTE,

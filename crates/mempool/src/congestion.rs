@@ -7,6 +7,8 @@ use crate::rate::RateMeter;
 
 /// How long the delay must stay excessive. A backlog left by a leader change drains sooner.
 const DETECTION_INTERVAL: Micros = 200 * MILLISECOND;
+/// How long the queue must stay short. Releasing at once lets a lasting overload fill it again.
+const RELEASE_DELAY: Micros = 1_500 * MILLISECOND;
 const MIN_WINDOW_DIVISOR: usize = 48;
 
 /// Returns the window that a lane keeps under any congestion. It grows with the round trip.
@@ -20,6 +22,8 @@ pub fn compute_min_window(context: &Context) -> usize {
 pub struct CongestionControl {
     executed_weight: RateMeter,
     excessive_since: Option<Micros>,
+    /// When own batches last waited in a queue.
+    queued_at: Micros,
     /// The reduced window, while the cluster is congested.
     window: Option<usize>,
 }
@@ -47,7 +51,9 @@ impl CongestionControl {
         } else if now >= *self.excessive_since.get_or_insert(now) + DETECTION_INTERVAL {
             self.window = Some(0);
         }
-        if oldest_age < base_latency + max_queueing_delay / 4 {
+        if oldest_age >= base_latency + max_queueing_delay / 4 {
+            self.queued_at = now;
+        } else if now >= self.queued_at + RELEASE_DELAY {
             self.window = None;
         }
         if let Some(window) = &mut self.window {

@@ -20,6 +20,8 @@ pub struct Context {
     pub timing: Timing,
     pub environment: Environment,
     pub ack_queue: AckQueue,
+    /// Until when this replica's own ingress counts as the reason for missing batches.
+    pub backlogged_until: Micros,
     /// Held batches that have become vouched since the previous poll.
     pub vouched_batches: Vec<Arc<Batch>>,
     pub outputs: Vec<Output>,
@@ -36,6 +38,7 @@ impl Context {
             timing: Timing::new(&config),
             environment: Environment::default(),
             ack_queue: AckQueue::default(),
+            backlogged_until: 0,
             vouched_batches: Vec::new(),
             outputs: Vec::new(),
             keyring,
@@ -45,6 +48,10 @@ impl Context {
 
     pub fn set_time(&mut self, now: Micros) {
         self.now = self.now.max(now);
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.now < self.backlogged_until
     }
 
     pub fn get_replica_count(&self) -> usize {

@@ -25,7 +25,7 @@ const HEDGED_SOURCE_COUNT: usize = 3;
 const HEDGED_FETCHES_PER_S: u64 = 200;
 const HEDGING_BURST: Micros = 100 * MILLISECOND;
 const MIN_RELIABILITY: i8 = -8;
-/// How often a lane without room looks again at what it needs.
+/// How often a lane without room, or behind a backlog, looks again at what it needs.
 const FULL_WINDOW_RETRY_INTERVAL: Micros = 50 * MILLISECOND;
 
 struct Source {
@@ -95,7 +95,11 @@ impl Fetcher {
     pub fn request_missing(&mut self, context: &Context, lane: &mut Lane, min_need: Need) {
         for tip in lane.list_due_tips(context.now) {
             let Some(need) = lane.get_need(tip) else { continue };
-            let is_allowed = need >= min_need && lane.has_room(context, tip, Some(need));
+            let is_on_its_way =
+                context.is_backlogged() && lane.stream.may_deliver(context.now, tip);
+            lane.missing.entry(tip).and_modify(|missing| missing.is_postponed |= is_on_its_way);
+            let is_allowed =
+                !is_on_its_way && need >= min_need && lane.has_room(context, tip, Some(need));
             let range = is_allowed.then(|| FetchRange {
                 tip: lane.get_batch_id(tip),
                 above_position: lane.find_fetch_floor(tip, need),

@@ -21,6 +21,9 @@ pub const QUOTA_DIVISOR: u64 = 2;
 pub const QUOTA_BURST: Micros = 400 * MILLISECOND;
 const SHARE_BURST: Micros = 50 * MILLISECOND;
 const MAX_SHARE: u64 = NANOS_PER_SECOND / 10 * 9;
+/// Serving a request takes about as many packets as sending it to this many peers: the request,
+/// the receipt, a TCP ack for each, and the forward.
+const TERMINAL_COST_FACTOR: u64 = 6;
 const DECLINE_PAUSE: Micros = 50 * MILLISECOND;
 /// How much later than a forward another must have been sent for its confirmation to show a loss.
 const REORDERING_MARGIN: Micros = 50 * MILLISECOND;
@@ -59,7 +62,12 @@ pub struct Forwarder {
     targets: Vec<Target>,
     /// The load that the own lane carries before it forwards.
     share: u64,
+    /// The share of a replica without terminals.
+    fair_share: u64,
+    /// The load of the own terminals.
+    offered: RateMeter,
     share_throttle: Throttle,
+    excess_throttle: Throttle,
     /// The forward that is being filled, and its target.
     open: Option<(ReplicaId, Forward)>,
     sent_at: Micros,
@@ -90,7 +98,10 @@ impl Forwarder {
         let mut forwarder = Self {
             targets: targets.collect(),
             share: MAX_SHARE,
+            fair_share: MAX_SHARE,
+            offered: RateMeter::default(),
             share_throttle: Throttle::new(SHARE_BURST),
+            excess_throttle: Throttle::new(QUOTA_BURST),
             open: None,
             sent_at: 0,
             next_sequence_number: 0,
@@ -112,22 +123,54 @@ impl Forwarder {
         self.targets[usize::from(peer)].accepts_forwards = accepts_forwards;
     }
 
-    /// Sets the share to 1.5 times the mean load of the live lanes.
+    /// Sets the share so that this replica sends little more than the mean of the live ones.
+    /// Its terminals count too, so the largest bank's lane carries the least.
     pub fn update_share(&mut self, context: &Context) {
         let live = self.targets.iter().filter(|target| target.is_live(context));
         let (count, total) = live.fold((0, 0_u64), |(count, total), target| {
             (count + 1, total.saturating_add(target.load.get_rate(context.now)))
         });
-        let min_share =
-            context.limits.compute_payload_cost(context.config.min_share_bytes_per_s as usize, 0);
-        self.share = (total / count.max(1) / 2 * 3).max(min_share).clamp(1, MAX_SHARE);
+        let config = &context.config;
+        let peer_count = context.get_replica_count() as u64 - 1;
+        let min_bytes_per_s = (config.min_egress_bytes_per_s / peer_count) as usize;
+        let mean_load = total / count.max(1);
+        let mean_egress = mean_load + mean_load * TERMINAL_COST_FACTOR / peer_count;
+        let egress_share = (mean_egress.saturating_mul(config.egress_share_percent) / 100)
+            .max(context.limits.compute_payload_cost(min_bytes_per_s, 0));
+        let terminal_load = self.offered.get_rate(context.now) * TERMINAL_COST_FACTOR / peer_count;
+        self.fair_share = egress_share.min(MAX_SHARE);
+        let spare_share = if context.environment.is_congested {
+            0
+        } else {
+            egress_share.saturating_sub(terminal_load)
+        };
+        let share = spare_share.max(egress_share / 16);
+        self.share = share.clamp(1, MAX_SHARE);
     }
 
     /// Charges `request` to the own lane's share, and returns false if it exceeds it.
     pub fn admit_to_share(&mut self, context: &Context, request: &Request) -> bool {
         let cost = context.limits.compute_requests_cost(std::slice::from_ref(request));
+        self.offered.add_amount(context.now, cost);
         self.share_throttle
             .admit_cost(context.now, cost.saturating_mul(NANOS_PER_SECOND) / self.share)
+    }
+
+    /// Returns whether the own terminals offer several times what one lane should carry, so that
+    /// other replicas are better placed to serve some of them.
+    pub fn is_large_bank(&self, context: &Context) -> bool {
+        self.offered.get_rate(context.now) > self.fair_share.saturating_mul(2)
+    }
+
+    /// Returns whether the own lane may take `request` above its share. Without this limit, a
+    /// congested replica would answer late forwards by broadcasting their requests to everyone.
+    pub fn admit_excess(&mut self, context: &Context, request: &Request) -> bool {
+        let cost = context.limits.compute_requests_cost(std::slice::from_ref(request));
+        let limit = (self.fair_share / 2).max(1);
+        !context.config.is_forwarding_enabled
+            || self
+                .excess_throttle
+                .admit_cost(context.now, cost.saturating_mul(NANOS_PER_SECOND) / limit)
     }
 
     /// Queues `request` for another lane, or returns it if none has room.
@@ -144,7 +187,7 @@ impl Forwarder {
         None
     }
 
-    /// Prefers lanes below their share, then near ones, then lightly loaded ones.
+    /// Prefers lanes well below their share, then near ones, then lightly loaded ones.
     fn choose_target(&self, context: &Context) -> Option<ReplicaId> {
         if !context.config.is_forwarding_enabled
             || self.outstanding_weight / 4 >= context.limits.send_window
@@ -153,9 +196,10 @@ impl Forwarder {
         }
         let is_eligible = |peer: &ReplicaId| {
             let target = &self.targets[usize::from(*peer)];
+            // Behind the own backlog, every confirmation is late.
             let is_overdue = |oldest: &Forward| {
-                !target.is_trusted
-                    || context.now > oldest.sent_at + self.get_timeout(context, *peer)
+                let is_late = context.now > oldest.sent_at + self.get_timeout(context, *peer);
+                !target.is_trusted || (is_late && !context.is_backlogged())
             };
             target.is_eligible(context)
                 && context.is_connected(*peer)
@@ -165,7 +209,7 @@ impl Forwarder {
             let target = &self.targets[usize::from(peer)];
             let unmeasured = target.outstanding_cost * (SECOND / RateMeter::TIME_CONSTANT);
             let load = target.load.get_rate(context.now).saturating_add(unmeasured);
-            (load.max(self.share), context.get_distance_class(peer), load)
+            (load.max(self.fair_share / 4 * 3), context.get_distance_class(peer), load)
         })
     }
 
@@ -263,6 +307,9 @@ impl Forwarder {
             return requests;
         }
         self.review_at = context.now + REVIEW_INTERVAL;
+        if context.is_backlogged() {
+            return requests;
+        }
         for peer in context.keyring.get_peers() {
             while self.is_oldest_lost(context, peer)
                 && let Some(forward) = self.remove_forward(peer, 0)

@@ -22,6 +22,7 @@ pub use self::pipeline::{Durability, Validity};
 use crate::ack_set::AckSet;
 use crate::config::compute_batch_weight;
 use crate::context::Context;
+use crate::ingress::DirectStream;
 use crate::rate::Throttle;
 use crate::{LaneProgress, Output};
 
@@ -79,6 +80,7 @@ pub struct Lane {
     pub fetch_at: Micros,
     /// Until when the owner is expected to withhold batches, so that fetches start at once.
     pub withholding_until: Micros,
+    pub stream: DirectStream,
     pub restriction: Option<Restriction>,
     admitted_weight: usize,
     unacked: BTreeSet<Tip>,
@@ -122,6 +124,7 @@ impl Lane {
             process_at: Micros::MAX,
             fetch_at: Micros::MAX,
             withholding_until: 0,
+            stream: DirectStream::default(),
             restriction: None,
             admitted_weight: 0,
             unacked: BTreeSet::new(),

@@ -12,6 +12,7 @@ mod context;
 mod fairness;
 mod fetcher;
 mod forwarder;
+mod ingress;
 mod lane;
 mod mempool;
 mod message;

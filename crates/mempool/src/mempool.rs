@@ -8,7 +8,7 @@ use std::cell::RefCell;
 
 use wulan_types::{
     BatchHeader, BatchId, Environment, EpochConfiguration, Keyring, MILLISECOND, Micros,
-    Recipients, ReplicaId, SECOND, Signed, Tip,
+    Recipients, ReplicaId, SECOND, Signed, Tip, TipMode,
 };
 
 use crate::context::Context;
@@ -127,6 +127,7 @@ impl Mempool {
     /// Takes the batch interval and the delayed lanes of the newest epoch.
     pub fn set_configuration(&mut self, configuration: &EpochConfiguration) {
         self.context.timing.batch_interval = configuration.batch_interval_us.min(SECOND);
+        self.context.timing.is_optimistic = configuration.tip_mode == TipMode::Optimistic;
         for lane in &mut self.lanes {
             lane.ordering.is_delayed = configuration.delayed_lanes.contains(&lane.owner);
         }
@@ -243,7 +244,8 @@ impl Mempool {
     }
 
     fn send_acks(&mut self, to: &Recipients, acks: &[BatchId]) {
-        let accepts_forwards = self.producer.has_spare_room(&self.context, self.get_own_lane());
+        let accepts_forwards = !self.context.environment.is_congested
+            && self.producer.has_spare_room(&self.context, self.get_own_lane());
         for chunk in acks.chunks(MAX_ACKS_PER_LANE * self.lanes.len()) {
             let verifiers = self.assignment.get_verifiers();
             let message = Message::Acks { acks: chunk.to_vec(), verifiers, accepts_forwards };

@@ -27,7 +27,6 @@ pub struct Producer {
     requests: VecDeque<Request>,
     queued_weight: usize,
     queued_bytes: usize,
-    has_forwarded_requests: bool,
     controls: VecDeque<Control>,
     /// The tip and sealing time of each pending batch.
     seal_times: VecDeque<(Tip, Micros)>,
@@ -45,7 +44,6 @@ impl Producer {
             requests: VecDeque::new(),
             queued_weight: 0,
             queued_bytes: 0,
-            has_forwarded_requests: false,
             controls: VecDeque::new(),
             seal_times: VecDeque::new(),
             sealed_at: None,
@@ -98,10 +96,9 @@ impl Producer {
             && self.is_queue_short(context, 8)
     }
 
-    pub fn push_request(&mut self, request: Request, is_forwarded: bool) {
+    pub fn push_request(&mut self, request: Request) {
         self.queued_weight += compute_request_weight(&request);
         self.queued_bytes += request.get_bytes().len();
-        self.has_forwarded_requests |= is_forwarded;
         self.requests.push_back(request);
     }
 
@@ -156,9 +153,7 @@ impl Producer {
         let due_at = if can_seal_requests && self.queued_bytes >= context.limits.batch_bytes {
             0
         } else if can_seal_requests || !self.controls.is_empty() {
-            // Forwarded requests have already spent a message delay.
-            let interval = context.timing.batch_interval >> u32::from(self.has_forwarded_requests);
-            self.sealed_at.map_or(0, |sealed_at| sealed_at + interval)
+            self.sealed_at.map_or(0, |sealed_at| sealed_at + context.timing.batch_interval)
         } else {
             self.heartbeat_at
         };
@@ -206,7 +201,6 @@ impl Producer {
             requests.push(request);
         }
         self.queued_bytes -= byte_count;
-        self.has_forwarded_requests &= !self.requests.is_empty();
         requests
     }
 

@@ -24,6 +24,7 @@ pub struct Timing {
     pub heartbeat_interval: Micros,
     pub is_cpu_saturated: bool,
     pub is_cpu_exhausted: bool,
+    pub is_optimistic: bool,
     saturated_until: Micros,
     exhausted_until: Micros,
     ack_interval: Micros,
@@ -66,7 +67,11 @@ impl Timing {
         update_average(&mut self.verification_duration, duration.min(SECOND));
     }
 
+    /// No vote waits for an ack while tips are optimistic and each replica verifies every batch.
     pub fn get_ack_interval(&self) -> Micros {
+        if self.is_optimistic && !self.is_cpu_saturated {
+            return self.ack_interval.max(self.batch_interval);
+        }
         self.ack_interval << u32::from(self.is_cpu_saturated)
     }
 

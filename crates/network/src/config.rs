@@ -67,6 +67,9 @@ pub struct NetworkOptions {
     pub redundancy: bool,
     /// A busy thread polls its socket at this interval instead of waking for every packet.
     pub poll_interval_us: u64,
+    /// Limit on the packets a second that carry only small messages, over all links. Messages
+    /// that are due meanwhile share a packet.
+    pub control_packets_per_s: u64,
     /// Longest time for which a saturated machine holds small messages to share a packet.
     pub max_coalescing_us: u64,
     /// Limit on the unsent bytes of each peer and priority.
@@ -85,6 +88,7 @@ impl Default for NetworkOptions {
             transport: Transport::default(),
             redundancy: true,
             poll_interval_us: 250,
+            control_packets_per_s: 10_000,
             max_coalescing_us: 8_000,
             queue_bytes: 32 << 20,
             max_link_mbit: 1_000,
@@ -104,6 +108,7 @@ impl NetworkOptions {
         check_range("packet_bytes", self.packet_bytes, MIN_PACKET_BYTES..=max_packet_bytes)?;
         check_range("thread_count", self.thread_count, 1..=max_thread_count)?;
         check_range("poll_interval_us", self.poll_interval_us, 0..=10_000)?;
+        check_range("control_packets_per_s", self.control_packets_per_s, 1_000..=u64::MAX)?;
         check_range("max_coalescing_us", self.max_coalescing_us, 0..=20_000)?;
         check_range("queue_bytes", self.queue_bytes, 1 << 16..=1 << 30)?;
         check_range("max_link_mbit", self.max_link_mbit, 10..=100_000)?;

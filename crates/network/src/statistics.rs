@@ -10,6 +10,8 @@ pub struct LinkStatistics {
     pub round_trip_us: u64,
     /// Recent loss of the packets that this replica sends, in parts per million.
     pub loss_ppm: u32,
+    /// Whether a queue on the path is growing, or packets are being lost in bursts.
+    pub is_congested: bool,
     /// Message bytes that wait for their first transmission.
     pub queued_bytes: u64,
     /// Bytes sent, including parity, copies, retransmissions and acknowledgements.

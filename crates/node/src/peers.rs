@@ -87,6 +87,13 @@ impl Peers {
         Outgoing { recipients: recipients.list_ids(&self.keyring), priority, message: bytes.into() }
     }
 
+    /// Returns whether the own interface is the bottleneck. Faulty peers alone cannot make f + 1 links say so.
+    pub fn is_congested(&self) -> bool {
+        let links = self.network.get_link_statistics();
+        links.iter().filter(|link| link.connected && link.is_congested).count()
+            >= self.keyring.committee.get_weak_quorum()
+    }
+
     pub fn get_measurements(&self) -> Vec<LinkMeasurement> {
         let links = self.keyring.committee.get_ids().zip(self.network.get_link_statistics());
         links

@@ -207,6 +207,9 @@ impl Replica {
         if self.snapshot_fetch.is_promising(context.now) {
             return;
         }
+        if self.mempool.is_ingress_backlogged() && !self.is_behind {
+            return;
+        }
         let needs_newest = self.is_behind || !self.epochs.is_voting();
         let heights = self.certifier.certified_height + 1..=Height::MAX;
         self.downloader.send_requests(context, heights, |peer| {

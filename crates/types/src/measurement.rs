@@ -58,6 +58,8 @@ pub struct Environment {
     /// Unix time minus the driver's monotonic time.
     pub clock_offset_us: i64,
     pub is_disk_full: bool,
+    /// Whether the replica sends more than its own network interface can carry.
+    pub is_congested: bool,
 }
 
 impl Environment {

@@ -2,15 +2,13 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Micros, PublicKey, ReplicaId, SECOND, hash_value};
+use wulan_types::{Micros, PublicKey, ReplicaId, hash_value};
 
 use super::Output;
 use super::submission::{Attempt, AttemptState, Submission};
 use crate::Cluster;
 use crate::health::MAX_TIMEOUT;
 
-/// Terminals return to a recovered replica over this time, which spreads their handshakes.
-const RETURN_WINDOW: Micros = SECOND;
 /// A request that is overtaken by this many timeouts is lost, even at a replica that answers others.
 const LOSS_TIMEOUT_COUNT: u64 = 3;
 
@@ -41,8 +39,7 @@ impl Router {
     pub(super) fn select_entry_replica(&self, now: Micros) -> ReplicaId {
         let is_usable = |&replica: &ReplicaId| {
             let health = self.cluster.health.lock_replica(replica);
-            !health.is_suspected(now)
-                && !health.is_recovering(now, RETURN_WINDOW * self.jitter / 256)
+            !health.is_suspected(now) && self.jitter < health.get_share(now)
         };
         let replicas = || self.order.iter().copied();
         (replicas().find(is_usable))
@@ -128,6 +125,8 @@ impl Router {
                 {
                     health.record_failure(now);
                 }
+                // This process may have run out of failover connections, which is no fault of the replica.
+                AttemptState::Failed if loser.replica != self.home_replica => {}
                 _ if health.is_suspected(now) => {}
                 _ => health.add_penalty(now),
             }

@@ -187,7 +187,7 @@ impl Drawer {
         mempool.verification_policy =
             self.choose_item(&[VerificationPolicy::Adaptive, VerificationPolicy::Assigned]);
         mempool.spare_verifier_count = self.choose_item(&[0, mempool.spare_verifier_count]);
-        mempool.min_share_bytes_per_s = self.choose_item(&[500, mempool.min_share_bytes_per_s]);
+        mempool.min_egress_bytes_per_s = self.choose_item(&[2_000, mempool.min_egress_bytes_per_s]);
         if self.rng.random_bool(0.3) {
             mempool.batch_bytes = self.choose_item(&[300, mempool.batch_bytes]);
             mempool.cluster_requests_per_s =

@@ -140,6 +140,7 @@ impl World<'_> {
             sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
             clock_offset_us: (UNIX_START + process.started_at) as i64 + machine.clock_skew_us,
             is_disk_full: machine.full_disk_count > 0,
+            is_congested: false,
         };
         process.core.handle_event(now - process.started_at, Event::Environment(environment));
         machine.needs_turn = true;

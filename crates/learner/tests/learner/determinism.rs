@@ -34,7 +34,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["ea482ce9a908a8fe", "fe1fa5d0e77f5d6d", "bc488c81e85c09e8"]);
+        assert_eq!(digests, ["2c7e304637f7f857", "2e6c0dc05e8b70e0", "54087e523ba3eeca"]);
     }
 }
 

@@ -97,14 +97,14 @@ fn lane_is_delayed_only_on_the_word_of_a_correct_member() {
 fn intervals_follow_the_round_trip_and_cpu_pressure() {
     let get_interval = |fixture: &mut Fixture| fixture.run_epochs(30)[29].block_interval_us / 1_000;
     let mut fixture = Fixture::new(PBFT, Network::Uniform { round_trip_ms: 200 });
-    assert!((10..=15).contains(&get_interval(&mut fixture)));
+    assert!((15..=20).contains(&get_interval(&mut fixture)));
     assert!(fixture.get_configuration().max_duration_us > SECOND);
     fixture.network = NEAR;
-    assert!((3..=5).contains(&get_interval(&mut fixture)));
+    assert!((8..=10).contains(&get_interval(&mut fixture)));
     fixture.cpu_permille = 1_000;
     assert!((80..=90).contains(&get_interval(&mut fixture)));
     fixture.cpu_permille = 300;
-    assert!((3..=5).contains(&get_interval(&mut fixture)));
+    assert!((8..=10).contains(&get_interval(&mut fixture)));
 }
 
 #[test]

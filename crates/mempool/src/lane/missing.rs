@@ -37,6 +37,8 @@ pub struct MissingBatch {
     pub has_child: bool,
     pub fetch_at: Micros,
     pub attempt_count: u32,
+    /// Whether a fetch was due, but waited for a backlog.
+    pub is_postponed: bool,
     /// The peers asked in the newest attempt.
     pub sources: Vec<ReplicaId>,
     pub response: Response,
@@ -62,6 +64,14 @@ impl Lane {
             .collect()
     }
 
+    /// Returns whether a vouched batch is overdue although the owner's stream flows.
+    pub fn is_stream_late(&self, now: Micros) -> bool {
+        self.missing.iter().any(|(&tip, entry)| {
+            let is_overdue = entry.fetch_at <= now || entry.attempt_count > 0 || entry.is_postponed;
+            entry.need >= Some(Need::Vouched) && is_overdue && self.stream.is_behind(now, tip)
+        })
+    }
+
     fn track_missing(&mut self, tip: Tip) -> &mut MissingBatch {
         self.missing.entry(tip).or_insert_with(|| MissingBatch {
             acks: AckSet::default(),
@@ -69,6 +79,7 @@ impl Lane {
             has_child: false,
             fetch_at: Micros::MAX,
             attempt_count: 0,
+            is_postponed: false,
             sources: Vec::new(),
             response: Response::default(),
         })
@@ -87,7 +98,7 @@ impl Lane {
             0
         } else {
             timing.get_fetch_delay()
-        };
+        } + self.stream.get_extra_delay(context.now);
         let missing = self.track_missing(tip);
         if missing.need >= Some(need) {
             return;

@@ -13,6 +13,8 @@ use crate::{FetchRange, Output};
 
 /// How long after a batch had to be fetched its lane's further fetches start without delay.
 const WITHHOLDING_DURATION: Micros = SECOND / 2;
+/// How long a backlog is assumed to last after it was last seen.
+const BACKLOG_DURATION: Micros = SECOND / 5;
 /// What a fetch is charged for each range, even if it finds nothing.
 const RANGE_OVERHEAD_BYTES: usize = 256;
 /// How many peers are served at `fetch_bytes_per_s`. More of them share that total evenly.
@@ -50,6 +52,10 @@ impl Mempool {
             return;
         }
         let lane = &mut self.lanes[lane_index];
+        if from == id.lane {
+            let is_duplicate = !lane.is_pending(tip) || lane.batches.contains_key(&tip);
+            lane.stream.record_batch(self.context.now, tip.position, is_duplicate);
+        }
         if !lane.is_pending(tip) {
             if from == id.lane {
                 lane.detect_fork(
@@ -98,6 +104,8 @@ impl Mempool {
         }
         if is_relayed {
             self.fetcher.record_delivery(context, from, batch);
+            lane.stream.newest_fetched_position =
+                lane.stream.newest_fetched_position.max(tip.position);
             lane.withholding_until = context.now + WITHHOLDING_DURATION;
             context.outputs.push(Output::Observation(Observation::LaneFetch { lane: owner }));
         } else {
@@ -130,8 +138,21 @@ impl Mempool {
         }
     }
 
+    /// Returns whether batches are queueing on their way to this replica, so that asking for
+    /// second copies would only add to the queue.
+    pub fn is_ingress_backlogged(&self) -> bool {
+        self.context.is_backlogged()
+    }
+
     pub(super) fn fetch_missing_batches(&mut self) {
         let now = self.context.now;
+        // Among f + 1 late streams one has a correct owner, so liars alone cannot stop fetches.
+        if self.lanes.iter().any(|lane| lane.fetch_at <= now)
+            && self.lanes.iter().filter(|lane| lane.is_stream_late(now)).count()
+                >= self.context.weak_quorum
+        {
+            self.context.backlogged_until = now + BACKLOG_DURATION;
+        }
         for owner in self.context.keyring.committee.get_ids() {
             let lane = &self.lanes[usize::from(owner)];
             if lane.fetch_at <= now {

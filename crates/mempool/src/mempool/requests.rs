@@ -7,13 +7,20 @@ use crate::config::compute_request_weight;
 use crate::forwarder::QUOTA_DIVISOR;
 use crate::{Message, Output};
 
+/// How many of every 256 requests a congested replica refuses.
+const SHED_PER_256: u8 = 8;
+
 impl Mempool {
     /// Queues a verified request for the own lane or, above the lane's share, for another.
     pub fn submit_request(&mut self, now: Micros, request: Request) -> Result<(), Refusal> {
         self.context.set_time(now);
         // Requests that come back from other lanes end in the own queue, so it bounds them too.
         let is_backlogged = !self.producer.is_queue_short(&self.context, 1);
-        if self.context.environment.is_disk_full || is_backlogged {
+        // A few refusals move terminals to other replicas. Refusing all would move too many.
+        let is_shed = self.context.environment.is_congested
+            && self.forwarder.is_large_bank(&self.context)
+            && request.digest.0[0] < SHED_PER_256;
+        if self.context.environment.is_disk_full || is_backlogged || is_shed {
             return Err(Refusal::Busy);
         }
         match self.route_request(request) {
@@ -26,13 +33,13 @@ impl Mempool {
     /// Returns the request if no lane has room for it.
     fn route_request(&mut self, mut request: Request) -> Option<Request> {
         let has_room = self.producer.has_room(&self.context, self.get_own_lane());
-        if !has_room || !self.forwarder.admit_to_share(&self.context, &request) {
+        if !self.forwarder.admit_to_share(&self.context, &request) || !has_room {
             request = self.forwarder.forward_request(&mut self.context, request)?;
-            if !has_room {
+            if !has_room || !self.forwarder.admit_excess(&self.context, &request) {
                 return Some(request);
             }
         }
-        self.producer.push_request(request, false);
+        self.producer.push_request(request);
         None
     }
 
@@ -83,7 +90,7 @@ impl Mempool {
         self.context.set_time(now);
         // If the queue has filled during verification, the sender takes the requests back.
         if self.context.is_peer(from) && self.producer.is_queue_short(&self.context, 1) {
-            requests.into_iter().for_each(|request| self.producer.push_request(request, true));
+            requests.into_iter().for_each(|request| self.producer.push_request(request));
         }
     }
 
@@ -92,17 +99,21 @@ impl Mempool {
         for batch in std::mem::take(&mut self.context.vouched_batches) {
             self.forwarder.record_batch(&self.context, &batch);
         }
-        let mut returned = self.forwarder.take_back_requests(&self.context);
-        returned.append(&mut self.forwarder.declined);
-        for request in returned {
-            // These are late already, so the own lane takes them even above its share.
-            let unrouted = if self.producer.has_room(&self.context, self.get_own_lane()) {
+        let late = self.forwarder.take_back_requests(&self.context);
+        let declined = std::mem::take(&mut self.forwarder.declined);
+        let late_count = late.len();
+        for (index, request) in late.into_iter().chain(declined).enumerate() {
+            // These are late already, so the own lane takes them even above its share. Declined
+            // ones would only be declined again elsewhere.
+            let is_taken = self.producer.has_room(&self.context, self.get_own_lane())
+                && (index >= late_count || self.forwarder.admit_excess(&self.context, &request));
+            let unrouted = if is_taken {
                 Some(request)
             } else {
                 self.forwarder.forward_request(&mut self.context, request)
             };
             if let Some(request) = unrouted {
-                self.producer.push_request(request, true);
+                self.producer.push_request(request);
             }
         }
         self.forwarder.flush_forward(&mut self.context);

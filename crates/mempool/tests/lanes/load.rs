@@ -12,7 +12,7 @@ pub fn create_small_cluster(round_trip: Micros) -> Cluster {
         cluster_bytes_per_s: default.cluster_bytes_per_s * 7 / 310,
         cluster_requests_per_s: default.cluster_requests_per_s * 7 / 310,
         cluster_window_bytes: default.cluster_window_bytes * 7 / 310,
-        min_share_bytes_per_s: default.min_share_bytes_per_s / 10,
+        min_egress_bytes_per_s: default.min_egress_bytes_per_s / 10,
         batch_bytes: default.batch_bytes / 10,
         ..default
     };
@@ -57,13 +57,17 @@ fn saturated_replicas_skip_most_verification_without_delay() {
 }
 
 #[test]
-fn largest_bank_forwards_only_its_excess() {
+fn only_the_largest_bank_forwards_and_the_other_lanes_share_its_load() {
     let mut cluster = create_small_cluster(50 * MILLISECOND);
     cluster.set_load(3_500, 60);
     cluster.run_for(4 * SECOND);
     cluster.assert_drains_within(SECOND);
     let own_rate = cluster.replicas[0].counters.sealed_requests / 4;
-    assert!((650..850).contains(&own_rate), "the share is 750, the lane carried {own_rate}");
+    // Its terminals use up the largest bank's share of egress, which leaves the lane a sixteenth.
+    assert!((60..120).contains(&own_rate), "the share is 69, the lane carried {own_rate}");
+    let other_rates =
+        cluster.replicas[1..].iter().map(|replica| replica.counters.sealed_requests / 4);
+    assert!(other_rates.into_iter().all(|rate| (500..640).contains(&rate)));
     assert!(cluster.replicas[1..].iter().all(|replica| replica.counters.forwarded_requests == 0));
     assert_eq!((cluster.results.refused_count, cluster.results.duplicate_count), (0, 0));
     assert!(cluster.results.compute_percentile(99) < 150 * MILLISECOND);

@@ -121,8 +121,14 @@ impl RateController {
     }
 
     /// Returns whether the path has been free of congestion for long enough to carry redundancy.
+    /// It does not wait for a confirmed bottleneck, because parity for congestion loss adds to the congestion.
     pub fn has_headroom(&self, now: Micros) -> bool {
-        !self.has_decreased_within(now, self.redundancy_pause)
+        !self.has_decreased_within(now, self.redundancy_pause) && !self.has_recent_signal(now)
+    }
+
+    /// Returns whether the path has just shown a growing queue or heavy loss.
+    pub fn has_recent_signal(&self, now: Micros) -> bool {
+        self.signal_series.is_some_and(|(_, last)| now.saturating_sub(last) < MAX_SIGNAL_GAP)
     }
 
     /// Ignores the packets sent so far, because the path was down or has changed.
@@ -193,7 +199,7 @@ impl RateController {
         self.rate = (DECREASE_FACTOR * self.rate.min(delivery_rate)).max(MIN_RATE);
         if !self.has_decreased_within(now, self.redundancy_pause + REDUNDANCY_TRIAL) {
             self.redundancy_pause = MIN_REDUNDANCY_PAUSE;
-        } else if self.has_headroom(now) {
+        } else if !self.has_decreased_within(now, self.redundancy_pause) {
             self.redundancy_pause = (2 * self.redundancy_pause).min(MAX_REDUNDANCY_PAUSE);
         }
         self.decreased_at = Some(now);

@@ -205,6 +205,8 @@ impl Link {
             connected: true,
             round_trip_us: self.sent.get_round_trip(),
             loss_ppm: (self.loss.get_loss() * 1e6) as u32,
+            is_congested: self.loss.is_overflowing()
+                || self.controller.has_recent_signal(self.acknowledged_at),
             queued_bytes: self.queues.iter().map(|queue| queue.get_waiting_bytes() as u64).sum(),
             sent_bytes: self.sent_bytes,
             retransmission_count: self.retransmission_count,

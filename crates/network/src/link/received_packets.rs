@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 use super::wire::{Ack, MAX_ACK_RANGES};
 use crate::Micros;
 
-/// A range is reported in this many acks, so that a lost ack causes no retransmission.
-const REPORT_COUNT: u8 = 5;
+/// A range is reported in this many acks, so that even a burst of lost acks causes no retransmission.
+const REPORT_COUNT: u8 = 32;
 /// This many unacknowledged packets are acknowledged without delay.
 const ACK_THRESHOLD_PACKETS: usize = 128;
 /// The largest gap or length that an ack frame can hold.

@@ -10,7 +10,10 @@ const CODED_EXPECTED_WAIT_US: f64 = 20.0;
 const SMALL_EXPECTED_WAIT_US: f64 = 100.0;
 const MAX_COPY_COUNT: usize = 3;
 /// Longer runs of lost packets come from outages or full buffers, where parity does not help.
-const MAX_COUNTED_RUN: u32 = 3;
+const MAX_RANDOM_RUN: u32 = 3;
+/// Bounds how long one outage suspends redundancy.
+const MAX_COUNTED_BURST: u32 = 16;
+const OVERFLOW_LOSS: f64 = 0.02;
 /// Keeps one loss on an idle link from being read as a high rate.
 const MIN_SAMPLE_COUNT: f64 = 100.0;
 
@@ -28,6 +31,12 @@ impl DecayingRate {
         self.lost_count *= factor;
     }
 
+    /// Counts `lost_count` lost packets and the delivered one that followed them.
+    fn add_run(&mut self, lost_count: u32) {
+        self.packet_count += f64::from(lost_count + 1);
+        self.lost_count += f64::from(lost_count);
+    }
+
     fn get_rate(&self) -> f64 {
         self.lost_count / self.packet_count.max(MIN_SAMPLE_COUNT)
     }
@@ -37,6 +46,8 @@ impl DecayingRate {
 pub struct LossEstimator {
     fast: DecayingRate,
     slow: DecayingRate,
+    bursts: DecayingRate,
+    recent_bursts: DecayingRate,
     decayed_at: Micros,
     run_length: u32,
 }
@@ -48,21 +59,38 @@ impl LossEstimator {
         if elapsed >= 10 * MILLISECOND {
             self.fast.decay(elapsed, 150 * MILLISECOND);
             self.slow.decay(elapsed, SECOND);
+            self.bursts.decay(elapsed, SECOND);
+            self.recent_bursts.decay(elapsed, 150 * MILLISECOND);
             self.decayed_at = now;
         }
-        self.run_length = if is_lost { self.run_length.saturating_add(1) } else { 0 };
-        if self.run_length <= MAX_COUNTED_RUN {
-            for rate in [&mut self.fast, &mut self.slow] {
-                rate.packet_count += 1.0;
-                rate.lost_count += f64::from(u8::from(is_lost));
-            }
+        if is_lost {
+            self.run_length = self.run_length.saturating_add(1);
+            return;
         }
+        let run_length = std::mem::take(&mut self.run_length);
+        let (random_count, burst_count) =
+            if run_length <= MAX_RANDOM_RUN { (run_length, 0) } else { (0, run_length) };
+        self.fast.add_run(random_count);
+        self.slow.add_run(random_count);
+        self.bursts.add_run(burst_count.min(MAX_COUNTED_BURST));
+        self.recent_bursts.add_run(burst_count.min(MAX_COUNTED_BURST));
     }
 
-    /// Returns the loss probability. The fast average is discounted for its noise, so it
-    /// prevails only when loss has just risen.
+    /// Returns the probability of random loss. The fast average is discounted for its noise, so
+    /// it prevails only when loss has just risen.
     pub fn get_loss(&self) -> f64 {
         self.slow.get_rate().max(0.7 * self.fast.get_rate())
+    }
+
+    /// Returns whether a buffer on the path is overflowing now.
+    pub fn is_overflowing(&self) -> bool {
+        self.recent_bursts.get_rate() > OVERFLOW_LOSS
+    }
+
+    /// Returns whether packets are lost in bursts, as behind a full buffer. Its short runs of
+    /// losses are then not random either.
+    pub fn is_bursty(&self) -> bool {
+        self.bursts.get_rate() > self.slow.get_rate() / 3.0
     }
 }
 

@@ -122,6 +122,7 @@ impl Link {
     /// Returns the loss to protect against. A link without headroom adds no redundancy.
     fn get_protected_loss(&self, now: Micros) -> f64 {
         let has_headroom = self.controller.has_headroom(now)
+            && !self.loss.is_bursty()
             && self.pacer.get_tokens() > BULK_RESERVE / 2.0 * self.get_burst_bytes();
         if self.config.redundancy && has_headroom { self.loss.get_loss() } else { 0.0 }
     }

@@ -17,14 +17,16 @@ const SEND_TO_POLL_RATIO: Micros = 4;
 
 pub struct CoalescingPolicy {
     min_poll_interval: Micros,
+    min_send_interval: Micros,
     max_send_interval: Micros,
     mean_lateness_us: f64,
 }
 
 impl CoalescingPolicy {
-    pub fn new(options: &NetworkOptions) -> Self {
+    pub fn new(options: &NetworkOptions, peer_count: usize) -> Self {
         Self {
             min_poll_interval: options.poll_interval_us,
+            min_send_interval: 1_000_000 * peer_count as u64 / options.control_packets_per_s,
             max_send_interval: options.max_coalescing_us,
             mean_lateness_us: 0.0,
         }
@@ -38,11 +40,15 @@ impl CoalescingPolicy {
 
     /// Returns how long after its last send a link holds control messages.
     pub fn get_send_interval(&self) -> Micros {
+        self.get_pressure_interval().max(self.min_send_interval)
+    }
+
+    fn get_pressure_interval(&self) -> Micros {
         let interval = LATENESS_FACTOR * (self.mean_lateness_us - NORMAL_LATENESS_US).max(0.0);
         (interval as Micros).min(self.max_send_interval)
     }
 
     pub fn get_poll_interval(&self) -> Micros {
-        self.min_poll_interval.max(self.get_send_interval() / SEND_TO_POLL_RATIO)
+        self.min_poll_interval.max(self.get_pressure_interval() / SEND_TO_POLL_RATIO)
     }
 }

@@ -63,7 +63,7 @@ fn altered_reflected_and_foreign_packets_do_not_open() {
 #[test]
 fn coalescing_follows_scheduling_delay() {
     let options = NetworkOptions::default();
-    let mut policy = CoalescingPolicy::new(&options);
+    let mut policy = CoalescingPolicy::new(&options, 0);
     for (lateness, expected) in [(80, (0, 250)), (2_000, (8_000, 2_000)), (80, (0, 250))] {
         (0..2_000).for_each(|_| policy.record_lateness(lateness));
         assert_eq!((policy.get_send_interval(), policy.get_poll_interval()), expected);
@@ -130,4 +130,11 @@ fn packets_leave_from_the_source_of_their_route() {
     let route = Route { destination: receiver.local_addr().unwrap(), source: Some(source.into()) };
     sockets.unwrap()[0].send_packets(route, FRAMES, FRAMES.len());
     assert_eq!(receiver.recv_from(&mut [0; 64]).unwrap().1.ip(), source);
+}
+
+#[test]
+fn control_packets_share_one_rate_limit_over_all_links() {
+    let options = NetworkOptions::default();
+    assert_eq!(CoalescingPolicy::new(&options, 3).get_send_interval(), 300);
+    assert_eq!(CoalescingPolicy::new(&options, 30).get_send_interval(), 3_000);
 }

@@ -78,7 +78,10 @@ impl Worker {
         }
         Ok(Self {
             router: Router::new(endpoint::create_endpoint(&context.config, thread_index)?),
-            coalescing: CoalescingPolicy::new(&context.config.options),
+            coalescing: CoalescingPolicy::new(
+                &context.config.options,
+                context.config.peers.len() - 1,
+            ),
             context,
             mailbox,
             socket,
