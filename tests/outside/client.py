@@ -5,6 +5,7 @@ import contextlib
 import random
 import time
 from collections import defaultdict
+from collections.abc import AsyncIterator
 from functools import partial
 
 from .connection import Connection
@@ -38,6 +39,7 @@ REPLY_TIMEOUT_S = 1.5
 PAGE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.25
 MAX_STATEMENT_PAGES = 1000
+REMITTANCE_PREFIX = b"confidential invoice "
 
 
 class Client:
@@ -61,6 +63,18 @@ class Client:
         self.answered_digests: set[bytes] = set()
         self.executions: dict[RequestId, Receipt] = {}
         self.absence_signers: dict[RequestId, set[int]] = defaultdict(set)
+
+    @contextlib.asynccontextmanager
+    async def open_connections(self) -> AsyncIterator[None]:
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(link.maintain_connection()) for link in self.connections]
+            yield
+            for task in tasks:
+                task.cancel()
+
+    async def wait_for_connections(self, replica_count: int) -> None:
+        while len(self.shuffle_replicas()) < replica_count:
+            await asyncio.sleep(0.1)
 
     def get_time_us(self) -> int:
         return (time.monotonic_ns() + self.clock_offset_ns) // 1000
@@ -86,7 +100,8 @@ class Client:
         return self.sign_under_id(RequestId(signer.public_key, created_at), operation)
 
     def sign_under_id(self, request_id: RequestId, operation: Operation) -> Request:
-        signer, remittance = self.signers[request_id.terminal], self.generator.randbytes(8)
+        signer = self.signers[request_id.terminal]
+        remittance = REMITTANCE_PREFIX + self.generator.randbytes(4)
         request = sign_request_body(
             self.genesis.cluster_id, signer, request_id.created_at, operation, remittance
         )

@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -23,35 +24,52 @@ PARAMETERS = {
 
 
 @dataclass(frozen=True)
+class Lab:
+    """A running `wulan lab run` of faults.toml."""
+
+    binary: str
+    directory: Path
+    process: subprocess.Popen[bytes]
+
+    def get_log_directory(self) -> Path:
+        return self.directory / "history" / "host-0"
+
+    def get_genesis_path(self) -> Path:
+        return self.get_log_directory() / "genesis.json"
+
+
+@dataclass(frozen=True)
 class Run:
     record: Record
     audits: AuditResults
 
 
-def audit_replicas(binary: str, data_directory: Path) -> AuditResults:
+def audit_replicas(lab: Lab) -> AuditResults:
     audits = {}
-    for config in data_directory.glob("*/*/config.toml"):
-        command = [binary, "audit", "--json", "--home", str(config.parent)]
+    for config in lab.directory.glob("data/*/*/config.toml"):
+        command = [lab.binary, "audit", "--json", "--home", str(config.parent)]
         output = subprocess.run(command, stdout=subprocess.PIPE, timeout=120).stdout
         audits[config.parent.name] = json.loads(output)
     return audits
 
 
-@pytest.fixture(scope="session")
-def run(tmp_path_factory: pytest.TempPathFactory) -> Run:
+@pytest.fixture(scope="package")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
     binary = os.environ.get("WULAN_BINARY") or pytest.fail("WULAN_BINARY must name `wulan`")
     directory = tmp_path_factory.mktemp("outside")
-    lab_command = [binary, "lab", "run", str(PACKAGE_DIRECTORY / "faults.toml"), "--policy=rotate"]
-    lab_command += [f"--output-directory={directory}", f"--data-directory={directory}/data"]
-    lab_command += [f"--set=parameters.{name}={value}" for name, value in PARAMETERS.items()]
-    client_command = [sys.executable, "-m", "outside", "record", "--duration=24"]
-    client_command += [f"--genesis={directory}/history/host-0/genesis.json"]
-    client_command += [f"--output-directory={directory}"]
-    with subprocess.Popen(lab_command, stdout=subprocess.DEVNULL) as lab:
-        try:
-            subprocess.run(client_command, cwd=PACKAGE_DIRECTORY.parent, check=True, timeout=300)
-            audits = audit_replicas(binary, directory / "data")
-            assert lab.poll() is None, f"the lab exited early with code {lab.returncode}"
-        finally:
-            lab.terminate()
-    return Run(load_record(directory), audits)
+    command = [binary, "lab", "run", str(PACKAGE_DIRECTORY / "faults.toml"), "--policy=rotate"]
+    command += [f"--output-directory={directory}", f"--data-directory={directory}/data"]
+    command += [f"--set=parameters.{name}={value}" for name, value in PARAMETERS.items()]
+    environment = os.environ | {"WULAN_LOG": "debug"}
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, env=environment) as process:
+        yield Lab(binary, directory, process)
+        process.terminate()
+
+
+@pytest.fixture(scope="package")
+def run(lab: Lab) -> Run:
+    command = [sys.executable, "-m", "outside", "record", "--duration=24"]
+    command += [f"--genesis={lab.get_genesis_path()}", f"--output-directory={lab.directory}"]
+    subprocess.run(command, cwd=PACKAGE_DIRECTORY.parent, check=True, timeout=300)
+    assert lab.process.poll() is None, f"the lab exited early with code {lab.process.returncode}"
+    return Run(load_record(lab.directory), audit_replicas(lab))

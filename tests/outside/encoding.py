@@ -104,7 +104,11 @@ def verify_signature(public_key: bytes, digest: bytes, signature: bytes) -> bool
     return True
 
 
-def derive_lab_signer(role: str, bank: int, index: int = 0) -> Signer:
-    """Returns a key of a `wulan lab` cluster; see "Lab keys" in docs/wire-format.md."""
-    data = encode_bytes(role.encode()) + encode_integer(bank, 2) + encode_integer(index, 4)
-    return Signer(compute_hash("test-seed", data))
+def derive_lab_seed(role: str, bank: int) -> bytes:
+    """Returns the bank's first key of `role`; see "Lab keys" in docs/wire-format.md."""
+    data = encode_bytes(role.encode()) + encode_integer(bank, 2) + encode_integer(0, 4)
+    return compute_hash("test-seed", data)
+
+
+def derive_lab_signer(role: str, bank: int) -> Signer:
+    return Signer(derive_lab_seed(role, bank))

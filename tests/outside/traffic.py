@@ -55,8 +55,7 @@ class Traffic:
         await asyncio.gather(*(self.client.submit_request(request, 2) for request in requests))
 
     async def create_accounts(self) -> None:
-        while len(self.client.shuffle_replicas()) < self.genesis.quorum_size:
-            await asyncio.sleep(0.1)
+        await self.client.wait_for_connections(self.genesis.quorum_size)
         admins, terminals = self.admins, self.terminals.items()
         await self.submit_operations(
             [(admins[bank], EnrolTerminal(signer.public_key)) for bank, signer in terminals]
@@ -227,8 +226,7 @@ async def record_traffic(
     """
     client = Client(genesis, random.Random())
     traffic = Traffic(client)
-    async with asyncio.TaskGroup() as background:
-        links = [background.create_task(link.maintain_connection()) for link in client.connections]
+    async with client.open_connections():
         await client.sleep_until(start_us)
         with log_stage(client, "setup"):
             await asyncio.wait_for(traffic.create_accounts(), timeout_s)
@@ -238,8 +236,6 @@ async def record_traffic(
                 await traffic.send_bursts(tasks, rate)
         with log_stage(client, "verification"):
             await asyncio.wait_for(traffic.verify_history(), timeout_s)
-        for task in links:
-            task.cancel()
     return client.record
 
 

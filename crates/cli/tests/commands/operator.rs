@@ -1,5 +1,7 @@
 //! An operator's endpoints and commands against a testnet.
 
+use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -37,6 +39,18 @@ fn the_alert_rules_name_existing_metrics() {
     }
 }
 
+/// Zeroes the second quarter of the oldest log segment.
+fn damage_first_segment(log_directory: &Path) {
+    let find_first_entry = |directory: &Path| {
+        fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).min().unwrap()
+    };
+    let segment_path = find_first_entry(&find_first_entry(log_directory));
+    let mut bytes = fs::read(&segment_path).unwrap();
+    let quarter = bytes.len() / 4;
+    bytes[quarter..2 * quarter].fill(0);
+    fs::write(segment_path, bytes).unwrap();
+}
+
 #[test]
 fn audit_and_explain_read_every_decision() {
     let directory = tempfile::tempdir().unwrap();
@@ -51,6 +65,8 @@ fn audit_and_explain_read_every_decision() {
     }
     expect_error(path, "explain 0", "the genesis fixes");
     expect_error(path, "explain 1000000", "not yet made");
+    damage_first_segment(&path.join("bank-0/data/log"));
+    assert_eq!(run_wulan(path, "audit", 6)["status"], "invalid");
 }
 
 /// Needs `chromium` on the path, or its location in `CHROMIUM`.

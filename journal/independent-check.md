@@ -1,0 +1,82 @@
+# The independent check
+
+## Problem
+
+The lab's checker shares types, authors and assumptions with the product. The promises needed a second check by a model that
+had written none of the code, and the code needed a reading against its libraries.
+
+## The client and the checker
+
+They were written from `docs/` before any product logic was read. The one look at the source was the lab's key derivation,
+which is now on the wire-format page. The first run against four real replicas passed, so the encodings on the page were
+right. The page lacked rejection 13, who may sign each operation, the order of rejections, the quorum size, what a statement
+row is, what `is_complete` means, and when a lookup gives `undecided` or `too_old`.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Fresh accounts and terminals | The lab's hot accounts | The model needs every entry that touches an account. The cost: the lab's model had to learn to follow opening, funding, freezing and enrolment. |
+| Replay in the order of positions | Search for a linearization | Receipts name their position. Checking that order against the model and real time is linear, and stricter. |
+| Record raw replies and verify them again | Record the client's conclusions | A bug in the client cannot hide a violation, and doctored records can carry real signatures. |
+| Name the liars | Tolerate any f wrong replicas | One wrong absence or statement of a correct replica then fails the check. With a bare threshold it takes f + 1. |
+| Backdate some requests by up to 90% of the window | Run longer | Retries then arrive after expiry, and after the id has left the duplicate table, within a short run. |
+
+A record of 86 s with 7 replicas has about 1,900 requests and takes 1.0 MB. Under `learned` and `rotate`,
+`scenarios/outside-check.toml` with 7 replicas at 600/s passed both checkers; the longest gaps between this client's receipts
+were 1.2 and 2.2 s.
+
+## Does it catch real bugs?
+
+Doctored records test only the checker. To test the traffic too, seven bugs were put into the product, one at a time, and the
+24 s run of `tests/outside/faults.toml` was repeated once for each. The same binary with no bug enabled passed.
+
+| Bug | Checks that failed |
+|---|---|
+| One id in 20 is not entered in the duplicate table | `single_execution`, `finality`, `linearizability`, `durability` |
+| An id that has left the table is `expired`, not `too_old` | `finality`, `linearizability` |
+| Requests execute up to 200 ms after their expiry | `finality`, `linearizability`, `durability` |
+| One credit in 50 is one unit too large | `linearizability` |
+| Statements skip one block in 100 | `durability` |
+| Lookups miss one block in 50, and sign an absence | `finality`, `durability` |
+| Certificates have f signatures | `signatures`, `audit`, `coverage` |
+
+An eighth, sending before the sync, needs a power loss to show. It was given to the simulator, which failed all 21 seeds tried.
+
+## Reading the code against its libraries
+
+| Finding | Effect | Fix |
+|---|---|---|
+| ZIP-215 accepts a signature with a torsion component; cofactorless verifiers such as OpenSSL do not | One liar's header signature enters correct replicas' certificates, and third-party terminals reject those receipts | Certificates follow a strict rule |
+| ZIP-215 accepts any message for a key of small order, such as 32 zero bytes | A placeholder key in the genesis or in `enrol` lets anyone debit that bank | Both refuse such keys |
+| Link keys were derived for whatever generation a packet claimed | A forged packet cost a key derivation, and a replayed one evicted the current key | Three generations, each derived once |
+| quinn leaves the rate of handshakes to its caller | Anyone with a real address could occupy the link thread with key exchanges | One budget for each peer's address, and one for the rest |
+| quinn tracks a packet until an ack or loss, bounded only by the window, which was 8 GiB | A peer that acks only at the link layer grows that list | The window closes at 131,072 packets |
+| quinn drops packets from any address but the dialed one, and the code ignored `dst_ip` and `src_ip` | A host with several addresses and the default wildcard listener might never connect | Replies leave from the dialed address |
+| An IPv6 socket reports IPv4 peers as mapped addresses | A member with an IPv6 address never connected to the IPv4 members that it dials (reproduced) | Addresses are made canonical |
+| A new directory is durable only once its parent is synced | A power loss after `keygen` or `init` could lose the keys or `data/` | The parents are synced. No test can see this. |
+
+The strict rule has no batch form: a random linear combination misses a torsion component of order 2 half of the time. The
+best of 300 timings, for 11 signatures on a busy AMD EPYC core:
+
+| Verifier | µs |
+|---|---|
+| ZIP-215, one batch (before) | 109 |
+| ZIP-215, one by one | 172 |
+| aws-lc, and a table of small-order points (chosen) | 349 |
+| ed25519-dalek `verify_strict` | 495 |
+
+The difference is 2.4% of a core at 100 blocks a second. Signatures are now verified as they arrive, so only the last one delays the
+certificate. Telling terminals to use ZIP-215 would have been free, but the common libraries do not offer it.
+
+Found sound: nonces (a counter for each key, and keys for each session and direction), the limit of 2^20 packets for a key
+(RFC 9001 allows 2^23), reflection (the sender's index is in the key and the associated data), the replay window, pinning
+(the key is compared and the handshake signature is verified), the order of sync, rename and directory sync in `storage`, and
+the alignment of direct writes.
+
+Left as it is:
+
+- A direct write repeats the last partial page, so it relies on a sector being written whole or not at all. A torn sector
+  shows as damage or as a torn tail, and the start-up handshake covers both.
+- With `direct_io = false`, a restart after a failed sync may read pages that never reached the disk. Their later loss is
+  detected as damage.
+- The `tcp` transport limits concurrent handshakes, but not their rate or a peer's receive rate.
+- A replica that listens on IPv4 cannot reach a member that has only an IPv6 address.
