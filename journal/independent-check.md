@@ -24,10 +24,14 @@ A record of 86 s with 7 replicas has about 1,900 requests and takes 1.0 MB. Unde
 `scenarios/outside-check.toml` with 7 replicas at 600/s passed both checkers; the longest gaps between this client's receipts
 were 1.2 and 2.2 s.
 
+The first short run for CI let its liar equivocate and forge at once. In one run of six no forgery reached the client, which
+the test requires. In two other records the liar forged for under a second, then answered `not_ready`. It now forges for 6 s
+before it also equivocates for the same 5 s as before.
+
 ## Does it catch real bugs?
 
 Doctored records test only the checker. To test the traffic too, seven bugs were put into the product, one at a time, and the
-24 s run of `tests/outside/faults.toml` was repeated once for each. The same binary with no bug enabled passed.
+short run of `tests/outside/faults.toml` was repeated once for each. The same binary with no bug enabled passed.
 
 | Bug | Checks that failed |
 |---|---|
