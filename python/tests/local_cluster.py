@@ -38,9 +38,9 @@ class LocalCluster:
         key = wulan.read_key(self.directory / f"bank-{bank}/terminal.key")
         return wulan.Client(self.cluster, key, **options)
 
-    def create_command(self, *arguments: object) -> list[str]:
-        """Return a terminal's command that uses bank 0's key."""
-        options = ["--json", "--genesis", self.genesis_path, "--key", self.key_path]
+    def create_command(self, *arguments: object, key_path: Path | None = None) -> list[str]:
+        """Return a terminal's command that by default uses bank 0's key."""
+        options = ["--json", "--genesis", self.genesis_path, "--key", key_path or self.key_path]
         return [os.environ["WULAN_BINARY"], *map(str, [*arguments, *options])]
 
     def read_credit(self, account: str) -> int:

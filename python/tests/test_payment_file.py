@@ -19,8 +19,8 @@ def path(tmp_path):
     return tmp_path / "payments.csv"
 
 
-def pay_file(network, path, expected_code, *options):
-    command = network.create_command("transfer", "--file", path, *options)
+def pay_file(network, path, expected_code, *options, key_path=None):
+    command = network.create_command("transfer", "--file", path, *options, key_path=key_path)
     process = subprocess.run(command, capture_output=True, text=True)
     assert process.returncode == expected_code, process.stdout + process.stderr
     return json.loads(process.stdout)
@@ -94,9 +94,17 @@ def test_a_refusal_is_not_taken_for_unpaid(network, path):
     journal_path.write_text("".join(journal_path.read_text().splitlines(keepends=True)[:-1]))
     time.sleep(VALIDITY_S)
     # Another bank's key may not look the expired request up.
-    command = network.create_command("transfer", "--file", path)
-    command[-1] = network.directory / "bank-1/terminal.key"
-    assert subprocess.run(command, capture_output=True).returncode == 4
+    pay_file(network, path, 4, key_path=network.directory / "bank-1/terminal.key")
     assert read_results(path)[0]["code"] == "not_authorized"
     pay_file(network, path, 0)
     assert network.read_credit("1-8") == 9
+
+
+def test_a_run_with_an_unenrolled_key_does_not_block_the_file(network, path):
+    path.write_text(HEADER + "0-9,1-9,4,\n")
+    key_path = path.with_name("unenrolled.key")
+    key_path.touch(0o600)
+    key_path.write_text("07" * 32)
+    assert pay_file(network, path, 4, key_path=key_path)["rows"]["refused"] == 1
+    pay_file(network, path, 0)
+    assert network.read_credit("1-9") == 4

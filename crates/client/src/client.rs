@@ -42,7 +42,7 @@ pub(crate) struct Shared {
     pub(crate) home_replica: ReplicaId,
     pub(crate) options: ClientOptions,
     pub(crate) state: Mutex<State>,
-    signer: Arc<dyn Signer>,
+    pub(crate) signer: Arc<dyn Signer>,
 }
 
 impl Shared {

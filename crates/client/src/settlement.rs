@@ -74,6 +74,9 @@ impl Client {
             match self.submit_request(request.clone()).await {
                 Resolution::Saved(receipt) => return Some(Settlement::Saved(receipt)),
                 Resolution::Refused(Refusal::TooOld) | Resolution::Unknown => {}
+                // This client's key has replaced the request's, and can still look it up.
+                Resolution::Refused(Refusal::UnknownTerminal)
+                    if request.id.terminal != self.0.signer.get_public_key() => {}
                 Resolution::Refused(reason) => return convert_refusal(reason),
             }
         }

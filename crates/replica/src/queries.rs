@@ -142,7 +142,10 @@ impl Gateway {
             Ok(ReadKind::Page { scope, start, row_limit: row_limit.clamp(1, MAX_PAGE_ROWS) })
         };
         match query.kind {
-            QueryKind::Lookup { id } if inputs.ledger.get_owner(&id.terminal) == Some(bank) => {
+            // A bank that signed with a key that was never enrolled needs proof that nothing executed.
+            QueryKind::Lookup { id }
+                if inputs.ledger.get_owner(&id.terminal).is_none_or(|owner| owner == bank) =>
+            {
                 self.plan_lookup(context, inputs, id)
             }
             QueryKind::Statement { account, start, row_limit } if account.bank == bank => {

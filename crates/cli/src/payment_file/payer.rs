@@ -108,9 +108,11 @@ impl Payer {
     }
 
     fn start_progress(&self, message: &'static str, length: usize) {
-        self.progress.reset();
-        self.progress.set_length(length as u64);
-        self.progress.set_message(message);
+        if length > 0 {
+            self.progress.set_length(length as u64);
+            self.progress.set_message(message);
+            self.progress.reset();
+        }
     }
 
     /// With `is_lookup`, it waits for the request's expiry, after which the client only looks it up.

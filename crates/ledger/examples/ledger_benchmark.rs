@@ -1,6 +1,6 @@
 //! Times execution, snapshots and restores at 250,000 requests a second of ledger time.
 //!
-//! `cargo run --release -p wulan-ledger --example benchmark -- [ACCOUNT_COUNT]`
+//! `cargo run --release -p wulan-ledger --example ledger_benchmark -- [ACCOUNT_COUNT]`
 
 use std::time::{Duration, Instant};
 
