@@ -211,7 +211,10 @@ impl Health {
 
     pub(crate) fn record_busy(&self, now: Micros, replica: ReplicaId) {
         self.busy_until[usize::from(replica)].store(now + OVERLOAD_WINDOW, Relaxed);
-        self.lock_replica(replica).shed_terminals(now);
+        // When the whole cluster is busy, moving terminals only adds handshakes.
+        if !self.is_overloaded(now) {
+            self.lock_replica(replica).shed_terminals(now);
+        }
     }
 
     /// Returns whether f + 1 replicas, and so a correct one, have just answered `Busy`.

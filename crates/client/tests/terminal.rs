@@ -332,3 +332,17 @@ fn absence_needs_eleven_signers() {
         }
     }
 }
+
+#[test]
+fn occasionally_busy_home_keeps_some_of_its_terminals() {
+    let trace = run_load(create_terminals(1_000, 1), MILLISECOND, |now, replica| {
+        let is_shedding = replica == 0 && (2 * SECOND..3 * SECOND).contains(&now);
+        match is_shedding && (now / MILLISECOND).is_multiple_of(31) {
+            true => Refuse(Refusal::Busy),
+            false => AnswerAfter(LATENCY),
+        }
+    });
+    // Three steps leave 42%, and about 10% more have returned six seconds later.
+    let home_count = trace.count_sends(9 * SECOND, 0);
+    assert!((450..650).contains(&home_count), "{home_count} of 1,000 terminals");
+}

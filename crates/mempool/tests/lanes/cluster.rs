@@ -69,6 +69,8 @@ pub struct Replica {
     noted_count: usize,
     committed_count: usize,
     pub executed_count: usize,
+    /// Added to the delay of each batch on its way here, as by a queue that acks overtake.
+    pub batch_queue_delay: Micros,
     executing_until: Micros,
 }
 
@@ -133,6 +135,7 @@ impl Cluster {
                 noted_count: 0,
                 committed_count: 0,
                 executed_count: 0,
+                batch_queue_delay: 0,
                 executing_until: 0,
             }
         };
@@ -188,7 +191,10 @@ impl Cluster {
             return;
         }
         for _ in 0..=u8::from(self.random.random_bool(self.duplication_probability)) {
-            let delay = self.round_trip / 2 + self.random.random_range(0..=self.jitter);
+            let mut delay = self.round_trip / 2 + self.random.random_range(0..=self.jitter);
+            if matches!(packet, Packet::Batch(_)) {
+                delay += self.replicas[usize::from(to)].batch_queue_delay;
+            }
             self.schedule_event(to, delay, Event::Packet(from, packet.clone()));
         }
     }

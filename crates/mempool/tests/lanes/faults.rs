@@ -279,3 +279,19 @@ fn fetches_close_a_gap_at_full_load() {
     let lag = cluster.replicas[0].executed_count - cluster.replicas[30].executed_count;
     assert!(lag <= 1, "replica 30 is {lag} blocks behind");
 }
+
+#[test]
+fn backlogged_replica_fetches_no_second_copies() {
+    let mut cluster = create_small_cluster(20 * MILLISECOND);
+    cluster.set_load(3_500, 14);
+    cluster.run_for(SECOND / 2);
+    cluster.replicas[3].batch_queue_delay = 300 * MILLISECOND;
+    cluster.run_for(SECOND);
+    let fetched_count = cluster.replicas[3].counters.fetched_batches;
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.replicas[3].mempool.is_ingress_backlogged());
+    assert_eq!(cluster.replicas[3].counters.fetched_batches, fetched_count);
+    cluster.replicas[3].batch_queue_delay = 0;
+    cluster.assert_drains_within(SECOND);
+    assert!(!cluster.replicas[3].mempool.is_ingress_backlogged());
+}

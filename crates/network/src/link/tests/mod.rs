@@ -1,4 +1,5 @@
 mod delivery;
 mod invalid_frames;
+mod loss;
 mod rate_control;
 mod simulation;
