@@ -175,8 +175,10 @@ impl LearnedPolicy {
         let may_try = is_steady && !situation.has_failures && self.dwell.has_passed(epoch);
         may_try.then(|| self.trials.start_trial(situation, model, scores)).flatten().unwrap_or_else(
             || {
-                situation
-                    .create_choice(incumbent.arm, format!("no arm beats {incumbent} by the margin"))
+                situation.create_choice(
+                    incumbent.arm,
+                    format!("no alternative beats {incumbent} by the margin"),
+                )
             },
         )
     }

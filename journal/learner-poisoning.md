@@ -1,0 +1,48 @@
+# Reports that ten liars cannot use
+
+## Problem
+
+The choice of leader is where the learner gains, and it rests on a link matrix of which liars own 255 of 465 links.
+
+## Rules for the links
+
+Five sites, ten liars with the white-box search, 3 s of `force_worst` and then 3 s of `thrash`. Without lies p99 is 227 ms.
+The other rules were measured by disabling parts of the chosen one.
+
+| Rule | p99 under `force_worst` | Leader changes after the first |
+|---|---|---|
+| The worse of two claims | 274 ms | 4 |
+| Also drop members with more than f disputes | 274 ms | 4 |
+| Also clamp by the triangle inequality | 274 ms | 5 |
+| Also keep both bounds, and compare nominee and incumbent across them | 226 ms | 3 |
+| The same after the fixes below (chosen) | 226 ms | 1, to an equally good site |
+
+Dropping contradicted members gains nothing against this search, which stays at f disputes. It stops the crude lies (`extreme`,
+stale claims) from widening every bound. The clamp alone lowered the falsely predicted latency from 666 to 439 ms but did not stop the move.
+
+Rewards are paired by reporter. A plain median was not built into `learned`; `forest` has one.
+
+## What the search found
+
+- **A median over reporters framed the leader.** The ten members of site a see about 30 ms of delay on the leader's own lane
+  (the cause was not established). Ten liars moved the median onto them, and the leader was replaced twice in 6 s. A lane now counts as late only if
+  all but f reporters agree, and the leader's own lane is exempt.
+- **Vote lags from the previous leader.** `thrash` inflated the links among liars, which moved the leader to site d at no cost. The next
+  decision explained old lags with the new leader, took it for a slow voter and drew a successor in site a: 270 ms for two seconds. Two
+  wrong guesses came first (remote members judged by upper bounds; errors learned on disputed links). Both were real levers and
+  are closed, but neither changed the run. Lags now count from a leader's second epoch.
+- **Stretched epochs.** Inflated upper bounds doubled the epoch length. It now follows the lower bounds and the reported latency.
+
+Found by reading: successors were the nearest members, and liars can look 5% nearer, so all ten would have led in turn. They are now drawn
+at random. And learning stopped whenever more than f members were contradicted, which noise alone can cause.
+
+## Slow leaders
+
+| Version | Result |
+|---|---|
+| Lane delay of any tip | An idle cluster raised an alarm, because heartbeats wait up to 100 ms. Only batches with a payload count now |
+| One bound of three quorum round trips for rotating leaders, with a back-off memory of 30 s | A leader 80 ms slow under `hotstuff2` was never caught (p99 180 ms). With each leader's own round trip it was, except after a jump to 200 ms. With a memory of 2 s as well: 105 ms |
+| Alarms only | A leader that adds 20 ms at a 30 ms round trip, or 60 ms to ten lanes, stays: 117 and 141 ms. `learned` replaces it after two epochs: 78 ms |
+
+The second rule is not an alarm because a faulty lane can make any leader look late for that lane. A switch at an epoch's end costs
+nothing, whereas an alarm voids the slots in flight.
