@@ -96,10 +96,14 @@ def test_reads_cover_only_the_own_bank(api):
     request_id = bytes.fromhex(request)[33:73]
     assert api.send_query(b"\x00" + request_id)["receipt"]["proof"] == receipt["proof"]
     assert api.send_query(b"\x00" + request_id[:32] + struct.pack("<Q", 1))["status"] == "absent"
-    first_page = struct.pack("<QII", 0, 0, 100)
-    page = api.send_query(b"\x01" + http_terminal.encode_account("0-3") + first_page)
-    assert [row["entry"] for row in page["rows"]] == [receipt["proof"]["entry"]]
-    foreign = api.send_query(b"\x01" + http_terminal.encode_account("1-3") + first_page)
+    # A page that takes too long ends early, and may be empty.
+    rows, page = [], {"next": {"height": 0, "index": 0}, "is_complete": False}
+    while not page["is_complete"]:
+        bounds = struct.pack("<QII", page["next"]["height"], page["next"]["index"], 100)
+        page = api.send_query(b"\x01" + http_terminal.encode_account("0-3") + bounds)
+        rows += page["rows"]
+    assert [row["entry"] for row in rows] == [receipt["proof"]["entry"]]
+    foreign = api.send_query(b"\x01" + http_terminal.encode_account("1-3") + bounds)
     assert foreign["code"] == "not_authorized"
     assert int(api.send_query(b"\x03\x00")["positions"][0]) <= -42
 

@@ -55,7 +55,7 @@ class Row:
 
 @dataclass(frozen=True, slots=True)
 class Page:
-    """Consecutive rows. Pass `next` as `start` to continue without a gap or a repeat."""
+    """Consecutive rows, possibly none. Pass `next` as `start` until `is_complete`."""
 
     rows: list[Row]
     next: tuple[int, int]

@@ -16,7 +16,8 @@ use crate::chain::{CLUSTER_ID, Chain, create_chunks, create_snapshot};
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn create_config(segment_bytes: u64) -> StorageConfig {
-    StorageConfig { segment_bytes, ..StorageConfig::default() }
+    // Without a reserve, the result does not depend on the free space of the test machine.
+    StorageConfig { segment_bytes, reserve_bytes: Some(0), ..StorageConfig::default() }
 }
 
 /// What recovery reported.
