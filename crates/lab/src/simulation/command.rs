@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use wulan_types::{MAX_REPLICAS, MIN_REPLICAS, Policy};
+use wulan_types::{MAX_REPLICAS, MILLISECOND, MIN_REPLICAS, Policy};
 
 use super::{DrawOptions, Plan, Sweep, draw_plan, run_plan, run_sweep};
 use crate::report::publish_summary;
@@ -37,6 +37,9 @@ pub struct SimulateArguments {
     /// Replaces the terminal count
     #[arg(long, value_name = "N")]
     pub terminals: Option<u32>,
+    /// Replaces the shortest planned epoch, to measure what epoch boundaries cost
+    #[arg(long, value_name = "MS", requires = "scenario", value_parser = clap::value_parser!(u64).range(1..=60_000))]
+    pub epoch_duration_ms: Option<u64>,
     /// Makes f replicas collude in every drawn run, and never heals them
     #[arg(long, conflicts_with = "scenario")]
     pub all_liars: bool,
@@ -77,8 +80,15 @@ impl SimulateArguments {
             has_all_liars: self.all_liars,
         };
         options.apply_overrides(draw_plan(0, draw_options).scenario)?;
+        let epoch_duration_ms = self.epoch_duration_ms;
         Ok(move |seed| match &scenario {
-            Some(scenario) => Plan::from_scenario(scenario.clone(), policy, seed),
+            Some(scenario) => {
+                let mut plan = Plan::from_scenario(scenario.clone(), policy, seed);
+                if let Some(duration_ms) = epoch_duration_ms {
+                    plan.parameters.epoch_duration_us = duration_ms * MILLISECOND;
+                }
+                plan
+            }
             None => {
                 let plan = draw_plan(seed, draw_options);
                 let scenario =
@@ -97,6 +107,7 @@ impl SimulateArguments {
             (self.rate_scale != 1.0).then(|| format!("--rate-scale {}", self.rate_scale)),
             self.replicas.map(|count| format!("--replicas {count}")),
             self.terminals.map(|count| format!("--terminals {count}")),
+            self.epoch_duration_ms.map(|duration| format!("--epoch-duration-ms {duration}")),
             self.all_liars.then(|| "--all-liars".into()),
         ];
         format!("wulan lab simulate {}", words.into_iter().flatten().collect::<Vec<_>>().join(" "))
