@@ -272,11 +272,11 @@ impl Lane {
         }
     }
 
-    /// Returns whether the lowest uncertified batch was acked here before `time`.
-    pub fn is_uncertified_since(&self, time: Micros) -> bool {
+    /// Returns how long ago the lowest uncertified batch was acked here, or zero if it was not.
+    pub fn get_uncertified_age(&self, now: Micros) -> Micros {
         let position = self.ordering.get_certified_position().max(self.executed.position);
-        let mut forks = self.list_forks(position.saturating_add(1));
-        forks.any(|held| held.acked_at.is_some_and(|acked_at| acked_at < time))
+        let forks = self.list_forks(position.saturating_add(1));
+        forks.filter_map(|held| held.acked_at).min().map_or(0, |time| now.saturating_sub(time))
     }
 
     /// Returns whether a vote may cover `tip`.

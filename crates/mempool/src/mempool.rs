@@ -94,6 +94,13 @@ impl Mempool {
         &self.lanes[self.get_own_index()]
     }
 
+    /// Estimates how long own batches queue on their way out. The links cannot tell, because the
+    /// queue may be in the kernel, the network or the receivers.
+    fn get_egress_delay(&self) -> Micros {
+        let age = self.get_own_lane().get_uncertified_age(self.context.now);
+        age.saturating_sub(self.context.timing.get_backlog_timeout())
+    }
+
     /// Turns the own lane on or off. It continues after [`Self::get_own_tip`], and resends its
     /// pending batches.
     pub fn set_producing(&mut self, now: Micros, is_producing: bool) {

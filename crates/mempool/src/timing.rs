@@ -7,6 +7,7 @@ use crate::rate::update_average;
 
 const MAX_MEASURED_DELAY: Micros = 10 * SECOND;
 const NEAR_MARGIN: Micros = 10 * MILLISECOND;
+const BACKLOG_MARGIN: Micros = 30 * MILLISECOND;
 const SATURATED_CPU_PERMILLE: u16 = 750;
 /// Low enough that verifying every batch again does not saturate the CPU.
 const RELAXED_CPU_PERMILLE: u16 = 400;
@@ -122,6 +123,11 @@ impl Timing {
     /// Returns how soon after its proposal a tip is certified if no voter had to fetch it.
     pub fn get_certification_timeout(&self) -> Micros {
         self.round_trip * 3 / 2 + 4 * self.get_ack_delay() + 10 * MILLISECOND
+    }
+
+    /// Returns the age of an uncertified own batch that shows a queue on the way to the peers.
+    pub fn get_backlog_timeout(&self) -> Micros {
+        self.get_certification_timeout() + self.get_saturation_margin() + BACKLOG_MARGIN
     }
 
     /// Returns the time without progress after which a lane or a peer counts as silent.

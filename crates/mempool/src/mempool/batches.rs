@@ -19,6 +19,9 @@ const BACKLOG_DURATION: Micros = SECOND / 5;
 const RANGE_OVERHEAD_BYTES: usize = 256;
 /// How many peers are served at `fetch_bytes_per_s`. More of them share that total evenly.
 const FULL_RATE_PEER_COUNT: u64 = 3;
+/// While own batches queue, most fetches ask for batches in that queue. Serving them would
+/// lengthen it, and so cause more fetches.
+const BACKLOGGED_RATE_DIVISOR: u64 = 32;
 
 impl Mempool {
     /// Restores a batch from the log: it is synced but unverified. No limit applies.
@@ -212,7 +215,8 @@ impl Mempool {
         let busy_count = self.quotas.iter().filter(|quotas| quotas.fetches.is_busy(now)).count();
         let bytes_per_s =
             self.context.config.fetch_bytes_per_s.saturating_mul(FULL_RATE_PEER_COUNT)
-                / FULL_RATE_PEER_COUNT.max(busy_count as u64);
+                / FULL_RATE_PEER_COUNT.max(busy_count as u64)
+                / if self.get_egress_delay() > 0 { BACKLOGGED_RATE_DIVISOR } else { 1 };
         for range in ranges.iter().take(MAX_RANGES_PER_MESSAGE) {
             let mut id = range.tip;
             let mut response_weight = 0;

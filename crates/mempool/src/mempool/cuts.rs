@@ -34,7 +34,7 @@ impl Mempool {
         // After an outage, voters would have to download the whole backlog for one vote. Certified
         // tips follow their downloads instead, in blocks of a normal size.
         let timeout = self.context.timing.get_certification_timeout() + OUTAGE_MARGIN;
-        if lane.is_uncertified_since(self.context.now.saturating_sub(timeout)) {
+        if lane.get_uncertified_age(self.context.now) > timeout {
             return None;
         }
         if lane.owner != self.context.keyring.own_id {
