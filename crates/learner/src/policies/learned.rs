@@ -3,6 +3,7 @@
 
 mod dwell;
 mod scores;
+mod streak;
 mod trials;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,10 +21,16 @@ use crate::reports::{MAX_DELAY_US, MAX_REPORT_AGE};
 use crate::statistics::{Random, Stream};
 use dwell::Dwell;
 use scores::Scores;
+use streak::Streak;
 use trials::Trials;
 
 /// A gain of this many margins is a degradation of the incumbent.
 const DEGRADATION_MARGINS: i64 = 4;
+/// How many decisions in a row a gain must last, unless the network has just changed.
+const ARM_STREAK_LENGTH: u8 = 3;
+const LEADER_STREAK_LENGTH: u8 = 4;
+/// A change of network counts as recent for this many epochs, while late reports arrive.
+const RECENT_CHANGE_EPOCHS: Epoch = 2;
 /// A leader that adds this share of the predicted latency is slow.
 const SLOW_LEADER_PERCENT: u32 = 10;
 const MIN_SLOW_LEADER_EXCESS_US: u32 = 5_000;
@@ -45,6 +52,9 @@ pub(crate) struct LearnedPolicy {
     past_epochs: VecDeque<PastEpoch>,
     dwell: Dwell,
     trials: Trials,
+    network_changed_in: Epoch,
+    arm_streak: Streak<Arm>,
+    leader_streak: Streak<ReplicaId>,
     /// Consecutive epochs in which the leader was slow.
     slow_epoch_count: u8,
     /// Spaces the replacements of slow leaders, since a faulty lane can make any leader look slow.
@@ -66,6 +76,7 @@ impl LearnedPolicy {
         let is_steady = (self.past_epochs.back())
             .is_some_and(|past| past.features.has_similar_network(&features));
         if !is_steady {
+            self.network_changed_in = epoch;
             self.dwell.release_once();
         }
         let slow_leader_excess = self.check_leader(situation, model, is_steady);
@@ -154,6 +165,10 @@ impl LearnedPolicy {
         }
     }
 
+    fn is_clear_after_change(&self, epoch: Epoch, gain_us: i64, scores: &Scores) -> bool {
+        epoch <= self.network_changed_in + RECENT_CHANGE_EPOCHS && gain_us > 2 * scores.margin_us
+    }
+
     fn choose_arm(
         &mut self,
         situation: &Situation,
@@ -164,12 +179,18 @@ impl LearnedPolicy {
         let (epoch, incumbent, best) =
             (situation.input.epoch, scores.incumbent, scores.find_best());
         let gain_us = scores.confirm_gain(situation, model, best);
-        if gain_us > scores.margin_us {
+        let winner = (gain_us > scores.margin_us).then_some(best).or(scores.find_return());
+        let streak_length = self.arm_streak.record_winner(winner.map(|winner| winner.arm));
+        if let Some(winner) = winner {
+            let verb = if gain_us > scores.margin_us { "beats" } else { "is no worse than" };
             let is_degraded = gain_us > DEGRADATION_MARGINS * scores.margin_us;
-            if self.dwell.allows_switch(epoch, best.arm, is_degraded) {
-                return situation.create_choice(best.arm, format!("{best} beats {incumbent}"));
+            let is_confirmed = streak_length >= ARM_STREAK_LENGTH
+                || is_degraded
+                || self.is_clear_after_change(epoch, gain_us, scores);
+            if is_confirmed && self.dwell.allows_switch(epoch, winner.arm, is_degraded) {
+                return situation.create_choice(winner.arm, format!("{winner} {verb} {incumbent}"));
             }
-            let reason = format!("{best} beats {incumbent}, but the dwell time has not passed");
+            let reason = format!("{winner} {verb} {incumbent}, but not for long enough");
             return situation.create_choice(incumbent.arm, reason);
         }
         let may_try = is_steady && !situation.has_failures && self.dwell.has_passed(epoch);
@@ -206,20 +227,24 @@ impl LearnedPolicy {
             self.slow_epoch_count = 0;
             self.slow_leader_dwell.extend_time(epoch);
         }
-        let Some((nominee_us, nominee)) = nominate_leader(situation, model, arm) else { return };
+        let previous_nominee = self.leader_streak.get_candidate();
+        let nomination = nominate_leader(situation, model, arm, previous_nominee, scores.margin_us);
+        let Some((nominee_us, nominee)) = nomination else { return };
         let error_us = scores.incumbent.score_us - scores.incumbent.predicted_us;
         let score_us = (i64::from(nominee_us) + error_us).max(1) as u64;
         choice.scores.push(arm.create_score(nominee, nominee_us.into(), score_us));
         let leader = choice.leader;
-        let is_new_leader = leader != situation.configuration.leader_order[0];
-        if !is_new_leader && (self.trials.is_running() || !self.dwell.has_passed(epoch)) {
-            return;
-        }
         let lower_model = model.use_lower_bounds();
         let round = lower_model.predict_first_round(&situation.ranking.create_leader_order(leader));
         let gain_us =
             i64::from(lower_model.predict_worst_latency(arm, &round)) - i64::from(nominee_us);
-        if gain_us > scores.margin_us {
+        let is_better = gain_us > scores.margin_us;
+        let is_confirmed = self.leader_streak.record_winner(is_better.then_some(nominee))
+            >= LEADER_STREAK_LENGTH
+            || self.is_clear_after_change(epoch, gain_us, scores);
+        let is_new_leader = leader != situation.configuration.leader_order[0];
+        let may_move = !self.trials.is_running() && self.dwell.has_passed(epoch);
+        if (is_new_leader && is_better) || (may_move && is_confirmed) {
             let gain = format_duration(gain_us as u64);
             choice.reason += &format!("; leader {nominee} saves the worst bank {gain}");
             choice.leader = nominee;

@@ -11,11 +11,14 @@ use crate::statistics::select_rank;
 /// How many of the most central members the model evaluates in each decision.
 const NOMINEE_COUNT: usize = 3;
 
-/// Returns the best other leader for `arm`, with its predicted latency.
+/// Returns the best other leader for `arm`, with its predicted latency. The previous nominee
+/// stays unless another is better by `margin_us`.
 pub(super) fn nominate_leader(
     situation: &Situation,
     model: &Model,
     arm: Arm,
+    previous_nominee: Option<ReplicaId>,
+    margin_us: i64,
 ) -> Option<(u32, ReplicaId)> {
     let (conditions, ranking) = (model.conditions, situation.ranking);
     let round_trips = &conditions.quorum_round_trips_us;
@@ -36,13 +39,16 @@ pub(super) fn nominate_leader(
     });
     // One more nominee in turn, so that the estimate above excludes nobody for good.
     let turn = situation.input.epoch.checked_rem(members.len() as u64)?;
-    (members.iter().take(NOMINEE_COUNT).chain(members.get(turn as usize)))
+    let previous = members.iter().find(|&&member| Some(member as ReplicaId) == previous_nominee);
+    (members.iter().take(NOMINEE_COUNT).chain(members.get(turn as usize)).chain(previous))
         .map(|&member| {
             let round =
                 model.predict_first_round(&ranking.create_leader_order(member as ReplicaId));
             (model.predict_worst_latency(arm, &round), member as ReplicaId)
         })
-        .min()
+        .min_by_key(|&(latency_us, member)| {
+            i64::from(latency_us) - margin_us * i64::from(Some(member) == previous_nominee)
+        })
 }
 
 /// Returns how much longer than the links explain the worst-served lane waits for a proposal, as

@@ -71,6 +71,36 @@ fn sabotaged_fast_path_is_left_at_once() {
 }
 
 #[test]
+fn passing_slowness_of_hosts_moves_no_leader() {
+    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.run_epochs(5);
+    let epochs = fixture.run_altered_epochs(100, |member, report| {
+        let slow_member = (report.epoch / 2 * 7 % 30) as usize + 1;
+        for (peer, round_trip) in report.round_trip_us.iter_mut().enumerate() {
+            if peer != member
+                && (peer == slow_member || member == slow_member || peer == 0 || member == 0)
+            {
+                *round_trip += if report.epoch % 4 < 2 { 15_000 } else { 0 };
+            }
+        }
+    });
+    assert_eq!(count_switches(&epochs), 0);
+}
+
+#[test]
+fn racing_zyzzyva_is_resumed_even_if_its_fast_path_fails() {
+    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.get_overhead_us =
+        |configuration| if configuration.protocol == ProtocolKind::Zyzzyva { 5_000 } else { 0 };
+    fixture.decide_with(|input| input.protocol_rules.pinned = Some(ProtocolKind::Pbft));
+    let epochs = fixture.run_altered_epochs(10, |_, report| report.vote_lag_us[4] = u32::MAX);
+    assert_eq!(
+        (epochs[0].protocol, epochs[9].protocol),
+        (ProtocolKind::Pbft, ProtocolKind::Zyzzyva)
+    );
+}
+
+#[test]
 fn futile_trials_take_under_one_percent_of_epochs() {
     let mut fixture = Fixture::new(Policy::Learned, NEAR);
     fixture.get_overhead_us = |_| 100_000;

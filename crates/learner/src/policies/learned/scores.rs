@@ -103,6 +103,15 @@ impl Scores {
         gain_us.min(compute_score(self.incumbent) - compute_score(candidate))
     }
 
+    /// Returns the most preferred arm if it is not running and no worse. That is racing `zyzzyva`,
+    /// which gains at once when its fast path recovers, so it needs no margin.
+    pub fn find_return(&self) -> Option<Candidate> {
+        let preferred = *self.candidates.first()?;
+        let is_due =
+            preferred.arm != self.incumbent.arm && preferred.score_us <= self.incumbent.score_us;
+        is_due.then_some(preferred)
+    }
+
     pub fn find_candidate(&self, arm: Arm) -> Option<Candidate> {
         self.candidates.iter().copied().find(|candidate| candidate.arm == arm)
     }
