@@ -28,6 +28,15 @@ The first short run for CI let its liar equivocate and forge at once. In one run
 the test requires. In two other records the liar forged for under a second, then answered `not_ready`. It now forges for 6 s
 before it also equivocates for the same 5 s as before.
 
+A harsher run had 7 replicas at 1,500/s, an 8 s validity window and 50 actions a second: two crashes of all replicas, a 12 s
+pause of four, an isolation of three, two rollbacks and four wipes.
+
+| Attempt | Result |
+|---|---|
+| Two runs, while the shared disk was under the reserve | Failed on `coverage` and `durability`: enrolment was refused as `busy` until it expired, so no transfer or final lookup ran. The client now signs its setup again after a proof of absence, and backs off. The cluster also stalled after the second wipe, which came while a rolled-back replica with a full disk had not rejoined: more than f faults. |
+| `rotate` | Passed, with 4,190 requests and 497 proofs of absence |
+| `learned`, pruning to 40 MB | No promise was broken, but the check failed as it should: no audit covered the history, and 18 requests ended with neither a receipt nor f + 1 absences. |
+
 ## Does it catch real bugs?
 
 Doctored records test only the checker. To test the traffic too, seven bugs were put into the product, one at a time, and the

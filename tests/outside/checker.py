@@ -56,10 +56,11 @@ def count_evidence(history: History) -> Counter[str]:
         entry_replicas = history.get_replicas(row, EventKind.RECEIPT)
         final_replicas = history.get_replicas(row, EventKind.FINAL_RECEIPT)
         lookup_replicas = history.get_replicas(row, EventKind.LOOKUP_RECEIPT) | final_replicas
+        is_missing = row.entry.is_execution() and not final_replicas
         counts["retries_answered_twice"] += len(entry_replicas) > 1
         counts["found_at_another_replica"] += bool(lookup_replicas - entry_replicas)
         counts["found_at_end"] += bool(final_replicas)
-        counts["pruned_at_end"] += row.entry.is_execution() and not final_replicas
+        counts["pruned_at_end"] += is_missing and history.is_pruned(row.entry.id)
         counts["rows_sharing_a_block"] += rows_by_height[row.position.height] > 1
     counts.update(
         too_early_refusals=history.refusal_counts[Refusal.TOO_EARLY],

@@ -5,7 +5,7 @@ import contextlib
 import random
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from functools import partial
 
 from .connection import Connection
@@ -37,9 +37,17 @@ from .record import Event, EventKind, Record
 
 REPLY_TIMEOUT_S = 1.5
 PAGE_TIMEOUT_S = 5.0
-RETRY_DELAY_S = 0.25
+FIRST_RETRY_DELAY_S = 0.25
+MAX_RETRY_DELAY_S = 2.0
 MAX_STATEMENT_PAGES = 1000
 REMITTANCE_PREFIX = b"confidential invoice "
+
+
+def iterate_retry_delays() -> Iterator[float]:
+    delay_s = FIRST_RETRY_DELAY_S
+    while True:
+        yield delay_s
+        delay_s = min(1.5 * delay_s, MAX_RETRY_DELAY_S)
 
 
 class Client:
@@ -172,13 +180,13 @@ class Client:
 
     async def submit_request(self, request: Request, replica_count: int = 1) -> None:
         """Retries until `request` has a receipt or has expired, then resolves its id."""
-        while True:
+        for delay_s in iterate_retry_delays():
             await self.send_request(request, replica_count)
             if request.digest in self.answered_digests:
                 break
             if self.get_time_us() > self.get_expiry(request.id):
                 break
-            await asyncio.sleep(RETRY_DELAY_S)
+            await asyncio.sleep(delay_s)
         await self.resolve_id(request.id)
 
     def is_resolved(self, request_id: RequestId) -> bool:
@@ -187,12 +195,13 @@ class Client:
 
     async def resolve_id(self, request_id: RequestId) -> None:
         """Looks `request_id` up until it has the receipt of an execution or f + 1 absences."""
+        delays = iterate_retry_delays()
         while not self.is_resolved(request_id):
             signers = self.absence_signers[request_id]
             replicas = [replica for replica in self.shuffle_replicas() if replica not in signers]
             await self.look_up_id(request_id, replicas[: self.genesis.fault_limit + 2])
             if not self.is_resolved(request_id):
-                await asyncio.sleep(2 * RETRY_DELAY_S)
+                await asyncio.sleep(next(delays))
 
     async def look_up_id(
         self, request_id: RequestId, replicas: list[int], kind: EventKind = EventKind.LOOKUP_RECEIPT

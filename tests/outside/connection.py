@@ -78,6 +78,8 @@ class Connection:
         while True:
             writer.write(encode_bytes(await self.queue.get()))
             await writer.drain()
+            # `drain` does not always yield, and the loop must run to notice a lost connection.
+            await asyncio.sleep(0)
 
     async def read_messages(self, reader: asyncio.StreamReader) -> None:
         decoder = ReplyDecoder()

@@ -93,6 +93,10 @@ class History:
     def is_proven_absent(self, request_id: RequestId) -> bool:
         return len(self.absence_signers.get(request_id, ())) > self.genesis.fault_limit
 
+    def is_pruned(self, request_id: RequestId) -> bool:
+        """Whether f + 1 correct replicas have refused its lookup as `too_old`."""
+        return len(self.pruning_replicas[request_id] - self.liars) > self.genesis.fault_limit
+
     def get_saved_at(self, row: Row) -> int:
         return min(event.time_us for event in self.receipt_events[row])
 

@@ -40,7 +40,7 @@ def check_durability(history: History) -> Iterator[str]:
         row = min(rows, key=history.get_saved_at)
         if history.get_replicas(row, EventKind.FINAL_RECEIPT):
             continue
-        if len(history.pruning_replicas[request_id] - history.liars) <= history.genesis.fault_limit:
+        if not history.is_pruned(request_id):
             yield f"{describe_row(row)} is lost or moved: no final lookup found it there"
     yield from check_statements(history)
 

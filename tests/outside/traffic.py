@@ -50,20 +50,27 @@ class Traffic:
         self.terminals = {bank: Signer(self.generator.randbytes(32)) for bank in banks}
         self.end_us = 0
 
-    async def submit_operations(self, operations: list[tuple[Signer, Operation]]) -> None:
-        requests = [self.client.sign_request(*pair) for pair in operations]
-        await asyncio.gather(*(self.client.submit_request(request, 2) for request in requests))
+    async def execute_operation(self, signer: Signer, operation: Operation) -> None:
+        """Signs `operation` again whenever its request is proven never to have executed."""
+        while True:
+            request = self.client.sign_request(signer, operation)
+            await self.client.submit_request(request, 2)
+            if request.id in self.client.executions:
+                return
+
+    async def execute_operations(self, operations: list[tuple[Signer, Operation]]) -> None:
+        await asyncio.gather(*(self.execute_operation(*pair) for pair in operations))
 
     async def create_accounts(self) -> None:
         await self.client.wait_for_connections(self.genesis.quorum_size)
         admins, terminals = self.admins, self.terminals.items()
-        await self.submit_operations(
+        await self.execute_operations(
             [(admins[bank], EnrolTerminal(signer.public_key)) for bank, signer in terminals]
         )
-        await self.submit_operations(
+        await self.execute_operations(
             [(admins[account.bank], OpenAccount(account)) for account in self.accounts]
         )
-        await self.submit_operations(
+        await self.execute_operations(
             [(admins[account.bank], self.approve_issue(account)) for account in self.accounts]
         )
 
@@ -107,13 +114,13 @@ class Traffic:
             self.draw_transfer(self.accounts[-1]),
         ]
         operation = self.generator.choice(invalid_transfers)
-        await self.submit_operations([(self.terminals[source.bank], operation)])
+        await self.execute_operation(self.terminals[source.bank], operation)
 
     async def freeze_account(self) -> None:
         account = self.generator.choice(self.accounts)
         for is_frozen in (True, False):
             operation = SetFrozen(account, is_frozen)
-            await self.submit_operations([(self.admins[account.bank], operation)])
+            await self.execute_operation(self.admins[account.bank], operation)
 
     async def retry_transfer(self) -> None:
         """Sends the same bytes to three replicas at once, and again later."""
@@ -201,7 +208,7 @@ class Traffic:
     async def verify_history(self) -> None:
         """Reads every balance, looks up every id again, and fetches every replica's statements."""
         client, terminals = self.client, self.terminals
-        await self.submit_operations(
+        await self.execute_operations(
             [(terminals[account.bank], ReadBalance(account)) for account in self.accounts]
         )
         request_ids = iter(sorted(client.request_ids, key=lambda request: request.created_at))
