@@ -254,10 +254,21 @@ impl Context {
             return;
         }
         if self.verify_checkpoint(certificate) {
-            host.emit(Output::Behind { peer: from, height: certificate.header.height });
+            self.report_checkpoint(host, from, certificate);
         } else {
             self.ban_peer(from);
         }
+    }
+
+    /// Tells the replica that `peer` has shown a verified checkpoint above the committed slot.
+    pub fn report_checkpoint(
+        &self,
+        host: &mut dyn Host,
+        peer: ReplicaId,
+        certificate: &BlockCertificate,
+    ) {
+        let header_digest = certificate.header.compute_digest(&self.get_committee().cluster_id);
+        host.emit(Output::Behind { peer, height: certificate.header.height, header_digest });
     }
 
     /// Asks f + 1 of `holders`, and so one correct replica, for the value of `ballot`.

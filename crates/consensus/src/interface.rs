@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    BlockCertificate, Cut, Environment, EpochConfiguration, Evidence, Height, Keyring, MILLISECOND,
-    Micros, Observation, Recipients, ReplicaId, Signed, Slot, View, Vote,
+    BlockCertificate, Cut, Digest, Environment, EpochConfiguration, Evidence, Height, Keyring,
+    MILLISECOND, Micros, Observation, Recipients, ReplicaId, Signed, Slot, View, Vote,
 };
 
 use crate::Message;
@@ -28,7 +28,7 @@ pub enum Output {
     /// Strictly in order, from the slot after the executed slot or the checkpoint.
     Committed { slot: Slot, cut: Arc<Cut> },
     /// `peer` showed a verified checkpoint above this replica's.
-    Behind { peer: ReplicaId, height: Height },
+    Behind { peer: ReplicaId, height: Height, header_digest: Digest },
     /// A leader signed conflicting proposals.
     Evidence(Evidence),
     /// A sample for the monitor.

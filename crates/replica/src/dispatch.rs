@@ -138,6 +138,27 @@ impl Replica {
                     self.mempool.submit_control(now, Control::Rejoin(rejoin));
                 }
             }
+            PeerMessage::AncestryRequest { height } => {
+                if context
+                    .peers
+                    .get_peer_mut(from)
+                    .ancestry_limit
+                    .try_pass(now, PEER_DEMAND_INTERVAL)
+                    && let Some(blocks) = self.certifier.list_blocks_up_to(height)
+                {
+                    context.send_to_peer(from, PeerMessage::Ancestry(blocks));
+                }
+            }
+            PeerMessage::Ancestry(blocks) => {
+                if context
+                    .peers
+                    .get_peer_mut(from)
+                    .ancestry_answer_limit
+                    .try_pass(now, PEER_DEMAND_INTERVAL)
+                {
+                    self.epochs.ancestry.add_blocks(&context.get_committee().cluster_id, blocks);
+                }
+            }
             PeerMessage::TransferRequest { id, request } => {
                 self.transfer_server.handle_request(
                     context,

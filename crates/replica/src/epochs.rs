@@ -14,6 +14,7 @@ use crate::chain::ChainState;
 use crate::context::Context;
 use crate::host::{InstanceHost, Pacer};
 use crate::interface::NoHooks;
+use crate::transfer::Ancestry;
 use crate::{Hooks, PeerMessage};
 
 /// The bytes kept of one sender's messages for undecided epochs. The oldest go first.
@@ -73,6 +74,7 @@ pub(crate) struct Epochs {
     /// Outputs for other parts of the replica.
     pub observations: Vec<Observation>,
     pub evidence: Vec<Evidence>,
+    pub ancestry: Ancestry,
     instances: BTreeMap<Epoch, Instance>,
     newest_epoch: Epoch,
     timeout_level: u32,
@@ -86,6 +88,7 @@ impl Epochs {
             hooks: Box::new(NoHooks),
             observations: Vec::new(),
             evidence: Vec::new(),
+            ancestry: Ancestry::default(),
             instances: BTreeMap::new(),
             newest_epoch: 0,
             timeout_level: 0,
@@ -399,7 +402,8 @@ impl Epochs {
             }
             // The slot is executed or void.
             Output::Proposed { .. } | Output::Speculate { .. } | Output::Committed { .. } => {}
-            Output::Behind { peer, height } => {
+            Output::Behind { peer, height, header_digest } => {
+                self.ancestry.raise_anchor(height, header_digest);
                 let peer = context.peers.get_peer_mut(peer);
                 peer.overdue_height = peer.overdue_height.max(height);
             }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
-    Batch, BatchHeader, BatchId, BlockCertificate, Cut, DecisionRecord, DecodeError, Digest, Epoch,
-    Height, Outcome, Rejoin, Signature, Signed, SnapshotCertificate, Vote, decode,
+    Batch, BatchHeader, BatchId, BlockCertificate, BlockHeader, Cut, DecisionRecord, DecodeError,
+    Digest, Epoch, Height, Outcome, Rejoin, Signature, Signed, SnapshotCertificate, Vote, decode,
     get_leading_variant,
 };
 
@@ -41,6 +41,12 @@ pub enum PeerMessage {
         id: u64,
         response: TransferResponse,
     },
+    /// Asks for the blocks up to `height` that the receiver has executed but not certified.
+    AncestryRequest {
+        height: Height,
+    },
+    /// Consecutive blocks, oldest first.
+    Ancestry(Vec<(BlockHeader, Cut)>),
 }
 
 /// The order in which a link sends messages.
@@ -65,7 +71,7 @@ impl PeerMessage {
         match self {
             Self::Batch(_) => Urgency::Batch,
             Self::Mempool(message) if message.is_bulky() => Urgency::Batch,
-            Self::TransferResponse { .. } => Urgency::Bulk,
+            Self::TransferResponse { .. } | Self::Ancestry(_) => Urgency::Bulk,
             _ => Urgency::Control,
         }
     }

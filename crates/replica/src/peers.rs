@@ -15,6 +15,8 @@ pub(crate) struct Peer {
     pub sample_limit: IntervalLimit,
     pub resume_limit: IntervalLimit,
     pub rejoin_limit: IntervalLimit,
+    pub ancestry_limit: IntervalLimit,
+    pub ancestry_answer_limit: IntervalLimit,
     pub evidence_limit: IntervalLimit,
     /// The claim that becomes overdue next, with its arrival time.
     aging_claim: (Height, Micros),

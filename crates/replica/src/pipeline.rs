@@ -59,7 +59,9 @@ impl Replica {
     fn execute_next_block(&mut self) -> Option<ExecutedBlock> {
         let state = &self.executor.state;
         let height = state.height + 1;
-        if let Some(cut) = self.epochs.get_committed_cut(state.configuration.epoch, state.slot + 1)
+        let committed_cut =
+            self.epochs.get_committed_cut(state.configuration.epoch, state.slot + 1);
+        if let Some(cut) = committed_cut.or_else(|| self.epochs.ancestry.get_cut(height))
             && let Some(executed) = self.execute_cut(cut)
         {
             return Some(executed);
@@ -196,6 +198,11 @@ impl Replica {
     /// Fetches the blocks, or the snapshot, that consensus has not delivered in time.
     pub(crate) fn catch_up(&mut self) {
         let context = &mut self.context;
+        self.epochs.ancestry.send_request(
+            context,
+            self.executor.state.height,
+            self.certifier.certified_at,
+        );
         self.snapshot_fetch.advance_fetch(
             context,
             self.executor.state.height,

@@ -10,7 +10,7 @@ use super::safe_value::ViewPlan;
 use super::slot::Record;
 use super::{ActiveView, StableLeader};
 use crate::context::{LARGE_COST, persist_record, send_after_sync, send_at_once};
-use crate::{Ballot, Host, Message, NewView, Output, Protocol, ViewChange, ViewReport};
+use crate::{Ballot, Host, Message, NewView, Protocol, ViewChange, ViewReport};
 
 impl StableLeader {
     pub(super) fn send_view_request(&self, host: &mut dyn Host, to: Recipients) {
@@ -205,7 +205,7 @@ impl StableLeader {
         if let Some(checkpoint) = &new_view.checkpoint
             && checkpoint.header.slot > self.context.committed_slot
         {
-            host.emit(Output::Behind { peer: source, height: checkpoint.header.height });
+            self.context.report_checkpoint(host, source, checkpoint);
         }
         self.pacemaker.enter_view(&self.context, now, new_view.view);
         self.active_view =

@@ -1,11 +1,13 @@
 //! State transfer: serving and fetching certified blocks and snapshots.
 
+mod ancestry;
 mod download;
 mod history;
 mod requests;
 mod server;
 mod snapshot;
 
+pub(crate) use ancestry::Ancestry;
 pub(crate) use download::{DownloadedBlock, Downloader};
 pub(crate) use history::{HistoryFill, store_block};
 pub(crate) use server::{TransferServer, read_response};
