@@ -30,6 +30,7 @@ struct Fetch {
     started_at: Micros,
     progressed_at: Micros,
     is_installing: bool,
+    was_overdue: bool,
 }
 
 impl Fetch {
@@ -77,6 +78,13 @@ impl SnapshotFetch {
                 && (fetch.certificate.manifest.height <= executed_height
                     || now >= fetch.progressed_at + 2 * STALL_TIMEOUT)
         });
+        // The peers that lack an overdue snapshot are the ones that have a newer one.
+        if let Some(fetch) = &mut self.fetch
+            && fetch.is_overdue(now)
+            && !std::mem::replace(&mut fetch.was_overdue, true)
+        {
+            self.requests.forget_refusals();
+        }
         if now >= self.inquire_at && !self.is_promising(now) {
             let fetched_height = self.fetch.as_ref().map(|fetch| fetch.certificate.manifest.height);
             self.request_certificate(context, fetched_height.unwrap_or(executed_height));
@@ -158,6 +166,7 @@ impl SnapshotFetch {
                         started_at: context.now,
                         progressed_at: context.now,
                         is_installing: false,
+                        was_overdue: false,
                     });
                 }
             }
