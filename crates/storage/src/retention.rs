@@ -1,5 +1,6 @@
 //! Prunes the oldest history: first in the manifest, then on the disk.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +15,18 @@ use crate::layout::{
     BucketId, SHARD_SIZE, SegmentId, get_bucket, get_bucket_heights, get_shard_path,
 };
 use crate::manifest::Manifest;
+
+/// How far before its block a batch is assumed to lie in the log. Stalls and catch-up put up to the
+/// lanes' windows between them. A block beyond this loses its batch, and counts as damaged.
+const MAX_BATCH_DISTANCE_BYTES: u64 = 8 << 30;
+
+/// Which blocks need which segments. It grows ahead of pruning, so that each slot is read once.
+#[derive(Default)]
+pub(crate) struct SegmentDependents {
+    scanned_height: Height,
+    /// By segment, the newest height whose first record lies in it.
+    newest_heights: BTreeMap<SegmentId, Height>,
+}
 
 /// The start of the history after one step.
 struct PruningPlan {
@@ -71,15 +84,17 @@ impl Storage {
 
     fn plan_pruning(&self, manifest: &Manifest, coverage: &Coverage) -> Option<PruningPlan> {
         let snapshot_height = manifest.snapshots.last()?.certificate.manifest.height;
-        let heights = std::iter::successors(coverage.find_next_stored(0), |height| {
-            coverage.find_next_stored(height + 1)
-        });
-        let mut slots = heights
-            .take_while(|&height| height <= snapshot_height)
-            .filter_map(|height| Some((height, self.read_stored(height, Ok)?)))
-            .peekable();
+        let list_slots = |first_height| {
+            let heights =
+                std::iter::successors(coverage.find_next_stored(first_height), |height| {
+                    coverage.find_next_stored(height + 1)
+                });
+            heights
+                .take_while(|&height| height <= snapshot_height)
+                .filter_map(|height| Some((height, self.read_stored(height, Ok)?)))
+        };
         let segment = manifest.first_segment;
-        if let Some(&(height, Slot { first_segment: None, .. })) = slots.peek() {
+        if let Some((height, Slot { first_segment: None, .. })) = list_slots(0).next() {
             let oldest_height =
                 snapshot_height.min(*get_bucket_heights(get_bucket(height)).end()) + 1;
             return Some(PruningPlan { first_segment: segment, oldest_height });
@@ -87,14 +102,18 @@ impl Storage {
         if segment >= manifest.get_replay_segment() {
             return None;
         }
-        // Blocks in the next segment may still have batches in this one.
-        let dependent_heights = slots
-            .take_while(|(_, slot)| {
-                slot.block.get_segment().is_none_or(|other| other <= segment + 1)
-            })
-            .filter(|(_, slot)| slot.first_segment.is_some_and(|first| first <= segment));
-        let oldest_height =
-            dependent_heights.last().map_or(manifest.oldest_height, |(height, _)| height + 1);
+        let dependents = &mut *self.dependents.lock();
+        let last_segment = segment + 1 + MAX_BATCH_DISTANCE_BYTES / self.config.get_segment_bytes();
+        let slots = list_slots(dependents.scanned_height + 1);
+        for (height, slot) in
+            slots.take_while(|(_, slot)| slot.block.get_segment() <= Some(last_segment))
+        {
+            dependents.scanned_height = height;
+            dependents.newest_heights.extend(slot.first_segment.map(|first| (first, height)));
+        }
+        dependents.newest_heights.retain(|&first, _| first >= segment);
+        let dependent_height = dependents.newest_heights.get(&segment).copied().unwrap_or(0);
+        let oldest_height = manifest.oldest_height.max(dependent_height + 1);
         Some(PruningPlan { first_segment: segment + 1, oldest_height })
     }
 

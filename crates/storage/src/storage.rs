@@ -28,6 +28,7 @@ use crate::key_index::KeyIndex;
 use crate::layout::{Layout, Location, SegmentId};
 use crate::log::Command;
 use crate::manifest::Manifest;
+use crate::retention::SegmentDependents;
 
 /// Gauges for metrics and flow control.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +71,7 @@ pub struct Storage {
     live_bytes: AtomicU64,
     sync_us: AtomicU64,
     is_disk_full: AtomicBool,
+    pub(crate) dependents: Mutex<SegmentDependents>,
     lock_file: File,
 }
 
@@ -94,6 +96,7 @@ impl Storage {
             live_bytes: AtomicU64::new(0),
             sync_us: AtomicU64::new(0),
             is_disk_full: AtomicBool::new(false),
+            dependents: Mutex::default(),
             manifest: Mutex::new(manifest),
             config,
             layout,

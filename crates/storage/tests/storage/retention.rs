@@ -126,3 +126,23 @@ fn nothing_is_pruned_while_the_archive_is_unwritable() {
     assert!(wait_for_pruning(&harness) > 256);
     assert_eq!(read_heights(directory.path(), Some(&archive_path)), Vec::from_iter(1..=550));
 }
+
+#[test]
+fn a_block_is_archived_with_a_batch_that_lies_many_segments_earlier() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let config =
+        StorageConfig { archive_directory: Some(archive.path().into()), ..create_pruning_config() };
+    let mut harness = Harness::open(directory.path(), &config);
+    // As after a stall: the batches of many blocks precede the first of those blocks.
+    let (batches, others): (Vec<_>, Vec<_>) = chain
+        .create_records(1..=600)
+        .into_iter()
+        .partition(|record| matches!(record, Record::Batch(_)));
+    harness.append_and_sync(batches);
+    harness.append_and_sync(others);
+    harness.commit_snapshot(600);
+    append_with_snapshots(&mut harness, &chain, 601..=1100);
+    let oldest_height = wait_for_pruning(&harness);
+    harness.assert_stored(&chain, oldest_height..=1100);
+    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=1100));
+}
