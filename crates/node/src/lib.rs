@@ -6,7 +6,7 @@
 //! | network threads | Links to peers. They decode and hash what they receive. |
 //! | `verify`, `verify-new`, `verify-suspect` | Signatures of batches and requests, in groups |
 //! | `client` | TLS connections of terminals, receipts, HTTP |
-//! | `job`, `job-long`, `encode` | Reads of history, snapshots, large messages |
+//! | `job`, `job-read`, `job-long`, `encode` | State transfer, terminals' reads, snapshots, large messages |
 //! | `sampler`, `recorder` | Measurements for the core; metrics and the history file |
 
 mod activity;

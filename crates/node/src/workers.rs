@@ -16,6 +16,7 @@ use crate::peers::Peers;
 use crate::process::{spawn_thread, stop_process};
 
 const SHORT_JOB_THREADS: usize = 3;
+const READ_JOB_THREADS: usize = 2;
 /// A bulk message has a few megabytes at most.
 const ENCODER_QUEUE_LENGTH: usize = 64;
 const RECORDER_QUEUE_LENGTH: usize = 1_024;
@@ -24,6 +25,7 @@ const RECORDER_QUEUE_LENGTH: usize = 1_024;
 pub(crate) struct JobQueues {
     short_jobs: Sender<Job>,
     long_jobs: Sender<Job>,
+    read_jobs: Sender<Job>,
 }
 
 impl JobQueues {
@@ -39,11 +41,18 @@ impl JobQueues {
         Ok(Self {
             short_jobs: start_queue("job", SHORT_JOB_THREADS)?,
             long_jobs: start_queue("job-long", 1)?,
+            read_jobs: start_queue("job-read", READ_JOB_THREADS)?,
         })
     }
 
     pub fn submit_job(&self, job: Job) {
-        let queue = if job.is_long() { &self.long_jobs } else { &self.short_jobs };
+        let queue = if job.is_long() {
+            &self.long_jobs
+        } else if job.is_for_terminal() {
+            &self.read_jobs
+        } else {
+            &self.short_jobs
+        };
         queue.send(job).expect("job threads outlive their queue");
     }
 }

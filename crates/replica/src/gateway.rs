@@ -22,9 +22,10 @@ use crate::{Action, ConnectionId};
 const MAX_WAITER_COUNT: usize = 8;
 /// The most reads that wait for the disk.
 const MAX_READ_COUNT: usize = 64;
-/// The certified blocks, and their entries, kept in memory for retries.
-const RECENT_BLOCK_COUNT: usize = 256;
-const RECENT_ENTRY_COUNT: usize = 150_000;
+/// The certified blocks, and their entries, kept in memory for retries. They cover the several
+/// seconds over which terminals retry, since each receipt from disk hashes its whole block.
+const RECENT_BLOCK_COUNT: usize = 1_024;
+const RECENT_ENTRY_COUNT: usize = 600_000;
 /// A younger request is unlikely to be in a batch, so the search is skipped.
 const RETRY_AGE: Micros = 200 * MILLISECOND;
 /// After this long, a repeated request is ordered again, since its batch may never commit.

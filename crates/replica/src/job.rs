@@ -69,6 +69,11 @@ impl Job {
         )
     }
 
+    /// Returns whether a terminal caused the job, so that many must not delay a peer's catch-up.
+    pub fn is_for_terminal(&self) -> bool {
+        matches!(self.0, Task::Read(..))
+    }
+
     /// Does the work. An error is a failed write, after which the replica must stop.
     pub fn run(self, store: &dyn Store) -> io::Result<JobResult> {
         Ok(JobResult(match self.0 {

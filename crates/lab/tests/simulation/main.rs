@@ -5,6 +5,7 @@ mod availability;
 mod boundaries;
 mod learning;
 mod liars;
+mod overload;
 mod recovery;
 mod requests;
 mod seeds;
