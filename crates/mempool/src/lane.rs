@@ -74,6 +74,8 @@ pub struct Lane {
     pub newest_header: Option<Signed<BatchHeader>>,
     /// Whether the owner has asked this replica to verify its batches.
     pub is_assigned: bool,
+    /// How many unassigned replicas replace a late verifier before this one.
+    pub standby_rank: usize,
     /// When [`Self::process_batches`] has work.
     pub process_at: Micros,
     /// When a missing batch is next due to be fetched.
@@ -121,6 +123,7 @@ impl Lane {
             pending_request_count: 0,
             newest_header: None,
             is_assigned: true,
+            standby_rank: 0,
             process_at: Micros::MAX,
             fetch_at: Micros::MAX,
             withholding_until: 0,

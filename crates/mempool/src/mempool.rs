@@ -20,7 +20,7 @@ use crate::producer::Producer;
 use crate::rate::{Throttle, compute_cost};
 use crate::recent_batches::RecentBatches;
 use crate::request_index::RequestIndex;
-use crate::verification::{VerifierAssignment, verifies_all_lanes};
+use crate::verification::{VerifierAssignment, compute_standby_rank, verifies_all_lanes};
 use crate::{LaneProgress, MempoolConfig, Message, Output};
 
 /// How often slowly changing estimates are updated and caches are trimmed.
@@ -157,8 +157,9 @@ impl Mempool {
         }
         match message {
             Message::Acks { acks, verifiers, accepts_forwards } => {
-                self.lanes[usize::from(from)].is_assigned =
-                    verifiers.contains(&self.context.keyring.own_id);
+                let lane = &mut self.lanes[usize::from(from)];
+                lane.is_assigned = verifiers.contains(&self.context.keyring.own_id);
+                lane.standby_rank = compute_standby_rank(&self.context, from, &verifiers);
                 self.forwarder.set_accepting(from, accepts_forwards);
                 self.record_acks(from, &acks);
             }

@@ -13,6 +13,8 @@ const SATURATED_CPU_PERMILLE: u16 = 750;
 const RELAXED_CPU_PERMILLE: u16 = 400;
 /// From here on, no batch is verified by more than f + 1 replicas unless one of them is late.
 const EXHAUSTED_CPU_PERMILLE: u16 = 900;
+/// How many replicas follow the first standby verifier before all others do.
+const STANDBY_GROUP_SIZE: usize = 3;
 const MIN_SATURATION_DURATION: Micros = 2 * SECOND;
 
 #[derive(Default)]
@@ -89,20 +91,31 @@ impl Timing {
     }
 
     /// Returns how long a replica that is not assigned to a batch waits for f + 1 acks.
-    pub fn get_verification_fallback(&self) -> Micros {
-        self.round_trip + 3 * self.get_ack_delay() + 10 * MILLISECOND + self.get_saturation_margin()
+    pub fn get_verification_fallback(&self, standby_rank: usize) -> Micros {
+        self.round_trip
+            + 3 * self.get_ack_delay()
+            + 10 * MILLISECOND
+            + self.get_saturation_margin(standby_rank)
     }
 
     /// Returns the same for a batch that a vote waits for, from the proposal on. The acks of the
     /// assigned verifiers are up to one ack interval behind the proposal.
-    pub fn get_urgent_verification_fallback(&self) -> Micros {
-        self.get_ack_delay() * 3 / 2 + self.get_saturation_margin()
+    pub fn get_urgent_verification_fallback(&self, standby_rank: usize) -> Micros {
+        self.get_ack_delay() * 3 / 2 + self.get_saturation_margin(standby_rank)
     }
 
     /// On a saturated CPU a needless verification delays the acks of other batches, and so causes
-    /// further ones. The batch interval grows with the saturation.
-    fn get_saturation_margin(&self) -> Micros {
-        if self.is_cpu_saturated { 2 * self.batch_interval } else { 0 }
+    /// further ones. The batch interval grows with the saturation. Without spare verifiers one is
+    /// often late, so the other replicas step in by rank and not all at once.
+    fn get_saturation_margin(&self, standby_rank: usize) -> Micros {
+        if self.is_cpu_exhausted {
+            let step_count = standby_rank.div_ceil(STANDBY_GROUP_SIZE).min(2) as u64;
+            step_count * (2 * self.batch_interval + self.get_ack_delay())
+        } else if self.is_cpu_saturated {
+            2 * self.batch_interval
+        } else {
+            0
+        }
     }
 
     /// Returns how long a needed batch may still be on its way from its owner.
@@ -127,7 +140,7 @@ impl Timing {
 
     /// Returns the age of an uncertified own batch that shows a queue on the way to the peers.
     pub fn get_backlog_timeout(&self) -> Micros {
-        self.get_certification_timeout() + self.get_saturation_margin() + BACKLOG_MARGIN
+        self.get_certification_timeout() + self.get_saturation_margin(usize::MAX) + BACKLOG_MARGIN
     }
 
     /// Returns the time without progress after which a lane or a peer counts as silent.

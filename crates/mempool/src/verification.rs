@@ -49,6 +49,16 @@ impl VerifierAssignment {
     }
 }
 
+/// Returns how many replicas that are not in `verifiers` lie between `owner` and this one in the ring.
+pub fn compute_standby_rank(context: &Context, owner: ReplicaId, verifiers: &[ReplicaId]) -> usize {
+    let replica_count = context.get_replica_count();
+    let get_distance =
+        |id: ReplicaId| (usize::from(id) + replica_count - usize::from(owner)) % replica_count;
+    let own_distance = get_distance(context.keyring.own_id);
+    let nearer_count = verifiers.iter().filter(|&&id| get_distance(id) < own_distance).count();
+    own_distance.saturating_sub(1 + nearer_count)
+}
+
 /// Returns whether this replica verifies lanes that it is not assigned to.
 pub fn verifies_all_lanes(context: &Context, is_leading: bool) -> bool {
     if is_leading && !context.timing.is_cpu_exhausted {

@@ -108,8 +108,9 @@ impl Lane {
             self.throttle.charge_cost(context.now, cost);
             held.is_admitted = true;
             self.admitted_weight += compute_batch_weight(&held.batch);
-            held.verify_at =
-                held.verify_at.min(context.now + context.timing.get_verification_fallback());
+            held.verify_at = held
+                .verify_at
+                .min(context.now + context.timing.get_verification_fallback(self.standby_rank));
         }
         held.start_write(context);
         let verify_at = held.start_verification(context, is_verifier || is_own);
@@ -138,7 +139,8 @@ impl Lane {
 
     /// Speeds up the verification and the fetch of what a vote for `tip` waits for.
     pub fn await_tip(&mut self, context: &mut Context, mut tip: Tip) {
-        let verify_at = context.now + context.timing.get_urgent_verification_fallback();
+        let verify_at =
+            context.now + context.timing.get_urgent_verification_fallback(self.standby_rank);
         while self.is_pending(tip) {
             let Some(held) = self.batches.get_mut(&tip) else {
                 return self.require_batch(context, tip, Need::Proposed);

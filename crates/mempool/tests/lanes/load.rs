@@ -155,3 +155,17 @@ fn long_stall_keeps_memory_flat_and_ends_at_once() {
     assert_eq!(cluster.results.refused_count, 0);
     cluster.assert_drains_within(200 * MILLISECOND);
 }
+
+#[test]
+fn few_replicas_replace_a_late_verifier_on_an_exhausted_cpu() {
+    let mut cluster = Cluster::new(31, 10 * MILLISECOND, MempoolConfig::default());
+    cluster.cpu_permille = 950;
+    cluster.run_for(400 * MILLISECOND);
+    cluster.set_load(6_200, 3);
+    (cluster.replicas[20].is_up, cluster.replicas[20].rate) = (false, 0);
+    cluster.run_for(150 * MILLISECOND);
+    cluster.assert_drains_within(300 * MILLISECOND);
+    let verified_count = cluster.sum_counter(|counters| counters.verified_requests);
+    let verifier_count = verified_count as f64 / cluster.results.latencies.len() as f64;
+    assert!((10.0..11.5).contains(&verifier_count), "{verifier_count}");
+}
