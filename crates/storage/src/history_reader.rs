@@ -121,12 +121,12 @@ impl HistoryReader {
         }
     }
 
+    /// Certificates are written in order of height, so any gap that the manifest lacks is damage.
     fn is_expected(&self, height: Height) -> bool {
         let manifest = &self.manifest;
-        let is_durable = height <= manifest.durable_height
-            && !manifest.missing_heights.iter().any(|gap| gap.contains(&height));
+        let is_skipped = manifest.missing_heights.iter().any(|gap| gap.contains(&height));
         height >= manifest.oldest_height
-            && (is_durable || self.recent_certificates.contains_key(&height))
+            && (!is_skipped || self.recent_certificates.contains_key(&height))
     }
 }
 
