@@ -2,9 +2,10 @@
 
 use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::{NEVER, RunOutcome, run_plan};
+use wulan_replica::PeerMessage;
 use wulan_types::{Policy, ProtocolKind, ReplicaId, SECOND};
 
-use crate::support::{add_disruption, create_fault, create_plan, run_checked};
+use crate::support::{add_disruption, create_fault, create_plan, run_checked, run_scripted};
 
 const PBFT: Policy = Policy::Fixed(ProtocolKind::Pbft);
 
@@ -115,4 +116,19 @@ fn ten_of_31_colluders_get_no_invalid_signature_executed_and_cause_no_fork() {
         add_disruption(&mut plan, 0..SECOND / 2, create_fault(kind, &liars));
     }
     assert!(run_checked(&plan).coverage.counts["evidence_records"] > 0);
+}
+
+#[test]
+fn correct_lanes_carry_no_forwards_that_cannot_execute() {
+    let mut plan = create_plan(4, PBFT, 2 * SECOND);
+    add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::FloodValid, &[1]));
+    // Only the flood has requests above the workload's 200 bytes.
+    let mut junk_counts = [0; 4];
+    run_scripted(&plan, |transit| {
+        if let PeerMessage::Batch(batch) = &transit.message {
+            let junk = batch.requests.iter().filter(|request| request.get_bytes().len() > 900);
+            junk_counts[usize::from(batch.id.lane)] += junk.count();
+        }
+    });
+    assert_eq!(junk_counts.map(|count| count > 0), [false, true, false, false]);
 }
