@@ -1,6 +1,6 @@
 //! The `learned` policy's view of leaders: who would be better, and whether the incumbent is slow.
 
-use wulan_types::{ReplicaId, get_fault_bound, get_quorum};
+use wulan_types::{ReplicaId, TipMode, get_fault_bound, get_quorum};
 
 use super::Situation;
 use crate::arm::Arm;
@@ -74,7 +74,13 @@ pub(super) fn compute_lane_excess(situation: &Situation, model: &Model, floor_us
         if select_rank(&mut delays.clone(), rank) < pacing_us + floor_us {
             return 0;
         }
-        let proposed_at = model.predict_availability(configuration.tip_mode, lane, leader);
+        // A lane's owner can make a correct leader wait for a quorum of acks, and for a fetch.
+        let fetch_counts =
+            situation.reports.get_report(leader).map(|report| &report.lane_fetch_counts);
+        let is_fetched =
+            fetch_counts.and_then(|counts| counts.get(lane)).is_some_and(|&count| count > 0);
+        let proposed_at = model.predict_availability(TipMode::Certified, lane, leader)
+            + u32::from(is_fetched) * (model.conditions.round_trip_us + pacing_us);
         for (delay, &(reporter, _)) in delays.iter_mut().zip(&reports) {
             let explained_delay = (proposed_at + model.delays.get_row(leader)[reporter])
                 .saturating_sub(lower_model.predict_certification(lane, reporter));
