@@ -43,6 +43,23 @@ than most effects, so only large differences mean anything.
 Wrong guesses: that the leader or the protocol was at fault (the learner's own prediction was 85 ms throughout); that
 fetches were the main excess after the first fixes (counters showed 2 to 12% of batches, and retransmissions at 25% of packets).
 
+## Liars beside one slow link
+
+The first rule postponed fetches for as long as f + 1 streams were late. Liars can supply f of those: they withhold vouched
+batches, and repeat an old one so that their streams seem to flow. One slow correct link then kept a replica from ever fetching
+the withheld batches, and from taking forwards back (reproduced with 7 mempools and a link 200 ms late). If that link is a
+congested sender's, it is slow for every receiver.
+
+| Option | Verdict |
+|---|---|
+| Ignore repeated batches | A liar sends one new batch every 0.5 s instead |
+| Require 2f + 1 late streams | Never met while f members are down |
+| A fixed limit | Either long for liars or too short for a deep queue |
+| Twice the lateness of the (f + 1)-th latest stream, plus 0.5 s (chosen) | That lateness is at most a correct owner's, and grows with a real queue. Tested on virtual time only. |
+
+The other thresholds hold. A lying replica's `Busy` moves only its own terminals. With one correct replica that is busy or
+one congested link, liars can make terminals report `Busy` after one answer, or make a large bank refuse 3% of its requests.
+
 ## Choice
 
 - A replica's lane share counts its terminals' packets, so the largest bank forwards nearly everything.

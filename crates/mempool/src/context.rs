@@ -22,6 +22,8 @@ pub struct Context {
     pub ack_queue: AckQueue,
     /// Until when this replica's own ingress counts as the reason for missing batches.
     pub backlogged_until: Micros,
+    /// How long that backlog may hold up a fetch, or the return of a forward.
+    pub max_postponement: Micros,
     /// Held batches that have become vouched since the previous poll.
     pub vouched_batches: Vec<Arc<Batch>>,
     pub outputs: Vec<Output>,
@@ -39,6 +41,7 @@ impl Context {
             environment: Environment::default(),
             ack_queue: AckQueue::default(),
             backlogged_until: 0,
+            max_postponement: 0,
             vouched_batches: Vec::new(),
             outputs: Vec::new(),
             keyring,
@@ -52,6 +55,11 @@ impl Context {
 
     pub fn is_backlogged(&self) -> bool {
         self.now < self.backlogged_until
+    }
+
+    /// Returns how much lateness the own backlog explains.
+    pub fn get_postponement(&self) -> Micros {
+        if self.is_backlogged() { self.max_postponement } else { 0 }
     }
 
     pub fn get_replica_count(&self) -> usize {

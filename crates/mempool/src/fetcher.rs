@@ -95,11 +95,14 @@ impl Fetcher {
     pub fn request_missing(&mut self, context: &Context, lane: &mut Lane, min_need: Need) {
         for tip in lane.list_due_tips(context.now) {
             let Some(need) = lane.get_need(tip) else { continue };
-            let is_on_its_way =
-                context.is_backlogged() && lane.stream.may_deliver(context.now, tip);
-            lane.missing.entry(tip).and_modify(|missing| missing.is_postponed |= is_on_its_way);
+            let is_postponed = context.is_backlogged()
+                && lane.stream.may_deliver(context.now, tip)
+                && lane.missing.get_mut(&tip).is_some_and(|missing| {
+                    let postponed_at = *missing.postponed_at.get_or_insert(context.now);
+                    context.now < postponed_at + context.get_postponement()
+                });
             let is_allowed =
-                !is_on_its_way && need >= min_need && lane.has_room(context, tip, Some(need));
+                !is_postponed && need >= min_need && lane.has_room(context, tip, Some(need));
             let range = is_allowed.then(|| FetchRange {
                 tip: lane.get_batch_id(tip),
                 above_position: lane.find_fetch_floor(tip, need),

@@ -196,10 +196,9 @@ impl Forwarder {
         }
         let is_eligible = |peer: &ReplicaId| {
             let target = &self.targets[usize::from(*peer)];
-            // Behind the own backlog, every confirmation is late.
             let is_overdue = |oldest: &Forward| {
-                let is_late = context.now > oldest.sent_at + self.get_timeout(context, *peer);
-                !target.is_trusted || (is_late && !context.is_backlogged())
+                !target.is_trusted
+                    || context.now > oldest.sent_at + self.get_timeout(context, *peer)
             };
             target.is_eligible(context)
                 && context.is_connected(*peer)
@@ -288,6 +287,8 @@ impl Forwarder {
             + context.timing.batch_interval
             + 2 * self.confirmation_delay.max(2 * context.timing.get_ack_delay())
             + REORDERING_MARGIN
+            // Behind the own backlog, every confirmation is late.
+            + context.get_postponement()
     }
 
     fn is_oldest_lost(&self, context: &Context, peer: ReplicaId) -> bool {
@@ -307,9 +308,6 @@ impl Forwarder {
             return requests;
         }
         self.review_at = context.now + REVIEW_INTERVAL;
-        if context.is_backlogged() {
-            return requests;
-        }
         for peer in context.keyring.get_peers() {
             while self.is_oldest_lost(context, peer)
                 && let Some(forward) = self.remove_forward(peer, 0)

@@ -37,8 +37,8 @@ pub struct MissingBatch {
     pub has_child: bool,
     pub fetch_at: Micros,
     pub attempt_count: u32,
-    /// Whether a fetch was due, but waited for a backlog.
-    pub is_postponed: bool,
+    /// When a fetch was first due, but waited for a backlog.
+    pub postponed_at: Option<Micros>,
     /// The peers asked in the newest attempt.
     pub sources: Vec<ReplicaId>,
     pub response: Response,
@@ -64,12 +64,15 @@ impl Lane {
             .collect()
     }
 
-    /// Returns whether a vouched batch is overdue although the owner's stream flows.
-    pub fn is_stream_late(&self, now: Micros) -> bool {
-        self.missing.iter().any(|(&tip, entry)| {
-            let is_overdue = entry.fetch_at <= now || entry.attempt_count > 0 || entry.is_postponed;
+    /// If vouched batches are overdue although the owner's stream flows, returns the longest time
+    /// for which one of them has been postponed.
+    pub fn get_stream_lateness(&self, now: Micros) -> Option<Micros> {
+        let late = self.missing.iter().filter(|&(&tip, entry)| {
+            let is_overdue =
+                entry.fetch_at <= now || entry.attempt_count > 0 || entry.postponed_at.is_some();
             entry.need >= Some(Need::Vouched) && is_overdue && self.stream.is_behind(now, tip)
-        })
+        });
+        late.map(|(_, entry)| now - entry.postponed_at.unwrap_or(now)).max()
     }
 
     fn track_missing(&mut self, tip: Tip) -> &mut MissingBatch {
@@ -79,7 +82,7 @@ impl Lane {
             has_child: false,
             fetch_at: Micros::MAX,
             attempt_count: 0,
-            is_postponed: false,
+            postponed_at: None,
             sources: Vec::new(),
             response: Response::default(),
         })

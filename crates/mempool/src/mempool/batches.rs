@@ -15,6 +15,8 @@ use crate::{FetchRange, Output};
 const WITHHOLDING_DURATION: Micros = SECOND / 2;
 /// How long a backlog is assumed to last after it was last seen.
 const BACKLOG_DURATION: Micros = SECOND / 5;
+/// Allows for streams that share a backlog, but are not equally late.
+const POSTPONEMENT_MARGIN: Micros = SECOND / 2;
 /// What a fetch is charged for each range, even if it finds nothing.
 const RANGE_OVERHEAD_BYTES: usize = 256;
 /// How many peers are served at `fetch_bytes_per_s`. More of them share that total evenly.
@@ -147,14 +149,23 @@ impl Mempool {
         self.context.is_backlogged()
     }
 
+    /// Among the f + 1 latest streams one has a correct owner. So liars alone cannot postpone
+    /// fetches, and beside one slow link they gain only in proportion to its lateness.
+    fn detect_backlog(&mut self) {
+        let now = self.context.now;
+        let mut latenesses: Vec<_> =
+            self.lanes.iter().filter_map(|lane| lane.get_stream_lateness(now)).collect();
+        latenesses.sort_unstable();
+        if let Some(lateness) = latenesses.iter().nth_back(self.context.weak_quorum - 1) {
+            self.context.backlogged_until = now + BACKLOG_DURATION;
+            self.context.max_postponement = 2 * lateness + POSTPONEMENT_MARGIN;
+        }
+    }
+
     pub(super) fn fetch_missing_batches(&mut self) {
         let now = self.context.now;
-        // Among f + 1 late streams one has a correct owner, so liars alone cannot stop fetches.
-        if self.lanes.iter().any(|lane| lane.fetch_at <= now)
-            && self.lanes.iter().filter(|lane| lane.is_stream_late(now)).count()
-                >= self.context.weak_quorum
-        {
-            self.context.backlogged_until = now + BACKLOG_DURATION;
+        if self.lanes.iter().any(|lane| lane.fetch_at <= now) {
+            self.detect_backlog();
         }
         for owner in self.context.keyring.committee.get_ids() {
             let lane = &self.lanes[usize::from(owner)];

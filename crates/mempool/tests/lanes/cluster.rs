@@ -71,6 +71,8 @@ pub struct Replica {
     pub executed_count: usize,
     /// Added to the delay of each batch on its way here, as by a queue that acks overtake.
     pub batch_queue_delay: Micros,
+    /// The only sender whose batches get `batch_queue_delay`, if not all do.
+    pub queued_sender: Option<ReplicaId>,
     executing_until: Micros,
 }
 
@@ -136,6 +138,7 @@ impl Cluster {
                 committed_count: 0,
                 executed_count: 0,
                 batch_queue_delay: 0,
+                queued_sender: None,
                 executing_until: 0,
             }
         };
@@ -192,8 +195,11 @@ impl Cluster {
         }
         for _ in 0..=u8::from(self.random.random_bool(self.duplication_probability)) {
             let mut delay = self.round_trip / 2 + self.random.random_range(0..=self.jitter);
-            if matches!(packet, Packet::Batch(_)) {
-                delay += self.replicas[usize::from(to)].batch_queue_delay;
+            let receiver = &self.replicas[usize::from(to)];
+            if matches!(packet, Packet::Batch(_))
+                && receiver.queued_sender.is_none_or(|sender| sender == from)
+            {
+                delay += receiver.batch_queue_delay;
             }
             self.schedule_event(to, delay, Event::Packet(from, packet.clone()));
         }

@@ -295,3 +295,35 @@ fn backlogged_replica_fetches_no_second_copies() {
     cluster.assert_drains_within(SECOND);
     assert!(!cluster.replicas[3].mempool.is_ingress_backlogged());
 }
+
+#[test]
+fn liars_and_one_slow_link_postpone_fetches_for_a_bounded_time() {
+    let mut cluster = create_cluster_with_liars();
+    cluster.set_load(1_000, 20);
+    cluster.replicas[3].batch_queue_delay = 200 * MILLISECOND;
+    cluster.replicas[3].queued_sender = Some(4);
+    let chains = LIARS.map(|liar| {
+        let first = sign_batch(&cluster, liar, Tip::default(), Vec::new());
+        let sign_child =
+            |parent: &Arc<Batch>| Some(sign_batch(&cluster, liar, parent.id.get_tip(), Vec::new()));
+        std::iter::successors(Some(first), sign_child).take(4).collect::<Vec<_>>()
+    });
+    // Replica 3 gets only the first batches, but again and again, so the liars' streams flow.
+    let mut was_backlogged = false;
+    for step in 0..25 {
+        for chain in &chains {
+            send_batches(&mut cluster, &chain[..1], &[3]);
+            if step == 5 {
+                send_batches(&mut cluster, chain, &[0, 1, 2, 4]);
+                send_liar_acks(&mut cluster, vec![chain[3].id]);
+            }
+        }
+        cluster.run_for(100 * MILLISECOND);
+        was_backlogged |= cluster.replicas[3].mempool.is_ingress_backlogged();
+    }
+    assert!(was_backlogged);
+    for chain in &chains {
+        let executed = list_executed_tips(&cluster, usize::from(chain[3].id.lane));
+        assert_eq!(executed, [chain[3].id.get_tip(); 5]);
+    }
+}

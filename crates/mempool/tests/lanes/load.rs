@@ -64,7 +64,7 @@ fn only_the_largest_bank_forwards_and_the_other_lanes_share_its_load() {
     cluster.assert_drains_within(SECOND);
     let own_rate = cluster.replicas[0].counters.sealed_requests / 4;
     // Its terminals use up the largest bank's share of egress, which leaves the lane a sixteenth.
-    assert!((60..120).contains(&own_rate), "the share is 69, the lane carried {own_rate}");
+    assert!((60..100).contains(&own_rate), "the share is 69, the lane carried {own_rate}");
     let other_rates =
         cluster.replicas[1..].iter().map(|replica| replica.counters.sealed_requests / 4);
     assert!(other_rates.into_iter().all(|rate| (500..640).contains(&rate)));
@@ -168,4 +168,18 @@ fn few_replicas_replace_a_late_verifier_on_an_exhausted_cpu() {
     let verified_count = cluster.sum_counter(|counters| counters.verified_requests);
     let verifier_count = verified_count as f64 / cluster.results.latencies.len() as f64;
     assert!((10.0..11.5).contains(&verifier_count), "{verifier_count}");
+}
+
+#[test]
+fn bank_somewhat_above_the_mean_forwards_only_its_excess() {
+    let mut cluster = create_small_cluster(50 * MILLISECOND);
+    cluster.set_load(3_500, 20);
+    cluster.run_for(4 * SECOND);
+    cluster.assert_drains_within(SECOND);
+    let own_rate = cluster.replicas[0].counters.sealed_requests / 4;
+    // The egress share is 1.1 * 2 * 500, of which the bank's terminals take 700.
+    assert!((350..460).contains(&own_rate), "the share is 400, the lane carried {own_rate}");
+    assert!(cluster.replicas[1..].iter().all(|replica| replica.counters.forwarded_requests == 0));
+    assert_eq!((cluster.results.refused_count, cluster.results.duplicate_count), (0, 0));
+    assert!(cluster.results.compute_percentile(99) < 150 * MILLISECOND);
 }
