@@ -8,9 +8,10 @@ use libcrux_ml_kem::mlkem768::{self, MlKem768Ciphertext, MlKem768PrivateKey};
 use rustls::crypto::{
     ActiveKeyExchange, GetRandomFailed, SecureRandom, SharedSecret, SupportedKxGroup,
 };
-use rustls::{Error, NamedGroup, PeerMisbehaved};
+use rustls::{Error, NamedGroup, PeerMisbehaved, ProtocolVersion};
 
 const CIPHERTEXT_BYTES: usize = 1_088;
+const X25519_KEY_BYTES: usize = 32;
 const INVALID_KEY_SHARE: Error = Error::PeerMisbehaved(PeerMisbehaved::InvalidKeyShare);
 
 /// Keeps no state, so the children of a fork never share a key.
@@ -51,12 +52,20 @@ impl SupportedKxGroup for HybridGroup {
     fn name(&self) -> NamedGroup {
         NamedGroup::X25519MLKEM768
     }
+
+    fn usable_for_version(&self, version: ProtocolVersion) -> bool {
+        version == ProtocolVersion::TLSv1_3
+    }
 }
 
 impl ActiveKeyExchange for HybridExchange {
     fn complete(self: Box<Self>, server_share: &[u8]) -> Result<SharedSecret, Error> {
         let (ciphertext, public_key) =
             server_share.split_first_chunk::<CIPHERTEXT_BYTES>().ok_or(INVALID_KEY_SHARE)?;
+        // TLS allows only the raw key, but aws-lc would also parse a SubjectPublicKeyInfo.
+        if public_key.len() != X25519_KEY_BYTES {
+            return Err(INVALID_KEY_SHARE);
+        }
         let post_quantum_secret =
             mlkem768::decapsulate(&self.post_quantum_key, &MlKem768Ciphertext::from(ciphertext));
         let public_key = UnparsedPublicKey::new(&X25519, public_key);
@@ -76,14 +85,25 @@ impl ActiveKeyExchange for HybridExchange {
 
 #[test]
 fn the_exchange_agrees_with_aws_lc_and_rejects_invalid_shares() -> Result<(), Error> {
+    use rustls::crypto::aws_lc_rs::kx_group::X25519MLKEM768;
+
     let client = HybridGroup.start()?;
     assert_ne!(client.pub_key(), HybridGroup.start()?.pub_key());
-    let server =
-        rustls::crypto::aws_lc_rs::kx_group::X25519MLKEM768.start_and_complete(client.pub_key())?;
+    let server = X25519MLKEM768.start_and_complete(client.pub_key())?;
     assert_eq!(client.complete(&server.pub_key)?.secret_bytes(), server.secret.secret_bytes());
-    let small_order_share = [&server.pub_key[..CIPHERTEXT_BYTES], &[0; 32]].concat();
-    for share in [&[], &server.pub_key[1..], &small_order_share] {
-        assert!(HybridGroup.start()?.complete(share).is_err());
+    let (ciphertext, public_key) = server.pub_key.split_at(CIPHERTEXT_BYTES);
+    let der_prefix = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x6e\x03\x21\x00";
+    let invalid_shares = [
+        Vec::new(),
+        server.pub_key[1..].to_vec(),
+        [ciphertext, public_key, &[0]].concat(),
+        [ciphertext, der_prefix, public_key].concat(),
+        [ciphertext, &[0; X25519_KEY_BYTES]].concat(),
+    ];
+    for share in invalid_shares {
+        for group in [&HybridGroup, X25519MLKEM768] {
+            assert_eq!(group.start()?.complete(&share).err(), Some(INVALID_KEY_SHARE));
+        }
     }
     Ok(())
 }
