@@ -32,6 +32,8 @@ mod transfer;
 mod certifier_tests;
 #[cfg(test)]
 mod chain_tests;
+#[cfg(test)]
+mod gateway_tests;
 
 pub use config::ReplicaConfig;
 pub use interface::{Action, ConnectionId, Core, Event, Hooks, Setup};

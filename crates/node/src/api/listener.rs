@@ -25,7 +25,7 @@ const MAX_HEADER_BYTES: usize = 64 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Accepts connections until the runtime stops.
-pub(super) async fn serve_listener(
+pub(crate) async fn serve_listener(
     listener: TcpListener,
     acceptor: Option<TlsAcceptor>,
     router: Router,

@@ -18,6 +18,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, version};
 
+pub(crate) use self::listener::serve_listener;
 use crate::terminals::bind_listener;
 use crate::{Gateway, Home, read_private_file};
 
@@ -69,11 +70,7 @@ pub(crate) fn start_api(home: &Home, gateway: Arc<Gateway>) -> Result<()> {
     let listener = bind_listener(address)
         .with_context(|| format!("cannot listen on api.listen_address {address}"))?;
     tracing::info!(%address, has_tls = acceptor.is_some(), "serving the HTTP API");
-    tokio::spawn(listener::serve_listener(
-        listener,
-        acceptor,
-        routes::create_router(home, gateway),
-    ));
+    tokio::spawn(serve_listener(listener, acceptor, routes::create_router(home, gateway)));
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 
 mod client_port;
 mod files;
+mod http_limits;
 mod queues;
 
 use std::collections::VecDeque;
