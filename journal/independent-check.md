@@ -16,7 +16,7 @@ row is, what `is_complete` means, and when a lookup gives `undecided` or `too_ol
 |---|---|---|
 | Fresh accounts and terminals | The lab's hot accounts | The model needs every entry that touches an account. The cost: the lab's model had to learn to follow opening, funding, freezing and enrolment. |
 | Replay in the order of positions | Search for a linearization | Receipts name their position. Checking that order against the model and real time is linear, and stricter. |
-| Record raw replies and verify them again | Record the client's conclusions | A bug in the client cannot hide a violation, and doctored records can carry real signatures. |
+| Record raw replies and verify them again | Record the client's conclusions | A bug in the client cannot hide a violation, and tampered records can carry real signatures. |
 | Name the liars | Tolerate any f wrong replicas | One wrong absence or statement of a correct replica then fails the check. With a bare threshold it takes f + 1. |
 | Backdate some requests by up to 90% of the window | Run longer | Retries then arrive after expiry, and after the id has left the duplicate table, within a short run. |
 
@@ -39,7 +39,7 @@ pause of four, an isolation of three, two rollbacks and four wipes.
 
 ## Does it catch real bugs?
 
-Doctored records test only the checker. To test the traffic too, seven bugs were put into the product, one at a time, and the
+Tampered records test only the checker. To test the traffic too, seven bugs were put into the product, one at a time, and the
 short run of `tests/outside/faults.toml` was repeated once for each. The same binary with no bug enabled passed.
 
 | Bug | Checks that failed |
@@ -53,6 +53,22 @@ short run of `tests/outside/faults.toml` was repeated once for each. The same bi
 | Certificates have f signatures | `signatures`, `audit`, `coverage` |
 
 An eighth, sending before the sync, needs a power loss to show. It was given to the simulator, which failed all 21 seeds tried.
+
+## Second check of changed tests
+
+A model that wrote neither the code nor the changes checked each changed fault or load test.
+
+| Change | Verdict |
+|---|---|
+| `faults.toml`: the liar forges for 6 s before it equivocates | The faults and the assertions are as strict, and the forgery is longer. But the recording then ended 2 s after the last fault, not 5 s. It now lasts 30 s, which restores that. |
+| `faults.toml`: the last phase lasts 900 s | Neutral: the suite ends the lab |
+| Mempool: the largest bank's lane carries 60 to 120 requests a second, not 650 to 850 | The new share justifies it, and the bound on the other lanes is new. But the range was wide (the lane carries 90), and it tested only the floor of a sixteenth. The range now ends at 100, and a second test covers a bank that forwards only its excess. |
+| Learner: interval ranges and golden vectors | As strict: the ranges keep their widths and move by 5 ms, for 31 × 150 µs more |
+
+The same reading covered the code of the [congestion changes](congestion-collapse.md#liars-beside-one-slow-link), and the
+terminal's X25519MLKEM768 glue against rustls's own group. The order of the shares and of the secret was right, and a key of
+small order was refused. The glue passed the rest of the server's share to aws-lc, which also parses a DER key there, while TLS
+requires exactly 32 bytes. It now checks the length, and its test gives both implementations the same invalid shares.
 
 ## Reading the code against its libraries
 

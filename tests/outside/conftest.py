@@ -68,7 +68,7 @@ def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
 
 @pytest.fixture(scope="package")
 def run(lab: Lab) -> Run:
-    command = [sys.executable, "-m", "outside", "record", "--duration=27"]
+    command = [sys.executable, "-m", "outside", "record", "--duration=30"]
     command += [f"--genesis={lab.get_genesis_path()}", f"--output-directory={lab.directory}"]
     subprocess.run(command, cwd=PACKAGE_DIRECTORY.parent, check=True, timeout=300)
     assert lab.process.poll() is None, f"the lab exited early with code {lab.process.returncode}"

@@ -28,7 +28,7 @@ from .record import Event, EventKind, Record
 CORRECT_REPLICA = 0
 
 
-class DoctoredRun:
+class TamperedRun:
     """A copy of a run, to which a test adds events after the last real one."""
 
     def __init__(self, run: Run, history: History) -> None:
