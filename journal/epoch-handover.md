@@ -2,7 +2,7 @@
 
 ## Problem
 
-The starting design ends an epoch a fixed α blocks after its decision block, and starts the next instance meanwhile. α has
+Our first design ends an epoch a fixed α blocks after its decision block, and starts the next instance meanwhile. α has
 to equal the commit latency in blocks: 15 blocks at a 200 ms round trip with 20 ms intervals, 2 at 5 ms. It is chosen an
 epoch ahead, and the round trip swings by a factor of 40.
 
@@ -25,7 +25,7 @@ Both leaders learn the decision at about the same time: the old one proposes the
 
 - **Incarnations are the high bits of a lane position.** A rejoin or a closure moves the executed position to the next
   multiple of 2^40. Old batches then no longer advance, so lanes, cuts and storage need no further rule.
-- **The replica gates sends on syncs, not the driver.** The starting design had each action name its write. That rule
+- **The replica gates sends on syncs, not the driver.** Our first design had each action name its write. That rule
   would have existed twice, in the node and in the simulator, and the simulator could not have tested the node's copy.
 - **A Merkle leaf is the whole entry,** not only the request digest and result. It costs one more SHA-256 block for each
   request, and lets a receipt prove the accounts and the amount without the 1 KB request.

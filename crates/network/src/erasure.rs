@@ -50,7 +50,8 @@ pub fn restore_shards(
     for ParityShard { index, mut bytes } in parity {
         let known = data.chunks(shard_bytes).enumerate().filter(|(i, _)| !missing.contains(i));
         add_data_shards(&mut bytes, index, known);
-        let coefficients = missing.iter().map(|i| invert(get_denominator(index, *i))).collect();
+        let coefficients =
+            missing.iter().map(|i| invert_element(get_denominator(index, *i))).collect();
         equations.push(Equation { coefficients, shard: bytes });
     }
     solve_equations(&mut equations);
@@ -68,7 +69,7 @@ struct Equation {
 
 impl Equation {
     fn scale(&mut self, factor: GfElement) {
-        self.coefficients.iter_mut().for_each(|value| *value = multiply(*value, factor));
+        self.coefficients.iter_mut().for_each(|value| *value = multiply_elements(*value, factor));
         scale_shard(&mut self.shard, factor);
     }
 }
@@ -77,7 +78,7 @@ impl Equation {
 /// pivot is zero.
 fn solve_equations(equations: &mut [Equation]) {
     for pivot_index in 0..equations.len() {
-        let factor = invert(equations[pivot_index].coefficients[pivot_index]);
+        let factor = invert_element(equations[pivot_index].coefficients[pivot_index]);
         equations[pivot_index].scale(factor);
         for row_index in (0..equations.len()).filter(|index| *index != pivot_index) {
             let mut term = equations[pivot_index].clone();
@@ -99,11 +100,11 @@ fn add_data_shards<'a>(
     let mut scale = 1;
     for (data_index, shard) in shards {
         let denominator = get_denominator(parity_index, data_index);
-        scale_shard(sum, multiply(denominator, invert(scale)));
+        scale_shard(sum, multiply_elements(denominator, invert_element(scale)));
         add_shard(sum, shard);
         scale = denominator;
     }
-    scale_shard(sum, invert(scale));
+    scale_shard(sum, invert_element(scale));
 }
 
 /// Returns the inverse of the Cauchy matrix's entry, which is never zero.
@@ -126,7 +127,7 @@ fn scale_shard(shard: &mut [u8], factor: GfElement) {
     }
 }
 
-fn multiply(left: GfElement, right: GfElement) -> GfElement {
+fn multiply_elements(left: GfElement, right: GfElement) -> GfElement {
     let tables = get_exp_log();
     let log_right = tables.log[usize::from(right)];
     match right {
@@ -135,7 +136,7 @@ fn multiply(left: GfElement, right: GfElement) -> GfElement {
     }
 }
 
-fn invert(value: GfElement) -> GfElement {
+fn invert_element(value: GfElement) -> GfElement {
     let tables = get_exp_log();
     tables.exp[usize::from(GF_MODULUS - tables.log[usize::from(value)])]
 }

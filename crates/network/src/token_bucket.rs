@@ -8,19 +8,19 @@ pub struct TokenBucket {
 }
 
 impl TokenBucket {
-    /// Creates a bucket that the first [`Self::refill`] fills to its capacity.
+    /// Creates a bucket that the first [`Self::refill_tokens`] fills to its capacity.
     pub fn new() -> Self {
         Self { tokens: f64::INFINITY, updated_at: 0 }
     }
 
     /// Adds `rate` tokens for each second since the last call, up to `capacity`.
-    pub fn refill(&mut self, now: Micros, rate: f64, capacity: f64) {
+    pub fn refill_tokens(&mut self, now: Micros, rate: f64, capacity: f64) {
         let elapsed_seconds = now.saturating_sub(self.updated_at) as f64 / SECOND as f64;
         self.tokens = (self.tokens + rate * elapsed_seconds).min(capacity);
         self.updated_at = now;
     }
 
-    pub fn spend(&mut self, cost: usize) {
+    pub fn spend_tokens(&mut self, cost: usize) {
         self.tokens -= cost as f64;
     }
 

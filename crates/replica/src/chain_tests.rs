@@ -27,7 +27,7 @@ impl Chain {
     }
 
     /// Runs one batch of each lane. `controls` pairs a lane with a record that it carries.
-    fn speculate(
+    fn speculate_block(
         &mut self,
         controls: &[(ReplicaId, Control)],
         requests: &[Request],
@@ -64,7 +64,7 @@ impl Chain {
     }
 
     fn run_block(&mut self, controls: &[(ReplicaId, Control)], closes_epoch: bool) -> Arc<Block> {
-        self.speculate(controls, &[], closes_epoch);
+        self.speculate_block(controls, &[], closes_epoch);
         self.commit_block()
     }
 
@@ -229,12 +229,12 @@ fn one_clock_cannot_move_ledger_time() {
 fn undone_speculation_leaves_no_trace() {
     let (mut speculating, mut reference) = (Chain::new(), Chain::new());
     let payment = reference.sign_transfer(TestCluster::BALANCE);
-    speculating.speculate(&[], &[speculating.sign_transfer(1)], false);
-    speculating.speculate(&[], std::slice::from_ref(&payment), false);
-    let committed = reference.speculate(&[], std::slice::from_ref(&payment), false);
+    speculating.speculate_block(&[], &[speculating.sign_transfer(1)], false);
+    speculating.speculate_block(&[], std::slice::from_ref(&payment), false);
+    let committed = reference.speculate_block(&[], std::slice::from_ref(&payment), false);
     assert!(!speculating.executor.retain_speculation(&committed));
     assert_eq!(speculating.executor.rollback_count, 2);
-    speculating.speculate(&[], &[payment], false);
+    speculating.speculate_block(&[], &[payment], false);
     let block = speculating.commit_block();
     assert_eq!(block.entries[0].outcome, Outcome::Settled);
     assert_eq!(block, reference.commit_block());
@@ -245,8 +245,8 @@ fn speculation_past_the_last_block_is_undone() {
     let mut chain = Chain::new();
     chain.run_until_decision();
     let payment = chain.sign_transfer(5);
-    chain.speculate(&[], &[], true);
-    chain.speculate(&[], std::slice::from_ref(&payment), false);
+    chain.speculate_block(&[], &[], true);
+    chain.speculate_block(&[], std::slice::from_ref(&payment), false);
     assert!(chain.commit_block().header.ends_epoch);
     assert_eq!(chain.executor.ledger.find_execution(&payment.id), None);
     assert_eq!(chain.executor.get_tentative_slot(), 1);

@@ -112,7 +112,7 @@ impl Batch {
         let mut bytes = encode(&(&header, &controls));
         bytes.reserve_exact(requests.iter().map(|request| 4 + request.get_bytes().len()).sum());
         requests.iter().for_each(|request| encode_into(&mut bytes, request));
-        Self::assemble(header, controls, requests, bytes.into())
+        Self::assemble_batch(header, controls, requests, bytes.into())
     }
 
     /// Parses and hashes a batch without copying it.
@@ -148,10 +148,10 @@ impl Batch {
         if hash_payload(&controls, &requests) != header.value.payload_digest {
             return Err(DecodeError("batch payload does not match payload_digest".into()));
         }
-        Ok(Self::assemble(header, controls, requests, bytes))
+        Ok(Self::assemble_batch(header, controls, requests, bytes))
     }
 
-    fn assemble(
+    fn assemble_batch(
         header: Signed<BatchHeader>,
         controls: Vec<Control>,
         requests: Vec<Request>,

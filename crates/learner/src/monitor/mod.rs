@@ -149,7 +149,7 @@ impl Monitor {
         let report = Report {
             epoch,
             backlog_request_count: progress.backlog_request_count.try_into().unwrap_or(u32::MAX),
-            ..window.summarize(now, &self.environment)
+            ..window.into_report(now, &self.environment)
         };
         self.reported_epoch = Some(epoch);
         if report.latency_sample_count > 0 {

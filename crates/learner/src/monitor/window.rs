@@ -97,7 +97,7 @@ impl Window {
     }
 
     /// Fills every field of a report but the epoch and the backlog.
-    pub fn summarize(mut self, now: Micros, environment: &Environment) -> Report {
+    pub fn into_report(mut self, now: Micros, environment: &Environment) -> Report {
         let duration = now.saturating_sub(self.started_at).max(1);
         self.record_environment(environment);
         Report {

@@ -162,21 +162,21 @@ impl Link {
         mut deliver: impl FnMut(Bytes),
     ) -> Result<(), LinkError> {
         // The margin keeps a correct sender at `max_rate` clear of the limit.
-        self.receive_limiter.refill(now, 1.25 * self.config.max_rate, self.config.max_rate);
-        self.delivery_limiter.refill(now, MAX_DELIVERIES_PER_S, DELIVERY_BURST);
+        self.receive_limiter.refill_tokens(now, 1.25 * self.config.max_rate, self.config.max_rate);
+        self.delivery_limiter.refill_tokens(now, MAX_DELIVERIES_PER_S, DELIVERY_BURST);
         let is_limited =
             self.receive_limiter.get_tokens() < 0.0 || self.delivery_limiter.get_tokens() < 0.0;
         if is_limited || !self.received.insert_packet(now, number) {
             return Ok(());
         }
         self.received_at = now;
-        self.receive_limiter.spend(frames.len() + PACKET_OVERHEAD_BYTES);
+        self.receive_limiter.spend_tokens(frames.len() + PACKET_OVERHEAD_BYTES);
         let mut needs_ack = false;
         while !frames.is_empty() {
             let frame = Frame::decode(&mut frames)?;
             needs_ack |= !matches!(frame, Frame::Ack(_));
             if let Some(message) = self.handle_frame(now, frame)? {
-                self.delivery_limiter.spend(1);
+                self.delivery_limiter.spend_tokens(1);
                 deliver(message);
             }
         }
@@ -225,7 +225,7 @@ impl Link {
                 let reassembler = &mut self.reassemblers[priority as usize];
                 let message = reassembler.insert_shard(id, shard);
                 self.receive_limiter
-                    .spend(reassembler.take_decoding_work() / DECODING_COST_DIVISOR);
+                    .spend_tokens(reassembler.take_decoding_work() / DECODING_COST_DIVISOR);
                 message
             }
         }

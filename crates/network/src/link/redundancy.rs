@@ -25,7 +25,7 @@ struct DecayingRate {
 }
 
 impl DecayingRate {
-    fn decay(&mut self, elapsed: Micros, time_constant: Micros) {
+    fn decay_counts(&mut self, elapsed: Micros, time_constant: Micros) {
         let factor = (-(elapsed as f64) / time_constant as f64).exp();
         self.packet_count *= factor;
         self.lost_count *= factor;
@@ -57,10 +57,10 @@ impl LossEstimator {
     pub fn record_packet(&mut self, now: Micros, is_lost: bool) {
         let elapsed = now - self.decayed_at;
         if elapsed >= 10 * MILLISECOND {
-            self.fast.decay(elapsed, 150 * MILLISECOND);
-            self.slow.decay(elapsed, SECOND);
-            self.bursts.decay(elapsed, SECOND);
-            self.recent_bursts.decay(elapsed, 150 * MILLISECOND);
+            self.fast.decay_counts(elapsed, 150 * MILLISECOND);
+            self.slow.decay_counts(elapsed, SECOND);
+            self.bursts.decay_counts(elapsed, SECOND);
+            self.recent_bursts.decay_counts(elapsed, 150 * MILLISECOND);
             self.decayed_at = now;
         }
         if is_lost {

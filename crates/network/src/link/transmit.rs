@@ -45,7 +45,7 @@ impl Link {
         scratch: &mut Vec<u8>,
         emit: impl FnMut(u64, &[u8]),
     ) {
-        self.pacer.refill(now, self.controller.get_rate(), self.get_burst_bytes());
+        self.pacer.refill_tokens(now, self.controller.get_rate(), self.get_burst_bytes());
         let contents = PacketContents::new();
         let mut writer = PacketWriter { now, frames: scratch, contents, has_shard: false, emit };
         if now - self.acknowledged_at < STALL_TIMEOUT {
@@ -212,7 +212,7 @@ impl Link {
         writer: &mut PacketWriter<impl FnMut(u64, &[u8])>,
     ) {
         let bytes = writer.frames.len() + PACKET_OVERHEAD_BYTES;
-        self.pacer.spend(bytes);
+        self.pacer.spend_tokens(bytes);
         self.sent_bytes += bytes as u64;
         let number = self.sent.insert_packet(SentPacket { sent_at: writer.now, bytes, contents });
         (writer.emit)(number, writer.frames);

@@ -36,9 +36,9 @@ impl HandshakeLimiter {
             Origin::Unvalidated | Origin::Foreign => (None, SHARED_LIMIT),
         };
         let bucket = self.buckets.entry(key).or_insert_with(TokenBucket::new);
-        bucket.refill(now, rate, burst);
+        bucket.refill_tokens(now, rate, burst);
         let is_admitted = bucket.get_tokens() >= 1.0;
-        bucket.spend(is_admitted.into());
+        bucket.spend_tokens(is_admitted.into());
         is_admitted
     }
 }
