@@ -41,6 +41,8 @@ struct Instance {
     proposed: BTreeMap<Slot, Arc<Cut>>,
     speculative: BTreeMap<Slot, Arc<Cut>>,
     committed: BTreeMap<Slot, Arc<Cut>>,
+    /// For each committed slot, the record count that makes the own votes for it durable.
+    commit_record_counts: BTreeMap<Slot, u64>,
 }
 
 impl Instance {
@@ -120,6 +122,7 @@ impl Epochs {
             proposed: BTreeMap::new(),
             speculative: BTreeMap::new(),
             committed: BTreeMap::new(),
+            commit_record_counts: BTreeMap::new(),
         });
     }
 
@@ -191,8 +194,17 @@ impl Epochs {
         (view, leader, instance.started_at, instance.executed_slot)
     }
 
-    pub fn get_committed_cut(&self, epoch: Epoch, slot: Slot) -> Option<Arc<Cut>> {
-        self.instances.get(&epoch)?.committed.get(&slot).cloned()
+    /// Returns a committed cut. A protocol counts its own vote before that is synced, and a crash
+    /// would then undo the commit, so the cut waits for the sync.
+    pub fn get_committed_cut(
+        &self,
+        context: &Context,
+        epoch: Epoch,
+        slot: Slot,
+    ) -> Option<Arc<Cut>> {
+        let instance = self.instances.get(&epoch)?;
+        let is_durable = context.is_synced(*instance.commit_record_counts.get(&slot)?);
+        instance.committed.get(&slot).filter(|_| is_durable).cloned()
     }
 
     pub fn get_speculative_cut(&self, epoch: Epoch, slot: Slot) -> Option<Arc<Cut>> {
@@ -272,6 +284,7 @@ impl Epochs {
     ) {
         if let Some(instance) = self.instances.get_mut(&header.epoch) {
             instance.executed_slot = header.slot;
+            instance.commit_record_counts.retain(|&slot, _| slot > header.slot);
             let decided_at = header.decision_digest.map(|_| now);
             instance.closing_since =
                 decided_at.or(instance.closing_since).filter(|_| !header.ends_epoch);
@@ -399,6 +412,7 @@ impl Epochs {
                 }
                 mempool.note_committed(&cut);
                 instance.committed.insert(slot, cut);
+                instance.commit_record_counts.entry(slot).or_insert(instance.record_count);
             }
             // The slot is executed or void.
             Output::Proposed { .. } | Output::Speculate { .. } | Output::Committed { .. } => {}

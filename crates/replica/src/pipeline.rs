@@ -31,7 +31,10 @@ impl Replica {
         let is_speculation_due = self.context.actions.is_empty();
         let state = &self.executor.state;
         let has_commit = has_executed
-            && self.epochs.get_committed_cut(state.configuration.epoch, state.slot + 1).is_some();
+            && self
+                .epochs
+                .get_committed_cut(&self.context, state.configuration.epoch, state.slot + 1)
+                .is_some();
         self.has_backlog |= has_commit || (is_speculation_due && self.execute_speculatively());
     }
 
@@ -60,7 +63,7 @@ impl Replica {
         let state = &self.executor.state;
         let height = state.height + 1;
         let committed_cut =
-            self.epochs.get_committed_cut(state.configuration.epoch, state.slot + 1);
+            self.epochs.get_committed_cut(&self.context, state.configuration.epoch, state.slot + 1);
         if let Some(cut) = committed_cut.or_else(|| self.epochs.ancestry.get_cut(height))
             && let Some(executed) = self.execute_cut(cut)
         {

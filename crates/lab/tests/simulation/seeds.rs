@@ -3,7 +3,7 @@
 use wulan_lab::simulation::{DrawOptions, draw_plan, run_plan, run_sweep};
 
 /// Every seed that has ever failed, with its `--replicas`.
-const FAILED_SEEDS: [(Option<usize>, u64); 11] = [
+const FAILED_SEEDS: [(Option<usize>, u64); 12] = [
     (Some(4), 308),
     (Some(4), 415),
     (Some(4), 547),
@@ -15,6 +15,7 @@ const FAILED_SEEDS: [(Option<usize>, u64); 11] = [
     (Some(4), 18_006),
     (Some(4), 22_942),
     (Some(7), 6_748),
+    (Some(4), 40_772),
 ];
 
 #[test]
