@@ -21,7 +21,7 @@ two pages for each transfer.
 
 ## Measurements
 
-`examples/benchmark.rs`, on a 32-core machine at a load of 15 to 30. The goal was 0.3 µs a request.
+`examples/ledger_benchmark.rs`, on a 32-core machine at a load of 15 to 30. The goal was 0.3 µs a request.
 
 | Version | µs a request |
 |---|---|

@@ -84,7 +84,7 @@ Five or six 8-core virtual machines, one replica each. Their packets pass throug
    guess was wrong or incomplete. The cause within TCP is not established.
 
 Hosts also stall for 100 to 400 ms. With delay applied by the tunnel, three identical runs at 60 MB/s had a batch p99 of
-12 to 49 ms, 232 to 1,177 ms, and 983 ms or more. Part of that was our rate controller: see `transport_congestion.md`. Its fix was
+12 to 49 ms, 232 to 1,177 ms, and 983 ms or more. Part of that was our rate controller: see `transport-congestion.md`. Its fix was
 measured only in simulation. These few hosts carried six to seven times the usual rate on each link, so their
 32 MiB queues overflowed after a second of backlog.
 

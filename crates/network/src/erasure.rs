@@ -3,7 +3,7 @@
 //! Each parity shard is independent of how many are sent, so the links of a broadcast share one
 //! encoding and each takes as many as its loss needs. The field arithmetic and SIMD kernels come
 //! from `reed-solomon-simd`. Its own decoder has a fixed cost that is too high for one batch:
-//! see `journal/erasure_coding.md`.
+//! see `journal/erasure-coding.md`.
 
 use reed_solomon_simd::engine::tables::get_exp_log;
 use reed_solomon_simd::engine::utils::xor;

@@ -6,7 +6,7 @@
 //! - Loss stays far above the path's random loss, as behind a full or shallow buffer.
 //!
 //! Signals that persist confirm a bottleneck. From then on, each cuts the rate to just below the
-//! delivery rate, at most once in a round trip. `journal/transport_congestion.md` has the reasons.
+//! delivery rate, at most once in a round trip. `journal/transport-congestion.md` has the reasons.
 
 use super::heavy_loss::HeavyLossDetector;
 use crate::{MILLISECOND, Micros, SECOND};
