@@ -8,7 +8,8 @@ p99 of 926 ms in the 200 ms phase of a first run, against 446 ms for the best pr
 
 ## What was tried
 
-All figures are from the simulator at n = 31 and 1,800 requests a second, unless they say otherwise.
+All figures are from the simulator at n = 31 and 1,800 requests a second, unless they say otherwise. The interval was 150 µs for
+each member then, so they are about 9 ms below those in the manual.
 
 | Step | Result |
 |---|---|
@@ -19,6 +20,17 @@ All figures are from the simulator at n = 31 and 1,800 requests a second, unless
 | Drift shared by all arms; three samples before a trial; the baseline measured again after it (chosen) | A disturbance of 1 to 19 epochs leaves no lasting choice (`disturbance_that_hits_every_arm…`). Adopting a better arm takes 6 decisions |
 | An untried arm inherits the incumbent's error | After leaving a slow `zyzzyva`, the policy went to `zyzzyva-wait`. Now variants of a protocol share an estimate |
 | Shared drift also for arms that wait for all votes | One equivocating voter takes `fixed:zyzzyva-wait` from 78 to about 420 ms, which the model does not see. As drift, that would need a trial and its budget. A jump of a third now counts against such an arm alone |
+
+## Noisy hosts
+
+Runs with 31 real replicas on virtual machines with up to 40% steal showed two faults that the simulator could not.
+
+- The leader moved every 2 to 4 s for predicted gains of 5 to 10%, because the slowest host differs from epoch to epoch. A gain must now
+  last for three decisions (four for a leader), unless the network has just changed.
+- One run went to `sbft` and then to `pbft` within three epochs, and stayed there at 200 ms: with a slow host the fast path is predicted to
+  fail, so `zyzzyva` only tied. It is now resumed on a tie.
+
+Both fixes are tested on synthetic reports; their effect on those hosts is not recorded here.
 
 ## Intervals under CPU pressure
 

@@ -44,5 +44,9 @@ at random. And learning stopped whenever more than f members were contradicted, 
 | One bound of three quorum round trips for rotating leaders, with a back-off memory of 30 s | A leader 80 ms slow under `hotstuff2` was never caught (p99 180 ms). With each leader's own round trip it was, except after a jump to 200 ms. With a memory of 2 s as well: 105 ms |
 | Alarms only | A leader that adds 20 ms at a 30 ms round trip, or 60 ms to ten lanes, stays: 117 and 141 ms. `learned` replaces it after two epochs: 78 ms |
 
+That rule had a cost of its own. Ten members that withheld batches made the correct leader wait for acks, which looked like 5.7 ms of
+delay. Its successor was one of them and censored: 1,262 ms for the phase's settled p99. With that wait and one reported fetch excused,
+the leader stays and p99 is 83 ms (in a run of the last three phases only); the two slow leaders above are still replaced in two epochs.
+
 The second rule is not an alarm because a faulty lane can make any leader look late for that lane. A switch at an epoch's end costs
 nothing, whereas an alarm voids the slots in flight.
