@@ -7,7 +7,10 @@ mod config;
 mod emulator;
 mod erasure;
 mod key_exchange;
+#[cfg(not(fuzzing))]
 mod link;
+#[cfg(fuzzing)]
+pub mod link;
 mod message;
 mod network;
 mod quic;

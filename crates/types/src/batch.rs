@@ -124,14 +124,17 @@ impl Batch {
             )));
         }
         let mut rest = &bytes[..];
-        let (header, controls): (Signed<BatchHeader>, Vec<Control>) =
+        // The count is checked first, because a control is far larger in memory than encoded.
+        let (header, control_count): (Signed<BatchHeader>, u32) =
             BorshDeserialize::deserialize(&mut rest)?;
-        if controls.len() > MAX_BATCH_CONTROLS {
+        if control_count as usize > MAX_BATCH_CONTROLS {
             return Err(DecodeError(format!(
-                "batch has {} controls, the limit is {MAX_BATCH_CONTROLS}",
-                controls.len()
+                "batch has {control_count} controls, the limit is {MAX_BATCH_CONTROLS}"
             )));
         }
+        let controls =
+            (0..control_count).map(|_| <Control as BorshDeserialize>::deserialize(&mut rest));
+        let controls = controls.collect::<Result<Vec<_>, _>>()?;
         let mut encodings = Vec::with_capacity(rest.len() / 1024);
         while !rest.is_empty() {
             let length = <u32 as BorshDeserialize>::deserialize(&mut rest)? as usize;

@@ -245,3 +245,23 @@ fn batch_of_a_finished_epoch_is_fetched_by_digest_or_by_state_transfer() {
         assert_eq!(is_fetched, !allows_transfer);
     }
 }
+
+/// Votes take longer than the links' measurements explain, so only back-off makes a view last.
+#[test]
+fn timeout_back_off_carries_into_the_next_epoch() {
+    let mut plan = create_plan(4, Policy::Fixed(Pbft), 15 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(10.0);
+    let mut changed_epochs = BTreeSet::new();
+    let outcome = run_scripted(&plan, |transit| {
+        if let Some((vote, cut)) = get_vote(&transit.message) {
+            changed_epochs.extend((vote.view > 0).then_some(vote.epoch));
+            transit.delay = Some(if cut.is_none() { 350 * MILLISECOND } else { 0 });
+        }
+    });
+    let epoch_count = outcome.summary.epochs.len();
+
+    assert!(
+        !changed_epochs.is_empty() && 2 * changed_epochs.len() < epoch_count,
+        "{changed_epochs:?} of {epoch_count}"
+    );
+}

@@ -3,6 +3,7 @@
 
 mod availability;
 mod boundaries;
+mod decoders;
 mod learning;
 mod liars;
 mod overload;

@@ -7,7 +7,7 @@ use proptest::prelude::*;
 
 use super::simulation::CONFIG;
 use crate::link::wire::{Ack, Frame, Shard};
-use crate::link::{Link, LinkError, Payload, WINDOW_MESSAGES};
+use crate::link::{Link, LinkError, Payload, WINDOW_BYTES, WINDOW_MESSAGES};
 use crate::{MAX_MESSAGE_BYTES, Priority, SECOND};
 
 const SHARD_BYTES: [u8; 1_024] = [7; 1_024];
@@ -119,6 +119,21 @@ fn generate_packet() -> impl Strategy<Value = Vec<u8>> {
 }
 
 proptest! {
+    /// Each shard announces a large message, and so reserves its whole buffer.
+    #[test]
+    fn announced_messages_allocate_no_more_than_the_window(
+        shards in vec((0..64_u32, 2_048..=MAX_MESSAGE_BYTES, 0..70_usize), 1..40),
+    ) {
+        let allocations = allocation_counter::measure(|| {
+            let mut link = Link::new(0, CONFIG, 1_000);
+            for (number, (id, message_bytes, index)) in (0..).zip(shards) {
+                let packet = encode_frames(&[create_shard(id, message_bytes, index, 512)]);
+                let _ = link.handle_packet(0, number, &packet, |_| {});
+            }
+        });
+        prop_assert!(allocations.bytes_max < WINDOW_BYTES as u64 + 200_000, "{allocations:?}");
+    }
+
     #[test]
     fn no_packet_causes_a_panic(
         packets in vec((prop_oneof![0..300_u64, any::<u64>(), Just(u64::MAX)], generate_packet()), 1..200),
