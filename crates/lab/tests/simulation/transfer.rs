@@ -1,9 +1,9 @@
 //! State transfer under load, from peers that lie or stall.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::{Plan, RunOutcome, Transit};
+use wulan_lab::scenario::{Fault, FaultKind, FaultTargets, Rate};
+use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, Transit};
 use wulan_replica::{PeerMessage, Progress, TransferRequest, TransferResponse};
 use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, SECOND};
 
@@ -125,39 +125,47 @@ fn forged_blocks_are_rejected_and_fetched_elsewhere() {
     }
 }
 
-/// Only the liars serve chunks at first. They flip another bit of each, or alter the manifest.
-/// Chunk 0 holds the leader order, the learner and the lanes, and the others hold the ledger.
+/// The liars shorten the manifest, and flip one bit of one chunk, which only they serve at first.
+/// Chunk 0 holds the leader order, the lanes and the learner, and chunk 1 holds the ledger.
 #[test]
 fn altered_snapshot_is_rejected_and_fetched_elsewhere() {
     let plan = plan_outage(FaultKind::Wipe, 2 * SECOND, SECOND / 2);
-    let (mut chunk_indexes, mut forgery_counts) = (BTreeMap::new(), BTreeMap::new());
-    let outcome = run_scripted(&plan, |transit| {
-        let (is_liar, time) = (LIARS.contains(&transit.from), transit.time);
-        let is_early = time < RETURN_TIME + 1_500 * MILLISECOND;
-        match &mut transit.message {
-            PeerMessage::TransferRequest { id, request: TransferRequest::Chunk { index, .. } } => {
-                chunk_indexes.insert(*id, *index);
-            }
-            PeerMessage::TransferResponse { id, response } => match response {
-                TransferResponse::Chunk(chunk) if is_liar => {
-                    let offset = (time / MILLISECOND * 7_919) as usize % chunk.len();
-                    chunk[offset] ^= 1;
-                    *forgery_counts.entry(chunk_indexes[id]).or_insert(0) += 1;
+    for (altered_index, percent) in [(0, 1), (0, 10), (0, 40), (0, 70), (0, 99), (1, 5), (1, 60)] {
+        let (mut chunk_ids, mut forged_id, mut is_replaced) = (BTreeMap::new(), None, false);
+        run_scripted(&plan, |transit| {
+            let is_liar = LIARS.contains(&transit.from);
+            match &mut transit.message {
+                PeerMessage::TransferRequest {
+                    id,
+                    request: TransferRequest::Chunk { height, index },
+                } => {
+                    chunk_ids.insert(*id, (*height, *index));
                 }
-                TransferResponse::SnapshotCertificate(certificate) if is_liar => {
-                    certificate.manifest.chunk_digests.truncate(1);
-                }
-                TransferResponse::Chunk(_) if is_early => *response = TransferResponse::Unavailable,
-                TransferResponse::Outlines(_) if is_early => {
-                    *response = TransferResponse::Unavailable
-                }
+                PeerMessage::TransferResponse { id, response } => match response {
+                    TransferResponse::SnapshotCertificate(certificate) if is_liar => {
+                        certificate.manifest.chunk_digests.truncate(1);
+                    }
+                    TransferResponse::Chunk(_) if chunk_ids[id].1 != altered_index => {}
+                    TransferResponse::Chunk(chunk) if is_liar => {
+                        let offset = chunk.len() * percent / 100;
+                        chunk[offset] ^= 1;
+                        forged_id = Some(chunk_ids[id]);
+                    }
+                    TransferResponse::Chunk(_) if forged_id == Some(chunk_ids[id]) => {
+                        is_replaced = true
+                    }
+                    TransferResponse::Chunk(_) | TransferResponse::Outlines(_)
+                        if forged_id.is_none() =>
+                    {
+                        *response = TransferResponse::Unavailable;
+                    }
+                    _ => {}
+                },
                 _ => {}
-            },
-            _ => {}
-        }
-    });
-    assert!(forgery_counts.contains_key(&0) && forgery_counts.len() > 1, "{forgery_counts:?}");
-    assert!(outcome.statuses[usize::from(VICTIM)].snapshot_height > 0);
+            }
+        });
+        assert!(is_replaced, "chunk {altered_index} at {percent}%");
+    }
 }
 
 /// The liars offer a certified snapshot that nobody serves any more. The correct peers serve either
@@ -205,5 +213,35 @@ fn snapshot_that_nobody_serves_does_not_block_the_catch_up() {
         });
         let duration = caught_up_at.unwrap() - RETURN_TIME;
         assert!(duration < 5 * SECOND, "serves_blocks = {serves_blocks}: {duration} us");
+    }
+}
+
+/// One epoch spans the outage, so a replica that trusted its disk would sign in it again.
+#[test]
+fn replica_that_lost_its_disk_signs_nothing_in_its_old_epoch_or_incarnation() {
+    let (stop, restart) = (500 * MILLISECOND, 600 * MILLISECOND);
+    for kind in [FaultKind::Wipe, FaultKind::Rollback] {
+        let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 3 * SECOND);
+        plan.parameters.epoch_duration_us = 2 * SECOND;
+        let fault = Fault::new(kind, FaultTargets::List(vec![3]));
+        add_disruption(
+            &mut plan,
+            stop..restart,
+            DisruptionKind::Fault { fault, copy_age: 200 * MILLISECOND },
+        );
+        let (mut epochs, mut incarnations) = (BTreeSet::new(), BTreeSet::new());
+        run_scripted(&plan, |transit| {
+            let has_restarted = transit.time >= restart;
+            match (&transit.message, get_vote(&transit.message)) {
+                _ if transit.from != 3 => {}
+                (PeerMessage::Batch(batch), _) if batch.id.lane == 3 => {
+                    incarnations.insert((batch.id.position >> 40, has_restarted));
+                }
+                (_, Some((vote, None))) => _ = epochs.insert((has_restarted, vote.epoch)),
+                _ => {}
+            }
+        });
+        assert_eq!(incarnations, [(0, false), (1, true)].into(), "{kind}");
+        assert_eq!(Vec::from_iter(epochs)[..2], [(false, 0), (true, 1)], "{kind}");
     }
 }

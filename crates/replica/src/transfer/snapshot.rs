@@ -17,10 +17,8 @@ const INQUIRY_INTERVAL: Micros = 200 * MILLISECOND;
 /// Without progress for this long, peers have probably pruned the blocks or the chunks.
 const STALL_TIMEOUT: Micros = 3 * SECOND;
 
-enum Tag {
-    Certificate,
-    Chunk(Height, u32),
-}
+/// A snapshot's height, and an index into its chunks.
+type ChunkId = (Height, u32);
 
 struct Fetch {
     certificate: Arc<SnapshotCertificate>,
@@ -30,7 +28,6 @@ struct Fetch {
     started_at: Micros,
     progressed_at: Micros,
     is_installing: bool,
-    was_overdue: bool,
 }
 
 impl Fetch {
@@ -44,7 +41,9 @@ impl Fetch {
 #[derive(Default)]
 pub(crate) struct SnapshotFetch {
     fetch: Option<Fetch>,
-    requests: Requests<Tag>,
+    requests: Requests<ChunkId>,
+    /// Separate, because the peers that refuse the chunks of an old snapshot have a newer one.
+    inquiries: Requests<()>,
     inquire_at: Micros,
 }
 
@@ -59,7 +58,7 @@ impl SnapshotFetch {
     }
 
     pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
-        self.requests.has_request(from, id)
+        self.requests.has_request(from, id) || self.inquiries.has_request(from, id)
     }
 
     /// Asks for a snapshot above `executed_height`, or for its chunks, or installs it.
@@ -70,21 +69,15 @@ impl SnapshotFetch {
         may_install: bool,
     ) {
         let now = context.now;
-        for tag in self.requests.take_expired(now) {
-            self.reset_chunk(&tag);
+        self.inquiries.take_expired(now);
+        for chunk_id in self.requests.take_expired(now) {
+            self.reset_chunk(chunk_id);
         }
         self.fetch.take_if(|fetch| {
             !fetch.is_installing
                 && (fetch.certificate.manifest.height <= executed_height
                     || now >= fetch.progressed_at + 2 * STALL_TIMEOUT)
         });
-        // The peers that lack an overdue snapshot are the ones that have a newer one.
-        if let Some(fetch) = &mut self.fetch
-            && fetch.is_overdue(now)
-            && !std::mem::replace(&mut fetch.was_overdue, true)
-        {
-            self.requests.forget_refusals();
-        }
         if now >= self.inquire_at && !self.is_promising(now) {
             let fetched_height = self.fetch.as_ref().map(|fetch| fetch.certificate.manifest.height);
             self.request_certificate(context, fetched_height.unwrap_or(executed_height));
@@ -103,7 +96,7 @@ impl SnapshotFetch {
                 context,
                 peer,
                 TransferRequest::Chunk { height, index },
-                Tag::Chunk(height, index),
+                (height, index),
             );
         }
         if fetch.stored.len() == manifest.chunk_digests.len()
@@ -119,14 +112,9 @@ impl SnapshotFetch {
 
     fn request_certificate(&mut self, context: &mut Context, above_height: Height) {
         let is_eligible = |peer: &Peer| peer.progress.snapshot_height > above_height;
-        if let Some(peer) = self.requests.choose_peer(context, is_eligible) {
+        if let Some(peer) = self.inquiries.choose_peer(context, is_eligible) {
             self.inquire_at = context.now + INQUIRY_INTERVAL;
-            self.requests.send_request(
-                context,
-                peer,
-                TransferRequest::SnapshotCertificate,
-                Tag::Certificate,
-            );
+            self.inquiries.send_request(context, peer, TransferRequest::SnapshotCertificate, ());
         }
     }
 
@@ -140,47 +128,63 @@ impl SnapshotFetch {
         id: u64,
         response: TransferResponse,
     ) {
-        match (self.requests.take_request(context.now, id), response) {
-            (Some(Tag::Certificate), TransferResponse::SnapshotCertificate(certificate))
+        let now = context.now;
+        if let Some(chunk_id) = self.requests.take_request(now, id) {
+            return self.handle_chunk(context, from, chunk_id, response);
+        }
+        self.inquiries.take_request(now, id);
+        match response {
+            TransferResponse::SnapshotCertificate(certificate)
                 if certificate.manifest.height > state.height
                     && certificate.verify_signatures(context.get_committee()) =>
             {
+                self.inquiries.record_result(now, from, true);
                 // A short gap is cheaper to execute, and leaves no history to fill.
                 let ledger_time = certificate.block.header.ledger_time;
                 let interval = context.genesis.parameters.snapshot_interval_us;
                 let is_worthwhile = ledger_time.saturating_sub(state.ledger_time) > interval / 2
-                    || context.now >= certified_at + STALL_TIMEOUT;
+                    || now >= certified_at + STALL_TIMEOUT;
                 // Peers keep two snapshots.
                 let is_deleted = |fetch: &Fetch| {
                     let age =
                         ledger_time.saturating_sub(fetch.certificate.block.header.ledger_time);
-                    fetch.is_overdue(context.now) && age / 2 >= interval.max(1)
+                    fetch.is_overdue(now) && age / 2 >= interval.max(1)
                 };
                 if is_worthwhile && self.fetch.as_ref().is_none_or(is_deleted) {
-                    tracing::info!(height = certificate.manifest.height, "fetching a snapshot");
-                    self.requests.forget_refusals();
-                    self.fetch = Some(Fetch {
-                        missing: (0..certificate.manifest.chunk_digests.len() as u32).collect(),
-                        stored: BTreeSet::new(),
-                        certificate: Arc::from(certificate),
-                        started_at: context.now,
-                        progressed_at: context.now,
-                        is_installing: false,
-                        was_overdue: false,
-                    });
+                    self.start_fetch(now, Arc::from(certificate));
                 }
             }
-            (Some(Tag::Chunk(height, index)), TransferResponse::Chunk(chunk)) => {
-                if let Some(fetch) = self.get_fetch_at(height) {
-                    let digest = fetch.certificate.manifest.chunk_digests[index as usize];
-                    context.run_task(Task::StoreChunk { peer: from, height, index, digest, chunk });
-                }
-            }
-            (Some(tag), _) => {
-                self.reset_chunk(&tag);
-                self.requests.record_result(context.now, from, false);
-            }
-            (None, _) => {}
+            _ => self.inquiries.record_result(now, from, false),
+        }
+    }
+
+    fn start_fetch(&mut self, now: Micros, certificate: Arc<SnapshotCertificate>) {
+        tracing::info!(height = certificate.manifest.height, "fetching a snapshot");
+        self.requests.forget_refusals();
+        self.fetch = Some(Fetch {
+            missing: (0..certificate.manifest.chunk_digests.len() as u32).collect(),
+            stored: BTreeSet::new(),
+            certificate,
+            started_at: now,
+            progressed_at: now,
+            is_installing: false,
+        });
+    }
+
+    fn handle_chunk(
+        &mut self,
+        context: &mut Context,
+        peer: ReplicaId,
+        (height, index): ChunkId,
+        response: TransferResponse,
+    ) {
+        let TransferResponse::Chunk(chunk) = response else {
+            self.reset_chunk((height, index));
+            return self.requests.record_result(context.now, peer, false);
+        };
+        if let Some(fetch) = self.get_fetch_at(height) {
+            let digest = fetch.certificate.manifest.chunk_digests[index as usize];
+            context.run_task(Task::StoreChunk { peer, height, index, digest, chunk });
         }
     }
 
@@ -194,7 +198,7 @@ impl SnapshotFetch {
     ) {
         self.requests.record_result(now, peer, is_valid);
         if !is_valid {
-            self.reset_chunk(&Tag::Chunk(height, index));
+            self.reset_chunk((height, index));
         } else if let Some(fetch) = self.get_fetch_at(height) {
             fetch.missing.remove(&index);
             fetch.stored.insert(index);
@@ -210,9 +214,8 @@ impl SnapshotFetch {
         self.fetch.as_mut().filter(|fetch| fetch.certificate.manifest.height == height)
     }
 
-    fn reset_chunk(&mut self, tag: &Tag) {
-        if let Tag::Chunk(height, index) = *tag
-            && let Some(fetch) = self.get_fetch_at(height)
+    fn reset_chunk(&mut self, (height, index): ChunkId) {
+        if let Some(fetch) = self.get_fetch_at(height)
             && !fetch.stored.contains(&index)
         {
             fetch.missing.insert(index);
