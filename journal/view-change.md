@@ -20,6 +20,8 @@ answer. Instead a report counts only if every cut and certificate is attached. T
 slots (computed), to the leader alone. Any quorum of counted reports then yields a `NewView`. A replica therefore locks
 only on a proposal that it holds and has voted for.
 
+A checkpoint that nobody serves is the same problem: see `review.md`.
+
 ## When a replica leaves its view
 
 PBFT leaves on its own timer, and that replica is then lost until the others follow. In an epoch of one or two seconds it
