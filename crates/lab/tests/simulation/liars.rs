@@ -88,13 +88,14 @@ fn other_lies_change_the_run_but_lose_no_request() {
 #[test]
 fn more_than_f_permanent_faults_fail_the_check() {
     let (leader, backup) = find_leader_and_backup(PBFT);
-    for (kind, expected) in
-        [(FaultKind::Equivocate, "another replica executed"), (FaultKind::Crash, "stall")]
-    {
+    // A fork shows in the votes or in the executed blocks, whichever come first.
+    let fork: &[&str] = &["was chosen before", "another replica executed"];
+    for (kind, expected) in [(FaultKind::Equivocate, fork), (FaultKind::Crash, &["stall"])] {
         let mut plan = create_plan(4, PBFT, 2 * SECOND);
         add_disruption(&mut plan, 0..NEVER, create_fault(kind, &[leader, backup]));
         let violations = run_plan(&plan, false).summary.check.violations;
-        assert!(violations.concat().contains(expected), "{kind}: {violations:?}");
+        let is_reported = expected.iter().any(|text| violations.concat().contains(text));
+        assert!(is_reported, "{kind}: {violations:?}");
     }
 }
 
