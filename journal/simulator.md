@@ -58,9 +58,9 @@ chain and that deny their votes in view changes, storms that also drop f view re
 | 40772 (n = 4), the only failure in 190,000 seeds on separate machines | A replica with a slow disk counted its own unsynced vote towards a fast commit, executed three blocks, and lost power. The votes were never sent, and a view change chose another cut. Nothing of those blocks had been signed, but an ack could have relied on them. | A committed cut executes only once the own votes for it are durable. This adds at most one sync. |
 
 Seeds 415 and 547 were faults of the lab: the progress check ended before a replica had exported its newest block, and a liar
-overflowed. Seed 40772 was a false alarm of an invariant: a replica committed on the fast path with its own unsynced vote, and
-lost the vote and the block in one power loss, before it had signed anything. A block now extends the checked chain once it is
-durable, and every execution is still compared with that chain. A seed's run changes with the code and with the drawing, so each product bug also has a directed test or an invariant.
+overflowed. Seed 40772 first looked like a false alarm, since nothing had been signed, and its invariant was relaxed to durable
+blocks. But acks depend on the executed prefix, so the product was fixed instead, and the strict invariant is back.
+A seed's run changes with the code and with the drawing, so each product bug also has a directed test or an invariant.
 
 ## Speed
 

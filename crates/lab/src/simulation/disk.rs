@@ -28,8 +28,6 @@ pub(super) struct DiskContents {
     pub snapshot: Option<SnapshotCertificate>,
     /// The highest block among the synced records.
     pub synced_height: Height,
-    /// The blocks that have become durable since the replica's last turn.
-    pub unchecked_blocks: Vec<Arc<Block>>,
     /// Every start reports damage until a snapshot above this height replaces the log.
     pub damaged_height: Option<Height>,
     unsynced_records: VecDeque<Record>,
@@ -100,7 +98,6 @@ impl DiskContents {
         for record in self.unsynced_records.drain(..record_count) {
             if let Record::Block(block) = &record {
                 self.synced_height = self.synced_height.max(block.header.height);
-                self.unchecked_blocks.push(block.clone());
             }
             self.synced_records.push(record);
         }

@@ -197,9 +197,6 @@ impl World<'_> {
     pub fn run_turn(&mut self, index: MachineIndex) -> Verdict {
         let (now, machine) = (self.queue.now, &mut self.machines[index]);
         let Some(process) = &mut machine.process else { return Ok(()) };
-        for block in machine.disk.lock_contents().unchecked_blocks.drain(..) {
-            self.invariants.check_block(&block)?;
-        }
         let mut actions = process.core.poll(now - process.started_at);
         let deadline = process.started_at + process.core.get_deadline();
         let needs_timer =
@@ -283,11 +280,7 @@ impl World<'_> {
     fn append_record(&mut self, index: MachineIndex, mut record: Record) -> Verdict {
         let machine = &mut self.machines[index];
         match &mut record {
-            // A commit may rest on the replica's own unsynced vote, and a crash then loses both. So
-            // a block extends the chain only once it is durable.
-            Record::Block(block) if self.invariants.get_block(block.header.height).is_some() => {
-                *block = self.invariants.check_block(block)?
-            }
+            Record::Block(block) => *block = self.invariants.check_block(block)?,
             Record::Standing { is_rejoining: false } => machine.has_amnesia = false,
             Record::Standing { is_rejoining: true } => require!(
                 machine.has_lied || machine.has_lost_disk,

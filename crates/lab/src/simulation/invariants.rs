@@ -46,7 +46,7 @@ pub struct FirstProposal {
 
 pub(super) struct Invariants {
     committee: Arc<Committee>,
-    /// The one chain, with each header's digest. It grows when any replica has synced a block.
+    /// The one chain, with each header's digest. It grows when any replica executes a block.
     pub chain: Vec<(Arc<Block>, Digest)>,
     pub executions: HashMap<RequestId, EntryPosition>,
     pub proposals: BTreeMap<(Epoch, Slot), FirstProposal>,
