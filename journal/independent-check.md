@@ -64,6 +64,7 @@ A model that wrote neither the code nor the changes checked each changed fault o
 | `faults.toml`: the last phase lasts 900 s | Neutral: the suite ends the lab |
 | Mempool: the largest bank's lane carries 60 to 120 requests a second, not 650 to 850 | The new share justifies it, and the bound on the other lanes is new. But the range was wide (the lane carries 90), and it tested only the floor of a sixteenth. The range now ends at 100, and a second test covers a bank that forwards only its excess. |
 | Learner: interval ranges and golden vectors | As strict: the ranges keep their widths and move by 5 ms, for 31 × 150 µs more |
+| `more_than_f_permanent_faults_fail_the_check` accepts either report of a fork | As strict about the result: the faults and the seed are the same, and both reports name two cuts or blocks for one position. But not about coverage: the votes now show the fork first, and no other test makes the simulator's comparison of executed blocks fail. That comparison needs a direct test. The chain invariant is again exactly what it was before it was relaxed to durable blocks. |
 
 The same reading covered the code of the [congestion changes](congestion-collapse.md#liars-beside-one-slow-link), and the
 terminal's X25519MLKEM768 glue against rustls's own group. The order of the shares and of the secret was right, and a key of
@@ -100,6 +101,13 @@ Found sound: nonces (a counter for each key, and keys for each session and direc
 (RFC 9001 allows 2^23), reflection (the sender's index is in the key and the associated data), the replay window, pinning
 (the key is compared and the handshake signature is verified), the order of sync, rename and directory sync in `storage`, and
 the alignment of direct writes.
+
+A later reading of the AVX2 batch equation found no fault. It follows ZIP-215: A and R are hashed as received, s is canonical, the
+sum is multiplied by 8, and each coefficient is 128 fresh bits of a secure generator. Its cache is bounded and keyed by the key's
+bytes, and the tests call it on every processor. The strict rule uses aws-lc on every path, and `hash_each` only groups inputs for
+a library. One test was missing: the non-canonical vectors hold for any challenge, so none showed that R is hashed as received.
+`hashes_the_commitment_as_received` does. No test can show that for A, as nobody can sign for a non-canonical key of large order.
+The clearing of a full cache has no test, and a processor without IFMA does not test the other library's path.
 
 Left as it is:
 

@@ -85,9 +85,14 @@ fn accepts_all_small_order_vectors() {
 
 /// Signs `digest` with the commitment `nonce` × B + `torsion`.
 fn sign_with_torsion(digest: Digest, nonce: Scalar, torsion: EdwardsPoint) -> SignatureCheck {
+    let point = (EdwardsPoint::mul_base(&nonce) + torsion).compress().to_bytes();
+    sign_with_commitment(digest, nonce, point)
+}
+
+/// Signs `digest` with the encoded commitment `point`, whose prime-order component is `nonce` × B.
+fn sign_with_commitment(digest: Digest, nonce: Scalar, point: [u8; 32]) -> SignatureCheck {
     let secret = Scalar::from(12_345u64);
     let key = (ED25519_BASEPOINT_POINT * secret).compress().to_bytes();
-    let point = (EdwardsPoint::mul_base(&nonce) + torsion).compress().to_bytes();
     let hash = Sha512::new()
         .chain_update(point)
         .chain_update(key)
@@ -98,6 +103,21 @@ fn sign_with_torsion(digest: Digest, nonce: Scalar, torsion: EdwardsPoint) -> Si
         key: PublicKey(key),
         digest,
         signature: join_signature(point, scalar.to_bytes()),
+    }
+}
+
+/// The small-order vectors hold for any challenge. With a key of prime order, the challenge counts.
+#[test]
+fn hashes_the_commitment_as_received() {
+    let encodings = list_small_order_encodings();
+    for point in &encodings {
+        let check = sign_with_commitment(Digest([6; 32]), Scalar::ZERO, *point);
+        assert!(!Ed25519.verify_strictly(&check));
+        for substitute in &encodings {
+            let mut altered = check;
+            altered.signature.0[..32].copy_from_slice(substitute);
+            assert_verdict(altered, substitute == point);
+        }
     }
 }
 
