@@ -64,7 +64,7 @@ A model that wrote neither the code nor the changes checked each changed fault o
 | `faults.toml`: the last phase lasts 900 s | Neutral: the suite ends the lab |
 | Mempool: the largest bank's lane carries 60 to 120 requests a second, not 650 to 850 | The new share justifies it, and the bound on the other lanes is new. But the range was wide (the lane carries 90), and it tested only the floor of a sixteenth. The range now ends at 100, and a second test covers a bank that forwards only its excess. |
 | Learner: interval ranges and golden vectors | As strict: the ranges keep their widths and move by 5 ms, for 31 × 150 µs more |
-| `more_than_f_permanent_faults_fail_the_check` accepts either report of a fork | As strict about the result: the faults and the seed are the same, and both reports name two cuts or blocks for one position. But not about coverage: the votes now show the fork first, and no other test makes the simulator's comparison of executed blocks fail. That comparison needs a direct test. The chain invariant is again exactly what it was before it was relaxed to durable blocks. |
+| `more_than_f_permanent_faults_fail_the_check` accepts either report of a fork | As strict about the result: the faults and the seed are the same, and both reports name two cuts or blocks for one position. But not about coverage: the votes now show the fork first, and no other test made the simulator's comparison of executed blocks fail. `second_header_at_one_height_is_a_fork` now does. The chain invariant is again exactly what it was before it was relaxed to durable blocks. |
 
 The same reading covered the code of the [congestion changes](congestion-collapse.md#liars-beside-one-slow-link), and the
 terminal's X25519MLKEM768 glue against rustls's own group. The order of the shares and of the secret was right, and a key of

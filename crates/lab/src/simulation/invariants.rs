@@ -261,3 +261,47 @@ impl Invariants {
         self.choices.add_vote(signer, vote, configuration.protocol)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::Cut;
+    use wulan_types::testing::TestCluster;
+
+    use super::*;
+
+    #[test]
+    fn second_header_at_one_height_is_a_fork() {
+        let cluster = TestCluster::new(4);
+        let mut invariants = Invariants::new(&cluster.genesis, cluster.committee.clone());
+        let protocol = invariants.configurations[0].protocol;
+        let create_block = |ledger_time| {
+            let header = wulan_types::BlockHeader {
+                height: 1,
+                epoch: 0,
+                slot: 1,
+                protocol,
+                parent: cluster.committee.cluster_id,
+                cut_digest: Digest::default(),
+                ledger_time,
+                entry_count: 0,
+                entries_root: Digest::default(),
+                summary_digest: Digest::default(),
+                decision_digest: None,
+                ends_epoch: false,
+            };
+            let (batches, entries, net_positions) = Default::default();
+            Arc::new(Block {
+                header,
+                cut: Cut::default(),
+                batches,
+                entries,
+                net_positions,
+                decision: None,
+            })
+        };
+        assert!(invariants.check_block(&create_block(1)).is_ok());
+        assert!(invariants.check_block(&create_block(1)).is_ok());
+        let violation = invariants.check_block(&create_block(2)).unwrap_err();
+        assert!(violation.contains("another replica executed"), "{violation}");
+    }
+}
