@@ -92,6 +92,8 @@ pub struct Lane {
     evidence_check_at: Micros,
     /// The executed position at the previous repetition of acks.
     refreshed_position: u64,
+    /// How many acks above the lowest ones the current round of repetitions has covered.
+    repeated_ack_count: usize,
 }
 
 pub fn get_parent_tip(batch: &Batch) -> Tip {
@@ -135,6 +137,7 @@ impl Lane {
             throttle: Throttle::new(RECEIVE_BURST),
             evidence_check_at: 0,
             refreshed_position: progress.executed.position,
+            repeated_ack_count: 0,
         }
     }
 

@@ -3,7 +3,8 @@
 use wulan_lab::simulation::{DrawOptions, draw_plan, run_plan, run_sweep};
 
 /// Every seed that has ever failed, with its `--replicas`.
-const FAILED_SEEDS: [(Option<usize>, u64); 12] = [
+const FAILED_SEEDS: [(Option<usize>, u64); 13] = [
+    (Some(4), 59_814),
     (Some(4), 308),
     (Some(4), 415),
     (Some(4), 547),

@@ -166,7 +166,16 @@ impl Lane {
             self.batches.values().filter(|held| held.is_acked).map(|held| held.batch.id);
         let highest = acked.next_back();
         if is_stalled {
-            acks.extend(acked.take(REPEATED_LOWEST_COUNT));
+            acks.extend(acked.by_ref().take(REPEATED_LOWEST_COUNT));
+            // A tip that only one replica saw certified can be any of the others, and that replica
+            // refuses cuts without it. So the others are repeated in turn.
+            let skipped_count = if self.repeated_ack_count < acked.clone().count() {
+                self.repeated_ack_count
+            } else {
+                0
+            };
+            acks.extend(acked.skip(skipped_count).take(REPEATED_LOWEST_COUNT));
+            self.repeated_ack_count = skipped_count + REPEATED_LOWEST_COUNT;
             // A proposal may wait for acks of a fork that is neither the highest nor the lowest.
             let proposed = self.ordering.get_newest_proposal();
             let held = self.batches.get(&proposed).filter(|held| held.is_acked);
