@@ -3,16 +3,18 @@
 use wulan_lab::simulation::{DrawOptions, draw_plan, run_plan, run_sweep};
 
 /// Every seed that has ever failed, with its `--replicas`.
-const FAILED_SEEDS: [(Option<usize>, u64); 13] = [
+const FAILED_SEEDS: [(Option<usize>, u64); 15] = [
     (Some(4), 59_814),
     (Some(4), 308),
     (Some(4), 415),
     (Some(4), 547),
     (Some(4), 954),
+    (Some(4), 1_734),
     (Some(4), 3_810),
     (None, 39),
     (Some(4), 6_641),
     (Some(4), 8_154),
+    (Some(4), 16_839),
     (Some(4), 18_006),
     (Some(4), 22_942),
     (Some(7), 6_748),

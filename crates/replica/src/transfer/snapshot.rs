@@ -16,6 +16,9 @@ const MAX_REQUEST_COUNT: usize = 8;
 const INQUIRY_INTERVAL: Micros = 200 * MILLISECOND;
 /// Without progress for this long, peers have probably pruned the blocks or the chunks.
 const STALL_TIMEOUT: Micros = 3 * SECOND;
+/// After one snapshot, a gap in ledger time up to this long is closed with blocks. A fetch can last
+/// longer than the snapshot interval, and a replica that always took the next would never catch up.
+const MIN_REFETCH_GAP: Micros = 3 * SECOND;
 
 /// A snapshot's height, and an index into its chunks.
 type ChunkId = (Height, u32);
@@ -45,6 +48,7 @@ pub(crate) struct SnapshotFetch {
     /// Separate, because the peers that refuse the chunks of an old snapshot have a newer one.
     inquiries: Requests<()>,
     inquire_at: Micros,
+    has_finished_fetch: bool,
 }
 
 impl SnapshotFetch {
@@ -142,7 +146,9 @@ impl SnapshotFetch {
                 // A short gap is cheaper to execute, and leaves no history to fill.
                 let ledger_time = certificate.block.header.ledger_time;
                 let interval = context.genesis.parameters.snapshot_interval_us;
-                let is_worthwhile = ledger_time.saturating_sub(state.ledger_time) > interval / 2
+                let min_gap = if self.has_finished_fetch { MIN_REFETCH_GAP } else { 0 };
+                let is_worthwhile = ledger_time.saturating_sub(state.ledger_time)
+                    > min_gap.max(interval / 2)
                     || now >= certified_at + STALL_TIMEOUT;
                 // Peers keep two snapshots.
                 let is_deleted = |fetch: &Fetch| {
@@ -208,6 +214,7 @@ impl SnapshotFetch {
 
     pub fn finish_fetch(&mut self) {
         self.fetch = None;
+        self.has_finished_fetch = true;
     }
 
     fn get_fetch_at(&mut self, height: Height) -> Option<&mut Fetch> {
