@@ -57,6 +57,7 @@ chain and that deny their votes in view changes, storms that also drop f view re
 | 39; 6641, 8154, 18006, 22942 (n = 4) | Two of seven replicas executed a block and evicted its batches after the retention time. Catch-up serves only certified blocks, and the certificate needed a third replica, which lacked a batch. The cluster stalled for good. | Batches stay servable until their block is certified, and execution pauses at 256 uncertified blocks to bound them. |
 | 6748 (n = 7) | Two liars and one correct replica certified a block, and only the liars held the certificates of its ancestors. Every view change started above that checkpoint, so the slots were never decided again, and the liars served nothing. This is a hole in using an f + 1 certificate as the checkpoint. | A stalled replica asks for the checkpoint's uncertified ancestors, and the hash chain proves their cuts. Signing a header only after its parent's certificate would also work, but would allow one block for each message delay. |
 | 1734, 16839 (n = 4) | With a round trip of 300 ms, fetching a snapshot took longer than the snapshot interval of 200 ms. After each installation a newer snapshot was on offer, and its fetch suspended the download of blocks. The replica stayed 20 to 30 blocks behind indefinitely. | After one snapshot, a gap of up to 3 s is closed with blocks. The default interval of 15 s already had a threshold of 7.5 s, so it is unaffected. |
+| 73 (n = 31, all liars) | A replica had one request for outlines in flight, so each of ten silent liars stopped its download for a timeout of 1.6 s or more. Some correct replica was always behind. | After two round trips and 100 ms, another peer is asked too, up to four at once. The run ends after 300 blocks. Only cancelling requests to peers that had timed out before took 1,228. The seed is too slow for the test suite. |
 | 40772 (n = 4), the only failure in 190,000 seeds on separate machines | A replica with a slow disk counted its own unsynced vote towards a fast commit, executed three blocks, and lost power. The votes were never sent, and a view change chose another cut. Nothing of those blocks had been signed, but an ack could have relied on them. | A committed cut executes only once the own votes for it are durable. This adds at most one sync. |
 
 Seeds 415 and 547 were faults of the lab: the progress check ended before a replica had exported its newest block, and a liar

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchId, Committee, Height, ReplicaId, compute_summary_digest};
+use wulan_types::{
+    Batch, BatchId, Committee, Height, MILLISECOND, Micros, ReplicaId, compute_summary_digest,
+};
 
 use super::MAX_ITEM_COUNT;
 use super::requests::Requests;
@@ -15,6 +17,10 @@ use crate::{BlockOutline, TransferRequest, TransferResponse};
 /// The most outlines held, and the batch bytes above which only the oldest block is fetched.
 const MAX_BLOCK_COUNT: usize = 512;
 const MAX_BUFFERED_BYTES: usize = 128 * 1024 * 1024;
+/// Outlines are requested from one more peer after two round trips and this margin. Otherwise
+/// each silent peer would stop the download for a whole timeout.
+const HEDGING_MARGIN: Micros = 100 * MILLISECOND;
+const MAX_OUTLINE_REQUEST_COUNT: usize = 4;
 
 #[derive(Clone)]
 enum BatchState {
@@ -127,9 +133,8 @@ impl Downloader {
         let first_height = heights.clone().find(|height| !self.blocks.contains_key(height));
         if let Some(first_height) =
             first_height.filter(|height| height - heights.start() < MAX_BLOCK_COUNT as u64)
-            && !self.requests.list_in_flight().any(|tag| matches!(tag, Tag::Outlines { .. }))
             && let Some(peer) =
-                self.requests.choose_peer(context, |peer| get_height(peer) >= first_height)
+                self.choose_outline_source(context, |peer| get_height(peer) >= first_height)
         {
             let count = (heights.end() - first_height).min(MAX_ITEM_COUNT as u64 - 1) as usize + 1;
             let request = TransferRequest::Outlines {
@@ -147,6 +152,26 @@ impl Downloader {
         while self.requests.list_in_flight().len() < self.max_request_count
             && self.request_batches(context).is_some()
         {}
+    }
+
+    /// Returns the peer to ask for outlines, unless the pending requests suffice.
+    fn choose_outline_source(
+        &self,
+        context: &Context,
+        is_eligible: impl Fn(&Peer) -> bool,
+    ) -> Option<ReplicaId> {
+        let pending = self.requests.list_pending(|tag| matches!(tag, Tag::Outlines { .. }));
+        // Outlines with results are large, and only fill the history.
+        let max_count = if self.with_results { 1 } else { MAX_OUTLINE_REQUEST_COUNT };
+        let delay = 2 * context.environment.get_quorum_round_trip() + HEDGING_MARGIN;
+        if pending.len() >= max_count
+            || pending.iter().any(|&(_, sent_at)| context.now < sent_at + delay)
+        {
+            return None;
+        }
+        self.requests
+            .choose_peer(context, is_eligible)
+            .filter(|&chosen| pending.iter().all(|&(peer, _)| peer != chosen))
     }
 
     fn request_batches(&mut self, context: &mut Context) -> Option<()> {

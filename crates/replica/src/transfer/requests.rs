@@ -56,6 +56,12 @@ impl<T> Requests<T> {
         self.in_flight.values().map(|request| &request.tag)
     }
 
+    /// Returns the peer and the send time of each request whose tag satisfies `is_match`.
+    pub fn list_pending(&self, is_match: impl Fn(&T) -> bool) -> Vec<(ReplicaId, Micros)> {
+        let matching = self.in_flight.values().filter(|request| is_match(&request.tag));
+        matching.map(|request| (request.peer, request.sent_at)).collect()
+    }
+
     pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
         self.in_flight.get(&id).is_some_and(|request| request.peer == from)
     }
