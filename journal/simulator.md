@@ -52,6 +52,7 @@ chain and that deny their votes in view changes, storms that also drop f view re
 |---|---|---|
 | 308 (n = 4) | The censorship timer restarts with each instance, and a leader can end its epoch sooner than that expires. It left out one lane for 216 epochs. | Voters refuse a cut that omits a tip which was overdue when the instance began. Carrying the timer over would not do: the leader can propose all of an epoch's slots before a view change completes, and those are then forced. |
 | 59814 (n = 4) | Only one replica saw a tip certified before its owner was wiped, and refused every cut without it. The acks that would have certified it elsewhere were neither the lowest nor the highest, so nobody repeated them. | A stalled lane's acks are all repeated in turn. |
+| 920 (n = 31, all liars), which ran for over ten minutes | Liars' acks fill each lane's table of missing batches, and the search for late batches read every table whenever one fetch was due: 74% of all CPU time. | It reads an index of the vouched batches. The traces of 24 seeds are unchanged. |
 | 954 (n = 4) | A replica signed a snapshot before it held its blocks' certificates. Its peers skipped those blocks by installing the snapshot, so nobody could certify them again, and the signer stayed at height 4. | A snapshot is signed once those certificates are durable. |
 | 3810 (n = 4) | A peer that answers no transfer got a share of every snapshot's chunks again after each back-off. Recovery took 39 s. | Such a peer is the last resort. |
 | 39; 6641, 8154, 18006, 22942 (n = 4) | Two of seven replicas executed a block and evicted its batches after the retention time. Catch-up serves only certified blocks, and the certificate needed a third replica, which lacked a batch. The cluster stalled for good. | Batches stay servable until their block is certified, and execution pauses at 256 uncertified blocks to bound them. |

@@ -90,6 +90,9 @@ pub struct Lane {
     unresolved_acks: Vec<VecDeque<Tip>>,
     throttle: Throttle,
     evidence_check_at: Micros,
+    /// Includes every key of `missing` that is vouched or committed. Liars' acks can fill `missing`,
+    /// so the search for late batches reads only these.
+    vouched_tips: BTreeSet<Tip>,
     /// The executed position at the previous repetition of acks.
     refreshed_position: u64,
     /// How many acks above the lowest ones the current round of repetitions has covered.
@@ -138,6 +141,7 @@ impl Lane {
             evidence_check_at: 0,
             refreshed_position: progress.executed.position,
             repeated_ack_count: 0,
+            vouched_tips: BTreeSet::new(),
         }
     }
 

@@ -66,11 +66,15 @@ impl Lane {
 
     /// If vouched batches are overdue although the owner's stream flows, returns the longest time
     /// for which one of them has been postponed.
-    pub fn get_stream_lateness(&self, now: Micros) -> Option<Micros> {
-        let late = self.missing.iter().filter(|&(&tip, entry)| {
+    pub fn measure_stream_lateness(&mut self, now: Micros) -> Option<Micros> {
+        let missing = &self.missing;
+        self.vouched_tips
+            .retain(|tip| missing.get(tip).is_some_and(|entry| entry.need >= Some(Need::Vouched)));
+        let vouched = self.vouched_tips.iter().map(|&tip| (tip, &missing[&tip]));
+        let late = vouched.filter(|&(tip, entry)| {
             let is_overdue =
                 entry.fetch_at <= now || entry.attempt_count > 0 || entry.postponed_at.is_some();
-            entry.need >= Some(Need::Vouched) && is_overdue && self.stream.is_behind(now, tip)
+            is_overdue && self.stream.is_behind(now, tip)
         });
         late.map(|(_, entry)| now - entry.postponed_at.unwrap_or(now)).max()
     }
@@ -114,6 +118,9 @@ impl Lane {
         missing.need = Some(need);
         let fetch_at = missing.fetch_at;
         self.fetch_at = self.fetch_at.min(fetch_at);
+        if need >= Need::Vouched {
+            self.vouched_tips.insert(tip);
+        }
     }
 
     pub(super) fn record_missing_ack(&mut self, context: &Context, acker: ReplicaId, tip: Tip) {

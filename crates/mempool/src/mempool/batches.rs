@@ -154,7 +154,7 @@ impl Mempool {
     fn detect_backlog(&mut self) {
         let now = self.context.now;
         let mut latenesses: Vec<_> =
-            self.lanes.iter().filter_map(|lane| lane.get_stream_lateness(now)).collect();
+            self.lanes.iter_mut().filter_map(|lane| lane.measure_stream_lateness(now)).collect();
         latenesses.sort_unstable();
         if let Some(lateness) = latenesses.iter().nth_back(self.context.weak_quorum - 1) {
             self.context.backlogged_until = now + BACKLOG_DURATION;
