@@ -52,13 +52,13 @@ chain and that deny their votes in view changes, storms that also drop f view re
 |---|---|---|
 | 308 (n = 4) | The censorship timer restarts with each instance, and a leader can end its epoch sooner than that expires. It left out one lane for 216 epochs. | Voters refuse a cut that omits a tip which was overdue when the instance began. Carrying the timer over would not do: the leader can propose all of an epoch's slots before a view change completes, and those are then forced. |
 | 59814 (n = 4) | Only one replica saw a tip certified before its owner was wiped, and refused every cut without it. The acks that would have certified it elsewhere were neither the lowest nor the highest, so nobody repeated them. | A stalled lane's acks are all repeated in turn. |
-| 920 (n = 31, all liars), which ran for over ten minutes | Liars' acks fill each lane's table of missing batches, and the search for late batches read every table whenever one fetch was due: 74% of all CPU time. | It reads an index of the vouched batches. The traces of 24 seeds are unchanged. |
+| 920 (n = 31, all liars), which ran for over ten minutes | Liars' acks fill each lane's table of missing batches, and the search for late batches read every table whenever one fetch was due: 74% of all CPU time. | It reads an index of the vouched batches. The traces of 24 seeds are unchanged, and this one passes in four minutes. Listing the due fetches of one lane still reads its whole table. |
 | 954 (n = 4) | A replica signed a snapshot before it held its blocks' certificates. Its peers skipped those blocks by installing the snapshot, so nobody could certify them again, and the signer stayed at height 4. | A snapshot is signed once those certificates are durable. |
 | 3810 (n = 4) | A peer that answers no transfer got a share of every snapshot's chunks again after each back-off. Recovery took 39 s. | Such a peer is the last resort. |
 | 39; 6641, 8154, 18006, 22942 (n = 4) | Two of seven replicas executed a block and evicted its batches after the retention time. Catch-up serves only certified blocks, and the certificate needed a third replica, which lacked a batch. The cluster stalled for good. | Batches stay servable until their block is certified, and execution pauses at 256 uncertified blocks to bound them. |
 | 6748 (n = 7) | Two liars and one correct replica certified a block, and only the liars held the certificates of its ancestors. Every view change started above that checkpoint, so the slots were never decided again, and the liars served nothing. This is a hole in using an f + 1 certificate as the checkpoint. | A stalled replica asks for the checkpoint's uncertified ancestors, and the hash chain proves their cuts. Signing a header only after its parent's certificate would also work, but would allow one block for each message delay. |
 | 1734, 16839 (n = 4) | With a round trip of 300 ms, fetching a snapshot took longer than the snapshot interval of 200 ms. After each installation a newer snapshot was on offer, and its fetch suspended the download of blocks. The replica stayed 20 to 30 blocks behind indefinitely. | After one snapshot, a gap of up to 3 s is closed with blocks. The default interval of 15 s already had a threshold of 7.5 s, so it is unaffected. |
-| 73 (n = 31, all liars) | A replica had one request for outlines in flight, so each of ten silent liars stopped its download for a timeout of 1.6 s or more. Some correct replica was always behind. | After two round trips and 100 ms, another peer is asked too, up to four at once. The run ends after 300 blocks. Only cancelling requests to peers that had timed out before took 1,228. The seed is too slow for the test suite. |
+| 73 (n = 31, all liars) | A replica had one request for outlines in flight, so each of ten silent liars stopped its download for a timeout of 1.6 s or more. Some correct replica was always behind. | After two round trips and 100 ms, another peer is asked too, up to four at once. The run ends after 300 blocks. Only cancelling requests to peers that had timed out before took 1,228. |
 | 40772 (n = 4), the only failure in 190,000 seeds on separate machines | A replica with a slow disk counted its own unsynced vote towards a fast commit, executed three blocks, and lost power. The votes were never sent, and a view change chose another cut. Nothing of those blocks had been signed, but an ack could have relied on them. | A committed cut executes only once the own votes for it are durable. This adds at most one sync. |
 
 Seeds 415 and 547 were faults of the lab: the progress check ended before a replica had exported its newest block, and a liar

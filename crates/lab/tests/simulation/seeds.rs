@@ -47,3 +47,11 @@ fn one_seed_repeats_exactly() {
     assert_eq!(fingerprints, [100, 101, 102, 103, 104].map(compute_fingerprint));
     assert_ne!(fingerprints[0], fingerprints[1]);
 }
+
+#[test]
+fn seed_that_failed_with_ten_liars_passes() {
+    let options =
+        DrawOptions { replica_count: Some(31), has_all_liars: true, ..Default::default() };
+    let check = run_plan(&draw_plan(73, options), false).summary.check;
+    assert!(check.passed, "{:?}", check.violations);
+}
