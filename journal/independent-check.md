@@ -37,6 +37,21 @@ pause of four, an isolation of three, two rollbacks and four wipes.
 | `rotate` | Passed, with 4,190 requests and 497 proofs of absence |
 | `learned`, pruning to 40 MB | No promise was broken, but the check failed as it should: no audit covered the history, and 18 requests ended with neither a receipt nor f + 1 absences. |
 
+## At full scale
+
+`scenarios/outside-check.toml` ran on 31 machines at 60,000/s with 8,900-byte packets. Besides its faults, two machines lost power, two were
+partitioned one way for 5 s, and three clocks were off by 3 s for 20 s. Both checkers passed every run, with the audits of all 31 replicas.
+
+| Commit | Policy | This client's requests | Invalid replies that it rejected | Its longest gap |
+|---|---|---|---|---|
+| d7a5944 | `learned` | 1,889 | 93 | 2.5 s |
+| 0938e52 | `rotate` | 2,104 | 146 | 3.0 s |
+| 4419fbb | `learned` | 2,187 | 151 | 4.2 s |
+| bcdd140 | `rotate` | 1,911 | 202 | 3.4 s |
+
+Service is not whole while ten replicas equivocate, corrupt and forge at once: in the last two runs 1.7% and 7.6% of that
+phase's load was refused, and terminals that failed over raised a replica's open files to 18,000. We did not find the cause.
+
 ## Does it catch real bugs?
 
 Tampered records test only the checker. To test the traffic too, seven bugs were put into the product, one at a time, and the
