@@ -58,6 +58,9 @@ Two simultaneous runs of four replicas at 5,000 a second, with a retention of 20
 Both runs had their slow seconds together, so those came from the machine and not from snapshots. Memory and snapshots follow the
 accounts that have been touched, so the larger run had not levelled off.
 
+With 31 replicas on one busy machine, 4,800 a second for 35 s, one run each: 1,000,000 accounts took 176 MB and 143 µs a request at a p99 of 122 ms,
+and 10,000,000 took 228 MB and 146 µs at 163 ms. Two or three seconds of the larger run reached 190 to 240 ms, and one of the smaller run 210 ms, so a snapshot's effect is not ruled out.
+
 ## The end of a run on several hosts
 
 Each host decided alone that the cluster was quiet. Under overload some left while receipts were still being issued, and the
