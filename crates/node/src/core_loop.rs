@@ -17,7 +17,7 @@ use crate::pacing::{CpuPressure, Pacer};
 use crate::peers::Peers;
 use crate::status::StatusSource;
 use crate::terminals::Reply;
-use crate::verifier::{Verifier, Work};
+use crate::verifier::{MemberWork, Verifier, Work};
 use crate::workers::{JobQueues, Recorder};
 
 /// The time after which a turn moves on from one peer, so that a flood delays others little.
@@ -52,9 +52,9 @@ impl Outputs {
                     messages.push(self.peers.encode_message(&to, &message))
                 }
                 Action::Append(record) => records.push(record),
-                Action::VerifyBatch(batch) => works.push(Work::Batch(batch)),
+                Action::VerifyBatch(batch) => works.push(Work::Member(MemberWork::Batch(batch))),
                 Action::VerifyForward { from, requests } => {
-                    works.push(Work::Forward { from, requests });
+                    works.push(Work::Member(MemberWork::Forward { from, requests }));
                 }
                 Action::Reply { connection, message } => {
                     replies.push(Reply::Message { connection, message });

@@ -38,7 +38,10 @@ pub use home::{
     Home, ReplicaSecrets, create_home, create_home_with_config_text, read_genesis_file,
     read_private_file, write_new_file,
 };
+pub use offenders::Offenders;
+pub use pacing::CpuPressure;
 pub use process::{TerminationSignals, raise_file_limit};
 pub use run::run_node;
 pub use status::{MemberHealth, NodeStatus, fetch_status};
 pub use terminals::{ClientPortConfig, Gateway};
+pub use verifier::MemberWork;

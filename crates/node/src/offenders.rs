@@ -21,7 +21,7 @@ struct Record {
 }
 
 /// One record for each member. A race between threads can only change a suspension's duration.
-pub(crate) struct Offenders(Vec<Record>);
+pub struct Offenders(Vec<Record>);
 
 impl Offenders {
     pub fn new(replica_count: usize) -> Self {

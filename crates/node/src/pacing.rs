@@ -16,7 +16,7 @@ const MAX_WAKEUP_DELAY: Micros = 3_000;
 
 /// The machine's CPU utilisation, and the settings that follow from it.
 #[derive(Default)]
-pub(crate) struct CpuPressure {
+pub struct CpuPressure {
     cpu_permille: AtomicU64,
 }
 

@@ -87,11 +87,11 @@ impl Peers {
         Outgoing { recipients: recipients.list_ids(&self.keyring), priority, message: bytes.into() }
     }
 
-    /// Returns whether the own interface is the bottleneck. Faulty peers alone cannot make f + 1 links say so.
+    /// Returns whether the own interface is the bottleneck.
     pub fn is_congested(&self) -> bool {
         let links = self.network.get_link_statistics();
-        links.iter().filter(|link| link.connected && link.is_congested).count()
-            >= self.keyring.committee.get_weak_quorum()
+        let links = links.iter().map(|link| link.connected && link.is_congested);
+        wulan_types::detect_congestion(&self.keyring.committee, links)
     }
 
     pub fn get_measurements(&self) -> Vec<LinkMeasurement> {

@@ -19,10 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use wulan_types::{
-    AccountId, Block, ConsortiumAction, Entry, Height, Operation, Outcome, PageScope, RequestId,
-    encode_into,
-};
+use wulan_types::{AccountId, Block, Height, PageScope, RequestId, encode_into};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Storage;
@@ -52,22 +49,6 @@ impl Key {
     fn create_posting(self, height: Height) -> u32 {
         (self.0 as u32) << 8 | u32::from(height as u8)
     }
-}
-
-/// Returns the accounts whose balance `entry` changed.
-pub(crate) fn get_moved_accounts(entry: &Entry) -> impl Iterator<Item = AccountId> {
-    let accounts = match (&entry.operation, entry.outcome) {
-        (Operation::Transfer { from, to, .. }, Outcome::Settled) => [Some(*from), Some(*to)],
-        (Operation::Consortium(request), Outcome::Applied | Outcome::Settled) => {
-            match request.proposal.action {
-                ConsortiumAction::Issue { account, .. }
-                | ConsortiumAction::Withdraw { account, .. } => [Some(account), None],
-                _ => [None; 2],
-            }
-        }
-        _ => [None; 2],
-    };
-    accounts.into_iter().flatten()
 }
 
 /// A bucket whose file is missing or outdated.
@@ -128,7 +109,7 @@ impl KeyIndex {
         let mut has_bank = Vec::new();
         for entry in &block.entries {
             keys.push(self.hash_request(&entry.id));
-            for account in get_moved_accounts(entry) {
+            for account in entry.get_moved_accounts() {
                 keys.push(self.hash_scope(PageScope::Account(account)));
                 let bank = usize::from(account.bank);
                 has_bank.resize(has_bank.len().max(bank + 1), false);

@@ -4,26 +4,17 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use wulan_types::{
-    Block, Entry, EntryPosition, Height, MAX_PAGE_ROWS, Micros, Page, PageScope, RequestId,
-    RequestSearch, StatementRow,
+    EntryPosition, Height, MAX_PAGE_ROWS, Micros, Page, PageScope, RequestId, RequestSearch,
 };
 
 use crate::Storage;
 use crate::catalog::Coverage;
-use crate::key_index::get_moved_accounts;
 use crate::layout::{get_bucket, get_bucket_heights};
 
 /// A page ends early after this time, once it has made progress.
 const PAGE_TIMEOUT: Duration = Duration::from_millis(20);
 /// Enough to search a whole validity window whose key files are lost.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
-
-fn is_in_scope(entry: &Entry, scope: PageScope) -> bool {
-    get_moved_accounts(entry).any(|account| match scope {
-        PageScope::Account(expected) => account == expected,
-        PageScope::Bank(bank) => account.bank == bank,
-    })
-}
 
 fn get_block_start(height: Height) -> EntryPosition {
     EntryPosition { height, index: 0 }
@@ -122,7 +113,7 @@ impl Storage {
                 let Some(block) = self.read_block_only(height) else {
                     return (page.next != start).then_some(page);
                 };
-                if !append_rows(&mut page, &block, scope, row_limit) {
+                if !page.append_rows(&block, scope, row_limit) {
                     return Some(page);
                 }
             }
@@ -131,22 +122,4 @@ impl Storage {
         page.is_complete = page.next.height > coverage.newest_height;
         Some(page)
     }
-}
-
-/// Adds the rows of `block` from `page.next` on. Returns false if one did not fit.
-fn append_rows(page: &mut Page, block: &Block, scope: PageScope, row_limit: usize) -> bool {
-    let entries = (0..).zip(&block.entries).skip(page.next.index as usize);
-    for (index, entry) in entries.filter(|(_, entry)| is_in_scope(entry, scope)) {
-        let position = EntryPosition { height: block.header.height, index };
-        if page.rows.len() == row_limit {
-            page.next = position;
-            return false;
-        }
-        page.rows.push(StatementRow {
-            position,
-            ledger_time: block.header.ledger_time,
-            entry: entry.clone(),
-        });
-    }
-    true
 }

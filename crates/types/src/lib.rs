@@ -22,6 +22,7 @@ mod query;
 mod request;
 mod signature;
 mod snapshot;
+mod statement;
 mod store;
 pub mod testing;
 

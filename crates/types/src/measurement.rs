@@ -62,6 +62,12 @@ pub struct Environment {
     pub is_congested: bool,
 }
 
+/// Computes [`Environment::is_congested`] from whether each link is connected and congested.
+/// Faulty peers alone cannot make f + 1 links say so.
+pub fn detect_congestion(committee: &crate::Committee, links: impl Iterator<Item = bool>) -> bool {
+    links.filter(|&is_congested| is_congested).count() >= committee.get_weak_quorum()
+}
+
 impl Environment {
     /// Converts the driver's monotonic time to Unix time.
     pub fn get_unix_time(&self, now: Micros) -> Micros {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, EntryPosition, Height, Micros, Operation, Outcome,
-    Page, PageScope, Record, RequestId, RequestSearch, SnapshotCertificate, StatementRow, Store,
+    Batch, BatchId, Block, BlockCertificate, EntryPosition, Height, Micros, Page, PageScope,
+    Record, RequestId, RequestSearch, SnapshotCertificate, Store,
 };
 
 /// A certified block with its batches.
@@ -175,28 +175,13 @@ impl Store for Disk {
 
     fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page> {
         let contents = self.0.lock();
-        let is_in_scope = |account| match scope {
-            PageScope::Account(expected) => account == expected,
-            PageScope::Bank(bank) => wulan_types::AccountId { bank, ..account } == account,
-        };
         let mut page =
             Page { next: start.max(EntryPosition { height: 1, index: 0 }), ..Page::default() };
-        while page.rows.len() < row_limit as usize
-            && let Some(stored) = contents.history.get(&page.next.height)
-        {
-            let position = page.next;
-            let Some(entry) = stored.block.entries.get(position.index as usize) else {
-                page.next = EntryPosition { height: position.height + 1, index: 0 };
-                continue;
-            };
-            page.next.index += 1;
-            if let (Operation::Transfer { from, to, .. }, Outcome::Settled) =
-                (&entry.operation, entry.outcome)
-                && (is_in_scope(*from) || is_in_scope(*to))
-            {
-                let ledger_time = stored.block.header.ledger_time;
-                page.rows.push(StatementRow { position, ledger_time, entry: entry.clone() });
+        while let Some(stored) = contents.history.get(&page.next.height) {
+            if !page.append_rows(&stored.block, scope, row_limit as usize) {
+                return Some(page);
             }
+            page.next = EntryPosition { height: page.next.height + 1, index: 0 };
         }
         page.is_complete = contents.history.range(page.next.height..).next().is_none();
         Some(page)

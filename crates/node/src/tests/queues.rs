@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::pacing::Pacer;
-use crate::verifier::Work;
+use crate::verifier::{MemberWork, Work};
 
 fn create_batch(fixture: &Fixture, lane: ReplicaId, requests: Vec<Request>) -> Arc<Batch> {
     let keyring = fixture.cluster.create_keyring(lane);
@@ -43,10 +43,10 @@ fn an_invalid_signature_fails_only_its_own_work() {
     let valid_requests = vec![fixture.sign_request(1, 10), fixture.sign_request(2, 10)];
     let mixed_requests = vec![fixture.sign_request(3, 10), fixture.forge_request(4)];
     fixture.verifier.submit_member_work(&mut vec![
-        Work::Batch(create_batch(&fixture, 0, valid_requests.clone())),
-        Work::Batch(create_batch(&fixture, 1, mixed_requests.clone())),
-        Work::Forward { from: 2, requests: valid_requests },
-        Work::Forward { from: 3, requests: mixed_requests },
+        Work::Member(MemberWork::Batch(create_batch(&fixture, 0, valid_requests.clone()))),
+        Work::Member(MemberWork::Batch(create_batch(&fixture, 1, mixed_requests.clone()))),
+        Work::Member(MemberWork::Forward { from: 2, requests: valid_requests }),
+        Work::Member(MemberWork::Forward { from: 3, requests: mixed_requests }),
     ]);
     fixture.verifier.start_workers(2).unwrap();
     let get_verdict = |event| match event {
@@ -61,7 +61,9 @@ fn an_invalid_signature_fails_only_its_own_work() {
     assert_eq!(suspensions, [false, true, false, true]);
 
     // The offender's next batch no longer shares a group with that of a correct member.
-    let mut works = [0, 1].map(|lane| Work::Batch(create_batch(&fixture, lane, Vec::new()))).into();
+    let mut works = [0, 1]
+        .map(|lane| Work::Member(MemberWork::Batch(create_batch(&fixture, lane, Vec::new()))))
+        .into();
     fixture.verifier.submit_member_work(&mut works);
     fixture.wait_for_events(2);
     assert_eq!(fixture.activity.counters.signature_groups.get(), 3);
@@ -76,7 +78,10 @@ fn concurrent_workers_lose_no_work() {
         let work_count = 1 + round % 7;
         for index in 0..work_count {
             let requests = requests[..(round * 37 + index * 101) % 300].to_vec();
-            fixture.verifier.submit_member_work(&mut vec![Work::Forward { from: 1, requests }]);
+            fixture.verifier.submit_member_work(&mut vec![Work::Member(MemberWork::Forward {
+                from: 1,
+                requests,
+            })]);
         }
         assert_eq!(fixture.wait_for_events(work_count).len(), work_count);
     }

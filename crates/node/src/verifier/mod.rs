@@ -3,6 +3,7 @@
 //! One invalid signature makes its whole group several times as expensive. So senders that are
 //! unknown, or that have sent an invalid signature, get their own threads and cannot slow the rest.
 
+mod member_work;
 mod pool;
 
 use std::io;
@@ -10,10 +11,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use wulan_replica::Event;
-use wulan_types::{
-    Batch, ClientMessage, Committee, Digest, Refusal, ReplicaId, Request, SignatureCheck,
-};
+use wulan_types::{ClientMessage, Committee, Digest, Refusal, ReplicaId, SignatureCheck};
 
+pub use self::member_work::MemberWork;
 use self::pool::Pool;
 use crate::activity::Counters;
 use crate::clock::Clock;
@@ -25,16 +25,14 @@ use crate::terminals::Session;
 
 /// Something whose signatures are not yet verified.
 pub(crate) enum Work {
-    Batch(Arc<Batch>),
-    Forward { from: ReplicaId, requests: Vec<Request> },
+    Member(MemberWork),
     Terminal { session: Arc<Session>, message: ClientMessage },
 }
 
 impl Work {
     fn get_signature_count(&self) -> usize {
         match self {
-            Self::Batch(batch) => batch.requests.len() + 1,
-            Self::Forward { requests, .. } => requests.len(),
+            Self::Member(work) => work.get_signature_count(),
             Self::Terminal { .. } => 1,
         }
     }
@@ -46,14 +44,13 @@ impl Work {
                 request.get_bytes().len() + MESSAGE_OVERHEAD_BYTES
             }
             Self::Terminal { .. } => MESSAGE_OVERHEAD_BYTES,
-            Self::Batch(_) | Self::Forward { .. } => 0,
+            Self::Member(_) => 0,
         }
     }
 
     fn get_member(&self) -> Option<ReplicaId> {
         match self {
-            Self::Batch(batch) => Some(batch.id.lane),
-            Self::Forward { from, .. } => Some(*from),
+            Self::Member(work) => Some(work.get_member()),
             Self::Terminal { .. } => None,
         }
     }
@@ -62,10 +59,7 @@ impl Work {
     fn add_checks(&self, committee: &Committee, checks: &mut Vec<SignatureCheck>) -> bool {
         let cluster_id = &committee.cluster_id;
         match self {
-            Self::Batch(batch) => batch.add_checks(committee, checks),
-            Self::Forward { requests, .. } => {
-                requests.iter().all(|request| request.add_checks(cluster_id, checks))
-            }
+            Self::Member(work) => work.add_checks(committee, checks),
             Self::Terminal { message: ClientMessage::Request(request), .. } => {
                 request.add_checks(cluster_id, checks)
             }
@@ -228,15 +222,7 @@ impl GroupResults {
     fn add_result(&mut self, committee: &Committee, work: Work, is_valid: bool) {
         self.terminal_bytes += work.get_terminal_bytes();
         match work {
-            Work::Batch(batch) => {
-                self.completions.push(Event::BatchVerified { id: batch.id, is_valid });
-            }
-            // A correct member forwards only what it has verified, so one invalid request
-            // discredits the whole message.
-            Work::Forward { from, requests } => {
-                let requests = if is_valid { requests } else { Vec::new() };
-                self.completions.push(Event::ForwardVerified { from, requests });
-            }
+            Work::Member(work) => self.completions.push(work.into_event(is_valid)),
             Work::Terminal { session, message } => {
                 let digest = get_message_digest(&message, &committee.cluster_id);
                 session.finish_verification(is_valid);
