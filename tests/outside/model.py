@@ -81,7 +81,7 @@ class Ledger:
                 self.frozen_accounts.add(account)
             case SetFrozen(account, False):
                 self.frozen_accounts.discard(account)
-            case EnrolTerminal(key):
+            case EnrolTerminal(_, key):
                 self.key_banks[key] = self.key_banks[entry.id.terminal]
 
     def credit_account(self, account: Account, amount: int) -> None:

@@ -49,7 +49,9 @@ class SetFrozen:
 
 @dataclass(frozen=True)
 class EnrolTerminal:
+    bank: int
     key: bytes
+    proof: bytes
 
 
 @dataclass(frozen=True)
@@ -106,8 +108,8 @@ def encode_operation(operation: Operation) -> bytes:
             return b"\x02\x00" + encode_account(account)
         case SetFrozen(account, is_frozen):
             return b"\x02\x01" + encode_account(account) + bytes([is_frozen])
-        case EnrolTerminal(key):
-            return b"\x02\x02" + key
+        case EnrolTerminal(bank, key, proof):
+            return b"\x02\x04" + encode_integer(bank, 2) + key + proof
         case Issue():
             return b"\x03" + operation.encode_proposal() + encode_list(list(operation.approvals))
 
@@ -125,14 +127,20 @@ def read_operation(reader: Reader) -> Operation:
             return OpenAccount(read_account(reader))
         case [2, 1]:
             return SetFrozen(read_account(reader), reader.read_bool())
-        case [2, 2]:
-            return EnrolTerminal(reader.read_fixed(32))
+        case [2, 4]:
+            bank = reader.read_integer(2)
+            return EnrolTerminal(bank, reader.read_fixed(32), reader.read_fixed(64))
         case [3, 0]:
             account = read_account(reader)
             amount, nonce, expires_at = (reader.read_integer(8) for _ in range(3))
             approvals = reader.read_list(lambda source: source.read_fixed(96))
             return Issue(account, amount, nonce, expires_at, approvals)
     raise DecodeError(f"this client sends no operation with tags {tags}")
+
+
+def sign_enrolment(cluster_id: bytes, signer: Signer, bank: int) -> EnrolTerminal:
+    digest = compute_hash("enrolment", cluster_id + encode_integer(bank, 2) + signer.public_key)
+    return EnrolTerminal(bank, signer.public_key, signer.sign_digest(digest))
 
 
 def sign_request(

@@ -38,6 +38,7 @@ class Rejection(IntEnum):
     INVALID_ARGUMENT = 11
     PROPOSAL_EXPIRED = 12
     LIMIT_REACHED = 13
+    PROOF_REQUIRED = 14
 
 
 class Outcome(NamedTuple):

@@ -12,7 +12,6 @@ from .encoding import Signer, compute_hash, derive_lab_signer
 from .genesis import Genesis
 from .operations import (
     Account,
-    EnrolTerminal,
     Issue,
     OpenAccount,
     Operation,
@@ -21,6 +20,7 @@ from .operations import (
     RequestId,
     SetFrozen,
     Transfer,
+    sign_enrolment,
 )
 from .receipts import Receipt
 from .record import EventKind, Record
@@ -64,8 +64,9 @@ class Traffic:
     async def create_accounts(self) -> None:
         await self.client.wait_for_connections(self.genesis.quorum_size)
         admins, terminals = self.admins, self.terminals.items()
+        cluster_id = self.genesis.cluster_id
         await self.execute_operations(
-            [(admins[bank], EnrolTerminal(signer.public_key)) for bank, signer in terminals]
+            [(admins[bank], sign_enrolment(cluster_id, signer, bank)) for bank, signer in terminals]
         )
         await self.execute_operations(
             [(admins[account.bank], OpenAccount(account)) for account in self.accounts]

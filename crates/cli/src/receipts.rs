@@ -7,8 +7,8 @@ use anyhow::Result;
 use clap::Args;
 use serde::Serialize;
 use wulan_types::{
-    Absence, BankAction, ConsortiumAction, Ed25519, Operation, Outcome, Receipt, Refusal,
-    RequestId, Signed,
+    Absence, BankAction, ConsortiumAction, Ed25519, Enrolment, Operation, Outcome, Receipt,
+    Refusal, RequestId, Signed,
 };
 
 use crate::files::{GenesisFile, read_json_file};
@@ -139,7 +139,8 @@ pub fn describe_operation(operation: &Operation) -> String {
                 format!("freeze account {account}")
             }
             BankAction::SetFrozen { account, .. } => format!("unfreeze account {account}"),
-            BankAction::EnrolTerminal { terminal } => format!("enrol terminal {terminal}"),
+            BankAction::EnrolTerminal { terminal }
+            | BankAction::Enrol(Enrolment { terminal, .. }) => format!("enrol terminal {terminal}"),
             BankAction::RevokeTerminal { terminal } => format!("revoke terminal {terminal}"),
         },
         Operation::Consortium(request) => describe_consortium_action(&request.proposal.action),

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use wulan_types::{
-    AccountId, BankAction, ConsortiumAction, ConsortiumRequest, Operation, Outcome, ProtocolKind,
-    ProtocolRules, PublicKey, Rejection, ReplicaId, Signable, get_quorum,
+    AccountId, BankAction, ConsortiumAction, ConsortiumRequest, Enrolment, Operation, Outcome,
+    ProtocolKind, ProtocolRules, PublicKey, Rejection, ReplicaId, Signable, get_quorum,
 };
 
 use crate::accounts::{Account, pack_account};
@@ -67,22 +67,24 @@ impl State {
     ) -> Result<(), Rejection> {
         require_condition(amount > 0, Rejection::InvalidAmount)?;
         require_condition(from != to, Rejection::SameAccount)?;
-        let (debited, credited) = (self.get_account(from)?, self.get_account(to)?);
-        let is_frozen = self.accounts.is_frozen(from) || self.accounts.is_frozen(to);
-        require_condition(!is_frozen, Rejection::AccountFrozen)?;
+        let debited = self.get_account(from)?;
+        require_condition(!self.accounts.is_frozen(from), Rejection::AccountFrozen)?;
         let debited_balance =
             debited.balance.checked_sub(amount).ok_or(Rejection::InsufficientFunds)?;
+        // An i128 holds the sum of 2^63 maximal transfers.
+        let interbank_amount = if from.bank == to.bank { 0 } else { i128::from(amount) };
+        let payer = self.get_bank_totals(from.bank)?;
+        let is_within_cap = interbank_amount == 0
+            || (payer.debit_cap)
+                .is_none_or(|cap| payer.net_position - interbank_amount >= -i128::from(cap));
+        require_condition(is_within_cap, Rejection::DebitCapExceeded)?;
+        // The payee is checked last, so that a transfer that cannot pay discloses nothing about it.
+        let credited = self.get_account(to)?;
+        require_condition(!self.accounts.is_frozen(to), Rejection::AccountFrozen)?;
         let credited_balance =
             credited.balance.checked_add(amount).ok_or(Rejection::InvalidAmount)?;
-        if from.bank != to.bank {
-            // An i128 holds the sum of 2^63 maximal transfers.
-            let payer = self.get_bank_totals(from.bank)?;
-            let net_position = payer.net_position - i128::from(amount);
-            let is_within_cap = payer.debit_cap.is_none_or(|cap| net_position >= -i128::from(cap));
-            require_condition(is_within_cap, Rejection::DebitCapExceeded)?;
-            payer.net_position = net_position;
-            self.get_bank_totals(to.bank)?.net_position += i128::from(amount);
-        }
+        self.get_bank_totals(to.bank)?.net_position += interbank_amount;
+        self.get_bank_totals(from.bank)?.net_position -= interbank_amount;
         self.set_balance(debited, debited_balance);
         self.set_balance(credited, credited_balance);
         Ok(())
@@ -102,7 +104,10 @@ impl State {
                 self.get_account(account)?;
                 Undo::Frozen(self.accounts.frozen.set_value(pack_account(account), is_frozen))
             }
-            BankAction::EnrolTerminal { terminal } => {
+            BankAction::EnrolTerminal { .. } => return Err(Rejection::ProofRequired),
+            // The proof was verified with the request's signature.
+            BankAction::Enrol(Enrolment { bank: named_bank, terminal, .. }) => {
+                require_condition(named_bank == bank, Rejection::NotAuthorized)?;
                 require_condition(!terminal.is_weak(), Rejection::InvalidArgument)?;
                 match self.find_authority(&terminal) {
                     Some(authority) => require_condition(

@@ -1,18 +1,91 @@
 //! Operations that banks and the consortium sign with admin keys.
 
+use std::fmt;
+use std::str::FromStr;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Micros, ProtocolKind, PublicKey, ReplicaId, Signable, Signature};
+use crate::{
+    AccountId, DecodeError, Digest, Micros, ProtocolKind, PublicKey, ReplicaId, Signable,
+    Signature, SignatureCheck, Signer, hash_value,
+};
 
 /// What one bank may do alone, to its own accounts and terminals.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum BankAction {
-    OpenAccount { account: AccountId },
-    SetFrozen { account: AccountId, is_frozen: bool },
-    EnrolTerminal { terminal: PublicKey },
-    RevokeTerminal { terminal: PublicKey },
+    OpenAccount {
+        account: AccountId,
+    },
+    SetFrozen {
+        account: AccountId,
+        is_frozen: bool,
+    },
+    /// Always rejected, since any bank could name the key. Blocks of rules version 1 contain it.
+    EnrolTerminal {
+        terminal: PublicKey,
+    },
+    RevokeTerminal {
+        terminal: PublicKey,
+    },
+    Enrol(Enrolment),
+}
+
+/// A terminal key's signed request to belong to `bank`. Its text form is `BANK:KEY:PROOF`.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Enrolment {
+    pub bank: ReplicaId,
+    pub terminal: PublicKey,
+    /// The proof of possession: the signature of `terminal` on the cluster id, `bank` and `terminal`.
+    pub proof: Signature,
+}
+
+impl Enrolment {
+    /// Creates the enrolment of the key of `signer` in `bank`.
+    pub fn sign(signer: &dyn Signer, cluster_id: &Digest, bank: ReplicaId) -> Self {
+        let terminal = signer.get_public_key();
+        let proof = signer.sign_digest(&Self::compute_digest(cluster_id, bank, terminal));
+        Self { bank, terminal, proof }
+    }
+
+    /// Returns the check that validates `proof`.
+    pub fn create_check(&self, cluster_id: &Digest) -> SignatureCheck {
+        let digest = Self::compute_digest(cluster_id, self.bank, self.terminal);
+        SignatureCheck { key: self.terminal, digest, signature: self.proof }
+    }
+
+    fn compute_digest(cluster_id: &Digest, bank: ReplicaId, terminal: PublicKey) -> Digest {
+        hash_value("enrolment", &(cluster_id, bank, terminal))
+    }
+}
+
+impl fmt::Display for Enrolment {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}:{}", self.bank, self.terminal, self.proof)
+    }
+}
+
+impl FromStr for Enrolment {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        let parse_fields = || {
+            let (bank, rest) = text.trim().split_once(':')?;
+            let (terminal, proof) = rest.split_once(':')?;
+            let (terminal, proof) = (terminal.parse().ok()?, proof.parse().ok()?);
+            Some(Self { bank: bank.parse().ok()?, terminal, proof })
+        };
+        parse_fields().ok_or_else(|| {
+            DecodeError(
+                "expected BANK:KEY:PROOF, which the holder of the terminal key gets from \
+                 `wulan admin request-enrolment --bank BANK --key FILE`"
+                    .into(),
+            )
+        })
+    }
 }
 
 /// What needs the approval of a quorum of banks.

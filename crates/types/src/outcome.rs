@@ -64,6 +64,8 @@ pub enum Rejection {
     ProposalExpired,
     #[error("the bank has reached its limit of accounts or keys")]
     LimitReached,
+    #[error("an enrolment needs the terminal key's proof of possession")]
+    ProofRequired,
 }
 
 /// One replica's reason for not answering. The same bytes may still execute until they expire.

@@ -242,12 +242,13 @@ impl Request {
     pub fn count_signatures(&self) -> usize {
         match &self.operation {
             Operation::Consortium(request) => 1 + request.approvals.len(),
+            Operation::Bank(action) if matches!(**action, BankAction::Enrol(_)) => 2,
             _ => 1,
         }
     }
 
-    /// Appends every signature that makes this request valid, approvals included, so that
-    /// execution verifies none. Returns false if the request names another cluster.
+    /// Appends every signature that makes this request valid, approvals and proofs of possession
+    /// included, so that execution verifies none. Returns false if the request names another cluster.
     #[must_use]
     pub fn add_checks(&self, cluster_id: &Digest, checks: &mut Vec<SignatureCheck>) -> bool {
         if self.bytes[CLUSTER_ID_RANGE] != cluster_id.0 {
@@ -265,6 +266,11 @@ impl Request {
                 digest,
                 signature: approval.signature,
             }));
+        }
+        if let Operation::Bank(action) = &self.operation
+            && let BankAction::Enrol(enrolment) = &**action
+        {
+            checks.push(enrolment.create_check(cluster_id));
         }
         true
     }

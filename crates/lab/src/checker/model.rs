@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 
 use rayon::prelude::*;
 use wulan_types::{
-    AccountId, BankAction, ConsortiumAction, Entry, Genesis, Height, Micros, Operation, Outcome,
-    PublicKey, Rejection, ReplicaId, RequestId,
+    AccountId, BankAction, ConsortiumAction, Enrolment, Entry, Genesis, Height, Micros, Operation,
+    Outcome, PublicKey, Rejection, ReplicaId, RequestId,
 };
 
 use super::{ViolationKind, Violations};
@@ -113,7 +113,10 @@ impl<'a> LedgerModel<'a> {
                 BankAction::SetFrozen { account, is_frozen: false } => {
                     self.frozen_accounts.remove(&account);
                 }
-                BankAction::EnrolTerminal { terminal } => {
+                BankAction::EnrolTerminal { .. } => {
+                    return Some(Outcome::Rejected(Rejection::ProofRequired));
+                }
+                BankAction::Enrol(Enrolment { terminal, .. }) => {
                     self.terminals
                         .entry(terminal)
                         .or_insert(Terminal { bank, executions: Vec::new() });

@@ -56,6 +56,11 @@ impl Fixture {
             .unwrap()
     }
 
+    pub fn create_enrolment(&self, key: KeyName, bank: ReplicaId) -> BankAction {
+        let signer = self.cluster.create_signer(key.0, key.1, key.2);
+        BankAction::Enrol(Enrolment::sign(&*signer, &self.cluster.committee.cluster_id, bank))
+    }
+
     pub fn approve_proposal(&self, proposal: ConsortiumProposal, keys: &[KeyName]) -> Operation {
         let digest = proposal.compute_digest(&self.cluster.committee.cluster_id);
         let approvals = keys.iter().map(|&(role, bank, index)| {

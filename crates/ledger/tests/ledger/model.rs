@@ -107,13 +107,12 @@ impl Model {
                     (from.bank != bank, NotAuthorized),
                     (amount == 0, InvalidAmount),
                     (from == to, SameAccount),
-                    (
-                        !self.balances.contains_key(&from) || !self.balances.contains_key(&to),
-                        UnknownAccount,
-                    ),
-                    (self.frozen.contains(&from) || self.frozen.contains(&to), AccountFrozen),
+                    (!self.balances.contains_key(&from), UnknownAccount),
+                    (self.frozen.contains(&from), AccountFrozen),
                     (self.balances.get(&from) < Some(&amount), InsufficientFunds),
                     (cap.is_some_and(|cap| debit > cap.into()), DebitCapExceeded),
+                    (!self.balances.contains_key(&to), UnknownAccount),
+                    (self.frozen.contains(&to), AccountFrozen),
                 ])?;
                 self.balances.insert(from, self.balances[&from] - amount);
                 self.balances.insert(to, self.balances[&to] + amount);
@@ -150,10 +149,11 @@ impl Model {
                 self.frozen.remove(&account);
                 self.frozen.extend(is_frozen.then_some(account));
             }
-            BankAction::EnrolTerminal { terminal } => {
+            BankAction::EnrolTerminal { .. } => return Err(ProofRequired),
+            BankAction::Enrol(Enrolment { bank: named_bank, terminal, .. }) => {
                 let is_taken = (self.owners.get(&terminal))
                     .is_some_and(|&owner| owner != bank || !self.revoked.contains(&terminal));
-                find_rejection(&[(is_taken, AlreadyExists)])?;
+                find_rejection(&[(named_bank != bank, NotAuthorized), (is_taken, AlreadyExists)])?;
                 self.owners.insert(terminal, bank);
                 self.revoked.remove(&terminal);
             }

@@ -49,11 +49,13 @@ impl Generator<'_> {
     fn draw_operation(&mut self, bank: ReplicaId) -> Operation {
         let (account, amount) = (self.draw_account(bank), self.draw_item(&AMOUNTS));
         let key_bank = self.draw_bank(bank);
-        let terminal = self.fixture.get_key(self.draw_key(key_bank));
+        let key = self.draw_key(key_bank);
+        let terminal = self.fixture.get_key(key);
         let bank_action = match self.random.random_range(0..16) {
             0 => BankAction::OpenAccount { account },
             1 => BankAction::SetFrozen { account, is_frozen: self.random.random_bool(0.3) },
-            2 | 3 => BankAction::EnrolTerminal { terminal },
+            2 | 3 if self.random.random_bool(0.1) => BankAction::EnrolTerminal { terminal },
+            2 | 3 => self.fixture.create_enrolment(key, self.draw_bank(bank)),
             4 => BankAction::RevokeTerminal { terminal },
             5..8 => return self.draw_consortium_request(account, amount),
             8 => return Operation::Balance { account },

@@ -234,7 +234,7 @@ components:
     Rejection:
       enum: [insufficient_funds, unknown_account, not_authorized, account_frozen, invalid_amount,
              same_account, debit_cap_exceeded, conflict, expired, already_exists,
-             insufficient_approvals, invalid_argument, proposal_expired, limit_reached]
+             insufficient_approvals, invalid_argument, proposal_expired, limit_reached, proof_required]
     Operation:
       type: object
       minProperties: 1
