@@ -28,6 +28,10 @@ Medians of 100 transfers, installed binaries in alternation, on a shared machine
 | 2 | 73.0 ms | 30.5 ms | 22.3 ms |
 | 3, during a burst of other work | 96.6 ms | 93.0 ms | 48.8 ms |
 
+That choice was later reverted. An assembled key exchange is code that every bank must audit, and it saved 50 ms once in each
+process, only in builds that ignore `.cargo/config.toml`. Terminals and links now use the group of rustls, and the install
+command names the variable. Links had negotiated plain X25519 until then.
+
 ## Python
 
 Bulk submission is a blocking call that releases the GIL, not a coroutine for each request: 100,000 transfers cross into

@@ -6,7 +6,6 @@
 mod config;
 mod emulator;
 mod erasure;
-mod key_exchange;
 #[cfg(not(fuzzing))]
 mod link;
 #[cfg(fuzzing)]

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::aws_lc_rs::kx_group::X25519MLKEM768;
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
@@ -17,7 +18,6 @@ use rustls::{
     PeerIncompatible, ServerConfig, SignatureScheme, WantsVerifier,
 };
 
-use crate::key_exchange::{HybridGroup, SystemRandom};
 use crate::{NetworkConfig, NetworkError};
 
 /// The DNS name in every certificate. Clients may send any name.
@@ -39,12 +39,7 @@ pub fn create_server_config(transport_secret: &[u8; 32]) -> Result<ServerConfig,
 
 /// Creates a terminal's configuration, which accepts only the holder of `server_key`.
 pub fn create_client_config(server_key: &[u8; 32]) -> Result<ClientConfig, NetworkError> {
-    let provider = CryptoProvider {
-        kx_groups: vec![&HybridGroup],
-        secure_random: &SystemRandom,
-        ..create_provider()
-    };
-    Ok(create_client_builder(provider, server_key)?.with_no_client_auth())
+    Ok(create_client_builder(server_key)?.with_no_client_auth())
 }
 
 /// Returns the Ed25519 public key of the seed `transport_secret`.
@@ -73,8 +68,8 @@ pub(crate) fn create_link_client_config(
     server_key: &[u8; 32],
 ) -> Result<ClientConfig, NetworkError> {
     let (certificate, key) = create_identity(&config.transport_secret)?;
-    let mut tls = create_client_builder(create_provider(), server_key)?
-        .with_client_auth_cert(vec![certificate], key)?;
+    let mut tls =
+        create_client_builder(server_key)?.with_client_auth_cert(vec![certificate], key)?;
     tls.alpn_protocols = vec![[PROTOCOL_PREFIX, &config.cluster_id].concat()];
     tls.resumption = Resumption::disabled();
     Ok(tls)
@@ -111,10 +106,11 @@ fn create_server_builder() -> Result<ConfigBuilder<ServerConfig, WantsVerifier>,
 }
 
 fn create_client_builder(
-    provider: CryptoProvider,
     server_key: &[u8; 32],
 ) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>, Error> {
     let verifier = Arc::new(PinnedKeyVerifier::new(vec![*server_key]));
+    // The server's default groups include this one. A client offers no weaker alternative.
+    let provider = CryptoProvider { kx_groups: vec![X25519MLKEM768], ..create_provider() };
     let builder =
         ClientConfig::builder_with_provider(provider.into()).with_protocol_versions(&[&TLS13])?;
     Ok(builder.dangerous().with_custom_certificate_verifier(verifier))

@@ -87,6 +87,8 @@ fn run_terminal_handshake(secret: &[u8; 32], pinned_key: &[u8; 32]) -> Result<()
         sides[1].process_new_packets()?;
         sides.reverse();
     }
+    let group = sides[0].negotiated_key_exchange_group().map(|group| group.name());
+    assert_eq!(group, Some(rustls::NamedGroup::X25519MLKEM768));
     Ok(())
 }
 
