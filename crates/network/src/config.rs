@@ -51,7 +51,8 @@ pub enum Transport {
     Tcp,
     /// Control messages as in `Udp`, batches and bulk data as in `Tcp`. It is off because batches
     /// get no parity. Use it where packets are costly and loss is rare.
-    Mixed,
+    #[serde(alias = "mixed")]
+    QuicAndTcp,
 }
 
 /// The `[network]` table of `config.toml`.

@@ -118,11 +118,11 @@ impl EmulatedPath {
         let departure = self
             .bandwidth_mbit
             .and_then(|mbit| bottleneck.enqueue_bytes(now, bytes, mbit, u64::MAX));
-        departure.unwrap_or(now).saturating_add(self.draw_delay())
+        departure.unwrap_or(now).saturating_add(self.sample_delay())
     }
 
-    /// Draws the delay, including jitter, of packets that are sent together.
-    pub fn draw_delay(&mut self) -> Micros {
+    /// Samples the delay, including jitter, of packets that are sent together.
+    pub fn sample_delay(&mut self) -> Micros {
         let jitter = self.random.random_range(0..=self.conditions.jitter_us);
         self.conditions.delay_us.saturating_add(jitter)
     }

@@ -4,6 +4,7 @@
 //! `docs/links.md` describes the protocol and its options.
 
 mod config;
+mod datagram;
 mod emulator;
 mod erasure;
 #[cfg(not(fuzzing))]
@@ -12,7 +13,6 @@ mod link;
 pub mod link;
 mod message;
 mod network;
-mod quic;
 mod statistics;
 mod tcp;
 pub mod tls;

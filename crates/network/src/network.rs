@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use crate::datagram::DatagramTransport;
 use crate::emulator::Bottleneck;
-use crate::quic::QuicTransport;
 use crate::tcp::TcpTransport;
 use crate::{
     LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, Micros, NetworkConfig, NetworkError,
@@ -28,8 +28,8 @@ impl Context {
 /// The links from one replica to all others. Dropping the last clone shuts them down.
 #[derive(Clone)]
 pub struct Network {
-    /// At least one is present. With both, `quic` sends only control messages.
-    quic: Option<Arc<QuicTransport>>,
+    /// At least one is present. With both, `datagram` sends only control messages.
+    datagram: Option<Arc<DatagramTransport>>,
     tcp: Option<Arc<TcpTransport>>,
 }
 
@@ -47,15 +47,17 @@ impl Network {
         let started_at = Instant::now();
         let bottleneck = Bottleneck::default();
         let context = Arc::new(Context { config, receiver, bottleneck, started_at });
-        let start_quic = || QuicTransport::start(&context).map(Arc::new).map(Some);
+        let start_datagram = || DatagramTransport::start(&context).map(Arc::new).map(Some);
         let start_tcp =
             |priorities| TcpTransport::start(&context, priorities).map(Arc::new).map(Some);
-        let (quic, tcp) = match context.config.options.transport {
-            Transport::Udp | Transport::Quic => (start_quic()?, None),
+        let (datagram, tcp) = match context.config.options.transport {
+            Transport::Udp | Transport::Quic => (start_datagram()?, None),
             Transport::Tcp => (None, start_tcp(&Priority::ALL)?),
-            Transport::Mixed => (start_quic()?, start_tcp(&[Priority::Batch, Priority::Bulk])?),
+            Transport::QuicAndTcp => {
+                (start_datagram()?, start_tcp(&[Priority::Batch, Priority::Bulk])?)
+            }
         };
-        Ok(Self { quic, tcp })
+        Ok(Self { datagram, tcp })
     }
 
     /// Queues `messages`. Those for one peer share packets, and each thread wakes at most once.
@@ -70,34 +72,34 @@ impl Network {
         });
         if let Some(tcp) = &self.tcp {
             let is_for_tcp = |outgoing: &mut Outgoing| {
-                self.quic.is_none() || outgoing.priority != Priority::Control
+                self.datagram.is_none() || outgoing.priority != Priority::Control
             };
             tcp.send(messages.extract_if(.., is_for_tcp).collect());
         }
-        if let Some(quic) = &self.quic {
-            quic.send(messages);
+        if let Some(datagram) = &self.datagram {
+            datagram.send(messages);
         }
     }
 
     /// Returns the statistics of every link by replica index. The own entry is the default.
     pub fn get_link_statistics(&self) -> Vec<LinkStatistics> {
-        let quic = self.quic.iter().map(|quic| quic.get_link_statistics());
+        let datagram = self.datagram.iter().map(|datagram| datagram.get_link_statistics());
         let tcp = self.tcp.iter().map(|tcp| tcp.get_link_statistics());
         let merge_links = |first: Vec<LinkStatistics>, second| {
             first.into_iter().zip(second).map(|(link, other)| link.merge_with(other)).collect()
         };
-        quic.chain(tcp).reduce(merge_links).unwrap_or_default()
+        datagram.chain(tcp).reduce(merge_links).unwrap_or_default()
     }
 
     /// Replaces the emulated conditions. They apply to every message sent after this call.
     pub fn set_link_conditions(&self, conditions: LinkConditions) {
-        self.quic.iter().for_each(|quic| quic.set_link_conditions(&conditions));
+        self.datagram.iter().for_each(|datagram| datagram.set_link_conditions(&conditions));
         self.tcp.iter().for_each(|tcp| tcp.set_link_conditions(&conditions));
     }
 
     /// Closes every link, and waits up to a second for the threads to release the port.
     pub fn shut_down(&self) {
-        self.quic.iter().for_each(|quic| quic.shut_down());
+        self.datagram.iter().for_each(|datagram| datagram.shut_down());
         self.tcp.iter().for_each(|tcp| tcp.shut_down());
     }
 }

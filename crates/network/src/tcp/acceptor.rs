@@ -126,7 +126,7 @@ impl Acceptor {
             if self.context.receiver.is_suspended(peer_index) {
                 return Err(io::Error::other("the peer is suspended"));
             } else if length == PING {
-                // A correct dialer has one ping outstanding, so the channel has room.
+                // A correct dialer has one ping outstanding, so the channel has capacity.
                 let _ = pings.try_send(reader.read_u64_le().await?);
             } else if length as usize <= MAX_MESSAGE_BYTES {
                 let mut message = vec![0; length as usize];
@@ -151,7 +151,7 @@ impl Acceptor {
             writer.flush().await?;
             let echo = timeout(KEEP_ALIVE_INTERVAL, pings.recv()).await.ok().flatten();
             path.set_conditions(&self.conditions.borrow());
-            let due_at = self.context.get_time().saturating_add(path.draw_delay());
+            let due_at = self.context.get_time().saturating_add(path.sample_delay());
             sleep_until(&self.context, due_at).await;
             writer.write_u64_le(echo.unwrap_or(0)).await?;
         }

@@ -13,7 +13,7 @@ fn create_options(transport: Transport) -> NetworkOptions {
 #[test]
 fn delivers_every_message_once() {
     check_all_to_all(create_options(Transport::Tcp), 0);
-    check_all_to_all(create_options(Transport::Mixed), 20_000);
+    check_all_to_all(create_options(Transport::QuicAndTcp), 20_000);
 }
 
 #[test]

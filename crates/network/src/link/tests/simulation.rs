@@ -29,7 +29,7 @@ impl End {
         if self.link.get_deadline(now, 0) > now {
             return;
         }
-        let delay = self.path.draw_delay();
+        let delay = self.path.sample_delay();
         self.link.write_packets(now, &mut Vec::new(), |number, frames| {
             assert!(frames.len() <= CONFIG.packet_capacity);
             if let Some(departure) = self.path.admit_packet(now, frames.len() + 27, bottleneck) {

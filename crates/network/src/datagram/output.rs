@@ -59,7 +59,7 @@ pub struct PacketOutput<'a> {
     route: Option<Route>,
     segment_bytes: usize,
     departure: Micros,
-    /// Drawn once, so that all packets of one turn are released by one wake-up.
+    /// Sampled once, so that all packets of one iteration are released by one wake-up.
     delay: Option<Micros>,
 }
 
@@ -98,7 +98,7 @@ impl<'a> PacketOutput<'a> {
 
     fn flush_burst(&mut self) {
         let Some(route) = self.route.take() else { return };
-        let delay = *self.delay.get_or_insert_with(|| self.line.path.draw_delay());
+        let delay = *self.delay.get_or_insert_with(|| self.line.path.sample_delay());
         let due_at = self.departure.saturating_add(delay);
         let segment_bytes = self.segment_bytes;
         if due_at <= self.now && self.line.bursts.is_empty() {

@@ -64,8 +64,8 @@ fn altered_reflected_and_foreign_packets_do_not_open() {
 fn coalescing_follows_scheduling_delay() {
     let options = NetworkOptions::default();
     let mut policy = CoalescingPolicy::new(&options, 0);
-    for (lateness, expected) in [(80, (0, 250)), (2_000, (8_000, 2_000)), (80, (0, 250))] {
-        (0..2_000).for_each(|_| policy.record_lateness(lateness));
+    for (lag, expected) in [(80, (0, 250)), (2_000, (8_000, 2_000)), (80, (0, 250))] {
+        (0..2_000).for_each(|_| policy.record_lag(lag));
         assert_eq!((policy.get_send_interval(), policy.get_poll_interval()), expected);
     }
 }

@@ -26,8 +26,8 @@ const HANDSHAKE_TIMEOUT: Micros = 2 * SECOND;
 /// Limit on one peer's concurrent handshakes. A correct dialer stays below it.
 const MAX_HANDSHAKES: usize = 16;
 
-/// What a peer needs from its thread during one turn of the event loop.
-pub struct Turn<'a> {
+/// What a peer needs from its thread during one iteration of the event loop.
+pub struct PollContext<'a> {
     pub now: Micros,
     /// The same time as `now`, for quinn.
     pub instant: Instant,
@@ -44,7 +44,7 @@ struct Connection {
     link: Link,
     send_keys: PacketKeys,
     receive_keys: PacketKeys,
-    /// Set when the peer violates the protocol. The next turn closes the connection.
+    /// Set when the peer violates the protocol. The next iteration closes the connection.
     violation: Option<LinkError>,
 }
 
@@ -122,7 +122,7 @@ impl RemotePeer {
 
     pub fn handle_quic_event(
         &mut self,
-        turn: &mut Turn,
+        polling: &mut PollContext,
         handle: ConnectionHandle,
         event: ConnectionEvent,
     ) {
@@ -131,65 +131,77 @@ impl RemotePeer {
             while let Some(datagram) = connection.session.connection.datagrams().recv() {
                 if let Some((number, frames)) = datagram.split_first_chunk() {
                     let number = u64::from_le_bytes(*number);
-                    connection.handle_frames(turn.now, turn.context, self.index, number, frames);
+                    connection.handle_frames(
+                        polling.now,
+                        polling.context,
+                        self.index,
+                        number,
+                        frames,
+                    );
                 }
             }
         } else if let Some(index) = self.handshakes.iter().position(|s| s.handle == handle) {
             self.handshakes[index].handle_event(event);
             // The acceptor switches at once, because link packets follow the handshake directly.
             if self.client_config.is_none() {
-                self.advance_handshakes(turn);
+                self.advance_handshakes(polling);
             }
         }
     }
 
     /// Runs timers, sends what is due, and returns when to be called again at the latest.
-    pub fn run_turn(&mut self, turn: &mut Turn, output: &mut PacketOutput) -> Micros {
-        if turn.context.receiver.is_suspended(self.index) {
-            self.close_connection(turn, output);
-            self.handshakes.drain(..).for_each(|session| turn.router.remove_session(&session));
+    pub fn run_iteration(
+        &mut self,
+        polling: &mut PollContext,
+        output: &mut PacketOutput,
+    ) -> Micros {
+        if polling.context.receiver.is_suspended(self.index) {
+            self.close_connection(polling, output);
+            self.handshakes.drain(..).for_each(|session| polling.router.remove_session(&session));
             return Micros::MAX;
         }
-        self.check_connection(turn, output);
-        self.dial_if_needed(turn);
-        self.advance_handshakes(turn);
+        self.check_connection(polling, output);
+        self.dial_if_needed(polling);
+        self.advance_handshakes(polling);
         let mut deadline = Micros::MAX;
         if let Some(connection) = &mut self.connection {
-            connection.write_packets(turn, output);
+            connection.write_packets(polling, output);
             if connection.link.take_overflow_recovery() {
-                turn.context.receiver.handle_connected(self.index);
+                polling.context.receiver.handle_connected(self.index);
             }
-            deadline = connection.link.get_deadline(turn.now, turn.send_interval);
+            deadline = connection.link.get_deadline(polling.now, polling.send_interval);
         }
         for session in &mut self.handshakes {
-            session.write_packets(turn.instant, turn.quic_buffer, output);
+            session.write_packets(polling.instant, polling.quic_buffer, output);
         }
         deadline
     }
 
     /// Closes the link, if there is one, and tells the peer.
-    pub fn close_connection(&mut self, turn: &mut Turn, output: &mut PacketOutput) {
+    pub fn close_connection(&mut self, polling: &mut PollContext, output: &mut PacketOutput) {
         if let Some(Connection { session, .. }) = &mut self.connection {
-            session.close(turn.instant);
-            session.write_packets(turn.instant, turn.quic_buffer, output);
+            session.close(polling.instant);
+            session.write_packets(polling.instant, polling.quic_buffer, output);
         }
-        self.remove_connection(turn.router);
+        self.remove_connection(polling.router);
     }
 
-    fn check_connection(&mut self, turn: &mut Turn, output: &mut PacketOutput) {
+    fn check_connection(&mut self, polling: &mut PollContext, output: &mut PacketOutput) {
         let Some(connection) = &mut self.connection else { return };
         let report =
             |reason: &dyn Display| tracing::info!(peer = self.index, %reason, "link closed");
         if let Some(violation) = &connection.violation {
             tracing::warn!(peer = self.index, %violation, "the peer violated the link protocol");
-        } else if let Err(reason) = connection.link.check_timeout(turn.now) {
+        } else if let Err(reason) = connection.link.check_timeout(polling.now) {
             report(&reason);
-        } else if let Err(reason) = connection.session.process_events(turn.instant, turn.router) {
+        } else if let Err(reason) =
+            connection.session.process_events(polling.instant, polling.router)
+        {
             report(&reason);
         } else {
             return;
         }
-        self.close_connection(turn, output);
+        self.close_connection(polling, output);
     }
 
     fn remove_connection(&mut self, router: &mut Router) {
@@ -204,38 +216,42 @@ impl RemotePeer {
         self.connection.as_ref().is_some_and(|c| c.link.get_silence_duration(now) < REDIAL_SILENCE)
     }
 
-    fn dial_if_needed(&mut self, turn: &mut Turn) {
+    fn dial_if_needed(&mut self, polling: &mut PollContext) {
         let Some(config) = &self.client_config else { return };
-        if self.is_link_healthy(turn.now) {
-            self.handshakes.drain(..).for_each(|session| turn.router.remove_session(&session));
+        if self.is_link_healthy(polling.now) {
+            self.handshakes.drain(..).for_each(|session| polling.router.remove_session(&session));
             return;
         }
-        if turn.now < self.next_dial_at {
+        if polling.now < self.next_dial_at {
             return;
         }
-        self.next_dial_at = turn.now + DIAL_INTERVAL;
+        self.next_dial_at = polling.now + DIAL_INTERVAL;
         let address = self.identity.address;
-        match turn.router.endpoint.connect(turn.instant, config.clone(), address, tls::SERVER_NAME)
-        {
+        match polling.router.endpoint.connect(
+            polling.instant,
+            config.clone(),
+            address,
+            tls::SERVER_NAME,
+        ) {
             Ok(connection) => {
-                let session = turn.router.add_session(turn.now, self.index, connection);
-                self.add_handshake(session, turn.router);
+                let session = polling.router.add_session(polling.now, self.index, connection);
+                self.add_handshake(session, polling.router);
             }
             Err(error) => tracing::warn!(peer = self.index, %address, %error, "cannot dial"),
         }
     }
 
-    fn advance_handshakes(&mut self, turn: &mut Turn) {
+    fn advance_handshakes(&mut self, polling: &mut PollContext) {
         self.handshakes.retain_mut(|session| {
-            let result = session.process_events(turn.instant, turn.router);
+            let result = session.process_events(polling.instant, polling.router);
             if let Err(error) = &result
                 && !std::mem::replace(&mut self.has_reported_failure, true)
             {
                 tracing::warn!(peer = self.index, %error, "handshake failed");
             }
-            let is_alive = result.is_ok() && turn.now - session.started_at < HANDSHAKE_TIMEOUT;
+            let is_alive = result.is_ok() && polling.now - session.started_at < HANDSHAKE_TIMEOUT;
             if !is_alive {
-                turn.router.remove_session(session);
+                polling.router.remove_session(session);
             }
             is_alive
         });
@@ -244,15 +260,15 @@ impl RemotePeer {
         let is_authenticated = |session: &Session| session.get_authenticated_key() == expected_key;
         if let Some(index) = self.handshakes.iter().position(is_authenticated) {
             let session = self.handshakes.remove(index);
-            self.replace_connection(turn, session);
+            self.replace_connection(polling, session);
         }
     }
 
-    fn replace_connection(&mut self, turn: &mut Turn, session: Session) {
-        self.remove_connection(turn.router);
+    fn replace_connection(&mut self, polling: &mut PollContext, session: Session) {
+        self.remove_connection(polling.router);
         self.has_reported_failure = false;
-        self.handshakes.drain(..).for_each(|session| turn.router.remove_session(&session));
-        let config = &turn.context.config;
+        self.handshakes.drain(..).for_each(|session| polling.router.remove_session(&session));
+        let config = &polling.context.config;
         let link_config = LinkConfig {
             packet_capacity: packet_protection::get_packet_capacity(&config.options),
             queue_bytes: config.options.queue_bytes,
@@ -262,13 +278,13 @@ impl RemotePeer {
         let round_trip = session.connection.rtt().as_micros() as Micros;
         self.connection = Some(Connection {
             session,
-            link: Link::new(turn.now, link_config, round_trip),
+            link: Link::new(polling.now, link_config, round_trip),
             send_keys: PacketKeys::new(config.own_index),
             receive_keys: PacketKeys::new(self.index),
             violation: None,
         });
         tracing::debug!(peer = self.index, round_trip, "link connected");
-        turn.context.receiver.handle_connected(self.index);
+        polling.context.receiver.handle_connected(self.index);
     }
 }
 
@@ -287,19 +303,19 @@ impl Connection {
         }
     }
 
-    fn write_packets(&mut self, turn: &mut Turn, output: &mut PacketOutput) {
+    fn write_packets(&mut self, polling: &mut PollContext, output: &mut PacketOutput) {
         let Self { session, link, send_keys, .. } = self;
-        session.write_packets(turn.instant, turn.quic_buffer, output);
-        if link.get_deadline(turn.now, turn.send_interval) > turn.now {
+        session.write_packets(polling.instant, polling.quic_buffer, output);
+        if link.get_deadline(polling.now, polling.send_interval) > polling.now {
             return;
         }
-        let uses_datagrams = turn.context.config.options.transport == Transport::Quic;
+        let uses_datagrams = polling.context.config.options.transport == Transport::Quic;
         let route = session.get_route();
-        link.write_packets(turn.now, turn.frame_buffer, |number, frames| {
+        link.write_packets(polling.now, polling.frame_buffer, |number, frames| {
             if uses_datagrams {
                 // Writing each at once keeps quinn from merging the copies of a small message.
                 session.queue_datagram(number, frames);
-                session.write_packets(turn.instant, turn.quic_buffer, output);
+                session.write_packets(polling.instant, polling.quic_buffer, output);
             } else {
                 let length = frames.len() + packet_protection::OVERHEAD_BYTES;
                 output.push_packet(route, length, |burst| {

@@ -12,7 +12,7 @@ use super::admission::Origin;
 use super::coalescing::CoalescingPolicy;
 use super::mailbox::{Inbox, Mailbox};
 use super::output::{DelayLine, PacketOutput};
-use super::peer::{RemotePeer, Turn};
+use super::peer::{PollContext, RemotePeer};
 use super::session::Router;
 use super::socket::{ReceiveBatch, Route, Socket};
 use super::{endpoint, get_thread_index, packet_protection};
@@ -22,7 +22,7 @@ use crate::{MILLISECOND, Micros, NetworkError, Priority};
 /// The longest sleep. It is the resolution of the dialing and handshake timers.
 const MAX_SLEEP: Micros = 20 * MILLISECOND;
 const STATISTICS_INTERVAL: Micros = 2 * MILLISECOND;
-/// Receive calls in one turn, so that a flood of packets cannot keep the thread from sending.
+/// Receive calls in one iteration, so that a flood of packets cannot keep the thread from sending.
 const MAX_RECEIVE_CALLS: usize = 4;
 
 struct PeerSlot {
@@ -41,7 +41,7 @@ impl PeerTable {
     }
 }
 
-/// Whether packets arrived in a turn, and whether more are waiting.
+/// Whether packets arrived in an iteration, and whether more are waiting.
 #[derive(PartialEq)]
 enum Activity {
     Idle,
@@ -101,7 +101,7 @@ impl Worker {
             let inbox = self.mailbox.take_inbox();
             self.apply_inbox(&inbox);
             let now = self.context.get_time();
-            let deadline = self.visit_peers(now, RemotePeer::run_turn);
+            let deadline = self.visit_peers(now, RemotePeer::run_iteration);
             if inbox.is_shutdown_requested {
                 break;
             }
@@ -114,8 +114,8 @@ impl Worker {
                 self.wait_for_work(now, deadline, activity);
             }
         }
-        self.visit_peers(self.context.get_time(), |peer, turn, output| {
-            peer.close_connection(turn, output);
+        self.visit_peers(self.context.get_time(), |peer, polling, output| {
+            peer.close_connection(polling, output);
             Micros::MAX
         });
         let mailbox = Arc::clone(&self.mailbox);
@@ -123,10 +123,10 @@ impl Worker {
         mailbox.mark_stopped();
     }
 
-    /// Sleeps until `deadline` or the next input. After a turn that received packets it sleeps
+    /// Sleeps until `deadline` or the next input. After an iteration that received packets it sleeps
     /// for the poll interval without watching the socket, so one wake-up serves many packets.
-    fn wait_for_work(&mut self, turn_start: Micros, deadline: Micros, activity: Activity) {
-        let next_poll = turn_start + self.coalescing.get_poll_interval();
+    fn wait_for_work(&mut self, iteration_start: Micros, deadline: Micros, activity: Activity) {
+        let next_poll = iteration_start + self.coalescing.get_poll_interval();
         let is_polling = activity == Activity::Drained;
         let wake_at = if is_polling { next_poll } else { deadline.max(next_poll) };
         let now = self.context.get_time();
@@ -139,12 +139,12 @@ impl Worker {
             PollFd::new(&self.socket, PollFlags::IN),
         ];
         let timeout = Timespec { tv_sec: 0, tv_nsec: (duration * 1_000) as _ };
-        // An interrupted wait only starts the next turn early.
+        // An interrupted wait only starts the next iteration early.
         let result = poll(&mut descriptors[..if is_polling { 1 } else { 2 }], Some(&timeout));
-        if let Some(lateness) = self.context.get_time().checked_sub(now + duration)
+        if let Some(lag) = self.context.get_time().checked_sub(now + duration)
             && result.is_ok()
         {
-            self.coalescing.record_lateness(lateness);
+            self.coalescing.record_lag(lag);
         }
         if !descriptors[0].revents().is_empty() {
             self.mailbox.clear_signal();
@@ -175,23 +175,26 @@ impl Worker {
     fn visit_peers(
         &mut self,
         now: Micros,
-        visit: impl Fn(&mut RemotePeer, &mut Turn, &mut PacketOutput) -> Micros,
+        visit: impl Fn(&mut RemotePeer, &mut PollContext, &mut PacketOutput) -> Micros,
     ) -> Micros {
-        let (mut turn, peers, socket, burst_buffer) = self.begin_turn(now);
-        let bottleneck = &turn.context.bottleneck;
+        let (mut polling, peers, socket, burst_buffer) = self.begin_iteration(now);
+        let bottleneck = &polling.context.bottleneck;
         let mut deadline = Micros::MAX;
         for PeerSlot { peer, line, .. } in &mut peers.0 {
             line.release_packets(now, socket);
             let mut output = PacketOutput::new(now, socket, bottleneck, line, burst_buffer);
-            deadline = deadline.min(visit(peer, &mut turn, &mut output));
+            deadline = deadline.min(visit(peer, &mut polling, &mut output));
             drop(output);
             deadline = deadline.min(line.get_deadline());
         }
         deadline
     }
 
-    fn begin_turn(&mut self, now: Micros) -> (Turn<'_>, &mut PeerTable, &Socket, &mut Vec<u8>) {
-        let turn = Turn {
+    fn begin_iteration(
+        &mut self,
+        now: Micros,
+    ) -> (PollContext<'_>, &mut PeerTable, &Socket, &mut Vec<u8>) {
+        let polling = PollContext {
             now,
             instant: self.context.started_at + Duration::from_micros(now),
             send_interval: self.coalescing.get_send_interval(),
@@ -200,7 +203,7 @@ impl Worker {
             frame_buffer: &mut self.frame_buffer,
             quic_buffer: &mut self.quic_buffer,
         };
-        (turn, &mut self.peers, &self.socket, &mut self.burst_buffer)
+        (polling, &mut self.peers, &self.socket, &mut self.burst_buffer)
     }
 
     fn receive_packets(&mut self, batch: &mut ReceiveBatch) -> Activity {
@@ -220,16 +223,16 @@ impl Worker {
     }
 
     fn handle_packets(&mut self, batch: &mut ReceiveBatch) {
-        let (mut turn, peers, socket, _) = self.begin_turn(self.context.get_time());
+        let (mut polling, peers, socket, _) = self.begin_iteration(self.context.get_time());
         for (metadata, packet) in batch.list_packets() {
             if let Some(sender) = packet_protection::parse_sender(packet) {
                 if let Some(peer) = peers.find_peer(sender) {
-                    peer.handle_protected_packet(turn.now, turn.context, packet);
+                    peer.handle_protected_packet(polling.now, polling.context, packet);
                 }
-            } else if let Some(reply) = handle_quic_packet(&mut turn, peers, metadata, packet) {
+            } else if let Some(reply) = handle_quic_packet(&mut polling, peers, metadata, packet) {
                 socket.send_packets(
                     Route::from(&reply),
-                    &turn.quic_buffer[..reply.size],
+                    &polling.quic_buffer[..reply.size],
                     reply.size,
                 );
             }
@@ -237,42 +240,42 @@ impl Worker {
     }
 }
 
-/// Passes `packet` to quinn. A stateless reply is left in `turn.quic_buffer`.
+/// Passes `packet` to quinn. A stateless reply is left in `iteration.quic_buffer`.
 fn handle_quic_packet(
-    turn: &mut Turn,
+    polling: &mut PollContext,
     peers: &mut PeerTable,
     metadata: &RecvMeta,
     packet: &[u8],
 ) -> Option<Transmit> {
-    turn.quic_buffer.clear();
-    let (instant, packet) = (turn.instant, BytesMut::from(packet));
-    match turn.router.endpoint.handle(
+    polling.quic_buffer.clear();
+    let (instant, packet) = (polling.instant, BytesMut::from(packet));
+    match polling.router.endpoint.handle(
         instant,
         metadata.addr,
         metadata.dst_ip,
         None,
         packet,
-        turn.quic_buffer,
+        polling.quic_buffer,
     )? {
         DatagramEvent::ConnectionEvent(handle, event) => {
-            let peer = peers.find_peer(turn.router.get_peer_index(handle)?)?;
-            peer.handle_quic_event(turn, handle, event);
+            let peer = peers.find_peer(polling.router.get_peer_index(handle)?)?;
+            peer.handle_quic_event(polling, handle, event);
             None
         }
-        DatagramEvent::NewConnection(incoming) => accept_handshake(turn, peers, incoming),
+        DatagramEvent::NewConnection(incoming) => accept_handshake(polling, peers, incoming),
         DatagramEvent::Response(reply) => Some(reply),
     }
 }
 
 fn accept_handshake(
-    turn: &mut Turn,
+    polling: &mut PollContext,
     peers: &mut PeerTable,
     incoming: Incoming,
 ) -> Option<Transmit> {
-    let endpoint = &mut turn.router.endpoint;
+    let endpoint = &mut polling.router.endpoint;
     let claimed_index = endpoint::parse_claimed_index(incoming.orig_dst_cid())
-        .filter(|index| *index < turn.context.config.own_index)
-        .filter(|index| !turn.context.receiver.is_suspended(*index));
+        .filter(|index| *index < polling.context.config.own_index)
+        .filter(|index| !polling.context.receiver.is_suspended(*index));
     let Some((index, peer)) = claimed_index.and_then(|i| Some((i, peers.find_peer(i)?))) else {
         endpoint.ignore(incoming);
         return None;
@@ -283,15 +286,15 @@ fn accept_handshake(
         true => Origin::Foreign,
     };
     let needs_validation = origin == Origin::Unvalidated && peer.has_many_handshakes();
-    if needs_validation || !turn.router.limiter.admit_handshake(turn.now, origin) {
+    if needs_validation || !polling.router.limiter.admit_handshake(polling.now, origin) {
         // A retry is cheap and stateless. It fails for a dialer that has already had one.
-        let result = endpoint.retry(incoming, turn.quic_buffer);
+        let result = endpoint.retry(incoming, polling.quic_buffer);
         return result.map_err(|error| endpoint.ignore(error.into_incoming())).ok();
     }
-    match endpoint.accept(incoming, turn.instant, turn.quic_buffer, None) {
+    match endpoint.accept(incoming, polling.instant, polling.quic_buffer, None) {
         Ok(connection) => {
-            let session = turn.router.add_session(turn.now, index, connection);
-            peer.add_handshake(session, turn.router);
+            let session = polling.router.add_session(polling.now, index, connection);
+            peer.add_handshake(session, polling.router);
             None
         }
         Err(error) => {

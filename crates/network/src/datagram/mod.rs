@@ -27,13 +27,13 @@ fn get_thread_index(peer_index: u16, thread_count: usize) -> usize {
     usize::from(peer_index.to_le_bytes()[0]) % thread_count
 }
 
-pub struct QuicTransport {
+pub struct DatagramTransport {
     mailboxes: Vec<Arc<Mailbox>>,
     peer_count: usize,
     packet_capacity: usize,
 }
 
-impl QuicTransport {
+impl DatagramTransport {
     pub fn start(context: &Arc<Context>) -> Result<Self, NetworkError> {
         let config = &context.config;
         let address = config.listen_address;
@@ -90,7 +90,7 @@ impl QuicTransport {
     }
 }
 
-impl Drop for QuicTransport {
+impl Drop for DatagramTransport {
     fn drop(&mut self) {
         self.shut_down();
     }

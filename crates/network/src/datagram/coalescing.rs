@@ -6,12 +6,12 @@
 use crate::{Micros, NetworkOptions};
 
 /// Timer slack and wake-up latency of an idle machine.
-const NORMAL_LATENESS_US: f64 = 150.0;
+const NORMAL_LAG_US: f64 = 150.0;
 /// One stall counts for at most this much.
-const MAX_LATENESS_US: f64 = 4_000.0;
+const MAX_LAG_US: f64 = 4_000.0;
 const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
-/// The send interval as a multiple of the excess lateness.
-const LATENESS_FACTOR: f64 = 24.0;
+/// The send interval as a multiple of the excess lag.
+const LAG_FACTOR: f64 = 24.0;
 /// The send interval as a multiple of the poll interval.
 const SEND_TO_POLL_RATIO: Micros = 4;
 
@@ -19,7 +19,7 @@ pub struct CoalescingPolicy {
     min_poll_interval: Micros,
     min_send_interval: Micros,
     max_send_interval: Micros,
-    mean_lateness_us: f64,
+    mean_lag_us: f64,
 }
 
 impl CoalescingPolicy {
@@ -28,14 +28,14 @@ impl CoalescingPolicy {
             min_poll_interval: options.poll_interval_us,
             min_send_interval: 1_000_000 * peer_count as u64 / options.control_packets_per_s,
             max_send_interval: options.max_coalescing_us,
-            mean_lateness_us: 0.0,
+            mean_lag_us: 0.0,
         }
     }
 
     /// Records how long after its timer the thread resumed.
-    pub fn record_lateness(&mut self, lateness: Micros) {
-        let sample = (lateness as f64).min(MAX_LATENESS_US);
-        self.mean_lateness_us += SAMPLE_WEIGHT * (sample - self.mean_lateness_us);
+    pub fn record_lag(&mut self, lag: Micros) {
+        let sample = (lag as f64).min(MAX_LAG_US);
+        self.mean_lag_us += SAMPLE_WEIGHT * (sample - self.mean_lag_us);
     }
 
     /// Returns how long after its last send a link holds control messages.
@@ -44,7 +44,7 @@ impl CoalescingPolicy {
     }
 
     fn get_pressure_interval(&self) -> Micros {
-        let interval = LATENESS_FACTOR * (self.mean_lateness_us - NORMAL_LATENESS_US).max(0.0);
+        let interval = LAG_FACTOR * (self.mean_lag_us - NORMAL_LAG_US).max(0.0);
         (interval as Micros).min(self.max_send_interval)
     }
 
