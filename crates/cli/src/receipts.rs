@@ -8,7 +8,7 @@ use clap::Args;
 use serde::Serialize;
 use wulan_types::{
     Absence, BankAction, ConsortiumAction, Ed25519, Enrolment, Operation, Outcome, Receipt,
-    Refusal, RequestId, Signed,
+    ReferencedTransfer, Refusal, RequestId, Signed,
 };
 
 use crate::files::{GenesisFile, read_json_file};
@@ -90,6 +90,9 @@ impl RequestResult {
             Self::new(Status::Settled, Some(entry.id), describe_operation(&entry.operation));
         match entry.outcome {
             Outcome::Settled | Outcome::Applied => {}
+            Outcome::AlreadySettled { height, index } => {
+                result.message += &format!(" settled earlier, at height {height}, index {index}");
+            }
             Outcome::Balance(balance) => {
                 result.message += &format!(" is {balance}");
                 result.balance = Some(balance);
@@ -132,6 +135,13 @@ pub fn describe_operation(operation: &Operation) -> String {
         Operation::Transfer { from, to, amount } => {
             format!("transfer of {amount} from {from} to {to}")
         }
+        Operation::ReferencedTransfer(transfer) => {
+            let ReferencedTransfer { from, to, amount, reference, .. } = &**transfer;
+            format!(
+                "transfer of {amount} from {from} to {to} with reference {:?}",
+                reference.as_str()
+            )
+        }
         Operation::Balance { account } => format!("balance of {account}"),
         Operation::Bank(action) => match **action {
             BankAction::OpenAccount { account } => format!("open account {account}"),
@@ -159,6 +169,11 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
         ConsortiumAction::SetDebitCap { bank, cap: None } => {
             format!("remove the debit cap of bank {bank}")
         }
+        ConsortiumAction::SetReferenceLimits { bank, limits } => format!(
+            "let bank {bank} hold {} references, each for {} s",
+            limits.capacity,
+            limits.window_us as f64 / 1e6
+        ),
         ConsortiumAction::SetProtocolRules(rules) => {
             let pinned = rules.pinned.map_or("none".into(), |protocol| protocol.to_string());
             let barred: Vec<_> = rules.barred.iter().map(ToString::to_string).collect();

@@ -341,6 +341,21 @@ impl Terminal {
             (QueryKind::Statement { .. } | QueryKind::Feed { .. }, page @ QueryAnswer::Page(_)) => {
                 Completion::Answer(Box::new(page))
             }
+            (QueryKind::Reference { bank, reference }, QueryAnswer::Receipt(receipt))
+                if receipt.proof.entry.is_settlement_of(*bank, reference)
+                    && cluster.verify_receipt(&receipt) =>
+            {
+                Completion::Receipt(receipt)
+            }
+            (QueryKind::Reference { .. }, unused @ QueryAnswer::UnusedReference { .. }) => {
+                Completion::Answer(Box::new(unused))
+            }
+            (
+                QueryKind::ReferenceStatuses { transfers },
+                QueryAnswer::ReferenceStatuses { height, statuses },
+            ) if statuses.len() == transfers.len() => {
+                Completion::Answer(Box::new(QueryAnswer::ReferenceStatuses { height, statuses }))
+            }
             (QueryKind::NetPositions { .. }, positions @ QueryAnswer::NetPositions { .. }) => {
                 Completion::Answer(Box::new(positions))
             }

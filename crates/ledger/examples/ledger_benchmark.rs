@@ -68,9 +68,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let started_at = Instant::now();
     let chunks: Vec<_> = snapshot.encode_chunks().collect();
     let (encode_time, byte_count) =
-        (started_at.elapsed(), chunks.iter().map(Vec::len).sum::<usize>());
+        (started_at.elapsed(), chunks.iter().map(|chunk| chunk.bytes.len()).sum::<usize>());
     let started_at = Instant::now();
-    Ledger::restore(&cluster.genesis, chunks.into_iter().map(Into::into))?;
+    Ledger::restore(&cluster.genesis, chunks.into_iter())?;
     println!(
         "snapshot: create {longest_snapshot_time:?}, encode {encode_time:?}, restore {:?}, {byte_count} bytes",
         started_at.elapsed()

@@ -26,7 +26,27 @@ fn widen_hash(bits: u32) -> u64 {
     u64::from(bits) << 32 | u64::from(bits)
 }
 
+fn insert_entry(shard: &mut HashTable<(u32, u32)>, entry: (u32, u32)) {
+    shard.insert_unique(widen_hash(entry.0), entry, |entry| widen_hash(entry.0));
+}
+
 impl HashIndex {
+    /// Indexes rows `0..row_count`. It fills one shard at a time, which stays in the cache.
+    pub fn from_hashes(row_count: usize, hashes: impl Iterator<Item = u64>) -> Self {
+        let capacity = row_count / SHARD_COUNT * 9 / 8;
+        let mut shard_entries = [(); SHARD_COUNT].map(|()| Vec::with_capacity(capacity));
+        hashes.enumerate().for_each(|(row, hash)| {
+            let (shard, bits) = split_hash(hash);
+            shard_entries[shard].push((bits, row as u32));
+        });
+        let shards = shard_entries.map(|entries| {
+            let mut shard = HashTable::with_capacity(entries.len());
+            entries.into_iter().for_each(|entry| insert_entry(&mut shard, entry));
+            shard
+        });
+        Self { shards: Box::new(shards) }
+    }
+
     /// Returns the first result of `match_row` for a row with this hash.
     #[inline]
     pub fn find_row<T>(&self, hash: u64, match_row: impl Fn(u32) -> Option<T>) -> Option<T> {
@@ -39,8 +59,7 @@ impl HashIndex {
 
     pub fn insert_row(&mut self, hash: u64, row: u32) {
         let (shard, bits) = split_hash(hash);
-        self.shards[shard]
-            .insert_unique(widen_hash(bits), (bits, row), |entry| widen_hash(entry.0));
+        insert_entry(&mut self.shards[shard], (bits, row));
     }
 
     pub fn remove_row(&mut self, hash: u64, row: u32) {

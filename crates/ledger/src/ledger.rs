@@ -3,15 +3,19 @@
 use std::collections::VecDeque;
 
 use wulan_types::{
-    Digest, Entry, Genesis, Height, Micros, Operation, Outcome, Parameters, ProtocolRules,
-    PublicKey, Refusal, Rejection, ReplicaId, Request, RequestId,
+    Digest, Entry, EntryPosition, Genesis, Height, Micros, Outcome, Parameters, ProtocolRules,
+    PublicKey, Reference, ReferenceStatus, ReferencedTransfer, Refusal, Rejection, ReplicaId,
+    Request, RequestId,
 };
 
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
+use crate::references::PaymentDigests;
 use crate::state::{Authority, Role, State, Totals, Undo};
 
 /// Few enough requests that their state stays in the first-level cache.
 const PREFETCH_LENGTH: usize = 64;
+/// Bounds the work of one commit when many references expire at once.
+const MIN_PRUNED_REFERENCES: usize = 1_024;
 
 /// The result of one block.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -88,7 +92,8 @@ impl Ledger {
             if index % PREFETCH_LENGTH == 0 {
                 self.prefetch_state(&requests[index..requests.len().min(index + PREFETCH_LENGTH)]);
             }
-            match self.execute_request(height, request) {
+            let position = EntryPosition { height, index: entries.len() as u32 };
+            match self.execute_request(position, request) {
                 Ok(Some(outcome)) => entries.push(Entry {
                     id: request.id,
                     request_digest: request.digest,
@@ -125,17 +130,14 @@ impl Ledger {
                 key_row.map(|row| self.duplicates.find_execution(row, created_at)),
             );
         }
-        let transfers = requests.iter().filter_map(|request| match request.operation {
-            Operation::Transfer { from, to, .. } => Some([from, to]),
-            _ => None,
-        });
-        self.state.accounts.prefetch_accounts(transfers.flatten());
+        let transfers = requests.iter().filter_map(|request| request.operation.get_transfer());
+        self.state.accounts.prefetch_accounts(transfers.flat_map(|(from, to, _)| [from, to]));
     }
 
     /// Returns no outcome for a repeat of an executed request.
     fn execute_request(
         &mut self,
-        height: Height,
+        position: EntryPosition,
         request: &Request,
     ) -> Result<Option<Outcome>, Refusal> {
         let (key_row, authority) = match self.classify_request(request)? {
@@ -151,9 +153,9 @@ impl Ledger {
         if self.state.totals.ledger_time > *window.end() {
             return Ok(Some(Outcome::Rejected(Rejection::Expired)));
         }
-        let fingerprint = get_fingerprint(&request.digest);
+        let (height, fingerprint) = (position.height, get_fingerprint(&request.digest));
         self.duplicates.insert_execution(Execution { key_row, created_at, height, fingerprint });
-        let result = self.state.apply_operation(authority, &request.operation);
+        let result = self.state.apply_operation(authority, &request.operation, position);
         Ok(Some(result.unwrap_or_else(Outcome::Rejected)))
     }
 
@@ -179,6 +181,10 @@ impl Ledger {
         if let Some(block) = self.uncommitted_blocks.pop_front() {
             let horizon = self.compute_horizon(block.ledger_time);
             self.duplicates.prune_executions(horizon, block.entry_count);
+            let mut record_limit = MIN_PRUNED_REFERENCES + 2 * block.entry_count;
+            for table in &mut self.state.references {
+                record_limit -= table.prune_records(block.ledger_time, record_limit);
+            }
         }
     }
 
@@ -205,6 +211,20 @@ impl Ledger {
         let (key_row, _) = self.state.keys.find_row(&id.terminal)?;
         let execution = self.duplicates.find_execution(key_row, id.created_at)?;
         (id.created_at >= self.get_horizon()).then_some(execution.height)
+    }
+
+    /// Returns the position of the settled transfer that holds `reference` in `bank`.
+    pub fn find_reference(&self, bank: ReplicaId, reference: &Reference) -> Option<EntryPosition> {
+        let table = self.state.references.get(usize::from(bank))?;
+        table.find_position(reference, self.state.totals.ledger_time)
+    }
+
+    /// Compares `transfer` with the settled transfer that holds its reference.
+    pub fn get_reference_status(&self, transfer: &ReferencedTransfer) -> ReferenceStatus {
+        let table = self.state.references.get(usize::from(transfer.from.bank));
+        table.map_or(ReferenceStatus::Unused, |table| {
+            table.get_status(PaymentDigests::new(transfer), self.state.totals.ledger_time)
+        })
     }
 
     /// Returns the oldest creation time that the duplicate table covers.

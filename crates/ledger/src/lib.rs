@@ -1,4 +1,4 @@
-//! The replicated ledger: accounts, keys, administration and the duplicate table.
+//! The replicated ledger: accounts, keys, administration, the duplicate table and the references.
 //!
 //! Execution is a function of the ordered requests and the ledger time. Every table is a
 //! copy-on-write array in insertion order, which snapshots share, and a local hash index, which
@@ -10,10 +10,12 @@ mod hash_index;
 mod ledger;
 mod operations;
 mod paged_array;
+mod references;
 mod registry;
 mod snapshot;
 mod state;
 
 pub use ledger::{Admission, BlockExecution, Ledger};
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
+pub use references::REFERENCE_PAGE_LENGTH;
 pub use snapshot::LedgerSnapshot;

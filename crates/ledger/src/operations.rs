@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use wulan_types::{
-    AccountId, BankAction, ConsortiumAction, ConsortiumRequest, Enrolment, Operation, Outcome,
-    ProtocolKind, ProtocolRules, PublicKey, Rejection, ReplicaId, Signable, get_quorum,
+    AccountId, BankAction, ConsortiumAction, ConsortiumRequest, Enrolment, EntryPosition,
+    Operation, Outcome, ProtocolKind, ProtocolRules, PublicKey, ReferenceStatus,
+    ReferencedTransfer, Rejection, ReplicaId, Signable, get_quorum,
 };
 
 use crate::accounts::{Account, pack_account};
+use crate::references::PaymentDigests;
 use crate::state::{Authority, BankTotals, Role, State, Undo};
 
 /// The most accounts that one bank opens after the genesis. It bounds every member's memory.
@@ -30,11 +32,16 @@ impl State {
         &mut self,
         authority: Authority,
         operation: &Operation,
+        position: EntryPosition,
     ) -> Result<Outcome, Rejection> {
         match operation {
             &Operation::Transfer { from, to, amount } => {
                 require_condition(from.bank == authority.bank, Rejection::NotAuthorized)?;
                 self.apply_transfer(from, to, amount).map(|()| Outcome::Settled)
+            }
+            Operation::ReferencedTransfer(transfer) => {
+                require_condition(transfer.from.bank == authority.bank, Rejection::NotAuthorized)?;
+                self.apply_referenced_transfer(transfer, position)
             }
             &Operation::Balance { account } => {
                 require_condition(account.bank == authority.bank, Rejection::NotAuthorized)?;
@@ -88,6 +95,29 @@ impl State {
         self.set_balance(debited, debited_balance);
         self.set_balance(credited, credited_balance);
         Ok(())
+    }
+
+    /// Only a settlement takes the reference, so a rejected payment can be corrected and repeated.
+    fn apply_referenced_transfer(
+        &mut self,
+        transfer: &ReferencedTransfer,
+        position: EntryPosition,
+    ) -> Result<Outcome, Rejection> {
+        let (bank, ledger_time) = (transfer.from.bank, self.totals.ledger_time);
+        let (table, payment) = (&self.references[usize::from(bank)], PaymentDigests::new(transfer));
+        match table.get_status(payment, ledger_time) {
+            ReferenceStatus::Settled(EntryPosition { height, index }) => {
+                Ok(Outcome::AlreadySettled { height, index })
+            }
+            ReferenceStatus::Conflict(_) => Err(Rejection::ReferenceConflict),
+            ReferenceStatus::Unused => {
+                require_condition(!table.is_full(ledger_time), Rejection::ReferenceTableFull)?;
+                self.apply_transfer(transfer.from, transfer.to, transfer.amount)?;
+                self.references[usize::from(bank)].insert_payment(payment, position, ledger_time);
+                self.undo_log.push(Undo::Reference(bank));
+                Ok(Outcome::Settled)
+            }
+        }
     }
 
     fn apply_bank_action(&mut self, bank: ReplicaId, action: &BankAction) -> Result<(), Rejection> {
@@ -177,6 +207,13 @@ impl State {
             }
             ConsortiumAction::SetProtocolRules(ref rules) => {
                 self.totals.protocol_rules = normalize_rules(rules)?;
+            }
+            ConsortiumAction::SetReferenceLimits { bank, limits } => {
+                require_condition(limits.validate_ranges().is_ok(), Rejection::InvalidArgument)?;
+                let table =
+                    self.references.get_mut(usize::from(bank)).ok_or(Rejection::InvalidArgument)?;
+                let previous_limits = std::mem::replace(&mut table.limits, limits);
+                self.undo_log.push(Undo::ReferenceLimits(bank, previous_limits));
             }
         }
         Ok(())

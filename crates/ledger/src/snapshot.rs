@@ -1,18 +1,24 @@
-//! Snapshots. A chunk is a sequence of whole [`Item`]s, and the last item is `End`.
+//! Snapshots. The first chunks are reference pages, most of which the previous snapshot has too.
+//! Each later chunk is a sequence of whole [`Item`]s, and the last item is `End`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use wulan_types::{DecodeError, Digest, Genesis, MAX_CHUNK_BYTES, Micros, PublicKey, encode_into};
+use wulan_types::{
+    Chunk, DecodeError, Digest, Genesis, MAX_CHUNK_BYTES, Micros, PublicKey, ReferenceLimits,
+    ReplicaId, encode_into,
+};
 
 use crate::Ledger;
 use crate::accounts::AccountKey;
 use crate::duplicates::{Execution, ExecutionLog};
 use crate::paged_array::PagedArray;
+use crate::references::{Page, ReferenceLog, ReferenceTable};
 use crate::registry::Rows;
 use crate::state::{Authority, Totals};
 
 /// Exceeds the largest item, which is the totals of 128 banks.
 const MAX_ITEM_BYTES: usize = 8 * 1024;
+/// The first byte of a reference page. No item starts with it.
+pub(crate) const REFERENCE_PAGE_TAG: u8 = u8::MAX;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Item {
@@ -27,6 +33,7 @@ enum Item {
     },
     Execution(Execution),
     End(Totals),
+    ReferenceLimits(ReplicaId, ReferenceLimits),
 }
 
 /// The ledger at one height. It shares unchanged pages with the live ledger.
@@ -39,11 +46,18 @@ pub struct LedgerSnapshot {
     applied_proposals: Rows<Digest, ()>,
     balance_offsets: PagedArray<u64>,
     executions: ExecutionLog,
+    references: Vec<(ReferenceLimits, ReferenceLog)>,
 }
 
 impl LedgerSnapshot {
     /// Encodes lazily. The bytes depend only on the committed blocks.
-    pub fn encode_chunks(&self) -> impl Iterator<Item = Vec<u8>> {
+    pub fn encode_chunks(&self) -> impl Iterator<Item = Chunk> {
+        (self.references.iter())
+            .flat_map(|(_, log)| log.encode_chunks(self.totals.ledger_time))
+            .chain(self.encode_items().map(Chunk::new))
+    }
+
+    fn encode_items(&self) -> impl Iterator<Item = Vec<u8>> {
         let mut items = self.iterate_items();
         std::iter::from_fn(move || {
             let mut chunk = Vec::new();
@@ -73,6 +87,9 @@ impl LedgerSnapshot {
             .chain(self.applied_proposals.iterate_rows().map(|row| Item::AppliedProposal(row.0)))
             .chain(balances)
             .chain(executions)
+            .chain(
+                (0..).zip(&self.references).map(|(bank, row)| Item::ReferenceLimits(bank, row.0)),
+            )
             .chain([Item::End(self.totals.clone())])
     }
 }
@@ -90,27 +107,44 @@ impl Ledger {
             applied_proposals: state.applied_proposals.share_rows(),
             balance_offsets: state.accounts.balance_offsets.clone(),
             executions: self.duplicates.share_log(),
+            references: state
+                .references
+                .iter()
+                .map(|table| (table.limits, table.share_log()))
+                .collect(),
         }
     }
 
     /// Rebuilds a ledger from the chunks of a certified snapshot. It reads no chunk after the last.
     pub fn restore(
         genesis: &Genesis,
-        chunks: impl Iterator<Item = Bytes>,
+        chunks: impl Iterator<Item = Chunk>,
     ) -> Result<Self, DecodeError> {
         let mut ledger = Self::from_genesis(genesis);
         for chunk in chunks {
-            let mut rest = &chunk[..];
+            if chunk.bytes.starts_with(&[REFERENCE_PAGE_TAG]) {
+                let (bank, page) = Page::decode_chunk(&chunk)?;
+                ledger.get_reference_table(bank)?.restore_page(page)?;
+                continue;
+            }
+            let mut rest = &chunk.bytes[..];
             while !rest.is_empty() {
                 let item = Item::deserialize(&mut rest)?;
                 let is_last = matches!(item, Item::End(_));
                 ledger.restore_item(item)?;
                 if is_last {
+                    ledger.state.references.iter_mut().for_each(ReferenceTable::rebuild_index);
                     return Ok(ledger);
                 }
             }
         }
         Err(DecodeError("the ledger snapshot lacks its last chunk".into()))
+    }
+
+    fn get_reference_table(&mut self, bank: ReplicaId) -> Result<&mut ReferenceTable, DecodeError> {
+        let bank_count = self.state.references.len();
+        (self.state.references.get_mut(usize::from(bank)))
+            .ok_or_else(|| DecodeError(format!("bank is {bank}, expected less than {bank_count}")))
     }
 
     fn restore_item(&mut self, item: Item) -> Result<(), DecodeError> {
@@ -133,6 +167,7 @@ impl Ledger {
                 }
             }
             Item::Execution(execution) => self.duplicates.insert_execution(execution),
+            Item::ReferenceLimits(bank, limits) => self.get_reference_table(bank)?.limits = limits,
             Item::End(totals) => {
                 let (bank_count, expected_count) = (totals.banks.len(), state.totals.banks.len());
                 if bank_count != expected_count {

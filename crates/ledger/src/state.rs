@@ -1,9 +1,10 @@
 //! The tables that operations change, and their undo log.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Digest, Genesis, Micros, ProtocolRules, PublicKey, ReplicaId};
+use wulan_types::{Digest, Genesis, Micros, ProtocolRules, PublicKey, ReferenceLimits, ReplicaId};
 
 use crate::accounts::{Account, Accounts};
+use crate::references::ReferenceTable;
 use crate::registry::{Change, Registry};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,6 +46,8 @@ pub(crate) enum Undo {
     Frozen(Change<bool>),
     Key(Change<Authority>),
     Proposal(Change<()>),
+    Reference(ReplicaId),
+    ReferenceLimits(ReplicaId, ReferenceLimits),
 }
 
 pub(crate) struct State {
@@ -54,6 +57,8 @@ pub(crate) struct State {
     pub keys: Registry<PublicKey, Authority>,
     /// The digests of consortium proposals that took effect.
     pub applied_proposals: Registry<Digest, ()>,
+    /// One table for each bank.
+    pub references: Vec<ReferenceTable>,
     /// The changes of the block that is executing.
     pub undo_log: Vec<Undo>,
 }
@@ -81,6 +86,9 @@ impl State {
             accounts: Accounts::from_genesis(genesis),
             keys,
             applied_proposals: Registry::default(),
+            references: (0..genesis.members.len() as ReplicaId)
+                .map(|bank| ReferenceTable::new(bank, genesis.get_reference_limits()))
+                .collect(),
             undo_log: Vec::new(),
         }
     }
@@ -98,6 +106,10 @@ impl State {
                 Undo::Frozen(change) => self.accounts.frozen.revert_change(change),
                 Undo::Key(change) => self.keys.revert_change(change),
                 Undo::Proposal(change) => self.applied_proposals.revert_change(change),
+                Undo::Reference(bank) => self.references[usize::from(bank)].revert_insertion(),
+                Undo::ReferenceLimits(bank, limits) => {
+                    self.references[usize::from(bank)].limits = limits;
+                }
             }
         }
     }

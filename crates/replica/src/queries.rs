@@ -3,9 +3,10 @@
 use std::ops::RangeInclusive;
 
 use wulan_types::{
-    Absence, Block, CertifiedBlock, Digest, EntryPosition, Height, Keyring, MAX_PAGE_ROWS, Micros,
-    PageScope, Query, QueryAnswer, QueryKind, Receipt, Refusal, RequestId, RequestSearch, SECOND,
-    ServerMessage, Store,
+    Absence, Block, CertifiedBlock, Digest, EntryPosition, Height, Keyring, MAX_PAGE_ROWS,
+    MAX_STATUS_TRANSFERS, Micros, PageScope, Query, QueryAnswer, QueryKind, Receipt,
+    ReferenceStatus, ReferencedTransfer, Refusal, RequestId, RequestSearch, SECOND, ServerMessage,
+    Store,
 };
 
 use crate::ConnectionId;
@@ -25,9 +26,20 @@ pub(crate) struct Read {
 
 pub(crate) enum ReadKind {
     Receipt { height: Height, id: RequestId, is_query: bool },
+    ReceiptAt(EntryPosition),
     Search { id: RequestId, window: RangeInclusive<Micros> },
     Page { scope: PageScope, start: EntryPosition, row_limit: u32 },
     NetPositions { height: Height },
+}
+
+/// How a query gets its answer.
+enum Plan {
+    Answer(QueryAnswer),
+    Read(ReadKind),
+}
+
+fn create_receipt_answer(block: &CertifiedBlock, index: u32) -> Option<QueryAnswer> {
+    block.create_receipt(index).map(Box::new).map(QueryAnswer::Receipt)
 }
 
 pub(crate) fn find_execution_index(block: &Block, id: &RequestId) -> Option<u32> {
@@ -58,6 +70,12 @@ impl Read {
             ReadKind::Receipt { height, id, is_query: true } => {
                 read_receipt(height, id).map(QueryAnswer::Receipt).map(create_answer)
             }
+            ReadKind::ReceiptAt(EntryPosition { height, index }) => store
+                .read_block(height)
+                .and_then(|(block, certificate)| {
+                    create_receipt_answer(&CertifiedBlock::new(block, certificate), index)
+                })
+                .map(create_answer),
             ReadKind::Search { id, window } => match store.find_request(&id, window) {
                 RequestSearch::Executed(position) => {
                     read_receipt(position.height, id).map(QueryAnswer::Receipt)
@@ -92,14 +110,12 @@ impl Gateway {
         digest: Digest,
         query: &Query,
     ) {
-        let result = self.plan_read(context, inputs, query).and_then(|kind| {
-            match self.answer_from_memory(&kind) {
-                Some(answer) => {
-                    context.send_reply(connection, ServerMessage::Answer { digest, answer });
-                    Ok(())
-                }
-                None => self.start_read(context, Read { connection, digest, kind }),
+        let result = self.plan_query(context, inputs, query).and_then(|plan| match plan {
+            Plan::Answer(answer) => {
+                context.send_reply(connection, ServerMessage::Answer { digest, answer });
+                Ok(())
             }
+            Plan::Read(kind) => self.start_read(context, Read { connection, digest, kind }),
         });
         if let Err(reason) = result {
             context.send_refusal(connection, digest, reason);
@@ -111,6 +127,9 @@ impl Gateway {
             ReadKind::Receipt { height, id, .. } => {
                 find_receipt(self.find_recent_block(height)?, &id).map(QueryAnswer::Receipt)
             }
+            ReadKind::ReceiptAt(EntryPosition { height, index }) => {
+                create_receipt_answer(self.find_recent_block(height)?, index)
+            }
             ReadKind::NetPositions { height } => Some(QueryAnswer::NetPositions {
                 height,
                 positions: self.find_recent_block(height)?.block.net_positions.clone(),
@@ -119,12 +138,12 @@ impl Gateway {
         }
     }
 
-    fn plan_read(
+    fn plan_query(
         &mut self,
         context: &Context,
         inputs: &GatewayInputs,
         query: &Query,
-    ) -> Result<ReadKind, Refusal> {
+    ) -> Result<Plan, Refusal> {
         if !inputs.is_serving {
             return Err(Refusal::NotReady);
         }
@@ -141,7 +160,7 @@ impl Gateway {
         let plan_page = |scope, start, row_limit: u32| {
             Ok(ReadKind::Page { scope, start, row_limit: row_limit.clamp(1, MAX_PAGE_ROWS) })
         };
-        match query.kind {
+        let kind = match query.kind {
             // A bank that signed with a key that was never enrolled needs proof that nothing executed.
             QueryKind::Lookup { id }
                 if inputs.ledger.get_owner(&id.terminal).is_none_or(|owner| owner == bank) =>
@@ -162,10 +181,26 @@ impl Gateway {
             QueryKind::NetPositions { height } => {
                 Ok(ReadKind::NetPositions { height: height.unwrap_or(inputs.certified_height) })
             }
-            QueryKind::Lookup { .. } | QueryKind::Statement { .. } | QueryKind::Feed { .. } => {
-                Err(Refusal::NotAuthorized)
+            QueryKind::Reference { bank: payer_bank, ref reference } if payer_bank == bank => {
+                let height = inputs.certified_height;
+                match inputs.ledger.find_reference(bank, reference) {
+                    Some(position) if position.height > height => Err(Refusal::Undecided),
+                    Some(position) => Ok(ReadKind::ReceiptAt(position)),
+                    None => return Ok(Plan::Answer(QueryAnswer::UnusedReference { height })),
+                }
             }
-        }
+            QueryKind::ReferenceStatuses { ref transfers }
+                if transfers.iter().all(|transfer| transfer.from.bank == bank) =>
+            {
+                return list_reference_statuses(inputs, transfers).map(Plan::Answer);
+            }
+            QueryKind::Lookup { .. }
+            | QueryKind::Statement { .. }
+            | QueryKind::Feed { .. }
+            | QueryKind::Reference { .. }
+            | QueryKind::ReferenceStatuses { .. } => Err(Refusal::NotAuthorized),
+        }?;
+        Ok(self.answer_from_memory(&kind).map_or(Plan::Read(kind), Plan::Answer))
     }
 
     fn plan_lookup(
@@ -185,4 +220,25 @@ impl Gateway {
             _ => Err(Refusal::Undecided),
         }
     }
+}
+
+/// The ledger also holds blocks that are not certified, and those may still be undone.
+fn list_reference_statuses(
+    inputs: &GatewayInputs,
+    transfers: &[ReferencedTransfer],
+) -> Result<QueryAnswer, Refusal> {
+    if transfers.len() > MAX_STATUS_TRANSFERS {
+        return Err(Refusal::Malformed);
+    }
+    let height = inputs.certified_height;
+    let statuses =
+        transfers.iter().map(|transfer| match inputs.ledger.get_reference_status(transfer) {
+            ReferenceStatus::Settled(position) | ReferenceStatus::Conflict(position)
+                if position.height > height =>
+            {
+                Err(Refusal::Undecided)
+            }
+            status => Ok(status),
+        });
+    Ok(QueryAnswer::ReferenceStatuses { height, statuses: statuses.collect::<Result<_, _>>()? })
 }

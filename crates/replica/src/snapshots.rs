@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use wulan_ledger::{Ledger, LedgerSnapshot};
 use wulan_types::{
-    BlockCertificate, Digest, Genesis, Height, Recipients, ReplicaId, Signable,
-    SnapshotCertificate, SnapshotManifest, Store, decode, encode, hash_chunk,
+    BlockCertificate, Chunk, Digest, Genesis, Height, Recipients, ReplicaId, Signable,
+    SnapshotCertificate, SnapshotManifest, Store, decode, encode,
 };
 
 use crate::certifier::SignatureCollector;
@@ -28,10 +28,10 @@ impl SnapshotDraft {
         let state = &self.state;
         let mut chunk_digests = Vec::new();
         for (index, chunk) in
-            (0..).zip(std::iter::once(encode(state)).chain(self.ledger.encode_chunks()))
+            (0..).zip(std::iter::once(Chunk::new(encode(state))).chain(self.ledger.encode_chunks()))
         {
-            store.write_chunk(state.height, index, &chunk)?;
-            chunk_digests.push(hash_chunk(&chunk));
+            store.write_chunk(state.height, index, &chunk.bytes)?;
+            chunk_digests.push(chunk.digest);
         }
         Ok(SnapshotManifest {
             height: state.height,
@@ -53,10 +53,11 @@ pub(crate) fn load_snapshot(
     let mut chunks = (0..).zip(&manifest.chunk_digests).map_while(|(index, digest)| {
         store
             .read_chunk(manifest.height, index)
-            .filter(|chunk| hash_chunk(chunk) == *digest)
+            .map(Chunk::new)
+            .filter(|chunk| chunk.digest == *digest)
             .inspect(|_| valid_count += 1)
     });
-    let state = decode(&chunks.next()?).ok()?;
+    let state = decode(&chunks.next()?.bytes).ok()?;
     let ledger = Ledger::restore(genesis, chunks).ok()?;
     (valid_count == manifest.chunk_digests.len()).then(|| Executor::new(ledger, state))
 }

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, DecodeError, Digest, Micros, ProtocolKind, PublicKey, ReplicaId, Signable,
-    Signature, SignatureCheck, Signer, hash_value,
+    AccountId, DecodeError, Digest, Micros, ProtocolKind, PublicKey, ReferenceLimits, ReplicaId,
+    Signable, Signature, SignatureCheck, Signer, hash_value,
 };
 
 /// What one bank may do alone, to its own accounts and terminals.
@@ -109,6 +109,11 @@ pub enum ConsortiumAction {
         cap: Option<u64>,
     },
     SetProtocolRules(ProtocolRules),
+    /// The references that the bank already holds stay until they expire.
+    SetReferenceLimits {
+        bank: ReplicaId,
+        limits: ReferenceLimits,
+    },
 }
 
 /// The consortium's limits on the learner's choice.

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, DecodeError, Digest, Micros, ProtocolKind, PublicKey, ReplicaId, SECOND,
-    SignatureScheme, hash_value,
+    Committee, DecodeError, Digest, Hasher, Micros, ProtocolKind, PublicKey, ReferenceLimits,
+    ReplicaId, SECOND, SignatureScheme,
 };
 
 /// The fewest members that tolerate a fault.
@@ -135,6 +135,10 @@ pub struct Parameters {
     pub snapshot_interval_us: Micros,
     /// The ledger time for which an equivocating member's lane stays closed.
     pub lane_closure_us: Micros,
+    /// Every bank's initial limits. Only if they are present does the cluster id cover them.
+    #[borsh(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub references: Option<ReferenceLimits>,
 }
 
 impl Default for Parameters {
@@ -147,6 +151,7 @@ impl Default for Parameters {
             epoch_duration_us: SECOND / 2,
             snapshot_interval_us: 15 * SECOND,
             lane_closure_us: 30 * SECOND,
+            references: None,
         }
     }
 }
@@ -185,7 +190,18 @@ impl Genesis {
 
     /// Returns the digest that every signature in the cluster covers.
     pub fn compute_cluster_id(&self) -> Digest {
-        hash_value("genesis", self)
+        let mut hasher = Hasher::new("genesis");
+        hasher.add_value(self);
+        if let Some(limits) = &self.parameters.references {
+            hasher.add_value(limits);
+        }
+        hasher.finish()
+    }
+
+    /// Returns the limits with which every bank's reference table starts.
+    pub fn get_reference_limits(&self) -> ReferenceLimits {
+        (self.parameters.references)
+            .unwrap_or_else(|| ReferenceLimits::create_default(self.members.len()))
     }
 
     /// Returns the bank that lists `key` as its admin key or as one of its terminals.
@@ -226,6 +242,7 @@ impl Genesis {
                 )));
             }
         }
+        self.get_reference_limits().validate_ranges().map_err(GenesisError)?;
         let mut keys = BTreeSet::new();
         let mut supply = 0u128;
         for member in &self.members {

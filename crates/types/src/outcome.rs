@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Operation, RequestId};
+use crate::{Digest, Height, Operation, Reference, ReplicaId, RequestId};
 
 /// The final result of a request. No later execution contradicts it.
 #[derive(
@@ -17,6 +17,12 @@ pub enum Outcome {
     /// The administrative action took effect.
     Applied,
     Rejected(Rejection),
+    /// The same payment settled earlier, as entry `index` of block `height`. This request moved
+    /// nothing.
+    AlreadySettled {
+        height: Height,
+        index: u32,
+    },
 }
 
 /// Why a request had no effect, and never will.
@@ -66,6 +72,10 @@ pub enum Rejection {
     LimitReached,
     #[error("an enrolment needs the terminal key's proof of possession")]
     ProofRequired,
+    #[error("the bank has settled a different payment under this reference")]
+    ReferenceConflict,
+    #[error("the bank's reference table is full until its oldest reference expires")]
+    ReferenceTableFull,
 }
 
 /// One replica's reason for not answering. The same bytes may still execute until they expire.
@@ -117,5 +127,12 @@ impl Entry {
     /// consume no id, so they may appear again, with the same outcome.
     pub fn is_execution(&self) -> bool {
         !matches!(self.outcome, Outcome::Rejected(Rejection::Conflict | Rejection::Expired))
+    }
+
+    /// Returns whether this entry settled a transfer of `bank` with `reference`.
+    pub fn is_settlement_of(&self, bank: ReplicaId, reference: &Reference) -> bool {
+        self.outcome == Outcome::Settled
+            && matches!(&self.operation, Operation::ReferencedTransfer(transfer)
+                if transfer.from.bank == bank && transfer.reference == *reference)
     }
 }

@@ -4,12 +4,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Digest, Entry, Height, Micros, PublicKey, Receipt, ReplicaId, RequestId, Signable,
-    Signature, SignatureCheck, Signed, Signer,
+    AccountId, Digest, Entry, Height, Micros, PublicKey, Receipt, Reference, ReferenceStatus,
+    ReferencedTransfer, ReplicaId, RequestId, Signable, Signature, SignatureCheck, Signed, Signer,
 };
 
 /// The most rows in one page.
 pub const MAX_PAGE_ROWS: u32 = 1_000;
+/// The most transfers in one [`QueryKind::ReferenceStatuses`].
+pub const MAX_STATUS_TRANSFERS: usize = 100;
 
 /// The position of an entry in the ledger.
 #[derive(
@@ -44,6 +46,10 @@ pub enum QueryKind {
     Feed { bank: ReplicaId, start: EntryPosition, row_limit: u32 },
     /// Every bank's net position after block `height`, or after the newest block.
     NetPositions { height: Option<Height> },
+    /// The receipt of the transfer that holds `reference` in `bank`, or `UnusedReference`.
+    Reference { bank: ReplicaId, reference: Reference },
+    /// How each transfer relates to the reference table. It needs no history.
+    ReferenceStatuses { transfers: Vec<ReferencedTransfer> },
 }
 
 /// The signed part of a query.
@@ -126,5 +132,17 @@ pub enum QueryAnswer {
     Receipt(Box<Receipt>),
     Absence(Signed<Absence>),
     Page(Page),
-    NetPositions { height: Height, positions: Vec<i128> },
+    NetPositions {
+        height: Height,
+        positions: Vec<i128>,
+    },
+    /// No transfer holds the reference after block `height`. One may settle later.
+    UnusedReference {
+        height: Height,
+    },
+    /// One status for each transfer of the query, after block `height`.
+    ReferenceStatuses {
+        height: Height,
+        statuses: Vec<ReferenceStatus>,
+    },
 }

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::implement_borsh_as_bytes;
 use crate::{
-    BankAction, ConsortiumRequest, DecodeError, Digest, Micros, PublicKey, ReplicaId, Signable,
-    Signature, SignatureCheck, Signer, encode_into, hash_bytes, hash_each,
+    BankAction, ConsortiumRequest, DecodeError, Digest, Micros, PublicKey, Reference,
+    ReferencedTransfer, ReplicaId, Signable, Signature, SignatureCheck, Signer, encode_into,
+    hash_bytes, hash_each, hash_remittance,
 };
 
 /// The largest encoded request.
@@ -137,6 +138,52 @@ pub enum Operation {
     Bank(Box<BankAction>),
     /// Signed with any bank's admin key, and approved by a quorum of banks.
     Consortium(Box<ConsortiumRequest>),
+    ReferencedTransfer(Box<ReferencedTransfer>),
+}
+
+impl Operation {
+    /// Creates the transfer of a request that carries `remittance`.
+    pub fn create_transfer(
+        from: AccountId,
+        to: AccountId,
+        amount: u64,
+        reference: Option<Reference>,
+        remittance: &[u8],
+    ) -> Self {
+        match reference {
+            None => Self::Transfer { from, to, amount },
+            Some(reference) => Self::ReferencedTransfer(Box::new(ReferencedTransfer::new(
+                from, to, amount, reference, remittance,
+            ))),
+        }
+    }
+
+    /// Returns `from`, `to` and `amount` of a transfer with or without a reference.
+    pub fn get_transfer(&self) -> Option<(AccountId, AccountId, u64)> {
+        match self {
+            &Self::Transfer { from, to, amount } => Some((from, to, amount)),
+            Self::ReferencedTransfer(transfer) => {
+                Some((transfer.from, transfer.to, transfer.amount))
+            }
+            Self::Balance { .. } | Self::Bank(_) | Self::Consortium(_) => None,
+        }
+    }
+
+    /// Returns the reference of a transfer that has one.
+    pub fn get_reference(&self) -> Option<&Reference> {
+        let Self::ReferencedTransfer(transfer) = self else { return None };
+        Some(&transfer.reference)
+    }
+
+    /// Execution trusts `remittance_digest`, so no `Request` exists without this check.
+    fn check_remittance(&self, remittance: &[u8]) -> Result<(), DecodeError> {
+        let Self::ReferencedTransfer(transfer) = self else { return Ok(()) };
+        let (actual, expected) = (transfer.remittance_digest, hash_remittance(remittance));
+        if actual != expected {
+            return Err(DecodeError(format!("remittance_digest is {actual}, expected {expected}")));
+        }
+        Ok(())
+    }
 }
 
 /// A parsed request that shares its encoding. Its signature is not necessarily verified.
@@ -167,6 +214,7 @@ impl Request {
         operation: Operation,
         remittance: &[u8],
     ) -> Result<Self, DecodeError> {
+        operation.check_remittance(remittance)?;
         let id = RequestId { terminal: signer.get_public_key(), created_at };
         let mut bytes = Vec::with_capacity(TRANSFER_OVERHEAD_BYTES + remittance.len());
         encode_into(&mut bytes, &(REQUEST_VERSION, cluster_id, id, &operation, remittance));
@@ -219,6 +267,7 @@ impl Request {
                 rest.len()
             )));
         }
+        operation.check_remittance(rest)?;
         let remittance_offset = (body.len() - rest.len()) as u32;
         Ok(Self { id, digest, operation, bytes, remittance_offset })
     }

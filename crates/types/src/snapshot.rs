@@ -1,6 +1,7 @@
 //! Certified snapshots of the replicated state.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,6 +30,22 @@ impl Signable for SnapshotManifest {
 /// Returns the digest that a manifest lists for `chunk`.
 pub fn hash_chunk(chunk: &[u8]) -> Digest {
     hash_bytes("chunk", chunk)
+}
+
+/// A part of a snapshot.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Chunk {
+    pub bytes: Bytes,
+    /// [`hash_chunk`] of `bytes`.
+    pub digest: Digest,
+}
+
+impl Chunk {
+    /// Hashes `bytes`.
+    pub fn new(bytes: impl Into<Bytes>) -> Self {
+        let bytes = bytes.into();
+        Self { digest: hash_chunk(&bytes), bytes }
+    }
 }
 
 /// A manifest with f + 1 signatures, and the certificate of its last block.

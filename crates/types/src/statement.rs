@@ -1,27 +1,38 @@
 //! Which entries a statement or a feed lists.
 
 use crate::{
-    AccountId, Block, ConsortiumAction, Entry, EntryPosition, Operation, Outcome, Page, PageScope,
-    StatementRow,
+    AccountId, BankAction, Block, ConsortiumAction, Entry, EntryPosition, Operation, Outcome, Page,
+    PageScope, StatementRow,
 };
 
 impl Entry {
-    /// Returns the accounts whose balance this entry changed. The matches are exhaustive, so that
-    /// a new operation cannot be missing from statements.
+    /// Returns the accounts whose balance this entry changed, the debited one first.
+    // No arm is a wildcard, so a new outcome, operation or action does not compile until it is here.
     pub fn get_moved_accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
-        let accounts = match &self.operation {
-            _ if !matches!(self.outcome, Outcome::Settled | Outcome::Applied) => [None; 2],
-            Operation::Transfer { from, to, .. } => [Some(*from), Some(*to)],
-            Operation::Consortium(request) => match request.proposal.action {
-                ConsortiumAction::Issue { account, .. }
-                | ConsortiumAction::Withdraw { account, .. } => [Some(account), None],
-                ConsortiumAction::SetDebitCap { .. } | ConsortiumAction::SetProtocolRules(_) => {
-                    [None; 2]
-                }
-            },
-            Operation::Balance { .. } | Operation::Bank(_) => [None; 2],
+        let has_effect = match self.outcome {
+            Outcome::Settled | Outcome::Applied => true,
+            Outcome::Balance(_) | Outcome::Rejected(_) | Outcome::AlreadySettled { .. } => false,
         };
-        accounts.into_iter().flatten()
+        let (debited, credited) = match &self.operation {
+            &Operation::Transfer { from, to, .. } => (Some(from), Some(to)),
+            Operation::ReferencedTransfer(transfer) => (Some(transfer.from), Some(transfer.to)),
+            Operation::Balance { .. } => (None, None),
+            Operation::Bank(action) => match **action {
+                BankAction::OpenAccount { .. }
+                | BankAction::SetFrozen { .. }
+                | BankAction::EnrolTerminal { .. }
+                | BankAction::RevokeTerminal { .. }
+                | BankAction::Enrol(_) => (None, None),
+            },
+            Operation::Consortium(request) => match request.proposal.action {
+                ConsortiumAction::Issue { account, .. } => (None, Some(account)),
+                ConsortiumAction::Withdraw { account, .. } => (Some(account), None),
+                ConsortiumAction::SetDebitCap { .. }
+                | ConsortiumAction::SetProtocolRules(_)
+                | ConsortiumAction::SetReferenceLimits { .. } => (None, None),
+            },
+        };
+        [debited, credited].into_iter().flatten().filter(move |_| has_effect)
     }
 
     fn is_in_scope(&self, scope: PageScope) -> bool {

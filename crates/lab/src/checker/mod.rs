@@ -8,6 +8,7 @@
 mod chain;
 mod model;
 mod receipts;
+mod references;
 mod replay;
 mod tables;
 mod violations;

@@ -5,10 +5,11 @@ use std::collections::{HashMap, HashSet};
 
 use rayon::prelude::*;
 use wulan_types::{
-    AccountId, BankAction, ConsortiumAction, Enrolment, Entry, Genesis, Height, Micros, Operation,
-    Outcome, PublicKey, Rejection, ReplicaId, RequestId,
+    AccountId, BankAction, ConsortiumAction, Enrolment, Entry, EntryPosition, Genesis, Height,
+    Micros, Operation, Outcome, PublicKey, Rejection, ReplicaId, RequestId,
 };
 
+use super::references::ReferenceModel;
 use super::{ViolationKind, Violations};
 
 struct Terminal {
@@ -25,6 +26,8 @@ pub(super) struct LedgerModel<'a> {
     opened_balances: HashMap<AccountId, u64>,
     frozen_accounts: HashSet<AccountId>,
     net_positions: Vec<i128>,
+    /// By bank.
+    references: Vec<ReferenceModel>,
     /// Conflicts and expiries, each with whether its id must have executed.
     claims: Vec<(RequestId, bool)>,
 }
@@ -54,12 +57,20 @@ impl<'a> LedgerModel<'a> {
             opened_balances: HashMap::new(),
             frozen_accounts: HashSet::new(),
             net_positions,
+            references: (genesis.members.iter())
+                .map(|_| ReferenceModel::new(genesis.get_reference_limits()))
+                .collect(),
             claims: Vec::new(),
         }
     }
 
     /// Executes `entry`, and compares the outcomes.
-    pub fn replay_entry(&mut self, ledger_time: Micros, entry: &Entry) -> Result<(), String> {
+    pub fn replay_entry(
+        &mut self,
+        ledger_time: Micros,
+        position: EntryPosition,
+        entry: &Entry,
+    ) -> Result<(), String> {
         let window = self.genesis.parameters.get_validity_window(entry.id.created_at);
         let terminal = self.terminals.get_mut(&entry.id.terminal).ok_or("its key is unknown")?;
         match entry.outcome {
@@ -70,7 +81,12 @@ impl<'a> LedgerModel<'a> {
             outcome => {
                 terminal.executions.push(entry.id.created_at);
                 let bank = terminal.bank;
-                let expected_outcomes = self.execute_operation(bank, &entry.operation);
+                let expected_outcomes = self.execute_referenced_operation(
+                    bank,
+                    ledger_time,
+                    position,
+                    &entry.operation,
+                );
                 if !window.contains(&ledger_time) {
                     return Err(format!("it executed at {ledger_time}, outside {window:?}"));
                 }
@@ -123,16 +139,43 @@ impl<'a> LedgerModel<'a> {
                 }
                 BankAction::RevokeTerminal { .. } => return None,
             },
-            Operation::Consortium(request) => {
-                let ConsortiumAction::Issue { account, amount } = request.proposal.action else {
-                    return None;
-                };
-                self.get_balance(account)?;
-                self.change_balance(account, i128::from(amount));
-            }
+            Operation::Consortium(request) => match request.proposal.action {
+                ConsortiumAction::Issue { account, amount } => {
+                    self.get_balance(account)?;
+                    self.change_balance(account, i128::from(amount));
+                }
+                ConsortiumAction::SetReferenceLimits { bank, limits } => {
+                    self.references.get_mut(usize::from(bank))?.limits = limits;
+                }
+                _ => return None,
+            },
             _ => return None,
         }
         Some(Outcome::Applied)
+    }
+
+    /// Applies the rule of references, if `operation` has one, around [`Self::execute_operation`].
+    fn execute_referenced_operation(
+        &mut self,
+        bank: ReplicaId,
+        ledger_time: Micros,
+        position: EntryPosition,
+        operation: &Operation,
+    ) -> [Option<Outcome>; 6] {
+        let transfer = match operation {
+            Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => transfer,
+            _ => return self.execute_operation(bank, operation),
+        };
+        if let Some(outcome) =
+            self.references[usize::from(bank)].find_outcome(ledger_time, transfer)
+        {
+            return [Some(outcome); 6];
+        }
+        let outcomes = self.execute_operation(bank, operation);
+        if outcomes[0] == Some(Outcome::Settled) {
+            self.references[usize::from(bank)].add_settlement(ledger_time, transfer, position);
+        }
+        outcomes
     }
 
     /// Returns every outcome that is right: a request with several defects may be rejected for any.
@@ -143,6 +186,9 @@ impl<'a> LedgerModel<'a> {
     ) -> [Option<Outcome>; 6] {
         let (from, transfer) = match *operation {
             Operation::Transfer { from, to, amount } => (from, Some((to, amount))),
+            Operation::ReferencedTransfer(ref transfer) => {
+                (transfer.from, Some((transfer.to, transfer.amount)))
+            }
             Operation::Balance { account } => (account, None),
             Operation::Bank(_) | Operation::Consortium(_) => {
                 return [self.apply_administration(bank, operation); 6];

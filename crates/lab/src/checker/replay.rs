@@ -132,7 +132,8 @@ impl<'a> Replay<'a> {
 fn execute_block(model: &mut LedgerModel, block: &BlockRecord, violations: &mut Violations) {
     let height = block.header.height;
     for (index, entry) in get_entries(block).iter().enumerate() {
-        if let Err(problem) = model.replay_entry(block.header.ledger_time, entry) {
+        let position = EntryPosition { height, index: index as u32 };
+        if let Err(problem) = model.replay_entry(block.header.ledger_time, position, entry) {
             violations.add_violation(ViolationKind::WrongOutcome, || {
                 format!("entry {index} of block {height} is {:?}, and {problem}", entry.operation)
             });

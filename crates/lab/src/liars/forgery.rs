@@ -59,7 +59,9 @@ fn forge_receipt(conspirator: &mut Conspirator, receipt: &mut Receipt) {
     proof.entry.outcome = match proof.entry.outcome {
         Outcome::Balance(balance) => Outcome::Balance(balance ^ 1),
         Outcome::Rejected(_) => Outcome::Settled,
-        Outcome::Settled | Outcome::Applied => Outcome::Rejected(Rejection::InsufficientFunds),
+        Outcome::Settled | Outcome::AlreadySettled { .. } | Outcome::Applied => {
+            Outcome::Rejected(Rejection::InsufficientFunds)
+        }
     };
     let effort = conspirator.rng.random_range(0..4);
     let header = &mut certificate.header;

@@ -48,7 +48,8 @@ static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
                 request = request.take().or(batch.requests.first().cloned())
             }
             PeerMessage::TransferResponse { response: TransferResponse::Chunk(chunk), .. }
-                if Ledger::restore(&keys.genesis, [chunk.clone().into()].into_iter()).is_ok() =>
+                if Ledger::restore(&keys.genesis, [Chunk::new(chunk.clone())].into_iter())
+                    .is_ok() =>
             {
                 ledger_chunks.push(chunk.clone())
             }
@@ -178,7 +179,7 @@ proptest! {
 
     #[test]
     fn ledger_chunk_restores_within_the_bound(input in generate_input(&SAMPLES.ledger_chunks)) {
-        decode_bounded(&input, |chunk| Ledger::restore(&SAMPLES.keys.genesis, [chunk].into_iter()));
+        decode_bounded(&input, |chunk| Ledger::restore(&SAMPLES.keys.genesis, [Chunk::new(chunk)].into_iter()));
     }
 }
 

@@ -1,5 +1,7 @@
+use std::sync::Arc;
+
 use wulan_ledger::{BlockExecution, Ledger};
-use wulan_types::testing::TestCluster;
+use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::*;
 
 pub const BANK_COUNT: ReplicaId = 4;
@@ -17,12 +19,17 @@ pub fn create_transfer(from: (ReplicaId, u32), to: (ReplicaId, u32), amount: u64
     Operation::Transfer { from, to, amount }
 }
 
+pub fn add_reference(transfer: Operation, reference: &str, remittance: &[u8]) -> Operation {
+    let (from, to, amount) = transfer.get_transfer().unwrap();
+    Operation::create_transfer(from, to, amount, Some(reference.parse().unwrap()), remittance)
+}
+
 pub fn encode_ledger(ledger: &Ledger) -> Vec<Vec<u8>> {
-    ledger.create_snapshot().encode_chunks().collect()
+    ledger.create_snapshot().encode_chunks().map(|chunk| chunk.bytes.into()).collect()
 }
 
 pub fn restore_ledger(genesis: &Genesis, chunks: Vec<Vec<u8>>) -> Result<Ledger, DecodeError> {
-    Ledger::restore(genesis, chunks.into_iter().map(Into::into))
+    Ledger::restore(genesis, chunks.into_iter().map(Chunk::new))
 }
 
 pub struct Fixture {
@@ -35,6 +42,12 @@ pub struct Fixture {
 impl Fixture {
     pub fn new() -> Self {
         Self::from_cluster(TestCluster::new(BANK_COUNT.into()))
+    }
+
+    pub fn with_reference_limits(window_us: Micros, capacity: u32) -> Self {
+        let mut genesis = Genesis::clone(&TestCluster::new(BANK_COUNT.into()).genesis);
+        genesis.parameters.references = Some(ReferenceLimits { window_us, capacity });
+        Self::from_cluster(TestCluster::from_genesis(genesis, Arc::new(HashScheme)))
     }
 
     pub fn from_cluster(cluster: TestCluster) -> Self {

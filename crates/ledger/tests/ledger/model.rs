@@ -20,6 +20,10 @@ pub struct Model {
     rules: ProtocolRules,
     pub executions: BTreeMap<RequestId, (Digest, Height)>,
     time: Micros,
+    reference_limits: Vec<ReferenceLimits>,
+    /// Each settled transfer with its position and its expiry.
+    payments: Vec<(ReferencedTransfer, EntryPosition, Micros)>,
+    next_position: EntryPosition,
 }
 
 fn find_rejection(checks: &[(bool, Rejection)]) -> Result<(), Rejection> {
@@ -31,6 +35,7 @@ impl Model {
         let mut model = Self { parameters: genesis.parameters.clone(), ..Self::default() };
         for (bank, member) in (0..).zip(&genesis.members) {
             model.net_positions.push(0);
+            model.reference_limits.push(genesis.get_reference_limits());
             model.admins.insert(member.admin_key, bank);
             model
                 .owners
@@ -58,6 +63,7 @@ impl Model {
         self.time = time;
         let (mut entries, mut refusals) = (Vec::new(), Vec::new());
         for request in requests {
+            self.next_position = EntryPosition { height, index: entries.len() as u32 };
             match self.execute_request(height, request) {
                 Ok(outcome) => entries.extend(outcome.map(|outcome| Entry {
                     id: request.id,
@@ -101,24 +107,10 @@ impl Model {
     fn apply_request(&mut self, bank: ReplicaId, request: &Request) -> Result<Outcome, Rejection> {
         match &request.operation {
             &Operation::Transfer { from, to, amount } => {
-                let cap = self.caps.get(&bank).copied().flatten().filter(|_| from.bank != to.bank);
-                let debit = i128::from(amount) - self.net_positions[usize::from(bank)];
-                find_rejection(&[
-                    (from.bank != bank, NotAuthorized),
-                    (amount == 0, InvalidAmount),
-                    (from == to, SameAccount),
-                    (!self.balances.contains_key(&from), UnknownAccount),
-                    (self.frozen.contains(&from), AccountFrozen),
-                    (self.balances.get(&from) < Some(&amount), InsufficientFunds),
-                    (cap.is_some_and(|cap| debit > cap.into()), DebitCapExceeded),
-                    (!self.balances.contains_key(&to), UnknownAccount),
-                    (self.frozen.contains(&to), AccountFrozen),
-                ])?;
-                self.balances.insert(from, self.balances[&from] - amount);
-                self.balances.insert(to, self.balances[&to] + amount);
-                self.net_positions[usize::from(from.bank)] -= i128::from(amount);
-                self.net_positions[usize::from(to.bank)] += i128::from(amount);
-                Ok(Outcome::Settled)
+                self.apply_transfer(bank, from, to, amount)
+            }
+            Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => {
+                self.apply_referenced_transfer(bank, transfer)
             }
             Operation::Balance { account } if account.bank == bank => {
                 Ok(Outcome::Balance(*self.balances.get(account).ok_or(UnknownAccount)?))
@@ -131,6 +123,71 @@ impl Model {
             }
             _ => Err(NotAuthorized),
         }
+    }
+
+    fn apply_transfer(
+        &mut self,
+        bank: ReplicaId,
+        from: AccountId,
+        to: AccountId,
+        amount: u64,
+    ) -> Result<Outcome, Rejection> {
+        let cap = self.caps.get(&bank).copied().flatten().filter(|_| from.bank != to.bank);
+        let debit = i128::from(amount) - self.net_positions[usize::from(bank)];
+        find_rejection(&[
+            (from.bank != bank, NotAuthorized),
+            (amount == 0, InvalidAmount),
+            (from == to, SameAccount),
+            (!self.balances.contains_key(&from), UnknownAccount),
+            (self.frozen.contains(&from), AccountFrozen),
+            (self.balances.get(&from) < Some(&amount), InsufficientFunds),
+            (cap.is_some_and(|cap| debit > cap.into()), DebitCapExceeded),
+            (!self.balances.contains_key(&to), UnknownAccount),
+            (self.frozen.contains(&to), AccountFrozen),
+        ])?;
+        self.balances.insert(from, self.balances[&from] - amount);
+        self.balances.insert(to, self.balances[&to] + amount);
+        self.net_positions[usize::from(from.bank)] -= i128::from(amount);
+        self.net_positions[usize::from(to.bank)] += i128::from(amount);
+        Ok(Outcome::Settled)
+    }
+
+    fn list_held_payments(
+        &self,
+        bank: ReplicaId,
+    ) -> Vec<&(ReferencedTransfer, EntryPosition, Micros)> {
+        self.payments.iter().filter(|row| row.0.from.bank == bank && row.2 >= self.time).collect()
+    }
+
+    pub fn get_reference_status(&self, transfer: &ReferencedTransfer) -> ReferenceStatus {
+        let payments = self.list_held_payments(transfer.from.bank);
+        match payments.iter().find(|row| row.0.reference == transfer.reference) {
+            Some(row) if row.0 == *transfer => ReferenceStatus::Settled(row.1),
+            Some(row) => ReferenceStatus::Conflict(row.1),
+            None => ReferenceStatus::Unused,
+        }
+    }
+
+    fn apply_referenced_transfer(
+        &mut self,
+        bank: ReplicaId,
+        transfer: &ReferencedTransfer,
+    ) -> Result<Outcome, Rejection> {
+        let status = self.get_reference_status(transfer);
+        if let ReferenceStatus::Settled(EntryPosition { height, index }) = status {
+            return Ok(Outcome::AlreadySettled { height, index });
+        }
+        let (limits, payments) =
+            (self.reference_limits[usize::from(bank)], self.list_held_payments(bank));
+        find_rejection(&[
+            (status != ReferenceStatus::Unused, ReferenceConflict),
+            (payments.len() >= limits.capacity as usize, ReferenceTableFull),
+        ])?;
+        let expires_at =
+            payments.iter().map(|row| row.2).fold(self.time + limits.window_us, Micros::max);
+        self.apply_transfer(bank, transfer.from, transfer.to, transfer.amount)?;
+        self.payments.push((transfer.clone(), self.next_position, expires_at));
+        Ok(Outcome::Settled)
     }
 
     fn apply_bank_action(&mut self, bank: ReplicaId, action: &BankAction) -> Result<(), Rejection> {
@@ -196,6 +253,10 @@ impl Model {
             ConsortiumAction::SetDebitCap { bank, cap } => {
                 find_rejection(&[(usize::from(bank) >= self.admins.len(), InvalidArgument)])?;
                 self.caps.insert(bank, cap);
+            }
+            ConsortiumAction::SetReferenceLimits { bank, limits } => {
+                find_rejection(&[(limits.window_us < SECOND, InvalidArgument)])?;
+                *self.reference_limits.get_mut(usize::from(bank)).ok_or(InvalidArgument)? = limits;
             }
             ConsortiumAction::SetProtocolRules(rules) => {
                 let is_barred = rules.pinned.is_some_and(|pinned| rules.barred.contains(&pinned));

@@ -51,7 +51,7 @@ impl Generator<'_> {
         let key_bank = self.draw_bank(bank);
         let key = self.draw_key(key_bank);
         let terminal = self.fixture.get_key(key);
-        let bank_action = match self.random.random_range(0..16) {
+        let bank_action = match self.random.random_range(0..22) {
             0 => BankAction::OpenAccount { account },
             1 => BankAction::SetFrozen { account, is_frozen: self.random.random_bool(0.3) },
             2 | 3 if self.random.random_bool(0.1) => BankAction::EnrolTerminal { terminal },
@@ -59,6 +59,12 @@ impl Generator<'_> {
             4 => BankAction::RevokeTerminal { terminal },
             5..8 => return self.draw_consortium_request(account, amount),
             8 => return Operation::Balance { account },
+            9..15 => {
+                let from = (self.draw_bank(bank), 0);
+                let transfer =
+                    create_transfer(from, (0, 1), self.draw_item(&[1, 1, 1, 2, u64::MAX]));
+                return add_reference(transfer, self.draw_item(&["A", "B", "C", "D", "E"]), &[]);
+            }
             _ => {
                 let other_bank = self.random.random_range(0..BANK_COUNT);
                 return Operation::Transfer {
@@ -77,7 +83,12 @@ impl Generator<'_> {
             barred: vec![self.draw_item(&ProtocolKind::ALL[..2])],
         };
         let cap = self.draw_item(&[None, Some(amount)]);
+        let limits = ReferenceLimits {
+            window_us: self.draw_item(&[0, 5, 60]) * SECOND,
+            capacity: self.draw_item(&[0, 2, 10]),
+        };
         let action = self.draw_item(&[
+            ConsortiumAction::SetReferenceLimits { bank: account.bank, limits },
             ConsortiumAction::Issue { account, amount },
             ConsortiumAction::Withdraw { account, amount },
             ConsortiumAction::SetDebitCap { bank: account.bank, cap },
@@ -115,6 +126,11 @@ struct ModelBlock {
 }
 
 fn assert_same_reads(ledger: &Ledger, model: &Model, requests: &[Request]) {
+    for request in requests {
+        if let Operation::ReferencedTransfer(transfer) = &request.operation {
+            assert_eq!(ledger.get_reference_status(transfer), model.get_reference_status(transfer));
+        }
+    }
     for id in requests.iter().map(|request| request.id) {
         let execution = model.executions.get(&id).filter(|_| model.is_covered(&id));
         assert_eq!(ledger.find_execution(&id), execution.map(|execution| execution.1));
@@ -128,7 +144,7 @@ fn assert_same_reads(ledger: &Ledger, model: &Model, requests: &[Request]) {
 }
 
 fn run_history(seed: u64) {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_reference_limits(30 * SECOND, 3);
     let genesis = &fixture.cluster.genesis;
     let random = ChaCha8Rng::seed_from_u64(seed);
     let mut generator = Generator { random, fixture: &fixture, earlier_requests: Vec::new() };

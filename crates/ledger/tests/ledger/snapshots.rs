@@ -52,7 +52,10 @@ fn large_snapshot_is_isolated_chunked_and_restorable() {
     fixture.ledger.execute_block(2, fixture.time + 34 * SECOND, [].iter());
     fixture.ledger.roll_back();
     fixture.ledger.execute_block(2, fixture.time, later_requests.iter());
-    assert!(snapshot.encode_chunks().eq(chunks.clone()), "a later block changed the snapshot");
+    assert!(
+        snapshot.encode_chunks().map(|chunk| chunk.bytes).eq(chunks.clone()),
+        "a later block changed the snapshot"
+    );
     fixture.ledger.roll_back();
     assert!(encode_ledger(&fixture.ledger) == chunks, "the rollback left a trace");
 

@@ -2,7 +2,8 @@
 
 use serde::Serialize;
 use wulan_types::{
-    Absence, Height, Outcome, Page, QueryAnswer, Receipt, Refusal, Rejection, ServerMessage, Signed,
+    Absence, Height, Outcome, Page, QueryAnswer, Receipt, ReferenceStatus, Refusal, Rejection,
+    ServerMessage, Signed,
 };
 
 /// The reply to one request or query.
@@ -16,6 +17,8 @@ pub(super) enum ApiResult {
     Absent { absence: Signed<Absence> },
     Page(Page),
     NetPositions { height: Height, positions: Vec<String> },
+    UnusedReference { height: Height },
+    ReferenceStatuses { height: Height, statuses: Vec<ReferenceStatus> },
 }
 
 impl ApiResult {
@@ -36,7 +39,10 @@ impl ApiResult {
     fn from_receipt(receipt: Box<Receipt>) -> Self {
         match receipt.proof.entry.outcome {
             Outcome::Rejected(code) => Self::Rejected { code, message: code.to_string(), receipt },
-            Outcome::Settled | Outcome::Balance(_) | Outcome::Applied => Self::Settled { receipt },
+            Outcome::Settled
+            | Outcome::AlreadySettled { .. }
+            | Outcome::Balance(_)
+            | Outcome::Applied => Self::Settled { receipt },
         }
     }
 
@@ -44,6 +50,10 @@ impl ApiResult {
         match answer {
             QueryAnswer::Receipt(receipt) => Self::from_receipt(receipt),
             QueryAnswer::Absence(absence) => Self::Absent { absence },
+            QueryAnswer::UnusedReference { height } => Self::UnusedReference { height },
+            QueryAnswer::ReferenceStatuses { height, statuses } => {
+                Self::ReferenceStatuses { height, statuses }
+            }
             QueryAnswer::Page(page) => Self::Page(page),
             QueryAnswer::NetPositions { height, positions } => Self::NetPositions {
                 height,

@@ -1,0 +1,157 @@
+//! Payment references, which make a transfer idempotent across requests and keys.
+
+use std::fmt;
+use std::io;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, DecodeError, Digest, EntryPosition, Micros, SECOND, hash_bytes};
+
+/// The most Unicode scalar values in a reference, as in ISO 20022's `Max35Text`.
+pub const MAX_REFERENCE_CHARACTERS: usize = 35;
+/// The longest reference window.
+pub const MAX_REFERENCE_WINDOW: Micros = 400 * DAY;
+/// The largest reference capacity of one bank.
+pub const MAX_REFERENCE_CAPACITY: u32 = 250_000_000;
+
+const DAY: Micros = 86_400 * SECOND;
+/// By default the banks share this capacity evenly, so the memory bound is the same in any cluster.
+const DEFAULT_TOTAL_CAPACITY: u32 = 64_000_000;
+
+/// The payer's name for a payment. References are compared byte for byte, so the text has no
+/// control character and no white space at either end, which a reader would not see.
+#[derive(
+    Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, Serialize, Deserialize,
+)]
+#[serde(try_from = "String")]
+pub struct Reference(String);
+
+impl Reference {
+    /// Returns the text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for Reference {
+    type Error = DecodeError;
+
+    fn try_from(text: String) -> Result<Self, DecodeError> {
+        let character_count = text.chars().count();
+        if !(1..=MAX_REFERENCE_CHARACTERS).contains(&character_count) {
+            return Err(DecodeError(format!(
+                "the reference has {character_count} characters, expected 1 to {MAX_REFERENCE_CHARACTERS}"
+            )));
+        }
+        if text.contains(char::is_control) {
+            return Err(DecodeError(format!("reference {text:?} contains a control character")));
+        }
+        if text.trim() != text {
+            return Err(DecodeError(format!("reference {text:?} starts or ends with white space")));
+        }
+        Ok(Self(text))
+    }
+}
+
+impl FromStr for Reference {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        text.to_owned().try_into()
+    }
+}
+
+impl BorshDeserialize for Reference {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::try_from(String::deserialize_reader(reader)?)
+            .map_err(|error| io::Error::other(error.0))
+    }
+}
+
+impl fmt::Display for Reference {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&self.0)
+    }
+}
+
+/// A transfer that settles at most once for its reference and the bank of `from`. Two of them are
+/// the same payment if all fields are equal.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ReferencedTransfer {
+    pub from: AccountId,
+    pub to: AccountId,
+    #[serde(with = "crate::decimal")]
+    pub amount: u64,
+    pub reference: Reference,
+    /// [`hash_remittance`] of the request's remittance. A request with another value is malformed.
+    pub remittance_digest: Digest,
+}
+
+impl ReferencedTransfer {
+    /// Creates the transfer of a request that carries `remittance`.
+    pub fn new(
+        from: AccountId,
+        to: AccountId,
+        amount: u64,
+        reference: Reference,
+        remittance: &[u8],
+    ) -> Self {
+        Self { from, to, amount, reference, remittance_digest: hash_remittance(remittance) }
+    }
+}
+
+/// Returns the value of [`ReferencedTransfer::remittance_digest`].
+pub fn hash_remittance(remittance: &[u8]) -> Digest {
+    hash_bytes("remittance", remittance)
+}
+
+/// How a transfer relates to its bank's reference table.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum ReferenceStatus {
+    /// No transfer with this reference has settled within the window.
+    Unused,
+    /// The same payment settled at this position.
+    Settled(EntryPosition),
+    /// Another payment with this reference settled at this position.
+    Conflict(EntryPosition),
+}
+
+/// The limits of one bank's reference table.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct ReferenceLimits {
+    /// The least ledger time for which a settled transfer keeps its reference.
+    pub window_us: Micros,
+    /// The most references that the bank holds at a time.
+    pub capacity: u32,
+}
+
+impl ReferenceLimits {
+    /// Returns the limits of a cluster whose genesis names none.
+    pub fn create_default(bank_count: usize) -> Self {
+        Self { window_us: 7 * DAY, capacity: DEFAULT_TOTAL_CAPACITY / bank_count.max(1) as u32 }
+    }
+
+    /// Checks the range of each value.
+    pub fn validate_ranges(&self) -> Result<(), String> {
+        let Self { window_us, capacity } = *self;
+        if !(SECOND..=MAX_REFERENCE_WINDOW).contains(&window_us) {
+            return Err(format!(
+                "the reference window is {window_us} µs, expected 1 s to 400 days"
+            ));
+        }
+        if capacity > MAX_REFERENCE_CAPACITY {
+            return Err(format!(
+                "the reference capacity is {capacity}, the limit is {MAX_REFERENCE_CAPACITY}"
+            ));
+        }
+        Ok(())
+    }
+}
