@@ -97,7 +97,7 @@ impl Audit {
             totals.first_missing_height.get_or_insert(expected_height);
         }
         if totals.first_missing_height.is_none() {
-            self.auditor.check_block(header, block.decision.as_ref())?;
+            self.auditor.check_block(header, block.decision.get_record())?;
         }
         self.parent = header.compute_digest(&self.committee.cluster_id);
         totals.block_count += 1;
@@ -176,8 +176,8 @@ pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit
         .context("epoch 0 has no decision: the genesis fixes its configuration")?;
     let start = find_epoch_start(&mut reader, deciding_epoch)?;
     reader.seek_height(start);
-    let stored =
-        reader.find(|stored| !matches!(stored, Ok((block, _)) if block.decision.is_none()));
+    let stored = reader
+        .find(|stored| !matches!(stored, Ok((block, _)) if block.header.decision_digest.is_none()));
     let stored = stored.transpose()?.filter(|(block, _)| block.header.epoch == deciding_epoch);
     let (block, certificate) = stored.with_context(|| {
         format!("the decision for epoch {epoch} is pruned or not yet made; the newest stored block is in epoch {newest_epoch}")
@@ -186,7 +186,7 @@ pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit
         printer.print_error(&error);
         return Ok(Exit::Invalid);
     }
-    let record = block.decision.as_ref().context("the block holds no decision")?;
+    let record = block.decision.get_record().context("the block holds no decision")?;
     let text = format!(
         "{}\nRecorded in block {}, whose certificate is verified.",
         explain_decision(record),

@@ -88,7 +88,7 @@ fn write_history(
             certified_at: time,
             header,
             proposer: None,
-            decision: None,
+            decision: Default::default(),
             entries,
             net_positions: None,
         };

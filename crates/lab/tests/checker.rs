@@ -112,7 +112,7 @@ impl Fixture {
                 certified_at: time,
                 header,
                 proposer: Some(0),
-                decision: None,
+                decision: Default::default(),
                 entries: Some(entries),
                 net_positions: Some(execution.net_positions),
             });

@@ -45,6 +45,11 @@ impl Arm {
         }
     }
 
+    pub fn from_score(score: &CandidateScore) -> Self {
+        let CandidateScore { protocol, tip_mode, waits_for_fast_path, .. } = *score;
+        Self { protocol, tip_mode, waits_for_fast_path }
+    }
+
     /// Lists every arm that `rules` allow. Arms that differ only in `tip_mode` are adjacent.
     pub fn list_allowed(rules: &ProtocolRules) -> Vec<Self> {
         let mut arms = Vec::new();

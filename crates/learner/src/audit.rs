@@ -6,7 +6,7 @@ use wulan_types::{
     BlockHeader, Committee, DecisionRecord, Epoch, Genesis, Height, ProtocolKind, ReplicaId,
 };
 
-use crate::Learner;
+use crate::{Learner, describe_reasons};
 
 /// What is wrong with a block.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -119,7 +119,9 @@ impl Auditor {
         }
         let decision = self.learner.decide(&record.input);
         if decision != record.decision {
-            return Err(AuditFinding::WrongDecision { expected_reason: decision.reason });
+            return Err(AuditFinding::WrongDecision {
+                expected_reason: describe_reasons(&decision.reasons),
+            });
         }
         self.decision_count += 1;
         Ok(())

@@ -1,11 +1,14 @@
 //! Presents one decision to an operator.
 
-use wulan_types::{DecisionInput, DecisionRecord, EpochConfiguration, Micros, ReplicaId, SECOND};
+use wulan_types::{
+    CandidateScore, DecisionInput, DecisionRecord, EpochConfiguration, LeaderFailure, Micros,
+    Reason, ReplicaId, SECOND,
+};
 
 use crate::arm::Arm;
 use crate::statistics::compute_median;
 
-pub(crate) fn format_duration(duration_us: Micros) -> String {
+fn format_duration(duration_us: Micros) -> String {
     format!("{}.{} ms", duration_us / 1_000, duration_us % 1_000 / 100)
 }
 
@@ -19,7 +22,7 @@ pub fn explain_decision(record: &DecisionRecord) -> String {
     let (input, configuration) = (&record.input, &record.decision.configuration);
     let mut lines = vec![
         format!("Decided in epoch {}, for epoch {}", input.epoch, configuration.epoch),
-        format!("  reason          {}", record.decision.reason),
+        format!("  reason          {}", describe_reasons(&record.decision.reasons)),
     ];
     lines.extend(describe_configuration(configuration));
     lines.extend(describe_scores(record));
@@ -28,9 +31,68 @@ pub fn explain_decision(record: &DecisionRecord) -> String {
     lines.join("\n") + "\n"
 }
 
+/// Returns the reasons of a decision as one line of text.
+pub fn describe_reasons(reasons: &[Reason]) -> String {
+    reasons.iter().map(describe_reason).collect::<Vec<_>>().join("; ")
+}
+
+fn describe_reason(reason: &Reason) -> String {
+    let format_score = |score: &CandidateScore| {
+        format!("{} at {}", Arm::from_score(score), format_duration(score.score_us))
+    };
+    match reason {
+        Reason::LeaderFailed { leader, failure } => {
+            let cause = match failure {
+                LeaderFailure::SlowForMajority => "was slow for a majority",
+                LeaderFailure::Equivocation => "equivocated",
+                LeaderFailure::ViewChange => "lost a view change",
+            };
+            format!("leader {leader} {cause}")
+        }
+        Reason::LeaderReplaced { successor } => format!("member {successor} takes over"),
+        Reason::LeaderAddsDelay { leader, excess_us, successor } => {
+            let excess = format_duration(*excess_us);
+            format!("leader {leader} adds {excess}, member {successor} takes over")
+        }
+        Reason::NomineeIsFaster { nominee, gain_us } => {
+            format!("leader {nominee} saves the worst bank {}", format_duration(*gain_us))
+        }
+        Reason::ProtocolExcluded(protocol) => format!("the consortium's rules exclude {protocol}"),
+        Reason::NoReportQuorum => "fewer than a quorum of reports".into(),
+        Reason::FixedPolicy => "fixed policy".into(),
+        Reason::Rotation => "next in the rotation".into(),
+        Reason::ForestLacksSample { previous, next } => {
+            format!("no sample yet of {next} after {previous}")
+        }
+        Reason::ForestPredicts { protocol, latency_us } => {
+            format!("the forest predicts {} ms for {protocol}", latency_us / 1_000)
+        }
+        Reason::CandidateWins { winner, incumbent, exceeds_margin, is_confirmed } => {
+            let verb = if *exceeds_margin { "beats" } else { "is no worse than" };
+            let suffix = if *is_confirmed { "" } else { ", but not for long enough" };
+            format!("{} {verb} {}{suffix}", format_score(winner), format_score(incumbent))
+        }
+        Reason::IncumbentWins(incumbent) => {
+            format!("no alternative beats {} by the margin", format_score(incumbent))
+        }
+        Reason::TrialStarts { candidate, incumbent } => format!(
+            "trial of {}: {} exceeds its prediction of {}",
+            Arm::from_score(candidate),
+            format_score(incumbent),
+            format_duration(incumbent.predicted_us)
+        ),
+        Reason::TrialAwaitsReports => "the trial awaits its reports".into(),
+        Reason::TrialMeasured { candidate, baseline } => {
+            let [candidate, baseline] = [candidate, baseline].map(format_score);
+            format!("the trial measured {candidate}, against {baseline}")
+        }
+    }
+}
+
 fn describe_configuration(configuration: &EpochConfiguration) -> Vec<String> {
     let order = configuration.leader_order.iter().copied();
     vec![
+        format!("  rules version   {}", configuration.rules_version),
         format!("  protocol        {}", Arm::from_configuration(configuration)),
         format!("  leader          {}", format_members(order.clone().take(1))),
         format!(
@@ -63,8 +125,7 @@ fn describe_scores(record: &DecisionRecord) -> Vec<String> {
     ];
     let format_estimate = |value| if value == 0 { "-".into() } else { format_duration(value) };
     lines.extend(scores.iter().map(|score| {
-        let (protocol, tip_mode) = (score.protocol, score.tip_mode);
-        let arm = Arm { protocol, tip_mode, waits_for_fast_path: score.waits_for_fast_path };
+        let arm = Arm::from_score(score);
         let marker = if (arm, Some(&score.leader)) == chosen { '*' } else { ' ' };
         let [model, estimate] = [score.predicted_us, score.score_us].map(format_estimate);
         format!("{marker} {arm:<32}{:>7}{model:>12}{estimate:>12}", score.leader)

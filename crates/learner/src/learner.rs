@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Decision, DecisionInput, Digest, EpochConfiguration, Genesis, ReplicaId, Report,
+    Decision, DecisionInput, Digest, EpochConfiguration, Genesis, Reason, ReplicaId, Report,
 };
 
 use crate::arm::Arm;
@@ -86,7 +86,7 @@ impl Learner {
         let mut random = Random::new(&self.cluster_id, Stream::Leaders, input.epoch);
         let leader = ranking.choose_leader(incumbent, &mut random);
         if leader != self.configuration.leader_order[0] {
-            reasons.push(format!("member {leader} takes over"));
+            reasons.push(Reason::LeaderReplaced { successor: leader });
         }
         let choice = self.policy.choose_action(&Situation {
             cluster_id: &self.cluster_id,
@@ -111,15 +111,11 @@ impl Learner {
         if let Some(slow_leader) = choice.slow_leader {
             self.standings.bar_leader(slow_leader, input.epoch);
         }
-        reasons.push(choice.reason);
+        reasons.extend(choice.reasons);
         if self.configuration.protocol != choice.arm.protocol {
-            reasons.push(format!("the consortium's rules exclude {}", choice.arm.protocol));
+            reasons.push(Reason::ProtocolExcluded(choice.arm.protocol));
         }
-        Decision {
-            configuration: self.configuration.clone(),
-            reason: reasons.join("; "),
-            scores: choice.scores,
-        }
+        Decision { configuration: self.configuration.clone(), reasons, scores: choice.scores }
     }
 
     fn update_measurements(&mut self, conditions: &Conditions, has_failures: bool) {

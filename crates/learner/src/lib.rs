@@ -19,7 +19,7 @@ mod statistics;
 mod tuning;
 
 pub use audit::{AuditError, AuditFinding, Auditor};
-pub use explain::explain_decision;
+pub use explain::{describe_reasons, explain_decision};
 pub use learner::Learner;
 pub use model::predict_latency;
 pub use monitor::{EpochProgress, Monitor, MonitorOutput};

@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Alarm, DecisionInput, Epoch, EpochConfiguration, ProtocolKind, ReplicaId, get_quorum,
+    Alarm, DecisionInput, Epoch, EpochConfiguration, LeaderFailure, ProtocolKind, Reason,
+    ReplicaId, get_quorum,
 };
 
 use crate::arm::Arm;
@@ -72,7 +73,7 @@ impl Standings {
         &mut self,
         configuration: &EpochConfiguration,
         input: &DecisionInput,
-    ) -> Vec<String> {
+    ) -> Vec<Reason> {
         if input.epoch.is_multiple_of(FAILURE_DECAY_EPOCHS) {
             for record in &mut self.records {
                 record.failure_count = record.failure_count.saturating_sub(1);
@@ -80,22 +81,22 @@ impl Standings {
         }
         let mut failures: Vec<_> = (input.alarms.iter())
             .map(|alarm| match *alarm {
-                Alarm::SlowLeader(leader) => (leader, "was slow for a majority"),
-                Alarm::Equivocation(leader) => (leader, "equivocated"),
+                Alarm::SlowLeader(leader) => (leader, LeaderFailure::SlowForMajority),
+                Alarm::Equivocation(leader) => (leader, LeaderFailure::Equivocation),
             })
             .collect();
         if Arm::from_configuration(configuration).has_stable_leader() {
             let order = &configuration.leader_order;
             let view = order.iter().position(|&member| Some(member) == input.last_proposer);
             let replaced_leaders = order.iter().take(view.unwrap_or(0));
-            failures.extend(replaced_leaders.map(|&leader| (leader, "lost a view change")));
+            failures.extend(replaced_leaders.map(|&leader| (leader, LeaderFailure::ViewChange)));
         }
         failures.sort_by_key(|&(leader, _)| leader);
         failures.dedup_by_key(|&mut (leader, _)| leader);
         for &(leader, _) in &failures {
             self.bar_leader(leader, input.epoch);
         }
-        failures.iter().map(|(leader, cause)| format!("leader {leader} {cause}")).collect()
+        failures.iter().map(|&(leader, failure)| Reason::LeaderFailed { leader, failure }).collect()
     }
 
     /// Takes from each reported vote lag the part that the links explain. `model` has no voter delays.

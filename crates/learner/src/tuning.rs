@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Epoch, EpochConfiguration, MILLISECOND, Micros, ProtocolKind, ReplicaId, SECOND, get_quorum,
+    BASE_RULES_VERSION, Epoch, EpochConfiguration, MILLISECOND, Micros, ProtocolKind, ReplicaId,
+    SECOND, get_quorum,
 };
 
 use crate::arm::Arm;
@@ -130,6 +131,8 @@ impl Tuning {
             || (arm.protocol == ProtocolKind::Sbft && is_fast_path_in_reach);
         EpochConfiguration {
             epoch,
+            rules_version: BASE_RULES_VERSION,
+            version_1_tip: None,
             protocol: arm.protocol,
             leader_order,
             trusted_count,

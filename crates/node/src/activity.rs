@@ -76,7 +76,14 @@ pub(crate) struct Switch {
 pub(crate) struct Timeline {
     samples: VecDeque<Sample>,
     switches: VecDeque<Switch>,
-    newest_decision: Option<Decision>,
+    newest_decision: Option<DescribedDecision>,
+}
+
+#[derive(Clone, Serialize)]
+struct DescribedDecision {
+    #[serde(flatten)]
+    decision: Decision,
+    reason: String,
 }
 
 struct Interval {
@@ -131,7 +138,9 @@ impl Activity {
         if certified_at.saturating_sub(header.ledger_time) < MAX_LIVE_BLOCK_AGE {
             self.interval.lock().executed_count += u64::from(header.entry_count);
         }
-        let Some(decision) = block.decision.as_ref().map(|record| &record.decision) else { return };
+        let Some(decision) = block.decision.get_record().map(|record| &record.decision) else {
+            return;
+        };
         let configuration = &decision.configuration;
         let switch = Switch {
             time: header.ledger_time,
@@ -139,18 +148,19 @@ impl Activity {
             protocol: configuration.protocol,
             tip_mode: configuration.tip_mode,
             leader: configuration.leader_order.first().copied(),
-            reason: decision.reason.clone(),
+            reason: wulan_learner::describe_reasons(&decision.reasons),
         };
         if switch.protocol != header.protocol {
             self.counters.protocol_switches.inc();
             tracing::info!(epoch = switch.epoch, protocol = %switch.protocol, reason = switch.reason, "switching protocol");
         }
         let mut timeline = self.timeline.lock();
+        timeline.newest_decision =
+            Some(DescribedDecision { decision: decision.clone(), reason: switch.reason.clone() });
         let get_choice = |switch: &Switch| (switch.protocol, switch.tip_mode);
         if timeline.switches.back().map(get_choice) != Some(get_choice(&switch)) {
             push_bounded(&mut timeline.switches, switch, MAX_SWITCHES);
         }
-        timeline.newest_decision = Some(decision.clone());
     }
 
     /// Ends the current interval if it has lasted a second.

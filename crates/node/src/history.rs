@@ -8,7 +8,7 @@ use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Block, BlockHeader, DecisionRecord, Entry, Micros, ReplicaId};
+use wulan_types::{Block, BlockDecision, BlockHeader, Entry, Micros, ReplicaId};
 
 use crate::terminals::append_frame;
 
@@ -22,7 +22,7 @@ pub struct ExportedBlock {
     pub header: BlockHeader,
     /// `None` for a slot that a view change emptied.
     pub proposer: Option<ReplicaId>,
-    pub decision: Option<DecisionRecord>,
+    pub decision: BlockDecision,
     /// Present if the replica runs with `export_entries`.
     pub entries: Option<Vec<Entry>>,
     /// Present together with `entries`.

@@ -70,7 +70,7 @@ impl Chain {
 
     fn run_until_decision(&mut self) -> Arc<Block> {
         std::iter::repeat_with(|| self.run_block(&[], false))
-            .find(|block| block.decision.is_some())
+            .find(|block| block.decision.get_record().is_some())
             .unwrap()
     }
 
@@ -121,7 +121,7 @@ fn overlap_ends_an_epoch_that_ledger_time_decided() {
     let configuration = chain.executor.state.configuration.clone();
     chain.run_block(&[], false);
     chain.time += configuration.max_duration_us;
-    assert!(chain.run_block(&[], false).decision.is_some());
+    assert!(chain.run_block(&[], false).decision.get_record().is_some());
     let last = std::iter::repeat_with(|| chain.run_block(&[], false))
         .find(|block| block.header.ends_epoch)
         .unwrap();
@@ -137,7 +137,7 @@ fn alarm_needs_a_majority_of_distinct_complainants() {
     assert!(!chain.run_block(&[complain(2)], false).header.ends_epoch);
     let block = chain.run_block(&[complain(3)], false);
     assert!(block.header.ends_epoch);
-    assert_eq!(block.decision.as_ref().unwrap().input.alarms, [Alarm::SlowLeader(leader)]);
+    assert_eq!(block.decision.get_record().unwrap().input.alarms, [Alarm::SlowLeader(leader)]);
     assert!(!chain.run_block(&[complain(0), complain(1)], false).header.ends_epoch);
 }
 
@@ -152,7 +152,7 @@ fn only_a_leaders_equivocation_ends_the_epoch_and_only_once() {
     let evidence = [(0, chain.create_double_proposal(leader))];
     let block = chain.run_block(&evidence, false);
     assert!(block.header.ends_epoch);
-    assert_eq!(block.decision.as_ref().unwrap().input.barred_leaders.len(), 2);
+    assert_eq!(block.decision.get_record().unwrap().input.barred_leaders.len(), 2);
     chain.time += 2 * chain.cluster.genesis.parameters.lane_closure_us;
     chain.run_block(&evidence, false);
     assert_eq!(chain.executor.state.get_member(leader).offence_count, 1);
@@ -209,7 +209,7 @@ fn decision_uses_one_verified_report_of_each_lane() {
     let reports = [(1, sign(1, 10)), (1, sign(1, 20)), (1, sign(3, 30)), (2, forged)];
     let expected = [reports[1].1.clone()];
     chain.run_block(&reports.map(|(lane, report)| (lane, Control::Report(report))), false);
-    assert_eq!(chain.run_until_decision().decision.as_ref().unwrap().input.reports, expected);
+    assert_eq!(chain.run_until_decision().decision.get_record().unwrap().input.reports, expected);
 }
 
 #[test]

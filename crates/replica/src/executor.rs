@@ -161,7 +161,7 @@ impl Executor {
             batches: batch_ids,
             entries: execution.entries,
             net_positions: execution.net_positions,
-            decision,
+            decision: decision.into(),
         };
         Some(ExecutedBlock {
             block: Arc::new(block),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
-    Batch, BatchHeader, BatchId, BlockCertificate, BlockHeader, Cut, DecisionRecord, DecodeError,
+    Batch, BatchHeader, BatchId, BlockCertificate, BlockDecision, BlockHeader, Cut, DecodeError,
     Digest, Epoch, Height, Outcome, Rejoin, Signature, Signed, SnapshotCertificate, Vote, decode,
     get_leading_variant,
 };
@@ -143,5 +143,5 @@ pub struct BlockOutline {
 pub struct BlockResults {
     /// For each entry, the start of its request's digest and its outcome.
     pub outcomes: Vec<([u8; 16], Outcome)>,
-    pub decision: Option<DecisionRecord>,
+    pub decision: BlockDecision,
 }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Committee, Cut, DecisionRecord, Digest, Entry, Epoch, Height, MerkleTree, Micros,
+    BatchId, BlockDecision, Committee, Cut, Digest, Entry, Epoch, Height, MerkleTree, Micros,
     ProtocolKind, Signable, SignatureSet, Slot, compute_merkle_root, hash_value,
 };
 
@@ -51,7 +51,7 @@ impl BlockCertificate {
 }
 
 /// An executed block. Payloads stay in its batches.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Block {
     pub header: BlockHeader,
     pub cut: Cut,
@@ -60,7 +60,7 @@ pub struct Block {
     pub entries: Vec<Entry>,
     /// Each bank's credits minus debits against other banks, after this block.
     pub net_positions: Vec<i128>,
-    pub decision: Option<DecisionRecord>,
+    pub decision: BlockDecision,
 }
 
 /// Returns the value of [`BlockHeader::summary_digest`].
@@ -74,7 +74,7 @@ impl Block {
         let header = &self.header;
         header.cut_digest == self.cut.compute_digest()
             && header.summary_digest == compute_summary_digest(&self.batches, &self.net_positions)
-            && header.decision_digest == self.decision.as_ref().map(DecisionRecord::compute_digest)
+            && header.decision_digest == self.decision.compute_digest()
             && header.entry_count as usize == self.entries.len()
             && header.entries_root == MerkleTree::new(&self.entries).get_root()
     }

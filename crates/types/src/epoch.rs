@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DecodeError, Digest, Epoch, Micros, ProtocolRules, ReplicaId, Report, Signed, hash_value,
+    DecodeError, Digest, Epoch, Micros, ProtocolRules, Reason, ReplicaId, Report, RulesVersion,
+    Signed, Tip, hash_value, version_1,
 };
 
 /// A protocol of the portfolio.
@@ -87,6 +88,10 @@ pub enum TipMode {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct EpochConfiguration {
     pub epoch: Epoch,
+    pub rules_version: RulesVersion,
+    /// The height and header digest of the last version 1 block, if the cluster has one. Replicas
+    /// that disagree on it reject each other's votes.
+    pub version_1_tip: Option<Tip>,
     pub protocol: ProtocolKind,
     /// A permutation of all members. View v is led by entry v mod n. Collectors and active
     /// voters are taken from the front. Remote and then suspected members are at the back.
@@ -173,7 +178,7 @@ pub struct CandidateScore {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Decision {
     pub configuration: EpochConfiguration,
-    pub reason: String,
+    pub reasons: Vec<Reason>,
     pub scores: Vec<CandidateScore>,
 }
 
@@ -187,6 +192,46 @@ pub struct DecisionRecord {
 impl DecisionRecord {
     /// Returns the digest that the block header carries.
     pub fn compute_digest(&self) -> Digest {
-        hash_value("decision", self)
+        hash_value("versioned decision", self)
+    }
+}
+
+/// A block's decision, if it has one. Version 1 stored an `Option` here, whose tags are those of
+/// the first two variants.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(untagged)]
+pub enum BlockDecision {
+    Version1Absent,
+    Version1(Box<version_1::DecisionRecord>),
+    #[default]
+    Absent,
+    Present(Box<DecisionRecord>),
+}
+
+impl BlockDecision {
+    /// Returns the record, unless it is absent or of version 1.
+    pub fn get_record(&self) -> Option<&DecisionRecord> {
+        if let Self::Present(record) = self { Some(record) } else { None }
+    }
+
+    /// Returns the value of the header's `decision_digest`.
+    pub fn compute_digest(&self) -> Option<Digest> {
+        match self {
+            Self::Version1Absent | Self::Absent => None,
+            Self::Version1(record) => Some(record.compute_digest()),
+            Self::Present(record) => Some(record.compute_digest()),
+        }
+    }
+
+    /// Returns whether the block is of rules version 1. No certificate covers the difference
+    /// between the two absent variants.
+    pub fn is_version_1(&self) -> bool {
+        matches!(self, Self::Version1Absent | Self::Version1(_))
+    }
+}
+
+impl From<Option<DecisionRecord>> for BlockDecision {
+    fn from(record: Option<DecisionRecord>) -> Self {
+        record.map_or(Self::Absent, |record| Self::Present(Box::new(record)))
     }
 }

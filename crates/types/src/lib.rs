@@ -19,6 +19,7 @@ mod measurement;
 mod merkle;
 mod outcome;
 mod query;
+mod reason;
 mod reference;
 mod request;
 mod signature;
@@ -26,6 +27,7 @@ mod snapshot;
 mod statement;
 mod store;
 pub mod testing;
+pub mod version_1;
 
 pub use administration::*;
 pub use batch::*;
@@ -43,6 +45,7 @@ pub use measurement::*;
 pub use merkle::*;
 pub use outcome::*;
 pub use query::*;
+pub use reason::*;
 pub use reference::*;
 pub use request::*;
 pub use signature::*;
@@ -62,6 +65,11 @@ pub type Slot = u64;
 /// View number in one epoch. The first view is 0.
 pub type View = u64;
 
+/// Numbers the replicated rules: everything that determines a block from its cut.
+pub type RulesVersion = u16;
+
+/// The rules version of a new cluster, and the oldest that this program executes.
+pub const BASE_RULES_VERSION: RulesVersion = 2;
 /// One millisecond.
 pub const MILLISECOND: Micros = 1_000;
 /// One second.

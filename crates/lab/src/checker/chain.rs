@@ -5,8 +5,7 @@ use std::sync::mpsc::SyncSender;
 
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    BlockHeader, DecisionRecord, Digest, Epoch, Height, Micros, ProtocolKind, ReplicaId, Signable,
-    TipMode,
+    BlockHeader, Digest, Epoch, Height, Micros, ProtocolKind, ReplicaId, Signable, TipMode,
 };
 
 use super::{ViolationKind, Witness};
@@ -112,15 +111,18 @@ impl ChainChecker {
                 "has changed since it was certified",
             );
         }
-        if header.decision_digest != block.decision.as_ref().map(DecisionRecord::compute_digest) {
+        if header.decision_digest != block.decision.compute_digest() {
             self.add_violation(
                 ViolationKind::InvalidBlock,
                 header.height,
                 "has the wrong decision",
             );
         }
-        if let Some(record) = &block.decision {
-            let (next, reason) = (&record.decision.configuration, record.decision.reason.clone());
+        if let Some(record) = block.decision.get_record() {
+            let (next, reason) = (
+                &record.decision.configuration,
+                wulan_learner::describe_reasons(&record.decision.reasons),
+            );
             self.decisions.insert(next.epoch, (next.protocol, reason, next.tip_mode));
         }
         self.check_epoch(header);

@@ -57,18 +57,21 @@ impl SwitchReader {
         while let Ok(frame) = Vec::<u8>::deserialize_reader(&mut file) {
             *offset += (size_of::<u32>() + frame.len()) as u64;
             let block = BlockRecord::try_from_slice(&frame)?;
-            let Some(DecisionRecord { decision, .. }) = block.decision else { continue };
-            let next = decision.configuration;
+            let Some(DecisionRecord { decision, .. }) = block.decision.get_record() else {
+                continue;
+            };
+            let next = &decision.configuration;
             if next.epoch < self.next_epoch {
                 continue;
             }
             self.next_epoch = next.epoch + 1;
-            let choice = describe_choice(&next);
+            let choice = describe_choice(next);
             let old_choice = self.choice.replace(choice.clone());
             if old_choice.map_or(next.protocol != block.header.protocol, |old| old != choice) {
                 switches.push(format!(
                     "epoch {} switches to {choice}: {}",
-                    next.epoch, decision.reason
+                    next.epoch,
+                    wulan_learner::describe_reasons(&decision.reasons)
                 ));
             }
         }

@@ -135,7 +135,7 @@ impl Invariants {
         let EpochConfiguration { protocol, block_count, overlap, .. } = *configuration;
         require!(header.protocol == protocol, "executed {header:?}, expected protocol {protocol}");
         let mut must_end = self.decision_slot.is_some() && block.cut.closes_epoch;
-        if let Some(record) = &block.decision {
+        if let Some(record) = block.decision.get_record() {
             let earlier = self.decision_slot.replace(header.slot);
             require!(earlier.is_none(), "decided twice in epoch {}", header.epoch);
             self.configurations.push(record.decision.configuration.clone());
@@ -296,7 +296,7 @@ mod tests {
                 batches,
                 entries,
                 net_positions,
-                decision: None,
+                decision: Default::default(),
             })
         };
         assert!(invariants.check_block(&create_block(1)).is_ok());

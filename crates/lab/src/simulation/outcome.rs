@@ -177,7 +177,7 @@ impl World<'_> {
             (
                 "alarms",
                 blocks()
-                    .flat_map(|block| &block.decision)
+                    .flat_map(|block| block.decision.get_record())
                     .map(|record| record.input.alarms.len())
                     .sum(),
             ),

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Digest, Epoch, ProtocolKind, get_quorum};
+use wulan_types::{Digest, Epoch, ProtocolKind, Reason, get_quorum};
 
 use super::{Choice, Situation};
 use crate::arm::{Arm, list_allowed_protocols};
@@ -105,8 +105,8 @@ impl ForestPolicy {
         let bucket_index = get_bucket_index(previous, next) as u8;
         self.pending_samples.push(PendingSample { epoch: epoch + 1, bucket_index, features });
         let reason = match latency_us {
-            0 => format!("no sample yet of {next} after {previous}"),
-            _ => format!("the forest predicts {} ms for {next}", latency_us / 1_000),
+            0 => Reason::ForestLacksSample { previous, next },
+            _ => Reason::ForestPredicts { protocol: next, latency_us },
         };
         let scores = predictions.iter().map(|&(latency_us, _, protocol)| {
             Arm::from_protocol(protocol).create_score(situation.leader, 0, latency_us)

@@ -9,13 +9,12 @@ mod trials;
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, ReplicaId, Report, SECOND};
+use wulan_types::{Epoch, Reason, ReplicaId, Report, SECOND};
 
 use super::nomination::{compute_lane_excess, nominate_leader};
 use super::rewards::{CPU_PRESSURE_PERMILLE, Features, Reward, RewardMemory};
 use super::{Choice, Situation};
 use crate::arm::Arm;
-use crate::explain::format_duration;
 use crate::model::{Model, Times};
 use crate::reports::{MAX_DELAY_US, MAX_REPORT_AGE};
 use crate::statistics::{Random, Stream};
@@ -182,23 +181,27 @@ impl LearnedPolicy {
         let winner = (gain_us > scores.margin_us).then_some(best).or(scores.find_return());
         let streak_length = self.arm_streak.record_winner(winner.map(|winner| winner.arm));
         if let Some(winner) = winner {
-            let verb = if gain_us > scores.margin_us { "beats" } else { "is no worse than" };
             let is_degraded = gain_us > DEGRADATION_MARGINS * scores.margin_us;
             let is_confirmed = streak_length >= ARM_STREAK_LENGTH
                 || is_degraded
                 || self.is_clear_after_change(epoch, gain_us, scores);
-            if is_confirmed && self.dwell.allows_switch(epoch, winner.arm, is_degraded) {
-                return situation.create_choice(winner.arm, format!("{winner} {verb} {incumbent}"));
-            }
-            let reason = format!("{winner} {verb} {incumbent}, but not for long enough");
-            return situation.create_choice(incumbent.arm, reason);
+            let is_confirmed =
+                is_confirmed && self.dwell.allows_switch(epoch, winner.arm, is_degraded);
+            let reason = Reason::CandidateWins {
+                winner: winner.export_score(situation.leader),
+                incumbent: incumbent.export_score(situation.leader),
+                exceeds_margin: gain_us > scores.margin_us,
+                is_confirmed,
+            };
+            return situation
+                .create_choice(if is_confirmed { winner.arm } else { incumbent.arm }, reason);
         }
         let may_try = is_steady && !situation.has_failures && self.dwell.has_passed(epoch);
         may_try.then(|| self.trials.start_trial(situation, model, scores)).flatten().unwrap_or_else(
             || {
                 situation.create_choice(
                     incumbent.arm,
-                    format!("no alternative beats {incumbent} by the margin"),
+                    Reason::IncumbentWins(incumbent.export_score(situation.leader)),
                 )
             },
         )
@@ -217,13 +220,14 @@ impl LearnedPolicy {
         let (epoch, arm) = (situation.input.epoch, choice.arm);
         if let Some(excess_us) = slow_leader_excess_us {
             let mut random = Random::new(situation.cluster_id, Stream::Ties, epoch);
-            let (slow_leader, excess) = (situation.leader, format_duration(excess_us.into()));
+            let slow_leader = situation.leader;
             choice.slow_leader = Some(slow_leader);
             choice.leader = situation.ranking.draw_successor(slow_leader, &mut random);
-            choice.reason += &format!(
-                "; leader {slow_leader} adds {excess}, member {} takes over",
-                choice.leader
-            );
+            choice.reasons.push(Reason::LeaderAddsDelay {
+                leader: slow_leader,
+                excess_us: excess_us.into(),
+                successor: choice.leader,
+            });
             self.slow_epoch_count = 0;
             self.slow_leader_dwell.extend_time(epoch);
         }
@@ -245,8 +249,7 @@ impl LearnedPolicy {
         let is_new_leader = leader != situation.configuration.leader_order[0];
         let may_move = !self.trials.is_running() && self.dwell.has_passed(epoch);
         if (is_new_leader && is_better) || (may_move && is_confirmed) {
-            let gain = format_duration(gain_us as u64);
-            choice.reason += &format!("; leader {nominee} saves the worst bank {gain}");
+            choice.reasons.push(Reason::NomineeIsFaster { nominee, gain_us: gain_us as u64 });
             choice.leader = nominee;
         }
     }

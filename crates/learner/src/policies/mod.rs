@@ -7,7 +7,7 @@ mod rewards;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    CandidateScore, DecisionInput, Digest, Epoch, EpochConfiguration, Policy, ProtocolKind,
+    CandidateScore, DecisionInput, Digest, Epoch, EpochConfiguration, Policy, ProtocolKind, Reason,
     ReplicaId,
 };
 
@@ -47,13 +47,13 @@ impl Situation<'_> {
         Arm::from_configuration(self.configuration)
     }
 
-    fn create_choice(&self, arm: Arm, reason: impl Into<String>) -> Choice {
-        let reason = reason.into();
-        Choice { arm, leader: self.leader, slow_leader: None, reason, scores: Vec::new() }
+    fn create_choice(&self, arm: Arm, reason: Reason) -> Choice {
+        let reasons = vec![reason];
+        Choice { arm, leader: self.leader, slow_leader: None, reasons, scores: Vec::new() }
     }
 
     fn keep_without_reports(&self) -> Choice {
-        self.create_choice(self.get_current_arm(), "fewer than a quorum of reports")
+        self.create_choice(self.get_current_arm(), Reason::NoReportQuorum)
     }
 }
 
@@ -62,7 +62,7 @@ pub(crate) struct Choice {
     pub leader: ReplicaId,
     /// A leader that the reports show to be slow, although no alarm named it.
     pub slow_leader: Option<ReplicaId>,
-    pub reason: String,
+    pub reasons: Vec<Reason>,
     pub scores: Vec<CandidateScore>,
 }
 
@@ -103,10 +103,10 @@ impl PolicyState {
 
     pub fn choose_action(&mut self, situation: &Situation) -> Choice {
         match self {
-            Self::Fixed(arm) => situation.create_choice(*arm, "fixed policy"),
+            Self::Fixed(arm) => situation.create_choice(*arm, Reason::FixedPolicy),
             Self::Rotate => {
                 let arm = get_rotation_arm(situation.input.epoch.saturating_add(1));
-                situation.create_choice(arm, "next in the rotation")
+                situation.create_choice(arm, Reason::Rotation)
             }
             Self::Forest(policy) => policy.choose_action(situation),
             Self::Learned(policy) => policy.choose_action(situation),

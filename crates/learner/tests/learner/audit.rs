@@ -104,7 +104,11 @@ fn altered_header_or_missing_block_is_named() {
 fn explanation_shows_the_reason_the_choice_and_every_report() {
     let record = Fixture::new(Policy::Learned, Network::Sites).decide_with(|_| {});
     let text = explain_decision(&record);
-    assert!(text.contains(&record.decision.reason) && text.contains("31 signed reports"), "{text}");
+    assert!(
+        text.contains(&wulan_learner::describe_reasons(&record.decision.reasons))
+            && text.contains("31 signed reports"),
+        "{text}"
+    );
     assert_eq!(
         text.lines().filter(|line| line.starts_with("* zyzzyva (optimistic tips)")).count(),
         1

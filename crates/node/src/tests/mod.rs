@@ -99,7 +99,7 @@ fn create_block(height: Height, requests: &[Request]) -> Arc<CertifiedBlock> {
         batches: Vec::new(),
         entries,
         net_positions: vec![1, -1],
-        decision: None,
+        decision: Default::default(),
     };
     Arc::new(CertifiedBlock::new(Arc::new(block), certificate))
 }

@@ -138,7 +138,7 @@ pub fn create_test_block(
         batches: batches.iter().map(|batch| batch.id).collect(),
         entries,
         net_positions: vec![0; 4],
-        decision: None,
+        decision: wulan_types::BlockDecision::Version1Absent,
     };
     TestBlock {
         batches,

@@ -1,11 +1,8 @@
 //! Each arm's score: the model's prediction for the worst bank, plus its learned error.
 
-use std::fmt;
-
 use wulan_types::{CandidateScore, ReplicaId};
 
 use crate::arm::Arm;
-use crate::explain::format_duration;
 use crate::model::Model;
 use crate::policies::Situation;
 use crate::policies::rewards::{Context, Evidence};
@@ -26,9 +23,9 @@ pub(super) struct Candidate {
     pub drift_us: Option<i64>,
 }
 
-impl fmt::Display for Candidate {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} at {}", self.arm, format_duration(self.score_us as u64))
+impl Candidate {
+    pub fn export_score(&self, leader: ReplicaId) -> CandidateScore {
+        self.arm.create_score(leader, self.predicted_us as u64, self.score_us as u64)
     }
 }
 
@@ -117,13 +114,6 @@ impl Scores {
     }
 
     pub fn export_scores(&self, leader: ReplicaId) -> Vec<CandidateScore> {
-        let export_score = |candidate: &Candidate| {
-            candidate.arm.create_score(
-                leader,
-                candidate.predicted_us as u64,
-                candidate.score_us as u64,
-            )
-        };
-        self.candidates.iter().map(export_score).collect()
+        self.candidates.iter().map(|candidate| candidate.export_score(leader)).collect()
     }
 }

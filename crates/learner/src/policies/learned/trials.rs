@@ -3,11 +3,10 @@
 //! that a disturbance that happens to end meanwhile is not credited to the tried arm.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, ProtocolKind, TipMode};
+use wulan_types::{Epoch, ProtocolKind, Reason, TipMode};
 
 use super::scores::{Candidate, Scores};
 use crate::arm::Arm;
-use crate::explain::format_duration;
 use crate::model::Model;
 use crate::policies::rewards::{CPU_PRESSURE_PERMILLE, Evidence};
 use crate::policies::{Choice, Situation};
@@ -56,8 +55,8 @@ impl Trials {
         scores: &Scores,
     ) -> Option<Choice> {
         let incumbent = scores.incumbent;
-        let (best_case_us, arm) = (scores.candidates.iter())
-            .map(|candidate| (estimate_best_case(model, &incumbent, candidate), candidate.arm))
+        let (best_case_us, candidate) = (scores.candidates.iter())
+            .map(|candidate| (estimate_best_case(model, &incumbent, candidate), candidate))
             .min_by_key(|&(best_case_us, _)| best_case_us)?;
         if scores.incumbent_evidence != Evidence::Settled
             || best_case_us + TRIAL_MARGINS * scores.margin_us >= incumbent.score_us
@@ -67,10 +66,12 @@ impl Trials {
         self.credit =
             self.credit.checked_sub(TRIAL_COST << self.failure_count.saturating_sub(1))?;
         let stage_epoch = situation.input.epoch + 1;
-        self.trial = Some(Trial { arm, baseline: incumbent.arm, stage_epoch });
-        let prediction = format_duration(incumbent.predicted_us as u64);
-        let reason = format!("trial of {arm}: {incumbent} exceeds its prediction of {prediction}");
-        Some(situation.create_choice(arm, reason))
+        self.trial = Some(Trial { arm: candidate.arm, baseline: incumbent.arm, stage_epoch });
+        let reason = Reason::TrialStarts {
+            candidate: candidate.export_score(situation.leader),
+            incumbent: incumbent.export_score(situation.leader),
+        };
+        Some(situation.create_choice(candidate.arm, reason))
     }
 
     /// Returns the trial's next step. Returns `None` once the scores decide again.
@@ -84,12 +85,15 @@ impl Trials {
             (self.trial.take()?, situation.input.epoch, scores.incumbent);
         if scores.incumbent_evidence == Evidence::None && is_steady && epoch <= trial.stage_epoch {
             self.trial = Some(trial);
-            return Some(situation.create_choice(incumbent.arm, "the trial awaits its reports"));
+            return Some(situation.create_choice(incumbent.arm, Reason::TrialAwaitsReports));
         }
         if incumbent.arm == trial.arm {
             let baseline = scores.find_candidate(trial.baseline)?;
             self.trial = Some(Trial { stage_epoch: epoch + 1, ..trial });
-            let reason = format!("the trial measured {incumbent}, against {baseline}");
+            let reason = Reason::TrialMeasured {
+                candidate: incumbent.export_score(situation.leader),
+                baseline: baseline.export_score(situation.leader),
+            };
             return Some(situation.create_choice(baseline.arm, reason));
         }
         if scores.find_candidate(trial.arm)?.score_us + scores.margin_us < incumbent.score_us {

@@ -1,0 +1,80 @@
+//! The stored types of rules version 1 that later versions have changed. Their encodings are frozen.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::{
+    Alarm, Digest, Epoch, Micros, ProtocolKind, ProtocolRules, ReplicaId, Report, Signed, TipMode,
+    hash_value,
+};
+
+/// The release that executes version 1 blocks and replays their decisions.
+pub const RELEASE: &str = "0.1.0";
+
+/// See [`crate::EpochConfiguration`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct EpochConfiguration {
+    pub epoch: Epoch,
+    pub protocol: ProtocolKind,
+    pub leader_order: Vec<ReplicaId>,
+    pub trusted_count: u16,
+    pub block_count: u64,
+    pub overlap: u64,
+    pub max_duration_us: Micros,
+    pub block_interval_us: Micros,
+    pub batch_interval_us: Micros,
+    pub tip_mode: TipMode,
+    pub fast_path_wait_us: Micros,
+    pub view_timeout_us: Micros,
+    pub delayed_lanes: Vec<ReplicaId>,
+}
+
+/// See [`crate::DecisionInput`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct DecisionInput {
+    pub epoch: Epoch,
+    pub ledger_time: Micros,
+    pub reports: Vec<Signed<Report>>,
+    pub duration_us: Micros,
+    pub request_count: u64,
+    pub request_bytes: u64,
+    pub lane_batch_counts: Vec<u32>,
+    pub proposal_counts: Vec<u32>,
+    pub last_proposer: Option<ReplicaId>,
+    pub alarms: Vec<Alarm>,
+    pub barred_leaders: Vec<ReplicaId>,
+    pub protocol_rules: ProtocolRules,
+}
+
+/// See [`crate::CandidateScore`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct CandidateScore {
+    pub protocol: ProtocolKind,
+    pub tip_mode: TipMode,
+    pub waits_for_fast_path: bool,
+    pub leader: ReplicaId,
+    pub predicted_us: Micros,
+    pub score_us: Micros,
+}
+
+/// See [`crate::Decision`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Decision {
+    pub configuration: EpochConfiguration,
+    pub reason: String,
+    pub scores: Vec<CandidateScore>,
+}
+
+/// See [`crate::DecisionRecord`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct DecisionRecord {
+    pub input: DecisionInput,
+    pub decision: Decision,
+}
+
+impl DecisionRecord {
+    /// Returns the digest that the block header carries.
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("decision", self)
+    }
+}
