@@ -18,7 +18,7 @@ class Status(str, Enum):
     NEVER_EXECUTED = "never_executed"
     """Final: it expired, or another request used its id."""
     REFUSED = "refused"
-    """Not final: it may have executed, or may until it expires."""
+    """Not final: it may have executed, or may later. Only a final status makes it safe to pay again."""
     UNKNOWN = "unknown"
     """Not final: no receipt arrived before the timeout."""
 

@@ -98,9 +98,7 @@ pub async fn run_lookup(arguments: LookupArguments, printer: Printer) -> Result<
             result
         }
         Ok(Lookup::Undecided) => {
-            let expires_at = *terminal.genesis.parameters.get_validity_window(id.created_at).end();
-            let message =
-                format!("the request has not executed, and may until {}", format_time(expires_at));
+            let message = "the request may still execute; repeat the lookup until it is final";
             RequestResult::new(Status::Unknown, Some(id), message)
         }
         Err(error) => convert_error(Some(id), error),

@@ -10,7 +10,7 @@ use wulan_client::{Client, ClientOptions, Cluster, Resolution};
 use wulan_types::{Genesis, Operation, PublicKey, ReplicaId};
 
 use crate::files::{GenesisFile, read_key_file, write_json_file};
-use crate::output::{Exit, Printer, format_time};
+use crate::output::{Exit, Printer};
 use crate::receipts::{RequestResult, Status};
 
 #[derive(Args)]
@@ -92,10 +92,8 @@ impl SubmissionArguments {
             // An interrupted caller needs the id to find out what happened.
             printer.print_note(&format!("submitting {id}"));
         }
-        let expires_at = *terminal.genesis.parameters.get_validity_window(id.created_at).end();
         let advice = format!(
-            "It may execute until {}. Before you sign it again, run:\n  wulan lookup {id}",
-            format_time(expires_at)
+            "It may still execute, however much time passes. Sign it again only after this proves that it never will:\n  wulan lookup {id}"
         );
         let result = match terminal.client.submit_request(request).await {
             Resolution::Saved(receipt) => RequestResult::from_receipt(*receipt),

@@ -22,7 +22,7 @@ use wulan_types::{Absence, DecodeError, GenesisError, Receipt, Refusal, ReplicaI
 pub enum Resolution {
     /// The outcome is final. The receipt is verified and names the request's digest.
     Saved(Box<Receipt>),
-    /// Several replicas refused. The same bytes may still execute until they expire.
+    /// Several replicas refused. The same bytes may execute until a lookup proves otherwise.
     Refused(Refusal),
     /// The timeout passed. The request may have executed: look it up.
     Unknown,

@@ -30,7 +30,7 @@ pub enum Settlement {
     Saved(Box<Receipt>),
     /// Final. The request expired, or another one used its id.
     NeverExecuted,
-    /// Not final: the request may have executed, or may until it expires.
+    /// Not final: the request may have executed, or may later, whatever this machine's clock says.
     Refused(Refusal),
     /// Not final: the timeout passed.
     Unknown,
@@ -45,7 +45,8 @@ impl Client {
         timeout(limit, self.repeat_attempts(&request)).await.unwrap_or(Settlement::Unknown)
     }
 
-    /// Returns the time until `request` expires, by this machine's clock.
+    /// Returns the time until `request` expires, by this machine's clock. Ledger time may lag it,
+    /// so zero does not mean that it is safe to pay again.
     pub fn get_remaining_validity(&self, request: &Request) -> Duration {
         let parameters = &self.0.cluster.get_genesis().parameters;
         let expires_at = *parameters.get_validity_window(request.id.created_at).end();

@@ -13,6 +13,8 @@ use wulan_types::{
     Micros, Parameters, ProtocolRules, ReplicaId, Slot, Tip,
 };
 
+use crate::ledger_time::LaneClocks;
+
 /// The bits of a lane position that count batches. The bits above count incarnations.
 const SEQUENCE_BITS: u32 = 40;
 
@@ -29,8 +31,6 @@ pub(crate) fn is_incarnation_start(position: u64) -> bool {
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct MemberState {
     pub executed: Tip,
-    /// The timestamp of the newest executed batch.
-    pub timestamp: Micros,
     /// Ledger times until which the lane is closed, and the member may not lead.
     pub closed_until: Micros,
     pub barred_until: Micros,
@@ -59,6 +59,7 @@ pub(crate) struct ChainState {
     pub height: Height,
     pub header_digest: Digest,
     pub ledger_time: Micros,
+    pub clocks: LaneClocks,
     /// The epoch of the next block.
     pub configuration: Arc<EpochConfiguration>,
     /// The newest executed slot of that epoch.
@@ -89,6 +90,7 @@ impl ChainState {
             height: 0,
             header_digest: cluster_id,
             ledger_time: 0,
+            clocks: LaneClocks::new(genesis.members.iter().map(|_| 0)),
             configuration: Arc::new(learner.get_configuration().clone()),
             slot: 0,
             decision_slot: None,
@@ -145,7 +147,6 @@ impl ChainState {
         for batch in batches {
             let lane = usize::from(batch.id.lane);
             self.members[lane].executed = batch.id.get_tip();
-            self.members[lane].timestamp = batch.header.value.timestamp;
             self.input.lane_batch_counts[lane] =
                 self.input.lane_batch_counts[lane].saturating_add(1);
             self.input.request_count += batch.requests.len() as u64;

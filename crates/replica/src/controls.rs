@@ -27,7 +27,7 @@ impl ChainState {
             Control::Report(report) if report.signer == lane => {
                 self.apply_report(committee, report)
             }
-            Control::Report(_) => {}
+            Control::Report(_) | Control::TerminalTime(_) => {}
             Control::Complaint { epoch, leader } => self.apply_complaint(lane, *epoch, *leader),
             Control::Evidence(evidence) => {
                 if self.is_evidence_new(evidence)

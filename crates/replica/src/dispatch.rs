@@ -6,16 +6,20 @@ use wulan_types::{Control, MILLISECOND, Micros, Observation, Recipients, Replica
 
 use crate::gateway::GatewayInputs;
 use crate::job::TaskResult;
+use crate::ledger_time::MAX_CLOCK_STEP;
 use crate::membership::HANDSHAKE_INTERVAL;
 use crate::replica::PEER_DEMAND_INTERVAL;
 use crate::{Action, Event, HandshakeAnswer, PeerMessage, Replica, TransferResponse};
 
 /// How often a request of one peer's declined forwards is verified.
 const SAMPLE_INTERVAL: Micros = 10 * MILLISECOND;
+/// How often a replica orders a terminal's time while ledger time is far behind it.
+const TERMINAL_TIME_INTERVAL: Micros = 500 * MILLISECOND;
 
 impl Replica {
     pub(crate) fn dispatch_event(&mut self, now: Micros, event: Event) {
         self.context.now = now;
+        self.confirm_clock_jump(&event);
         let is_serving = self.is_serving();
         let (certified_height, certified_at) =
             (self.certifier.certified_height, self.certifier.certified_at);
@@ -71,6 +75,24 @@ impl Replica {
                 self.mempool.handle_forward_verified(now, from, requests)
             }
             Event::JobFinished(result) => self.handle_task_result(result.0),
+        }
+    }
+
+    /// Orders the time of an enrolled terminal if ledger time waits for one that agrees with it.
+    fn confirm_clock_jump(&mut self, event: &Event) {
+        let (terminal, time) = match event {
+            Event::Request { request, .. } => (&request.id.terminal, request.id.created_at),
+            Event::Query { query, .. } => (&query.terminal, query.created_at),
+            _ => return,
+        };
+        let now = self.context.now;
+        if time.saturating_sub(self.executor.state.ledger_time) > MAX_CLOCK_STEP
+            && time.abs_diff(self.context.get_unix_time()) <= MAX_CLOCK_STEP
+            && self.is_serving()
+            && self.executor.ledger.get_bank(terminal).is_some()
+            && self.terminal_time_limit.try_pass(now, TERMINAL_TIME_INTERVAL)
+        {
+            self.mempool.submit_control(now, Control::TerminalTime(time));
         }
     }
 

@@ -13,6 +13,7 @@ use wulan_types::{
 };
 
 use crate::chain::ChainState;
+use crate::ledger_time::LaneClocks;
 
 /// A block whose requests have run but that may still be undone.
 struct TentativeBlock {
@@ -27,7 +28,7 @@ struct TentativeBlock {
 #[derive(Clone)]
 struct Frontier {
     tips: Vec<Tip>,
-    timestamps: Vec<Micros>,
+    clocks: LaneClocks,
     ledger_time: Micros,
 }
 
@@ -35,11 +36,8 @@ impl Frontier {
     fn add_batches(&mut self, batches: &[Arc<Batch>]) {
         for batch in batches {
             self.tips[usize::from(batch.id.lane)] = batch.id.get_tip();
-            self.timestamps[usize::from(batch.id.lane)] = batch.header.value.timestamp;
         }
-        let mut timestamps = self.timestamps.clone();
-        let (_, &mut median, _) = timestamps.select_nth_unstable((self.timestamps.len() - 1) / 2);
-        self.ledger_time = self.ledger_time.max(median);
+        self.ledger_time = self.clocks.advance_time(self.ledger_time, batches);
     }
 }
 
@@ -103,13 +101,15 @@ impl Executor {
             Some(block) => block.frontier.clone(),
             None => Frontier {
                 tips: self.state.get_executed_tips(),
-                timestamps: self.state.members.iter().map(|member| member.timestamp).collect(),
+                clocks: self.state.clocks.clone(),
                 ledger_time: self.state.ledger_time,
             },
         };
         frontier.add_batches(&batches);
         let height = self.state.height + self.tentative_blocks.len() as u64 + 1;
-        let requests = batches.iter().flat_map(|batch| &batch.requests);
+        // While the time is in doubt, requests get no entry. Their terminals send them again.
+        let is_time_known = frontier.clocks.find_pending_jump(frontier.ledger_time).is_none();
+        let requests = batches.iter().filter(|_| is_time_known).flat_map(|batch| &batch.requests);
         let execution = self.ledger.execute_block(height, frontier.ledger_time, requests);
         let tree = MerkleTree::new(&execution.entries);
         self.tentative_blocks.push_back(TentativeBlock { cut, batches, frontier, execution, tree });
@@ -125,6 +125,7 @@ impl Executor {
             self.tentative_blocks.pop_front()?;
         self.ledger.commit_block();
         let state = &mut self.state;
+        state.clocks = frontier.clocks;
         state.begin_block(&cut, &batches, frontier.ledger_time);
         for batch in &batches {
             batch.controls.iter().for_each(|control| {

@@ -16,6 +16,7 @@ mod gateway;
 mod host;
 mod interface;
 mod job;
+mod ledger_time;
 mod membership;
 mod message;
 mod peers;
@@ -34,10 +35,13 @@ mod certifier_tests;
 mod chain_tests;
 #[cfg(test)]
 mod gateway_tests;
+#[cfg(test)]
+mod ledger_time_tests;
 
 pub use config::ReplicaConfig;
 pub use interface::{Action, ConnectionId, Core, Event, Hooks, Setup};
 pub use job::{Job, JobResult};
+pub use ledger_time::PendingJump;
 pub use message::*;
 pub use recovery::Recovery;
 pub use replica::Replica;

@@ -15,6 +15,7 @@ use crate::epochs::Epochs;
 use crate::executor::Executor;
 use crate::gateway::Gateway;
 use crate::membership::Membership;
+use crate::rate_limit::IntervalLimit;
 use crate::snapshots::Snapshots;
 use crate::transfer::{Downloader, HistoryFill, SnapshotFetch, TransferServer};
 use crate::{Action, Core, Event, Hooks, PeerMessage, Progress, ReplicaStatus, Setup};
@@ -57,6 +58,7 @@ pub struct Replica {
     pub(crate) is_behind: bool,
     /// Whether the last turn left blocks to execute.
     pub(crate) has_backlog: bool,
+    pub(crate) terminal_time_limit: IntervalLimit,
     progress_sent_at: Micros,
     monitored_at: Micros,
     pub(crate) view_change_count: u64,
@@ -87,6 +89,7 @@ impl Replica {
             unsynced_batches: VecDeque::new(),
             is_behind: false,
             has_backlog: false,
+            terminal_time_limit: IntervalLimit::default(),
             progress_sent_at: 0,
             monitored_at: 0,
             view_change_count: 0,

@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchHeader, Committee, Digest, Epoch, ReplicaId, Report, Signable, Signed, Vote};
+use crate::{
+    BatchHeader, Committee, Digest, Epoch, Micros, ReplicaId, Report, Signable, Signed, Vote,
+};
 
 /// A record for the replicated state machine. Execution ignores an invalid one.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -18,6 +20,8 @@ pub enum Control {
     },
     Evidence(Box<Evidence>),
     Rejoin(Signed<Rejoin>),
+    /// The creation time of a terminal's request or query, which confirms a jump of the clocks.
+    TerminalTime(Micros),
 }
 
 /// Restarts the signer's lane after it has lost its disk.

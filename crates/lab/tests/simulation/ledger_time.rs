@@ -1,0 +1,110 @@
+//! Ledger time under wrong clocks, stalls and long outages.
+
+use std::ops::Range;
+
+use wulan_lab::scenario::{FaultKind, Rate};
+use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, Traffic, run_plan};
+use wulan_types::{Micros, Policy, ProtocolKind, SECOND};
+
+use crate::support::{add_disruption, create_fault, create_partition, create_plan};
+
+const DAY: Micros = 86_400 * SECOND;
+const YEAR: Micros = 365 * DAY;
+
+/// Plans one phase for each pair of a duration and a rate.
+fn create_phased_plan(replica_count: usize, phases: &[(Micros, f64)]) -> Plan {
+    let mut plan = create_plan(replica_count, Policy::Fixed(ProtocolKind::Pbft), SECOND);
+    let template = plan.scenario.phases.remove(0);
+    for (index, &(duration, rate)) in phases.iter().enumerate() {
+        let mut phase = template.clone();
+        phase.name = format!("phase-{index}");
+        (phase.duration_s, phase.rate) = ((duration / SECOND) as f64, Rate::Constant(rate));
+        plan.scenario.phases.push(phase);
+    }
+    plan
+}
+
+fn shift_clocks(plan: &mut Plan, replica_count: u16, interval: Range<Micros>, offset: Micros) {
+    for replica in 0..replica_count {
+        let kind = DisruptionKind::ClockSkew { replica, offset_us: offset as i64 };
+        add_disruption(plan, interval.clone(), kind);
+    }
+}
+
+/// Returns the ledger time between the first block that has one and the last.
+fn measure_ledger_duration(outcome: &RunOutcome) -> Micros {
+    let mut times = outcome.chain.iter().map(|block| block.header.ledger_time);
+    times.next_back().unwrap() - times.find(|&time| time > 0).unwrap()
+}
+
+/// Runs `plan`, and asserts that ledger time kept to the true time and that the last phase settled.
+fn run_and_check_recovery(plan: &Plan) -> RunOutcome {
+    let outcome = run_plan(plan, false);
+    assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+    let last_phase = outcome.summary.phases.last().unwrap();
+    assert!(last_phase.offered > 0 && last_phase.saved == last_phase.offered, "{last_phase:?}");
+    let true_duration = outcome.started_at + plan.scenario.get_duration() + outcome.recovery_time;
+    assert!(measure_ledger_duration(&outcome).abs_diff(true_duration) < 2 * SECOND);
+    outcome
+}
+
+#[test]
+fn short_jump_of_most_clocks_only_delays_requests() {
+    for (replica_count, jumped_count) in [(4, 3), (4, 4), (7, 4)] {
+        let mut plan = create_phased_plan(replica_count, &[(5 * SECOND, 50.0)]);
+        shift_clocks(&mut plan, jumped_count, SECOND..4 * SECOND, YEAR);
+        run_and_check_recovery(&plan);
+    }
+}
+
+#[test]
+fn restart_of_every_replica_during_a_jump_does_not_confirm_it() {
+    let mut plan = create_phased_plan(4, &[(5 * SECOND, 50.0), (SECOND, 50.0)]);
+    shift_clocks(&mut plan, 4, SECOND..5 * SECOND, YEAR);
+    let power_loss = DisruptionKind::PowerLoss { replicas: vec![0, 1, 2, 3] };
+    add_disruption(&mut plan, 2 * SECOND..3 * SECOND, power_loss);
+    run_and_check_recovery(&plan);
+}
+
+/// The jump outlasts its hold, and its correction is a jump too.
+#[test]
+fn long_jump_is_not_followed_while_terminals_disagree() {
+    let mut plan = create_phased_plan(4, &[(71 * SECOND, 1.0), (SECOND, 50.0)]);
+    shift_clocks(&mut plan, 4, SECOND..71 * SECOND, 3_600 * SECOND);
+    run_and_check_recovery(&plan);
+}
+
+#[test]
+fn largest_unconfirmed_step_expires_requests_for_half_a_minute() {
+    let mut plan = create_phased_plan(4, &[(32 * SECOND, 1.0), (30 * SECOND, 1.0)]);
+    shift_clocks(&mut plan, 4, SECOND..2 * SECOND, 59 * SECOND);
+    run_and_check_recovery(&plan);
+}
+
+#[test]
+fn payments_resume_after_an_outage_of_two_days() {
+    let mut plan = create_phased_plan(4, &[(SECOND, 50.0), (2 * DAY, 0.0), (SECOND, 50.0)]);
+    let outage = 2 * SECOND..2 * DAY + SECOND;
+    add_disruption(&mut plan, outage, create_fault(FaultKind::Crash, &[0, 1, 2, 3]));
+    let recovery_time = run_and_check_recovery(&plan).recovery_time;
+    assert!(recovery_time < 20 * SECOND, "{recovery_time} us");
+}
+
+#[test]
+fn request_that_waits_out_a_stall_is_not_back_dated() {
+    let mut plan = create_phased_plan(4, &[(4 * SECOND, 0.0), (SECOND, 50.0), (40 * SECOND, 0.0)]);
+    plan.scenario.workload.retry_fraction = 0.0;
+    add_disruption(&mut plan, SECOND..45 * SECOND, create_fault(FaultKind::Crash, &[2, 3]));
+    add_disruption(&mut plan, SECOND..46 * SECOND, create_fault(FaultKind::Crash, &[3]));
+    // The first cuts after the stall lack the lane of the replica that ends it.
+    let partition = create_partition(&[2], &[0, 1], Traffic::Batches);
+    add_disruption(&mut plan, SECOND..46 * SECOND, partition);
+    let outcome = run_plan(&plan, false);
+    assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+    let phase = &outcome.summary.phases[1];
+    assert!(phase.offered > 0);
+    // Every request of that phase was over 30 s old when the stall ended.
+    let recent_time = outcome.chain.last().unwrap().header.ledger_time - 10 * SECOND;
+    let mut entries = outcome.chain.iter().flat_map(|block| &block.entries);
+    assert!(entries.all(|entry| !entry.is_execution() || entry.id.created_at > recent_time));
+}

@@ -1,0 +1,83 @@
+//! The rule for ledger time, with 31 lanes of which the first ten lie.
+
+use std::sync::Arc;
+
+use wulan_types::testing::TestCluster;
+use wulan_types::{Batch, Control, Micros, SECOND, Tip};
+
+use crate::ledger_time::LaneClocks;
+
+const START_TIME: Micros = 1_800_000_000 * SECOND;
+const DAY: Micros = 86_400 * SECOND;
+const LIAR_COUNT: u16 = 10;
+
+struct Lanes {
+    cluster: TestCluster,
+    clocks: LaneClocks,
+    ledger_time: Micros,
+}
+
+impl Lanes {
+    fn new() -> Self {
+        let clocks = LaneClocks::new([START_TIME; 31].into_iter());
+        Self { cluster: TestCluster::new(31), clocks, ledger_time: START_TIME }
+    }
+
+    /// Executes one batch of each lane. Lane 0 carries `terminal_time`.
+    fn run_block(&mut self, get_timestamp: impl Fn(u16) -> Micros, terminal_time: Option<Micros>) {
+        let sign_batch = |lane| {
+            let controls = terminal_time.filter(|_| lane == 0).map(Control::TerminalTime);
+            let (keyring, controls) = (self.cluster.create_keyring(lane), Vec::from_iter(controls));
+            Arc::new(Batch::sign(&keyring, Tip::default(), get_timestamp(lane), controls, vec![]))
+        };
+        let batches: Vec<_> = (0..31).map(sign_batch).collect();
+        self.ledger_time = self.clocks.advance_time(self.ledger_time, &batches);
+    }
+}
+
+#[test]
+fn jump_needs_its_hold_and_a_terminal_that_agrees() {
+    let (jumped_time, hold_s) = (START_TIME + 3 * DAY, 18);
+    let mut lanes = Lanes::new();
+    for second in 0..hold_s {
+        lanes.run_block(|_| jumped_time + second * SECOND, Some(jumped_time));
+        assert_eq!(lanes.ledger_time, START_TIME);
+        assert!(!lanes.clocks.find_pending_jump(START_TIME).unwrap().is_hold_complete);
+    }
+    let time = jumped_time + hold_s * SECOND;
+    lanes.run_block(|_| time, Some(START_TIME + hold_s * SECOND));
+    assert!(lanes.clocks.find_pending_jump(lanes.ledger_time).unwrap().is_hold_complete);
+    lanes.run_block(|_| time, Some(time));
+    assert_eq!((lanes.ledger_time, lanes.clocks.find_pending_jump(time)), (time, None));
+}
+
+#[test]
+fn liars_cannot_shorten_the_hold_of_a_jump() {
+    let jumped_time = START_TIME + 3_600 * SECOND;
+    let mut lanes = Lanes::new();
+    // The liars reach the new time in small steps, and supply the terminal's time too.
+    for minute in 1..=60 {
+        let liar_time = START_TIME + minute * 60 * SECOND;
+        lanes.run_block(|lane| if lane < LIAR_COUNT { liar_time } else { START_TIME }, None);
+    }
+    for second in 0..5 {
+        lanes.run_block(|_| jumped_time + second * SECOND, Some(jumped_time));
+        assert_eq!(lanes.ledger_time, START_TIME);
+    }
+}
+
+#[test]
+fn liars_and_five_wrong_clocks_neither_move_nor_stop_ledger_time() {
+    for liar_time in [0, START_TIME + 59 * SECOND, START_TIME + DAY, Micros::MAX] {
+        let mut lanes = Lanes::new();
+        for time in (1..20).map(|second| START_TIME + second * SECOND) {
+            let get_timestamp = |lane| match lane {
+                ..LIAR_COUNT => liar_time,
+                LIAR_COUNT..15 => time + DAY,
+                _ => time,
+            };
+            lanes.run_block(get_timestamp, Some(time + DAY));
+            assert_eq!((lanes.ledger_time, lanes.clocks.find_pending_jump(time)), (time, None));
+        }
+    }
+}
