@@ -327,7 +327,7 @@ impl Epochs {
 
     /// Makes the mempool forget the cuts that can no longer execute.
     fn note_live_cuts(&self, now: Micros, mempool: &mut Mempool) {
-        mempool.forget_unexecuted_cuts(now);
+        mempool.forget_unexecuted_cuts();
         for instance in self.instances.values() {
             instance
                 .proposed

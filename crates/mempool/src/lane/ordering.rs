@@ -12,9 +12,8 @@ const MAX_UNCONFIRMED_PROPOSALS: usize = 32;
 #[derive(Clone, Copy)]
 pub struct CertifiedTip {
     pub tip: Tip,
-    certified_at: Micros,
-    /// When its censorship timer started.
-    pub due_at: Micros,
+    /// Never changes while the tip is pending, so only execution clears its age.
+    pub certified_at: Micros,
 }
 
 #[derive(Default)]
@@ -67,7 +66,7 @@ impl OrderingState {
             if self.certified.len() == MAX_CERTIFIED_TIPS {
                 self.certified.pop_back();
             }
-            self.certified.push_back(CertifiedTip { tip, certified_at: now, due_at: now });
+            self.certified.push_back(CertifiedTip { tip, certified_at: now });
         }
     }
 
@@ -137,12 +136,7 @@ impl OrderingState {
         self.optimism_penalty.record_failure(now);
     }
 
-    pub fn forget_cuts(&mut self, now: Micros, executed_position: u64) {
-        // Only committed cuts restart a timer, or each epoch's end would hide censorship.
-        let committed_position = self.committed_position;
-        let covered =
-            self.certified.iter_mut().take_while(|entry| entry.tip.position <= committed_position);
-        covered.for_each(|entry| entry.due_at = now);
+    pub fn forget_cuts(&mut self, executed_position: u64) {
         self.forgotten_position = self.forgotten_position.max(self.proposed_position);
         self.proposed_position = executed_position;
         self.committed_position = executed_position;

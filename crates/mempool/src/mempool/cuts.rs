@@ -74,13 +74,13 @@ impl Mempool {
         is_available
     }
 
-    /// Returns whether `cut` leaves out an uncommitted tip that was due for proposal before `time`.
+    /// Returns whether `cut` leaves out a pending tip that was due for proposal before `time`.
+    /// A committed cut is no excuse, because the end of its epoch may still void it.
     pub fn omits_tip_due_before(&self, cut: &Cut, time: Micros) -> bool {
         self.lanes.iter().zip(&cut.tips).any(|(lane, tip)| {
-            let covered_position = tip.position.max(lane.ordering.committed_position);
-            let oldest = lane.ordering.list_certified_above(covered_position).next();
+            let oldest = lane.ordering.list_certified_above(tip.position).next();
             !lane.is_closed
-                && oldest.is_some_and(|entry| entry.due_at + self.get_lane_delay(lane) < time)
+                && oldest.is_some_and(|entry| entry.certified_at + self.get_lane_delay(lane) < time)
         })
     }
 
@@ -95,20 +95,16 @@ impl Mempool {
         }
     }
 
-    /// Stops the censorship timers for the positions that `cut` covers.
+    /// Suspends the censorship timers of the positions that `cut` covers, until it executes or is void.
     pub fn note_committed(&mut self, cut: &Cut) {
         for (lane, tip) in self.lanes.iter_mut().zip(&cut.tips) {
             lane.ordering.record_commit(tip.position);
         }
     }
 
-    /// Forgets all noted cuts, because the end of an epoch may have voided them. The censorship
-    /// timers of the tips that they covered restart.
-    pub fn forget_unexecuted_cuts(&mut self, now: Micros) {
-        self.context.set_time(now);
-        for lane in &mut self.lanes {
-            lane.ordering.forget_cuts(self.context.now, lane.executed.position);
-        }
+    /// Forgets all noted cuts, because the end of an epoch may have voided them.
+    pub fn forget_unexecuted_cuts(&mut self) {
+        self.lanes.iter_mut().for_each(|lane| lane.ordering.forget_cuts(lane.executed.position));
     }
 
     /// Returns when the oldest certified tip that no committed cut covers became due for proposal.
@@ -117,7 +113,7 @@ impl Mempool {
             lane.ordering
                 .list_certified_above(lane.ordering.committed_position)
                 .next()
-                .map(|entry| entry.due_at)
+                .map(|entry| entry.certified_at)
         })
     }
 
@@ -132,7 +128,7 @@ impl Mempool {
                 lane.batches.contains_key(&entry.tip)
                     && lane.covers_payload(above_position, entry.tip)
             });
-            oldest.map(|entry| entry.due_at)
+            oldest.map(|entry| entry.certified_at)
         })
     }
 
