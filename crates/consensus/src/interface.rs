@@ -35,6 +35,15 @@ pub enum Output {
     Observation(Observation),
 }
 
+/// What an instance knows of a cut that it is about to vote for.
+#[derive(Debug, Clone, Copy)]
+pub struct CutStatus {
+    /// A correct replica has voted for it, so its batches are valid.
+    pub is_vouched: bool,
+    /// No slot can commit before it.
+    pub is_next: bool,
+}
+
 /// What an instance needs from the replica.
 pub trait Host {
     /// Returns the driver's monotonic time.
@@ -46,8 +55,12 @@ pub trait Host {
     /// Returns the cut to propose now, if any. The instance calls this on each poll in which it
     /// may propose. The host paces the cuts and sets the timer for the next one.
     fn create_cut(&mut self) -> Option<Cut>;
-    /// Returns whether the cut's batches are available. If not, later polls ask again.
-    fn check_cut(&mut self, cut: &Cut) -> bool;
+    /// Returns whether a fresh `cut` for `slot` is one that a correct leader could propose by now.
+    /// If not, later polls ask again.
+    fn permits_cut(&self, slot: Slot, cut: &Cut) -> bool;
+    /// Returns whether the cut's batches are synced here and valid. If not, the host fetches them,
+    /// and later polls ask again.
+    fn holds_cut(&mut self, cut: &Cut, status: CutStatus) -> bool;
     /// Returns when the oldest tip that no committed cut covers was certified.
     fn get_oldest_uncommitted_at(&self) -> Option<Micros>;
     /// Returns when the oldest tip with payload that no proposal covers was certified.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use wulan_types::{
     Batch, BatchHeader, BatchId, Digest, Evidence, MILLISECOND, Micros, ReplicaId, SECOND, Signed,
-    Tip,
+    Tip, get_incarnation,
 };
 
 pub use self::missing::{MissingBatch, Need, Response};
@@ -149,6 +149,10 @@ impl Lane {
         BatchId { lane: self.owner, position: tip.position, digest: tip.digest }
     }
 
+    pub fn get_incarnation(&self) -> u64 {
+        get_incarnation(self.executed.position)
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         self.pending_weight + self.missing.len() * size_of::<(Tip, MissingBatch)>()
     }
@@ -166,7 +170,7 @@ impl Lane {
     pub fn has_room(&self, context: &Context, tip: Tip, need: Option<Need>) -> bool {
         let distance = tip.position.saturating_sub(self.executed.position);
         match need {
-            Some(Need::Committed) => true,
+            Some(Need::Blocking) => true,
             // Whatever else fills the window, the lane must be able to advance.
             Some(Need::Vouched) if distance == 1 => true,
             Some(Need::Vouched | Need::Proposed) => {
@@ -265,6 +269,18 @@ impl Lane {
         }
     }
 
+    /// Drops every ack of `acker`, which may have lost the batches. What its acks proved valid stays
+    /// so, but a tip that loses its quorum is no longer due.
+    pub fn retract_acks(&mut self, context: &Context, acker: ReplicaId) {
+        self.batches.values_mut().for_each(|held| held.acks.remove(acker));
+        self.retract_missing_acks(context, acker);
+        self.ordering.retain_certified(|tip| {
+            let acks = self.batches.get(&tip).map(|held| held.acks);
+            acks.or_else(|| Some(self.missing.get(&tip)?.acks))
+                .is_some_and(|acks| acks.get_count() >= context.quorum)
+        });
+    }
+
     /// Records that `tip` and its ancestors need no verification, and fetches the missing ones.
     pub fn mark_vouched(&mut self, context: &mut Context, mut tip: Tip) {
         while self.is_pending(tip) {
@@ -289,11 +305,19 @@ impl Lane {
         forks.filter_map(|held| held.acked_at).min().map_or(0, |time| now.saturating_sub(time))
     }
 
-    /// Returns whether a vote may cover `tip`.
-    pub fn is_available(&self, tip: Tip) -> bool {
-        !self.is_pending(tip)
-            || self.batches.get(&tip).is_some_and(|held| held.is_acked || held.is_vouched)
-            || self.get_need(tip) >= Some(Need::Vouched)
+    /// Returns whether a vote may cover `tip`: its pending chain is synced here, and is valid.
+    pub fn is_votable(&self, tip: Tip) -> bool {
+        !self.is_pending(tip) || self.batches.get(&tip).is_some_and(|held| held.is_acked)
+    }
+
+    /// Fetches the chain of `tip` beyond all limits, if a correct replica vouches for it.
+    pub fn require_vouched_chain(&mut self, context: &Context, tip: Tip) {
+        if let Err(missing) = self.collect_chain(tip, self.executed.position, &mut Vec::new())
+            && self.get_need(missing) == Some(Need::Vouched)
+            && self.batches.get(&tip).is_none_or(|held| held.is_vouched)
+        {
+            self.require_batch(context, missing, Need::Blocking);
+        }
     }
 
     /// Appends the chain from `tip` down to `above_position` + 1, or returns its highest missing batch.
@@ -356,7 +380,9 @@ impl Lane {
     /// Notes a proposal of `tip`. If it is the first to cover some requests or controls, returns how
     /// long ago the oldest of them was certified.
     pub fn record_proposal(&mut self, now: Micros, tip: Tip) -> Option<Micros> {
-        let is_known = self.is_available(tip) || self.batches.contains_key(&tip);
+        let is_known = !self.is_pending(tip)
+            || self.batches.contains_key(&tip)
+            || self.get_need(tip) >= Some(Need::Vouched);
         let above_position = self.ordering.record_proposal(now, tip, is_known)?;
         let mut covered = self.batches.range(get_tip_range(above_position + 1, tip.position));
         let (oldest, _) = covered.find(|(_, held)| has_payload(&held.batch))?;

@@ -156,12 +156,14 @@ impl Mempool {
             return;
         }
         match message {
-            Message::Acks { acks, verifiers, accepts_forwards } => {
+            Message::Acks { acks, incarnation, verifiers, accepts_forwards } => {
                 let lane = &mut self.lanes[usize::from(from)];
                 lane.is_assigned = verifiers.contains(&self.context.keyring.own_id);
                 lane.standby_rank = compute_standby_rank(&self.context, from, &verifiers);
                 self.forwarder.set_accepting(from, accepts_forwards);
-                self.record_acks(from, &acks);
+                if incarnation >= lane.get_incarnation() {
+                    self.record_acks(from, &acks);
+                }
             }
             Message::Fetch(ranges) => self.serve_fetch(from, &ranges),
             Message::Forward { sequence_number, requests } => {
@@ -254,9 +256,11 @@ impl Mempool {
     fn send_acks(&mut self, to: &Recipients, acks: &[BatchId]) {
         let accepts_forwards = !self.context.environment.is_congested
             && self.producer.has_spare_room(&self.context, self.get_own_lane());
+        let incarnation = self.get_own_lane().get_incarnation();
         for chunk in acks.chunks(MAX_ACKS_PER_LANE * self.lanes.len()) {
             let verifiers = self.assignment.get_verifiers();
-            let message = Message::Acks { acks: chunk.to_vec(), verifiers, accepts_forwards };
+            let message =
+                Message::Acks { acks: chunk.to_vec(), incarnation, verifiers, accepts_forwards };
             self.context.outputs.push(Output::Send { to: to.clone(), message });
         }
     }

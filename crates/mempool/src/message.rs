@@ -9,6 +9,8 @@ pub enum Message {
     Acks {
         /// Each ack also counts for the ancestors of its batch.
         acks: Vec<BatchId>,
+        /// That of the sender's lane. The acks end with it, because a rejoin means a lost disk.
+        incarnation: u64,
         /// The peers that the sender asks to verify its own batches at once.
         verifiers: Vec<ReplicaId>,
         /// Whether the sender's lane has room for forwarded requests.

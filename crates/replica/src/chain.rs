@@ -10,17 +10,10 @@ use wulan_learner::Learner;
 use wulan_mempool::LaneProgress;
 use wulan_types::{
     Batch, Cut, DecisionInput, DecisionRecord, Digest, Epoch, EpochConfiguration, Genesis, Height,
-    Micros, Parameters, ProtocolRules, ReplicaId, Slot, Tip,
+    Micros, Parameters, ProtocolRules, ReplicaId, SEQUENCE_BITS, Slot, Tip, get_incarnation,
 };
 
 use crate::ledger_time::LaneClocks;
-
-/// The bits of a lane position that count batches. The bits above count incarnations.
-const SEQUENCE_BITS: u32 = 40;
-
-pub(crate) fn get_incarnation(position: u64) -> u64 {
-    position >> SEQUENCE_BITS
-}
 
 /// Returns whether `position` starts an incarnation, so that no batch has it.
 pub(crate) fn is_incarnation_start(position: u64) -> bool {

@@ -6,10 +6,10 @@
 
 use wulan_types::{
     Alarm, Committee, Control, Epoch, Evidence, Parameters, Rejoin, ReplicaId, Report, Signed,
-    VoteKind,
+    VoteKind, get_incarnation,
 };
 
-use crate::chain::{ChainState, get_incarnation};
+use crate::chain::ChainState;
 
 const MAX_REPORTS_PER_DECISION: u8 = 2;
 const MAX_REPORT_AGE_EPOCHS: Epoch = 4;

@@ -1,9 +1,9 @@
 //! What a protocol instance sees of its replica, including the pacing of proposals.
 
-use wulan_consensus::{Host, IDLE_INTERVAL, Output};
+use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output};
 use wulan_mempool::Mempool;
 use wulan_types::{
-    Cut, Environment, EpochConfiguration, MILLISECOND, Micros, ProtocolKind, ReplicaId,
+    Cut, Environment, EpochConfiguration, MILLISECOND, Micros, ProtocolKind, ReplicaId, Slot,
 };
 
 use crate::Hooks;
@@ -96,7 +96,7 @@ impl Host for InstanceHost<'_> {
         cut
     }
 
-    fn check_cut(&mut self, cut: &Cut) -> bool {
+    fn permits_cut(&self, _slot: Slot, cut: &Cut) -> bool {
         // The censorship timer restarts with each instance, and a leader can end its epoch sooner
         // than that expires. So a tip that was overdue at the start must be in every cut.
         let round_trip = || self.context.environment.get_quorum_round_trip();
@@ -105,7 +105,21 @@ impl Host for InstanceHost<'_> {
         let omits_tip = |time| self.mempool.omits_tip_due_before(cut, time);
         let is_censoring =
             omits_tip(due_before) && omits_tip(due_before.saturating_sub(8 * round_trip()));
-        self.mempool.check_cut(self.context.now, cut) && !is_censoring
+        !is_censoring
+    }
+
+    fn holds_cut(&mut self, cut: &Cut, status: CutStatus) -> bool {
+        let now = self.context.now;
+        if self.mempool.check_cut(now, cut) {
+            return true;
+        }
+        if status.is_vouched {
+            self.mempool.vouch_for_cut(now, cut);
+        }
+        if status.is_next {
+            self.mempool.require_cut(now, cut);
+        }
+        false
     }
 
     fn get_oldest_uncommitted_at(&self) -> Option<Micros> {

@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 
 use wulan_mempool::Mempool;
 use wulan_types::{
-    Digest, Epoch, MILLISECOND, Micros, Recipients, Record, Rejoin, ReplicaId, hash_value,
+    Digest, Epoch, MILLISECOND, Micros, Recipients, Record, Rejoin, ReplicaId, get_incarnation,
+    hash_value,
 };
 
-use crate::chain::{ChainState, get_incarnation, is_incarnation_start};
+use crate::chain::{ChainState, is_incarnation_start};
 use crate::context::Context;
 use crate::epochs::Epochs;
 use crate::{HandshakeAnswer, PeerMessage};

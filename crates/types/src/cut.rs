@@ -26,6 +26,14 @@ pub struct Tip {
     pub digest: Digest,
 }
 
+/// The bits of a lane position that count batches. The bits above count incarnations.
+pub const SEQUENCE_BITS: u32 = 40;
+
+/// Returns how often the lane had restarted, after a rejoin or a closure, when it had `position`.
+pub fn get_incarnation(position: u64) -> u64 {
+    position >> SEQUENCE_BITS
+}
+
 /// One tip for each lane. The default value, without tips, fills a slot that a view change emptied.
 #[derive(
     Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,

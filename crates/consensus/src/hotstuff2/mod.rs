@@ -30,8 +30,8 @@ use crate::context::{Context, get_trusted_count, persist_record, send_after_sync
 use crate::pacemaker::Pacemaker;
 use crate::tally::Tally;
 use crate::{
-    Ballot, Certificate, ChainBlock, Host, IDLE_INTERVAL, Message, Output, Protocol, Setup,
-    compute_block_digest,
+    Ballot, Certificate, ChainBlock, CutStatus, Host, IDLE_INTERVAL, Message, Output, Protocol,
+    Setup, compute_block_digest,
 };
 
 /// Blocks and votes are stored for views within this distance of the current one.
@@ -241,8 +241,13 @@ impl HotStuff2 {
         if Some(view) <= self.get_voted_view().max(self.chain.get_certified_view())
             || self.context.is_leader(view)
             || get_parent_view(&block) < self.locked_view
-            || !(block.cut.tips.is_empty() || host.check_cut(&block.cut))
         {
+            return;
+        }
+        let (cut, status) = (&block.cut, CutStatus { is_vouched: false, is_next: true });
+        let is_acceptable = cut.tips.is_empty()
+            || (host.holds_cut(cut, status) && host.permits_cut(block.vote.value.slot, cut));
+        if !is_acceptable {
             return;
         }
         let vote = self.cast_vote(host, &block);

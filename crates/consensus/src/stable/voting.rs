@@ -1,13 +1,13 @@
 //! The normal case of one slot: accept, prepare, lock, commit and decide.
 
-use wulan_types::{Micros, Recipients, Slot, View, VoteKind};
+use wulan_types::{Cut, Micros, Recipients, Slot, View, VoteKind};
 
 use super::rules::Rules;
 use super::safe_value::ViewPlan;
 use super::slot::{Decision, Record, SlotState};
 use crate::context::{Context, persist_record, send_after_sync};
 use crate::tally::Tally;
-use crate::{Ballot, Host, Message, Output, Proposal};
+use crate::{Ballot, CutStatus, Host, Message, Output, Proposal};
 
 /// What a slot waits for, besides messages.
 #[derive(Default)]
@@ -69,13 +69,8 @@ impl SlotVoter<'_> {
             self.wait.is_proposal_invalid = true;
             return false;
         }
-        // A correct replica has checked the batches of a cut that is forced or has a quorum.
-        let is_available = forced_digest.is_some()
-            || self.state.get_prepared_ballot() == Some(ballot)
-            || self.state.prepares.get_count(&ballot) >= self.context.get_quorum()
-            || self.has_received_certificate(&ballot)
-            || self.host.check_cut(cut);
-        if !is_available {
+        let has_voted = self.state.get_prepared_ballot() == Some(ballot);
+        if !has_voted && !self.check_cut(cut, &ballot, forced_digest.is_some()) {
             self.wait.needs_batches = true;
             return false;
         }
@@ -87,6 +82,19 @@ impl SlotVoter<'_> {
             }
         }
         true
+    }
+
+    /// A cut that is forced or has a quorum may have committed, so only its batches can be awaited.
+    fn check_cut(&mut self, cut: &Cut, ballot: &Ballot, is_forced: bool) -> bool {
+        let vote_count = self.state.prepares.get_count(ballot);
+        let is_binding = is_forced
+            || vote_count >= self.context.get_quorum()
+            || self.has_received_certificate(ballot);
+        let status = CutStatus {
+            is_vouched: is_binding || vote_count >= self.context.get_committee().get_weak_quorum(),
+            is_next: self.slot <= self.context.committed_slot + 1,
+        };
+        self.host.holds_cut(cut, status) && (is_binding || self.host.permits_cut(self.slot, cut))
     }
 
     fn send_vote(&mut self, kind: VoteKind, ballot: &Ballot, message: Message) {

@@ -1,7 +1,7 @@
 //! A host whose lanes always have new data.
 
-use wulan_consensus::{Host, IDLE_INTERVAL, Output};
-use wulan_types::{Cut, Environment, Micros, ReplicaId, Tip};
+use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output};
+use wulan_types::{Cut, Environment, Micros, ReplicaId, Slot, Tip};
 
 #[derive(Default)]
 pub struct TestHost {
@@ -56,8 +56,12 @@ impl Host for TestHost {
         Some(create_cut(self.silent_since.len(), self.own_id, self.next_position))
     }
 
-    fn check_cut(&mut self, _cut: &Cut) -> bool {
-        self.now >= self.batches_arrive_at
+    fn permits_cut(&self, _slot: Slot, _cut: &Cut) -> bool {
+        true
+    }
+
+    fn holds_cut(&mut self, cut: &Cut, _status: CutStatus) -> bool {
+        cut.tips.is_empty() || self.now >= self.batches_arrive_at
     }
 
     fn get_oldest_uncommitted_at(&self) -> Option<Micros> {

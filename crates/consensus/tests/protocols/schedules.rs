@@ -214,11 +214,16 @@ fn free_slot_below_a_locked_one_gets_the_empty_cut() {
         let (mut cluster, a, _) = create_scripted_cluster(protocol);
         cluster.propose_cuts(2, [&a, &a, &a]);
         cluster.run_view(0, &[], Receivers { prepares: &[3], ..Receivers::default() });
-        // Neither the forced cut nor the empty one needs its batches.
-        cluster.nodes.iter_mut().for_each(|node| node.host.batches_arrive_at = 1000 * SECOND);
+        // The forced cut waits for its batches through several views, and is never replaced.
+        let arrival_time = cluster.now + 3 * SECOND;
+        cluster.nodes.iter_mut().for_each(|node| node.host.batches_arrive_at = arrival_time);
         cluster.start_view(cluster.create_report(0, 1, &[], &[], &[]));
         cluster.run_last_view(&[3]);
         cluster.assert_commit(1, &Cut::default(), 3);
+        // With a fast path, node 3 has committed it in view 0.
+        assert!(cluster.commits.get(&2).is_none_or(|(_, times)| times.len() == 1), "{protocol}");
+        cluster.filter = Box::new(|_, _, _| true);
+        cluster.run_for(4 * SECOND);
         cluster.assert_commit(2, &a, 3);
     }
 }

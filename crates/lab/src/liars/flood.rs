@@ -134,6 +134,7 @@ impl Flooder {
                 let acks = vec![BatchId { position: known.position + distance, digest, ..known }];
                 PeerMessage::Mempool(MempoolMessage::Acks {
                     acks,
+                    incarnation: u64::MAX,
                     verifiers: Vec::new(),
                     accepts_forwards: true,
                 })

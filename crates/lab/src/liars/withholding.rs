@@ -30,7 +30,12 @@ pub(super) fn ack_blindly(
     };
     let acks: Vec<_> = acks.into_iter().filter(|id| conspirator.is_colluder(id.lane)).collect();
     if !acks.is_empty() {
-        let message = Message::Acks { acks, verifiers: Vec::new(), accepts_forwards: true };
+        let message = Message::Acks {
+            acks,
+            incarnation: u64::MAX,
+            verifiers: Vec::new(),
+            accepts_forwards: true,
+        };
         output.push(Action::Send {
             to: Recipients::AllPeers,
             message: PeerMessage::Mempool(message),

@@ -54,7 +54,12 @@ impl Takeover<'_, '_> {
         self.send_message(self.liars[0], receivers, PeerMessage::Batch(batch.clone()));
         for &liar in self.liars {
             let (acks, verifiers) = (vec![batch.id], self.list_correct());
-            let acks = wulan_mempool::Message::Acks { acks, verifiers, accepts_forwards: false };
+            let acks = wulan_mempool::Message::Acks {
+                acks,
+                incarnation: 0,
+                verifiers,
+                accepts_forwards: false,
+            };
             self.send_message(liar, &self.list_correct(), PeerMessage::Mempool(acks));
         }
     }
@@ -184,22 +189,24 @@ fn bad_client_signature_that_ten_liars_ack_and_propose_never_executes() {
     assert_eq!(executions, [Some(index), None, None]);
 }
 
-/// Only replica 1 holds the batch and executes it, and the liar gives it no header signature.
-/// The others' fetches are lost for longer than the retention of executed batches.
+/// Replicas 1 and 2 execute a batch, and get no header signature but those of replica 3, which lacks
+/// it. Its fetches are lost for longer than the retention of executed batches.
 #[test]
-fn only_correct_holder_serves_an_executed_batch_until_its_block_is_certified() {
+fn holders_serve_an_executed_batch_until_its_block_is_certified() {
     let mut plan = create_pbft_plan(4, SECOND);
     plan.parameters.epoch_duration_us = 10 * SECOND;
     plan.scenario.phases[0].rate = Rate::Constant(2.0);
     let mut batch = None;
     let attack = |takeover: &mut Takeover| {
         let batch = batch.insert(takeover.create_batch(takeover.tip, 1, true));
-        takeover.send_batch(batch, &[1]);
+        takeover.send_batch(batch, &[1, 2]);
         takeover.propose_batch(0, batch, &[1, 2, 3]);
     };
     let (outcome, index) = run_takeover(plan, attack, |transit| {
         let is_relay = matches!(&transit.message, PeerMessage::Batch(batch) if batch.id.lane == 0);
         transit.drop_if(is_relay && transit.time < 5 * SECOND);
+        let is_signature = matches!(transit.message, PeerMessage::HeaderSignature(_));
+        transit.drop_if(is_signature && matches!((transit.from, transit.to), (1, 2) | (2, 1)));
     });
     assert_eq!(find_execution(&outcome, &batch.unwrap()), Some(index));
 }

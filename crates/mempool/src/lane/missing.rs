@@ -19,8 +19,8 @@ pub enum Need {
     Proposed,
     /// A correct replica has acked it.
     Vouched,
-    /// Execution waits for it.
-    Committed,
+    /// It is vouched, and execution or the next slot's vote waits for it.
+    Blocking,
 }
 
 /// The progress of the response that should deliver a missing batch.
@@ -47,7 +47,7 @@ pub struct MissingBatch {
 impl MissingBatch {
     /// Returns whether only a proposal, if anything, names this batch.
     pub fn is_unreferenced(&self) -> bool {
-        self.acks.get_count() == 0 && !self.has_child && self.need != Some(Need::Committed)
+        self.acks.get_count() == 0 && !self.has_child && self.need != Some(Need::Blocking)
     }
 }
 
@@ -144,6 +144,23 @@ impl Lane {
         {
             self.forget_missing_ack(acker, oldest);
         }
+    }
+
+    pub(super) fn retract_missing_acks(&mut self, context: &Context, acker: ReplicaId) {
+        self.unresolved_acks[usize::from(acker)].clear();
+        self.missing.retain(|_, missing| {
+            let had_ack = missing.acks.contains(acker);
+            missing.acks.remove(acker);
+            if had_ack
+                && !missing.has_child
+                && missing.need == Some(Need::Vouched)
+                && missing.acks.get_count() < context.weak_quorum
+            {
+                // No correct replica need hold it any more.
+                (missing.need, missing.fetch_at) = (None, Micros::MAX);
+            }
+            !(had_ack && missing.is_unreferenced())
+        });
     }
 
     fn forget_missing_ack(&mut self, acker: ReplicaId, tip: Tip) {

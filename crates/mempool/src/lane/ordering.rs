@@ -70,6 +70,10 @@ impl OrderingState {
         }
     }
 
+    pub fn retain_certified(&mut self, is_certified: impl Fn(Tip) -> bool) {
+        self.certified.retain(|entry| is_certified(entry.tip));
+    }
+
     /// Lists the certified tips above `position`, oldest first.
     pub fn list_certified_above(&self, position: u64) -> impl Iterator<Item = &CertifiedTip> {
         self.certified

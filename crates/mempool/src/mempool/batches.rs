@@ -124,7 +124,7 @@ impl Mempool {
     /// A passive replica must not refill its own lane, because that would hide an old disk.
     fn get_min_need(&self, owner: ReplicaId) -> Need {
         let is_passive = owner == self.context.keyring.own_id && !self.producer.is_producing;
-        if is_passive { Need::Committed } else { Need::Announced }
+        if is_passive { Need::Blocking } else { Need::Announced }
     }
 
     /// Moves `tip` and its ancestors from the staging buffers into the lane, while they are missing.

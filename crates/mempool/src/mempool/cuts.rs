@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchId, Cut, MILLISECOND, Micros, Observation, Tip, TipMode};
+use wulan_types::{
+    Batch, BatchId, Cut, MILLISECOND, Micros, Observation, Tip, TipMode, get_incarnation,
+};
 
 use super::Mempool;
 use crate::lane::{Durability, Lane, Need};
@@ -58,7 +60,8 @@ impl Mempool {
             .any(|(lane, &tip)| lane.covers_payload(lane.ordering.proposed_position, tip))
     }
 
-    /// Returns whether this replica may vote for `cut`. If not, it fetches what is missing.
+    /// Returns whether this replica has acked every tip that `cut` advances, so that its vote
+    /// promises a synced and valid copy. If not, it fetches what is missing.
     pub fn check_cut(&mut self, now: Micros, cut: &Cut) -> bool {
         self.context.set_time(now);
         if cut.tips.len() != self.lanes.len() {
@@ -66,12 +69,31 @@ impl Mempool {
         }
         let mut is_available = true;
         for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
-            if !lane.is_available(tip) {
+            if !lane.is_votable(tip) {
                 lane.await_tip(&mut self.context, tip);
                 is_available = false;
             }
         }
         is_available
+    }
+
+    /// Records that a correct replica has voted for `cut`, which vouches for its batches without acks.
+    pub fn vouch_for_cut(&mut self, now: Micros, cut: &Cut) {
+        self.context.set_time(now);
+        for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
+            lane.mark_vouched(&mut self.context, tip);
+        }
+    }
+
+    /// Fetches the vouched batches of `cut` beyond all limits, because no later cut can execute
+    /// before it. Forks could otherwise fill a window, and keep a quorum from voting.
+    pub fn require_cut(&mut self, now: Micros, cut: &Cut) {
+        self.context.set_time(now);
+        for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
+            if !lane.is_votable(tip) {
+                lane.require_vouched_chain(&self.context, tip);
+            }
+        }
     }
 
     /// Returns whether `cut` leaves out a pending tip that was due for proposal before `time`.
@@ -157,7 +179,7 @@ impl Mempool {
             if let Err(missing) = lane.collect_chain(tip, executed.position, &mut batches) {
                 is_complete = false;
                 if is_committed {
-                    lane.require_batch(&self.context, missing, Need::Committed);
+                    lane.require_batch(&self.context, missing, Need::Blocking);
                 }
             }
         }
@@ -191,6 +213,14 @@ impl Mempool {
         self.context.set_time(now);
         self.executed_batches.start_generation();
         let context = &self.context;
+        for (member, progress) in (0..).zip(progress).take(self.lanes.len()) {
+            if member != context.keyring.own_id
+                && get_incarnation(progress.executed.position)
+                    > self.lanes[usize::from(member)].get_incarnation()
+            {
+                self.lanes.iter_mut().for_each(|lane| lane.retract_acks(context, member));
+            }
+        }
         for (lane, &progress) in self.lanes.iter_mut().zip(progress) {
             let previous_weight = lane.pending_weight;
             for held in lane.advance_prefix(progress) {

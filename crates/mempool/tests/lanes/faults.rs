@@ -47,8 +47,12 @@ fn send_batches(cluster: &mut Cluster, batches: &[Arc<Batch>], receivers: &[Repl
 }
 
 fn send_liar_acks(cluster: &mut Cluster, acks: Vec<BatchId>) {
-    let packet =
-        Packet::Message(Message::Acks { acks, verifiers: Vec::new(), accepts_forwards: true });
+    let packet = Packet::Message(Message::Acks {
+        acks,
+        incarnation: u64::MAX,
+        verifiers: Vec::new(),
+        accepts_forwards: true,
+    });
     for liar in LIARS {
         CORRECT.for_each(|to| cluster.send_packet(liar, to, &packet));
     }
