@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Digest, Genesis, Height, Keyring, ReplicaId, ServerMessage, SnapshotCertificate,
-    SnapshotManifest, Store, hash_chunk,
+    Chunk, Digest, Genesis, Height, Keyring, ReplicaId, ServerMessage, SnapshotCertificate,
+    SnapshotManifest, Store,
 };
 
 use crate::executor::Executor;
@@ -91,7 +91,8 @@ impl Job {
                 TaskResult::SnapshotCommitted(certificate)
             }
             Task::StoreChunk { peer, height, index, digest, chunk } => {
-                let is_valid = hash_chunk(&chunk) == digest;
+                let chunk = Chunk::new(chunk);
+                let is_valid = chunk.digest == digest;
                 if is_valid {
                     store.write_chunk(height, index, &chunk)?;
                 }

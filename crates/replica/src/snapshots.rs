@@ -17,6 +17,9 @@ use crate::executor::Executor;
 use crate::job::Task;
 use crate::{HeightSignature, PeerMessage};
 
+/// The chunks that are read at once when a snapshot is loaded.
+const READ_GROUP_LENGTH: u32 = 64;
+
 /// A copy of the state at an epoch boundary.
 pub(crate) struct SnapshotDraft {
     state: ChainState,
@@ -30,7 +33,7 @@ impl SnapshotDraft {
         for (index, chunk) in
             (0..).zip(std::iter::once(Chunk::new(encode(state))).chain(self.ledger.encode_chunks()))
         {
-            store.write_chunk(state.height, index, &chunk.bytes)?;
+            store.write_chunk(state.height, index, &chunk)?;
             chunk_digests.push(chunk.digest);
         }
         Ok(SnapshotManifest {
@@ -50,12 +53,12 @@ pub(crate) fn load_snapshot(
     manifest: &SnapshotManifest,
 ) -> Option<Executor> {
     let mut valid_count = 0;
-    let mut chunks = (0..).zip(&manifest.chunk_digests).map_while(|(index, digest)| {
-        store
-            .read_chunk(manifest.height, index)
-            .map(Chunk::new)
-            .filter(|chunk| chunk.digest == *digest)
-            .inspect(|_| valid_count += 1)
+    let chunk_count = manifest.chunk_digests.len() as u32;
+    let stored_chunks = (0..chunk_count).step_by(READ_GROUP_LENGTH as usize).flat_map(|start| {
+        store.read_chunks(manifest.height, start..chunk_count.min(start + READ_GROUP_LENGTH))
+    });
+    let mut chunks = stored_chunks.zip(&manifest.chunk_digests).map_while(|(chunk, digest)| {
+        chunk.filter(|chunk| chunk.digest == *digest).inspect(|_| valid_count += 1)
     });
     let state = decode(&chunks.next()?.bytes).ok()?;
     let ledger = Ledger::restore(genesis, chunks).ok()?;

@@ -19,8 +19,9 @@ use rand::RngExt;
 use wulan_storage::{Log, Storage, StorageConfig};
 use wulan_types::testing::TestCluster;
 use wulan_types::{
-    AccountId, Batch, Digest, Entry, EntryPosition, Height, Operation, Outcome, PageScope,
+    AccountId, Batch, Chunk, Digest, Entry, EntryPosition, Height, Operation, Outcome, PageScope,
     PublicKey, Record, Request, RequestId, RequestSearch, Store, TRANSFER_OVERHEAD_BYTES, Tip,
+    encode_into,
 };
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
@@ -116,9 +117,11 @@ fn append_records(
                 // The batches repeat, so no snapshot may cover their positions.
                 snapshot.manifest.lane_positions.fill(0);
                 for height in snapshot_heights {
-                    (0..)
-                        .zip(&chunks)
-                        .try_for_each(|(index, chunk)| store.write_chunk(height, index, chunk))?;
+                    for (index, mut bytes) in (0..).zip(chunks.iter().cloned()) {
+                        // A repeated chunk would only be linked.
+                        encode_into(&mut bytes, &(height, index));
+                        store.write_chunk(height, index, &Chunk::new(bytes))?;
+                    }
                     snapshot.manifest.height = height;
                     snapshot.manifest.next_epoch = height;
                     store.commit_snapshot(&snapshot)?;

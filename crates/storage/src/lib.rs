@@ -7,6 +7,7 @@ mod allocator;
 mod archive;
 mod background;
 mod catalog;
+mod chunks;
 mod config;
 mod error;
 mod files;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -14,13 +14,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, EntryPosition, Height, Micros, Page, PageScope,
-    RequestId, RequestSearch, SnapshotCertificate, Store,
+    Batch, BatchId, Block, BlockCertificate, Chunk, Digest, EntryPosition, Height, Micros, Page,
+    PageScope, RequestId, RequestSearch, SnapshotCertificate, Store,
 };
 
 use crate::StorageConfig;
 use crate::allocator::Allocator;
 use crate::catalog::{self, Catalog, Slot};
+use crate::chunks::{ChunkIndex, read_in_parallel};
 use crate::error::PathContext;
 use crate::files::get_file_length;
 use crate::frame::{FrameKind, decode_batch};
@@ -62,6 +63,7 @@ pub struct Storage {
     pub(crate) fill_lock: Mutex<()>,
     /// Heights of committed snapshots with invalid chunks, which a new commit may replace.
     pub(crate) damaged_snapshots: Mutex<BTreeSet<Height>>,
+    pub(crate) chunk_index: Mutex<ChunkIndex>,
     pub(crate) log_commands: Mutex<Option<Sender<Command>>>,
     pub(crate) active_segment: AtomicU64,
     pub(crate) queued_bytes: AtomicU64,
@@ -89,6 +91,7 @@ impl Storage {
             allocator: Allocator::new(layout.clone(), &config)?,
             fill_lock: Mutex::default(),
             damaged_snapshots: Mutex::default(),
+            chunk_index: Mutex::default(),
             log_commands: Mutex::default(),
             active_segment: AtomicU64::new(0),
             queued_bytes: AtomicU64::new(0),
@@ -261,8 +264,16 @@ impl Store for Storage {
         self.write_filled_block(block, certificate, &batches)
     }
 
-    fn write_chunk(&self, height: Height, index: u32, chunk: &[u8]) -> io::Result<()> {
+    fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
         self.write_chunk_file(height, index, chunk)
+    }
+
+    fn link_chunk(&self, height: Height, index: u32, digest: &Digest) -> bool {
+        self.link_chunk_file(height, index, digest)
+    }
+
+    fn read_chunks(&self, height: Height, indexes: Range<u32>) -> Vec<Option<Chunk>> {
+        read_in_parallel(indexes, |index| self.read_chunk(height, index).map(Chunk::new))
     }
 
     fn read_chunk(&self, height: Height, index: u32) -> Option<Bytes> {

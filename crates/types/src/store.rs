@@ -1,15 +1,15 @@
 //! What a replica needs from its disk: an ordered log, and a store for everything else.
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    AccountId, Batch, BatchId, Block, BlockCertificate, EntryPosition, Epoch, Height, Micros, Page,
-    ReplicaId, RequestId, SnapshotCertificate, SnapshotManifest,
+    AccountId, Batch, BatchId, Block, BlockCertificate, Chunk, Digest, EntryPosition, Epoch,
+    Height, Micros, Page, ReplicaId, RequestId, SnapshotCertificate, SnapshotManifest,
 };
 
 /// An entry of the write-ahead log. Records become durable in order, and may repeat.
@@ -93,11 +93,20 @@ pub trait Store: Send + Sync {
         batches: Vec<Arc<Batch>>,
     ) -> io::Result<()>;
 
-    /// Stores one chunk of the snapshot at `height`.
-    fn write_chunk(&self, height: Height, index: u32, chunk: &[u8]) -> io::Result<()>;
+    /// Stores one chunk of the snapshot at `height`. It writes no bytes if [`Self::link_chunk`] succeeds.
+    fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()>;
+
+    /// Adds the chunk with `digest` to the snapshot at `height`, if any stored snapshot, committed
+    /// or not, has it. Returns whether it did.
+    fn link_chunk(&self, height: Height, index: u32, digest: &Digest) -> bool;
 
     /// Reads one chunk of the snapshot at `height`.
     fn read_chunk(&self, height: Height, index: u32) -> Option<Bytes>;
+
+    /// Reads and hashes several chunks of the snapshot at `height`, possibly in parallel.
+    fn read_chunks(&self, height: Height, indexes: Range<u32>) -> Vec<Option<Chunk>> {
+        indexes.map(|index| self.read_chunk(height, index).map(Chunk::new)).collect()
+    }
 
     /// Durably makes the snapshot, whose chunks are all written, the starting point of recovery.
     /// The previous snapshot stays readable; older ones are deleted. An older snapshot than the

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, EntryPosition, Height, Micros, Page, PageScope,
-    Record, RequestId, RequestSearch, SnapshotCertificate, Store,
+    Batch, BatchId, Block, BlockCertificate, Chunk, Digest, EntryPosition, Height, Micros, Page,
+    PageScope, Record, RequestId, RequestSearch, SnapshotCertificate, Store,
 };
 
 /// A certified block with its batches.
@@ -35,7 +35,7 @@ pub(super) struct DiskContents {
     open_batches: BTreeMap<BatchId, Arc<Batch>>,
     open_blocks: BTreeMap<Height, Arc<Block>>,
     history: Archive,
-    chunks: BTreeMap<(Height, u32), Bytes>,
+    chunks: BTreeMap<(Height, u32), Chunk>,
 }
 
 impl DiskContents {
@@ -210,13 +210,19 @@ impl Store for Disk {
         Ok(())
     }
 
-    fn write_chunk(&self, height: Height, index: u32, chunk: &[u8]) -> io::Result<()> {
-        self.0.lock().chunks.insert((height, index), Bytes::copy_from_slice(chunk));
+    fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
+        self.0.lock().chunks.insert((height, index), chunk.clone());
         Ok(())
     }
 
+    fn link_chunk(&self, height: Height, index: u32, digest: &Digest) -> bool {
+        let chunks = &mut self.0.lock().chunks;
+        let source = chunks.values().find(|chunk| chunk.digest == *digest).cloned();
+        source.map(|chunk| chunks.insert((height, index), chunk)).is_some()
+    }
+
     fn read_chunk(&self, height: Height, index: u32) -> Option<Bytes> {
-        self.0.lock().chunks.get(&(height, index)).cloned()
+        self.0.lock().chunks.get(&(height, index)).map(|chunk| chunk.bytes.clone())
     }
 
     fn commit_snapshot(&self, certificate: &SnapshotCertificate) -> io::Result<()> {

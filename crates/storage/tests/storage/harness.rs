@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use wulan_storage::{HistoryReader, Log, Storage, StorageConfig, StorageError};
-use wulan_types::{Height, Record, Store};
+use wulan_types::{Chunk, Height, Record, Store};
 
 use crate::chain::{CLUSTER_ID, Chain, create_chunks, create_snapshot};
 
@@ -78,9 +78,9 @@ impl Harness {
     }
 
     pub fn write_chunks(&self, height: Height) -> io::Result<()> {
-        (0..)
-            .zip(create_chunks(height))
-            .try_for_each(|(index, chunk)| self.store.write_chunk(height, index, &chunk))
+        (0..).zip(create_chunks(height)).try_for_each(|(index, chunk)| {
+            self.store.write_chunk(height, index, &Chunk::new(chunk))
+        })
     }
 
     pub fn commit_snapshot(&self, height: Height) {

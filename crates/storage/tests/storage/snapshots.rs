@@ -1,7 +1,11 @@
 //! Snapshots, and the records that recovery keeps beside them.
 
+use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
 use tempfile::tempdir;
-use wulan_types::{Record, Store};
+use wulan_types::{Chunk, Height, Record, Store, hash_chunk};
 
 use crate::chain::{Chain, create_chunks, create_snapshot};
 use crate::harness::{Harness, corrupt_bytes, create_config, find_files, recover_directory};
@@ -72,7 +76,7 @@ fn refuses_a_snapshot_with_a_missing_chunk() {
     let directory = tempdir().unwrap();
     let harness = Harness::open(directory.path(), &create_config(8192));
     let chunks = create_chunks(10);
-    harness.store.write_chunk(10, 0, &chunks[0]).unwrap();
+    harness.store.write_chunk(10, 0, &Chunk::new(chunks[0].clone())).unwrap();
     assert!(harness.store.commit_snapshot(&create_snapshot(10, &chunks)).is_err());
     drop(harness);
     assert_eq!(recover_directory(directory.path()).snapshot_height, None);
@@ -108,4 +112,58 @@ fn falls_back_to_the_previous_snapshot_and_then_to_none() {
     drop(harness);
     let recovered = recover_directory(directory.path());
     assert_eq!((recovered.snapshot_height, recovered.is_damaged), (Some(40), false));
+}
+
+const SHARED_CHUNK: &[u8] = b"a chunk that every snapshot has";
+
+/// Commits a snapshot that has `SHARED_CHUNK` at `shared_index`, among chunks of its own.
+fn commit_with_shared_chunk(harness: &Harness, height: Height, shared_index: usize) {
+    let mut chunks = create_chunks(height);
+    chunks[shared_index] = SHARED_CHUNK.to_vec();
+    for (index, chunk) in (0..).zip(&chunks) {
+        harness.store.write_chunk(height, index, &Chunk::new(chunk.clone())).unwrap();
+    }
+    harness.store.commit_snapshot(&create_snapshot(height, &chunks)).unwrap();
+}
+
+fn count_chunk_inodes(directory: &Path) -> usize {
+    let paths = find_files(directory, "chunk");
+    paths.iter().map(|path| path.metadata().unwrap().ino()).collect::<BTreeSet<_>>().len()
+}
+
+#[test]
+fn an_unchanged_chunk_is_stored_once_across_restarts_and_outlives_its_first_snapshot() {
+    let directory = tempdir().unwrap();
+    for (height, shared_index) in [(10, 0), (20, 1), (30, 0)] {
+        let harness = Harness::open(directory.path(), &create_config(8192));
+        commit_with_shared_chunk(&harness, height, shared_index);
+        assert_eq!(harness.store.read_chunk(height, shared_index as u32).unwrap(), SHARED_CHUNK);
+    }
+    assert_eq!(find_files(directory.path(), "chunk").len(), 4);
+    assert_eq!(count_chunk_inodes(directory.path()), 3);
+    assert_eq!(recover_directory(directory.path()).snapshot_height, Some(30));
+}
+
+#[test]
+fn links_a_chunk_of_an_uncommitted_snapshot_by_its_digest() {
+    let directory = tempdir().unwrap();
+    let harness = Harness::open(directory.path(), &create_config(8192));
+    let digest = hash_chunk(SHARED_CHUNK);
+    assert!(!harness.store.link_chunk(20, 5, &digest));
+    harness.store.write_chunk(10, 3, &Chunk::new(SHARED_CHUNK)).unwrap();
+    assert!(harness.store.link_chunk(20, 5, &digest));
+    assert_eq!(harness.store.read_chunk(20, 5).unwrap(), SHARED_CHUNK);
+    harness.commit_snapshot(30);
+    assert!(!harness.store.link_chunk(40, 0, &digest));
+}
+
+#[test]
+fn a_damaged_shared_chunk_is_rewritten_within_the_scrub_period() {
+    let directory = tempdir().unwrap();
+    let harness = Harness::open(directory.path(), &create_config(8192));
+    commit_with_shared_chunk(&harness, 1, 0);
+    corrupt_bytes(directory.path(), "chunk", SHARED_CHUNK);
+    (2..=65).for_each(|height| commit_with_shared_chunk(&harness, height, 0));
+    drop(harness);
+    assert_eq!(recover_directory(directory.path()).snapshot_height, Some(65));
 }

@@ -1,0 +1,162 @@
+//! Snapshot chunks, one file each. Snapshots share an unchanged chunk through a hard link.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::thread;
+
+use bytes::Bytes;
+use wulan_types::{Chunk, Digest, Height, SnapshotManifest};
+
+use crate::Storage;
+use crate::error::PathContext;
+use crate::files::{allow_missing, create_parents, open_for_writing, sync_path};
+use crate::frame::{FrameGroup, FrameKind, Marker, read_frame, read_header};
+
+/// A shared chunk is never written again, so it is read back once in this many snapshots.
+const SCRUB_PERIOD: u8 = 64;
+const MAX_READER_COUNT: usize = 8;
+
+/// The stored chunks by digest. A chunk that it lacks is only written again.
+#[derive(Default)]
+pub(crate) struct ChunkIndex {
+    snapshots: BTreeMap<Height, HashMap<Digest, u32>>,
+    /// Selects the chunks that the next snapshot reads back.
+    scrub_phase: u8,
+}
+
+impl ChunkIndex {
+    fn insert_chunk(&mut self, height: Height, index: u32, digest: Digest) {
+        self.snapshots.entry(height).or_default().insert(digest, index);
+    }
+
+    fn find_chunk(&self, digest: &Digest) -> Option<(Height, u32)> {
+        let mut snapshots = self.snapshots.iter().rev();
+        snapshots.find_map(|(&height, indexes)| Some((height, *indexes.get(digest)?)))
+    }
+
+    /// Forgets a damaged chunk in every snapshot, since they may all link to one file.
+    fn remove_chunk(&mut self, height: Height, index: u32) {
+        let mut chunks = self.snapshots.get(&height).into_iter().flatten();
+        if let Some((&digest, _)) = chunks.find(|&(_, &other)| other == index) {
+            self.snapshots.values_mut().for_each(|indexes| _ = indexes.remove(&digest));
+        }
+    }
+
+    pub fn remove_snapshot(&mut self, height: Height) {
+        self.snapshots.remove(&height);
+    }
+
+    pub fn advance_scrub(&mut self) {
+        self.scrub_phase = (self.scrub_phase + 1) % SCRUB_PERIOD;
+    }
+
+    fn is_scrub_due(&self, digest: &Digest) -> bool {
+        digest.0[0] % SCRUB_PERIOD == self.scrub_phase
+    }
+}
+
+/// Returns `read` of each index, in order.
+pub(crate) fn read_in_parallel<T: Send>(
+    indexes: Range<u32>,
+    read: impl Fn(u32) -> T + Sync,
+) -> Vec<T> {
+    let thread_count = thread::available_parallelism().map_or(1, usize::from).min(MAX_READER_COUNT);
+    let indexes: Vec<_> = indexes.collect();
+    thread::scope(|scope| {
+        let readers: Vec<_> = (indexes.chunks(indexes.len().div_ceil(thread_count).max(1)))
+            .map(|part| scope.spawn(|| part.iter().map(|&index| read(index)).collect::<Vec<_>>()))
+            .collect();
+        readers.into_iter().flat_map(|reader| reader.join().expect("a reader panicked")).collect()
+    })
+}
+
+impl Storage {
+    pub(crate) fn get_snapshot_directory(&self, height: Height) -> PathBuf {
+        self.layout.get_snapshots_directory().join(format!("{height:012}"))
+    }
+
+    pub(crate) fn get_chunk_path(&self, height: Height, index: u32) -> PathBuf {
+        self.get_snapshot_directory(height).join(format!("{index:06}.chunk"))
+    }
+
+    fn get_chunk_marker(&self) -> Marker {
+        self.layout.derive_seed("chunk").to_le_bytes()
+    }
+
+    pub(crate) fn write_chunk_file(
+        &self,
+        height: Height,
+        index: u32,
+        chunk: &Chunk,
+    ) -> io::Result<()> {
+        if self.link_chunk_file(height, index, &chunk.digest) {
+            return Ok(());
+        }
+        let path = self.get_chunk_path(height, index);
+        // A restarted replica writes the snapshots of replayed heights again.
+        let result = if self.read_chunk_file(height, index).is_ok_and(|bytes| bytes == chunk.bytes)
+        {
+            sync_path(&path)
+        } else {
+            let mut group = FrameGroup::new(self.get_chunk_marker(), 0);
+            group.push_frame(FrameKind::Chunk, chunk.bytes.clone())?;
+            // Another snapshot may link to the old file, so it must not be overwritten.
+            allow_missing(fs::remove_file(&path)).with_path(&path)?;
+            // The sync paces the snapshot: a log sync never queues behind more than one chunk.
+            open_for_writing(&path).and_then(|file| {
+                group.write_frames(&file).and_then(|()| file.sync_data()).with_path(&path)
+            })
+        };
+        // The file is missing if a commit of a newer snapshot has deleted the directory.
+        if allow_missing(result)?.is_some() {
+            self.chunk_index.lock().insert_chunk(height, index, chunk.digest);
+        }
+        Ok(())
+    }
+
+    /// Every failure yields false, after which the caller writes or fetches the chunk.
+    pub(crate) fn link_chunk_file(&self, height: Height, index: u32, digest: &Digest) -> bool {
+        let chunk_index = self.chunk_index.lock();
+        let (source, is_scrub_due) =
+            (chunk_index.find_chunk(digest), chunk_index.is_scrub_due(digest));
+        drop(chunk_index);
+        let Some((source_height, source_index)) = source else { return false };
+        let source_path = self.get_chunk_path(source_height, source_index);
+        let path = self.get_chunk_path(height, index);
+        let is_linked = File::open(&source_path)
+            .is_ok_and(|file| read_header(&file, self.get_chunk_marker(), 0).is_ok())
+            && (!is_scrub_due || self.read_chunk_file(source_height, source_index).is_ok())
+            && (source_path == path
+                || create_parents(&path).and_then(|()| fs::hard_link(&source_path, &path)).is_ok());
+        if is_linked {
+            self.chunk_index.lock().insert_chunk(height, index, *digest);
+        }
+        is_linked
+    }
+
+    pub(crate) fn read_chunk_file(&self, height: Height, index: u32) -> io::Result<Bytes> {
+        let path = self.get_chunk_path(height, index);
+        let file = File::open(&path).with_path(&path)?;
+        // Version 0.1.0 bound the marker to the chunk's position, so its files are never linked.
+        let positional_marker = self.layout.derive_seed(("chunk", height, index)).to_le_bytes();
+        let is_positional = read_header(&file, positional_marker, 0).is_ok();
+        let marker = if is_positional { positional_marker } else { self.get_chunk_marker() };
+        read_frame(&file, marker, 0, FrameKind::Chunk)
+            .with_path(&path)
+            .inspect_err(|_| self.chunk_index.lock().remove_chunk(height, index))
+    }
+
+    /// Checks the chunks of a committed snapshot. The valid ones can be linked even if one is not.
+    pub(crate) fn index_chunks(&self, manifest: &SnapshotManifest) -> io::Result<()> {
+        let (height, digests) = (manifest.height, &manifest.chunk_digests);
+        let results = read_in_parallel(0..digests.len() as u32, |index| {
+            self.read_chunk_file(height, index)?;
+            self.chunk_index.lock().insert_chunk(height, index, digests[index as usize]);
+            Ok(())
+        });
+        results.into_iter().collect()
+    }
+}
