@@ -29,11 +29,14 @@ pub struct ClientOptions {
     pub timeout: Option<Duration>,
     /// Delays handshakes and messages in both directions, for the lab's link emulation.
     pub delay_to_replica: Option<DelayFunction>,
+    /// Clients of one [`Cluster`] with the same value share their connections to other replicas
+    /// than their home replica. They need the same `delay_to_replica`.
+    pub connection_group: u64,
 }
 
 pub(crate) struct State {
     pub(crate) terminal: Terminal,
-    pub(crate) connections: BTreeMap<ReplicaId, Connection>,
+    home_connection: Option<Connection>,
     waiters: BTreeMap<Ticket, oneshot::Sender<Completion>>,
 }
 
@@ -56,10 +59,8 @@ impl Shared {
         for output in state.terminal.drain_outputs() {
             match output {
                 Output::Send { replica, message } => {
-                    let open_connection = || Connection::open(self, replica);
-                    let connection =
-                        state.connections.entry(replica).or_insert_with(open_connection);
-                    connection.queue_command(Command::Send(message));
+                    let command = Command::Send { message, sender: Arc::downgrade(self) };
+                    self.queue_command(&mut state.home_connection, replica, command);
                 }
                 Output::Complete { ticket, completion } => {
                     // A caller that has gone needs no completion.
@@ -68,6 +69,23 @@ impl Shared {
             }
         }
         result
+    }
+
+    /// Queues `command` on an open connection to `replica`.
+    fn queue_command(
+        self: &Arc<Self>,
+        home_connection: &mut Option<Connection>,
+        replica: ReplicaId,
+        command: Command,
+    ) {
+        if replica == self.home_replica {
+            home_connection.take_if(|connection| !connection.is_open());
+            home_connection
+                .get_or_insert_with(|| Connection::open(self, replica))
+                .queue_command(command);
+        } else {
+            self.cluster.connection_pool.get_connection(self, replica).queue_command(command);
+        }
     }
 }
 
@@ -82,7 +100,7 @@ impl Drop for CancelGuard<'_> {
     }
 }
 
-/// One terminal. Clones share its connections, which close when the last clone is dropped.
+/// One terminal. Clones share its home connection, which closes when the last clone is dropped.
 #[derive(Clone)]
 pub struct Client(pub(crate) Arc<Shared>);
 
@@ -109,7 +127,7 @@ impl Client {
         assert!(ids.contains(&home_replica), "home_replica is {home_replica}, expected {ids:?}");
         let state = Mutex::new(State {
             terminal: Terminal::new(cluster.clone(), signer.clone(), home_replica),
-            connections: BTreeMap::new(),
+            home_connection: None,
             waiters: BTreeMap::new(),
         });
         Self(Arc::new(Shared { cluster, home_replica, options, state, signer }))
@@ -119,9 +137,8 @@ impl Client {
     pub async fn connect(&self) -> Result<(), ClientError> {
         let replica = self.0.home_replica;
         let (sender, receiver) = oneshot::channel();
-        (self.0.state.lock().connections.entry(replica))
-            .or_insert_with(|| Connection::open(&self.0, replica))
-            .queue_command(Command::ReportStatus(sender));
+        let command = Command::ReportStatus(sender);
+        self.0.queue_command(&mut self.0.state.lock().home_connection, replica, command);
         let address = &self.0.cluster.get_genesis().members[usize::from(replica)].client_address;
         (receiver.await.unwrap_or_else(|_| Err("the connection closed".into())))
             .map_err(|reason| ClientError::Connection { replica, address: address.clone(), reason })

@@ -2,16 +2,13 @@
 
 use std::sync::{Arc, OnceLock};
 
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use wulan_types::{Committee, Ed25519, Genesis, Micros, Receipt, SignatureScheme};
 
 use crate::ClientError;
+use crate::connection::ConnectionPool;
 use crate::health::Health;
 use crate::verifier::Verifier;
-
-/// Bounds the file descriptors that failover adds to the one connection of each terminal.
-const MAX_FAILOVER_CONNECTIONS: usize = 8_192;
 
 /// The genesis, the verified signatures, and what the process has learnt about each replica.
 pub struct Cluster {
@@ -19,7 +16,7 @@ pub struct Cluster {
     pub(crate) verifier: Verifier,
     pub(crate) health: Health,
     pub(crate) tls_configs: Vec<OnceLock<Result<Arc<rustls::ClientConfig>, String>>>,
-    pub(crate) failover_permits: Semaphore,
+    pub(crate) connection_pool: ConnectionPool,
     pub(crate) started_at: Instant,
 }
 
@@ -40,7 +37,7 @@ impl Cluster {
             verifier: Verifier::new(genesis.create_committee(scheme)),
             health: Health::new(replica_count),
             tls_configs: vec![OnceLock::new(); replica_count],
-            failover_permits: Semaphore::new(MAX_FAILOVER_CONNECTIONS),
+            connection_pool: ConnectionPool::default(),
             started_at: Instant::now(),
             genesis,
         }))

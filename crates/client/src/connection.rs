@@ -1,11 +1,15 @@
 //! The task that owns one TLS connection to one replica.
 
+mod pool;
+mod routes;
+
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
@@ -18,6 +22,8 @@ use wulan_types::{
     ClientMessage, MAX_SERVER_MESSAGE_BYTES, ReplicaId, ServerMessage, decode, encode_into,
 };
 
+pub(crate) use self::pool::ConnectionPool;
+use self::routes::RouteTable;
 use crate::client::Shared;
 use crate::{Cluster, ConnectionFailure, DelayFunction};
 
@@ -32,7 +38,8 @@ const MAX_WRITE_BYTES: usize = 64 * 1024;
 const MAX_DELAYED_MESSAGES: usize = 4_096;
 
 pub(crate) enum Command {
-    Send(ClientMessage),
+    /// The replies to `message` go to `sender`.
+    Send { message: ClientMessage, sender: Weak<Shared> },
     /// Asks for the result of the handshake.
     ReportStatus(oneshot::Sender<Result<(), String>>),
 }
@@ -57,7 +64,8 @@ impl Link {
     }
 }
 
-/// The handle of a connection. Dropping it closes the connection.
+/// The handle of a connection. Dropping the last one closes the connection.
+#[derive(Clone)]
 pub(crate) struct Connection {
     link: Link,
     commands: mpsc::UnboundedSender<QueuedCommand>,
@@ -71,14 +79,18 @@ impl Connection {
             link: link.clone(),
             is_home: replica == shared.home_replica,
             cluster: shared.cluster.clone(),
-            shared: Arc::downgrade(shared),
+            routes: Mutex::default(),
         };
         tokio::spawn(task.run_connection(receiver));
         Self { link, commands }
     }
 
+    pub(crate) fn is_open(&self) -> bool {
+        !self.commands.is_closed()
+    }
+
     pub(crate) fn queue_command(&self, command: Command) {
-        // The task removes this handle before it ends, unless the runtime is shutting down.
+        // If the connection has just closed, the submission's timer sends the message again.
         let _ = self.commands.send((command, self.link.get_release_time()));
     }
 }
@@ -87,7 +99,7 @@ struct Task {
     link: Link,
     is_home: bool,
     cluster: Arc<Cluster>,
-    shared: Weak<Shared>,
+    routes: Mutex<RouteTable>,
 }
 
 fn classify_connect_error(error: &io::Error) -> ConnectionFailure {
@@ -99,31 +111,35 @@ fn classify_connect_error(error: &io::Error) -> ConnectionFailure {
 
 impl Task {
     async fn run_connection(self, mut commands: mpsc::UnboundedReceiver<QueuedCommand>) {
-        let permits = &self.cluster.failover_permits;
-        let permit = (!self.is_home).then(|| permits.try_acquire());
-        if let Some(Err(_)) = permit {
-            return self.report_failure(ConnectionFailure::Closed);
-        }
         // Boxed, so that an established connection does not keep the handshake's memory.
         let handshake = Box::pin(timeout(IO_TIMEOUT, self.connect_stream())).await;
-        match handshake.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        let handshake = handshake.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        let (failure, connect_error) = match handshake {
             Ok(stream) => {
                 let (reader, writer) = tokio::io::split(stream);
                 let failure = tokio::select! {
                     biased;
-                    result = self.write_messages(writer, &mut commands) => result.err().map(|_| ConnectionFailure::Closed),
-                    failure = self.read_messages(reader) => Some(failure),
+                    _ = self.write_messages(writer, &mut commands) => ConnectionFailure::Closed,
+                    failure = self.read_messages(reader) => failure,
                 };
-                failure.into_iter().for_each(|failure| self.report_failure(failure));
+                (failure, None)
             }
-            Err(error) => {
-                self.report_failure(classify_connect_error(&error));
-                while let Ok((command, _)) = commands.try_recv() {
-                    if let Command::ReportStatus(caller) = command {
-                        let _ = caller.send(Err(error.to_string()));
-                    }
+            Err(error) => (classify_connect_error(&error), Some(error)),
+        };
+        commands.close();
+        while let Some((command, _)) = commands.recv().await {
+            match (command, &connect_error) {
+                (Command::Send { message, sender }, _) => self.add_route(&message, sender),
+                (Command::ReportStatus(caller), Some(error)) => {
+                    drop(caller.send(Err(error.to_string())));
                 }
+                (Command::ReportStatus(_), None) => {}
             }
+        }
+        for sender in self.list_senders() {
+            sender.update_state(|state, now| {
+                state.terminal.handle_disconnected(now, self.link.replica, failure);
+            });
         }
     }
 
@@ -144,16 +160,16 @@ impl Task {
         connector.connect(server_name, stream).await.map(Box::new)
     }
 
-    fn report_failure(&self, failure: ConnectionFailure) {
-        if let Some(shared) = self.shared.upgrade() {
-            shared.update_state(|state, now| {
-                state.connections.remove(&self.link.replica);
-                state.terminal.handle_disconnected(now, self.link.replica, failure);
-            });
-        }
+    fn add_route(&self, message: &ClientMessage, sender: Weak<Shared>) {
+        let digest = message.compute_digest(&self.cluster.get_committee().cluster_id);
+        self.routes.lock().add_route(self.cluster.get_time(), digest, sender);
     }
 
-    /// Writes queued messages until the handle is dropped or a write fails.
+    fn list_senders(&self) -> Vec<Arc<Shared>> {
+        self.routes.lock().list_senders().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Writes queued messages until the connection is unneeded or a write fails.
     async fn write_messages(
         &self,
         mut writer: impl AsyncWrite + Unpin,
@@ -161,12 +177,16 @@ impl Task {
     ) -> io::Result<()> {
         let mut buffer = Vec::new();
         while let Some((command, release_at)) = self.receive_command(commands).await {
+            // The route precedes every await, so that a failure reaches the sender.
+            if let Command::Send { message, sender } = &command {
+                self.add_route(message, sender.clone());
+            }
             if let Some(release_at) = release_at {
                 write_buffer(&mut writer, &mut buffer).await?;
                 sleep_until(release_at).await;
             }
             match command {
-                Command::Send(message) => append_frame(&mut buffer, &message),
+                Command::Send { message, .. } => append_frame(&mut buffer, &message),
                 Command::ReportStatus(caller) => drop(caller.send(Ok(()))),
             }
             if commands.is_empty() || buffer.len() >= MAX_WRITE_BYTES {
@@ -187,22 +207,24 @@ impl Task {
             if let Ok(command) = timeout(IDLE_TIMEOUT, commands.recv()).await {
                 return command;
             }
-            let shared = self.shared.upgrade()?;
-            let mut state = shared.state.lock();
-            if !state.terminal.needs_connection(self.cluster.get_time(), self.link.replica) {
-                state.connections.remove(&self.link.replica);
+            let now = self.cluster.get_time();
+            let needs_connection = |sender: &Arc<Shared>| {
+                sender.state.lock().terminal.needs_connection(now, self.link.replica)
+            };
+            if !self.list_senders().iter().any(needs_connection) {
                 return None;
             }
         }
     }
 
-    /// Passes messages to the terminal until the connection fails.
+    /// Passes messages to their terminals until the connection fails.
     async fn read_messages(&self, reader: impl AsyncRead + Unpin) -> ConnectionFailure {
         let codec = LengthDelimitedCodec::builder()
             .little_endian()
             .max_frame_length(MAX_SERVER_MESSAGE_BYTES)
             .new_codec();
         let mut frames = FramedRead::with_capacity(reader, codec, READ_BUFFER_BYTES);
+        let mut last_certificate = None;
         let mut delayed = VecDeque::<(Instant, ServerMessage)>::new();
         loop {
             let next_release = delayed.front().map(|(release_at, _)| *release_at);
@@ -215,11 +237,12 @@ impl Task {
                 frame = frames.next(), if delayed.len() < MAX_DELAYED_MESSAGES => frame,
             };
             let message = match frame {
-                Some(Ok(frame)) => decode(&frame),
+                Some(Ok(frame)) => decode::<ServerMessage>(&frame),
                 Some(Err(error)) if error.kind() == ErrorKind::InvalidData => Err(error.into()),
                 Some(Err(_)) | None => return ConnectionFailure::Closed,
             };
             let Ok(message) = message else { return ConnectionFailure::Malformed };
+            let message = message.expand_receipt(&mut last_certificate);
             match self.link.get_release_time().or(next_release) {
                 Some(release_at) => delayed.push_back((release_at, message)),
                 None => self.deliver_message(message),
@@ -228,9 +251,11 @@ impl Task {
     }
 
     fn deliver_message(&self, message: ServerMessage) {
-        if let Some(shared) = self.shared.upgrade() {
-            shared.update_state(|state, now| {
-                state.terminal.handle_message(now, self.link.replica, message);
+        let recipients = self.routes.lock().take_recipients(&message);
+        let copies = std::iter::repeat_n(message, recipients.len());
+        for (recipient, message) in recipients.iter().filter_map(Weak::upgrade).zip(copies) {
+            recipient.update_state(|state, now| {
+                state.terminal.handle_expanded_message(now, self.link.replica, message);
             });
         }
     }

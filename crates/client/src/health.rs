@@ -5,11 +5,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::{Mutex, MutexGuard};
 use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND, get_fault_bound};
 
-const INITIAL_TIMEOUT: Micros = SECOND;
+pub(crate) const INITIAL_TIMEOUT: Micros = SECOND;
 const TIMEOUT_MARGIN: Micros = 150 * MILLISECOND;
 pub(crate) const MAX_TIMEOUT: Micros = 4 * SECOND;
 /// A suspicion that nothing renews ends after this time.
 const SUSPICION_DURATION: Micros = 15 * SECOND;
+/// A replica that has not replied for this long is no longer avoided, since it may have recovered.
+const OVERDUE_DURATION: Micros = 60 * SECOND;
 const MIN_PROBE_INTERVAL: Micros = 250 * MILLISECOND;
 const MAX_PROBE_INTERVAL: Micros = 4 * SECOND;
 /// How long no receipt clears the suspicion of a replica that sent an invalid answer.
@@ -42,6 +44,8 @@ struct Suspicion {
 pub(crate) struct ReplicaHealth {
     latency: Option<Micros>,
     last_receipt_at: Micros,
+    /// The first transmission since the replica's last reply.
+    awaited_since: Option<Micros>,
     penalty: u32,
     last_late_receipt_at: Micros,
     suspicion: Option<Suspicion>,
@@ -59,6 +63,29 @@ impl ReplicaHealth {
 
     pub(crate) fn is_suspected(&self, now: Micros) -> bool {
         self.suspicion.as_ref().is_some_and(|suspicion| now < suspicion.expires_at)
+    }
+
+    /// Returns how long the replica has owed a reply without sending any.
+    pub(crate) fn get_awaited_time(&self, now: Micros) -> Option<Micros> {
+        let awaited_time = now.saturating_sub(self.awaited_since?);
+        (awaited_time < OVERDUE_DURATION).then_some(awaited_time)
+    }
+
+    /// Returns whether the replica has owed a reply for its timeout. Unlike a suspicion this needs
+    /// no evidence, so it only orders the alternatives to the home replica.
+    pub(crate) fn is_overdue(&self, now: Micros) -> bool {
+        self.get_awaited_time(now).is_some_and(|awaited_time| awaited_time >= self.get_timeout())
+    }
+
+    pub(crate) fn record_transmission(&mut self, now: Micros) {
+        if self.get_awaited_time(now).is_none() {
+            self.awaited_since = Some(now);
+        }
+    }
+
+    /// Records a reply of any kind.
+    pub(crate) fn record_reply(&mut self) {
+        self.awaited_since = None;
     }
 
     /// Returns how many of every [`FULL_SHARE`] terminals should use this replica.

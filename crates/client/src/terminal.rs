@@ -84,7 +84,7 @@ pub struct Terminal {
     router: Router,
     submissions: BTreeMap<Ticket, Box<Submission>>,
     /// The certificate of the last full receipt on each connection.
-    certificates: Vec<(ReplicaId, BlockCertificate)>,
+    certificates: BTreeMap<ReplicaId, BlockCertificate>,
     probe: Option<Probe>,
     last_created_at: Micros,
     submission_count: u64,
@@ -97,7 +97,7 @@ impl Terminal {
             router: Router::new(cluster, &signer.get_public_key(), home_replica),
             signer,
             submissions: BTreeMap::new(),
-            certificates: Vec::new(),
+            certificates: BTreeMap::new(),
             probe: None,
             last_created_at: 0,
             submission_count: 0,
@@ -174,10 +174,11 @@ impl Terminal {
             attempts: Vec::with_capacity(1),
             submitted_at: now,
             retry_at: now,
+            latest_retry_at: now,
             expires_at: now.saturating_add(timeout),
             retry_count: 0,
         });
-        self.router.send_to(now, &mut submission, replica);
+        self.router.start_round(now, &mut submission, replica);
         self.submissions.insert(ticket, submission);
         ticket
     }
@@ -225,27 +226,29 @@ impl Terminal {
             ConnectionFailure::Unreachable => health.lock_replica(replica).record_failure(now),
             ConnectionFailure::Malformed => health.lock_replica(replica).record_invalid_answer(now),
         }
-        self.certificates.retain(|(sender, _)| *sender != replica);
+        self.certificates.remove(&replica);
         self.fail_attempts(now, replica);
     }
 
     /// Handles a message from `replica`. Messages of one connection come in order.
     pub fn handle_message(&mut self, now: Micros, replica: ReplicaId, message: ServerMessage) {
+        let mut certificate = self.certificates.remove(&replica);
+        let message = message.expand_receipt(&mut certificate);
+        self.certificates.extend(certificate.map(|certificate| (replica, certificate)));
+        self.handle_expanded_message(now, replica, message);
+    }
+
+    /// Handles a message that has passed [`ServerMessage::expand_receipt`].
+    pub(crate) fn handle_expanded_message(
+        &mut self,
+        now: Micros,
+        replica: ReplicaId,
+        message: ServerMessage,
+    ) {
+        self.router.cluster.health.lock_replica(replica).record_reply();
         let is_valid = match message {
-            ServerMessage::Receipt(receipt) => {
-                self.certificates.retain(|(sender, _)| *sender != replica);
-                self.certificates.reserve_exact(1);
-                self.certificates.push((replica, receipt.certificate.clone()));
-                self.handle_receipt(now, replica, receipt)
-            }
-            ServerMessage::ShortReceipt { height, proof } => {
-                let known = self.certificates.iter().find(|(sender, certificate)| {
-                    *sender == replica && certificate.header.height == height
-                });
-                known.map(|(_, certificate)| certificate.clone()).is_some_and(|certificate| {
-                    self.handle_receipt(now, replica, Box::new(Receipt { proof, certificate }))
-                })
-            }
+            ServerMessage::Receipt(receipt) => self.handle_receipt(now, replica, receipt),
+            ServerMessage::ShortReceipt { .. } => false,
             ServerMessage::Refusal { digest, reason } => {
                 self.handle_refusal(now, replica, digest, reason);
                 true

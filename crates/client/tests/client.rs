@@ -54,6 +54,13 @@ async fn serve_terminals(
 
 /// Returns a client whose home is replica 0, and the bound sockets that do not listen.
 fn start_servers(behaviours: [Behaviour; 4], options: ClientOptions) -> (Client, Vec<TcpSocket>) {
+    let (keys, closed_sockets) = start_cluster(behaviours);
+    let cluster = Cluster::new(keys.genesis.clone()).unwrap();
+    (Client::new(cluster, keys.create_signer("terminal", 0, 0), 0, options), closed_sockets)
+}
+
+/// Each server accepts one connection at a time.
+fn start_cluster(behaviours: [Behaviour; 4]) -> (TestCluster, Vec<TcpSocket>) {
     let mut members = Vec::new();
     let mut sockets = Vec::new();
     for id in 0..4 {
@@ -73,8 +80,7 @@ fn start_servers(behaviours: [Behaviour; 4], options: ClientOptions) -> (Client,
             tokio::spawn(serve_terminals(keys.clone(), socket.listen(16).unwrap(), id, behaviour));
         }
     }
-    let cluster = Cluster::new(keys.genesis.clone()).unwrap();
-    (Client::new(cluster, keys.create_signer("terminal", 0, 0), 0, options), closed_sockets)
+    (keys, closed_sockets)
 }
 
 async fn save_request(client: Client) {
@@ -91,6 +97,36 @@ async fn concurrent_requests_survive_every_kind_of_faulty_home() {
         let (client, _sockets) = start_servers([home, Answer, Answer, Answer], Default::default());
         (0..200).map(|_| save_request(client.clone())).collect::<JoinSet<_>>().join_all().await;
     }
+}
+
+#[tokio::test]
+async fn terminals_of_a_dead_home_share_one_connection_to_each_other_replica() {
+    let (keys, _sockets) = start_cluster([RefuseConnections, Answer, Answer, Answer]);
+    let cluster = Cluster::new(keys.genesis.clone()).unwrap();
+    let create_client = |index| {
+        let signer = keys.create_signer("terminal", 0, index);
+        Client::new(cluster.clone(), signer, 0, ClientOptions::default())
+    };
+    let clients: Vec<_> = (0..300).map(create_client).collect();
+    clients.iter().cloned().map(save_request).collect::<JoinSet<_>>().join_all().await;
+}
+
+#[tokio::test]
+async fn receipt_reaches_every_terminal_that_sent_the_request_on_a_shared_connection() {
+    let (keys, _sockets) =
+        start_cluster([RefuseConnections, Answer, RefuseConnections, RefuseConnections]);
+    let cluster = Cluster::new(keys.genesis.clone()).unwrap();
+    let [first, second] = [0, 1].map(|index| {
+        let signer = keys.create_signer("terminal", 0, index);
+        Client::new(cluster.clone(), signer, 0, ClientOptions::default())
+    });
+    let request = first.sign_request(READ, &[]).unwrap();
+    let expected = Resolution::Saved(create_receipt(&keys, &request));
+    let resolutions = tokio::join!(
+        first.submit_request_to(request.clone(), 1),
+        second.submit_request_to(request, 1)
+    );
+    assert_eq!(resolutions, (expected.clone(), expected));
 }
 
 #[tokio::test]
@@ -112,7 +148,8 @@ async fn timeout_is_unknown() {
 #[tokio::test]
 async fn emulated_delay_applies_in_both_directions() {
     const DELAY: Duration = Duration::from_millis(50);
-    let options = ClientOptions { delay_to_replica: Some(Arc::new(|_| DELAY)), timeout: None };
+    let options =
+        ClientOptions { delay_to_replica: Some(Arc::new(|_| DELAY)), ..Default::default() };
     let (client, _) = start_servers([Answer; 4], options);
     client.connect().await.unwrap();
     let started_at = Instant::now();

@@ -19,6 +19,7 @@ enum Reaction {
     AnswerAfter(Micros),
     Ignore,
     Refuse(Refusal),
+    RefuseAfter(Micros, Refusal),
     Disconnect,
     Forge,
 }
@@ -63,12 +64,21 @@ fn create_terminals(count: u32, bank_count: u32) -> (TestCluster, Vec<Terminal>)
 
 /// Submits one request in each `interval` for 10 s, from the terminals in turn.
 fn run_load(
-    (keys, mut terminals): (TestCluster, Vec<Terminal>),
+    terminals: (TestCluster, Vec<Terminal>),
     interval: Micros,
-    react: impl Fn(Micros, ReplicaId) -> Reaction,
+    react: impl FnMut(Micros, ReplicaId) -> Reaction,
+) -> Trace {
+    run_requests(terminals, (1..10 * SECOND).step_by(interval as usize), react)
+}
+
+/// Submits one request at each of `due_times`, from the terminals in turn.
+fn run_requests(
+    (keys, mut terminals): (TestCluster, Vec<Terminal>),
+    due_times: impl IntoIterator<Item = Micros>,
+    mut react: impl FnMut(Micros, ReplicaId) -> Reaction,
 ) -> Trace {
     let mut queue = BTreeMap::<Micros, Vec<(usize, Step)>>::new();
-    for (index, time) in (1..10 * SECOND).step_by(interval as usize).enumerate() {
+    for (index, time) in due_times.into_iter().enumerate() {
         queue.entry(time).or_default().push((index % terminals.len(), Step::Submit));
     }
     let mut submission_times = BTreeMap::new();
@@ -132,6 +142,9 @@ fn create_step(
         AnswerAfter(delay) => (delay, ServerMessage::Receipt(create_receipt(keys, request))),
         Ignore => return None,
         Refuse(reason) => (MILLISECOND, ServerMessage::Refusal { digest: request.digest, reason }),
+        RefuseAfter(delay, reason) => {
+            (delay, ServerMessage::Refusal { digest: request.digest, reason })
+        }
         Disconnect => return Some((MILLISECOND, Step::Disconnected(replica))),
         Forge => {
             let mut receipt = create_receipt(keys, request);
@@ -205,12 +218,78 @@ fn ten_silent_replicas_cost_only_time() {
     assert_eq!(trace.get_worst_latency(4 * SECOND), LATENCY);
 }
 
+/// The first ten replicas that get a message show `fault`, which takes their index in that order.
+fn fail_first_ten(
+    mut fault: impl FnMut(Micros, usize) -> Reaction,
+) -> impl FnMut(Micros, ReplicaId) -> Reaction {
+    let mut faulty_replicas = Vec::new();
+    move |now, replica| {
+        if faulty_replicas.len() < 10 && !faulty_replicas.contains(&replica) {
+            faulty_replicas.push(replica);
+        }
+        let index = faulty_replicas.iter().position(|&faulty| faulty == replica);
+        index.map_or(AnswerAfter(LATENCY), |index| fault(now, index))
+    }
+}
+
+#[test]
+fn request_is_saved_although_the_first_ten_replicas_are_faulty() {
+    const FAULTS: [Reaction; 7] = [
+        Ignore,
+        Disconnect,
+        Forge,
+        Refuse(Refusal::Busy),
+        Refuse(Refusal::NotReady),
+        RefuseAfter(950 * MILLISECOND, Refusal::Busy),
+        RefuseAfter(950 * MILLISECOND, Refusal::TooOld),
+    ];
+    // A step of zero gives all ten replicas the same fault.
+    for (first, step) in (0..FAULTS.len()).flat_map(|first| (0..3).map(move |step| (first, step))) {
+        // One request, a payment file, and a process with many terminals.
+        for (terminal_count, request_count) in [(1, 1), (1, 1_000), (500, 1_000)] {
+            let react = fail_first_ten(|_, index| FAULTS[(first + step * index) % FAULTS.len()]);
+            let due_times = vec![1; request_count];
+            let trace = run_requests(create_terminals(terminal_count, 1), due_times, react);
+            let latency = trace.get_worst_latency(0);
+            assert!(
+                latency <= 5 * SECOND + LATENCY,
+                "latency {latency}, faults ({first}, {step}), load ({terminal_count}, {request_count})"
+            );
+        }
+    }
+}
+
+#[test]
+fn terminal_keeps_away_from_silent_replicas() {
+    let due_times = (1..50 * SECOND).step_by(SECOND as usize);
+    let trace = run_requests(create_terminals(1, 1), due_times, fail_first_ten(|_, _| Ignore));
+    assert_eq!(trace.get_worst_latency(7 * SECOND), LATENCY);
+}
+
+/// Slow receipts raise a replica's timeout to its limit, and keep it from being suspected as silent.
+#[test]
+fn request_is_saved_although_ten_slow_replicas_drop_some_requests() {
+    for (terminal_count, interval) in [(1, 500 * MILLISECOND), (1, MILLISECOND), (500, MILLISECOND)]
+    {
+        let mut message_count = 0;
+        let react = fail_first_ten(|_, _| {
+            message_count += 1;
+            if message_count % 6 == 0 { Ignore } else { AnswerAfter(1_900 * MILLISECOND) }
+        });
+        let latency =
+            run_load(create_terminals(terminal_count, 1), interval, react).get_worst_latency(0);
+        assert!(latency < 10 * SECOND, "latency {latency}, load ({terminal_count}, {interval})");
+    }
+}
+
 #[test]
 fn overload_is_refused_without_being_multiplied() {
     let trace = run_load(create_terminals(620, 31), MILLISECOND, |_, _| Refuse(Refusal::Busy));
-    for (_, latency, completion) in &trace.completions {
+    for (submitted_at, latency, completion) in &trace.completions {
         assert_eq!(*completion, Completion::Refused(Refusal::Busy));
-        assert!(*latency <= 3 * MILLISECOND);
+        // Once f + 1 replicas have refused the process, one refusal ends a request.
+        let refusal_count = if *submitted_at < 5 * MILLISECOND { 6 } else { 1 };
+        assert!(*latency <= refusal_count * MILLISECOND, "latency {latency} at {submitted_at}");
     }
     assert!(trace.sends.len() < trace.completions.len() + 100);
 }
@@ -345,4 +424,33 @@ fn occasionally_busy_home_keeps_some_of_its_terminals() {
     // Three steps leave 42%, and about 10% more have returned six seconds later.
     let home_count = trace.count_sends(9 * SECOND, 0);
     assert!((450..650).contains(&home_count), "{home_count} of 1,000 terminals");
+}
+
+#[test]
+fn absence_is_proved_although_ten_of_the_first_eleven_replicas_are_silent() {
+    let (keys, mut terminals) = create_terminals(1, 1);
+    let terminal = &mut terminals[0];
+    let id = terminal.sign_request(1, READ, &[]).unwrap().id;
+    let ticket = terminal.submit_query(1, 2, QueryKind::Lookup { id }, 3 * SECOND);
+    let mut react = fail_first_ten(|_, _| Ignore);
+    let (mut now, mut outputs) = (1, Vec::new());
+    let completion = loop {
+        outputs.extend(terminal.drain_outputs());
+        match outputs.pop() {
+            Some(Output::Complete { completion, .. }) => break completion,
+            Some(Output::Send { replica, message }) => {
+                if replica == 0 || !matches!(react(now, replica), Ignore) {
+                    let digest = message.compute_digest(&keys.committee.cluster_id);
+                    let absence = keys.create_keyring(replica).sign_value(Absence { id });
+                    let answer = QueryAnswer::Absence(absence);
+                    terminal.handle_message(now, replica, ServerMessage::Answer { digest, answer });
+                }
+            }
+            None => {
+                now = terminal.get_deadline(ticket).unwrap();
+                terminal.handle_timer(now, ticket);
+            }
+        }
+    };
+    assert!(matches!(completion, Completion::Absent(_)), "{completion:?}");
 }

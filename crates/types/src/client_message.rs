@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    DecodeError, Digest, EntryProof, Height, MAX_REQUEST_BYTES, QueryAnswer, Receipt, Refusal,
-    Request, SignedQuery, decode,
+    BlockCertificate, DecodeError, Digest, EntryProof, Height, MAX_REQUEST_BYTES, QueryAnswer,
+    Receipt, Refusal, Request, Signable, SignedQuery, decode,
 };
 
 /// The largest message from a terminal.
@@ -26,6 +26,14 @@ impl ClientMessage {
         match get_leading_variant(&frame) {
             Some(request) => Request::decode(request).map(Self::Request),
             None => decode(&frame),
+        }
+    }
+
+    /// Returns the digest by which replies name this message.
+    pub fn compute_digest(&self, cluster_id: &Digest) -> Digest {
+        match self {
+            Self::Request(request) => request.digest,
+            Self::Query(signed) => signed.query.compute_digest(cluster_id),
         }
     }
 }
@@ -54,4 +62,32 @@ pub enum ServerMessage {
         digest: Digest,
         answer: QueryAnswer,
     },
+}
+
+impl ServerMessage {
+    /// Returns the digest of the request or query that this message answers.
+    pub fn get_digest(&self) -> Digest {
+        match self {
+            Self::Receipt(receipt) => receipt.proof.entry.request_digest,
+            Self::ShortReceipt { proof, .. } => proof.entry.request_digest,
+            Self::Refusal { digest, .. } | Self::Answer { digest, .. } => *digest,
+        }
+    }
+
+    /// Turns a `ShortReceipt` into a `Receipt` if `last_certificate`, which is that of the
+    /// connection's previous `Receipt`, has its height. A `Receipt` replaces `last_certificate`.
+    pub fn expand_receipt(self, last_certificate: &mut Option<BlockCertificate>) -> Self {
+        match (self, &*last_certificate) {
+            (Self::Receipt(receipt), _) => {
+                *last_certificate = Some(receipt.certificate.clone());
+                Self::Receipt(receipt)
+            }
+            (Self::ShortReceipt { height, proof }, Some(certificate))
+                if certificate.header.height == height =>
+            {
+                Self::Receipt(Box::new(Receipt { proof, certificate: certificate.clone() }))
+            }
+            (message, _) => message,
+        }
+    }
 }

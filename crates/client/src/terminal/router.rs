@@ -7,7 +7,7 @@ use wulan_types::{Micros, PublicKey, ReplicaId, hash_value};
 use super::Output;
 use super::submission::{Attempt, AttemptState, Submission};
 use crate::Cluster;
-use crate::health::MAX_TIMEOUT;
+use crate::health::{INITIAL_TIMEOUT, MAX_TIMEOUT};
 
 /// A request that is overtaken by this many timeouts is lost, even at a replica that answers others.
 const LOSS_TIMEOUT_COUNT: u64 = 3;
@@ -39,7 +39,9 @@ impl Router {
     pub(super) fn select_entry_replica(&self, now: Micros) -> ReplicaId {
         let is_usable = |&replica: &ReplicaId| {
             let health = self.cluster.health.lock_replica(replica);
-            !health.is_suspected(now) && self.jitter < health.get_share(now)
+            !health.is_suspected(now)
+                && self.jitter < health.get_share(now)
+                && (replica == self.home_replica || !health.is_overdue(now))
         };
         let replicas = || self.order.iter().copied();
         (replicas().find(is_usable))
@@ -47,23 +49,48 @@ impl Router {
             .unwrap_or(self.home_replica)
     }
 
-    /// Sends `submission` to `replica` and restarts its timer.
-    pub(super) fn send_to(&mut self, now: Micros, submission: &mut Submission, replica: ReplicaId) {
+    fn add_jitter(&self, duration: Micros) -> Micros {
+        duration + duration * self.jitter / 1_024
+    }
+
+    /// Sends `submission` to `replica`, and returns the time at which its reply is late.
+    fn send_to(&mut self, now: Micros, submission: &mut Submission, replica: ReplicaId) -> Micros {
         submission.attempts.retain(|attempt| attempt.replica != replica);
         submission.attempts.push(Attempt { replica, sent_at: now, state: AttemptState::Waiting });
-        let timeout = self.cluster.health.lock_replica(replica).get_timeout();
-        let backoff = (timeout + timeout * u64::from(submission.retry_count) / 2).min(MAX_TIMEOUT);
-        submission.retry_at = now + backoff + backoff * self.jitter / 1_024;
         self.outputs.push(Output::Send { replica, message: submission.message.clone() });
+        let mut health = self.cluster.health.lock_replica(replica);
+        health.record_transmission(now);
+        let timeout = health.get_timeout();
+        // Faulty replicas can raise their own timeouts, so those must not pace the search for a
+        // correct one.
+        let is_searching = submission.retry_count > 0
+            && submission.attempts.len() < self.cluster.get_committee().get_weak_quorum();
+        let limit = if is_searching { INITIAL_TIMEOUT } else { MAX_TIMEOUT };
+        now + self
+            .add_jitter((timeout + timeout * u64::from(submission.retry_count) / 2).min(limit))
+    }
+
+    /// Sends `submission` to `replica` and restarts its timer.
+    pub(super) fn start_round(
+        &mut self,
+        now: Micros,
+        submission: &mut Submission,
+        replica: ReplicaId,
+    ) {
+        submission.retry_at = self.send_to(now, submission, replica);
+        submission.latest_retry_at = now + self.add_jitter(INITIAL_TIMEOUT);
     }
 
     /// Sends `submission` to one more replica that is neither tried nor suspected, if one exists.
     pub(super) fn fail_over(&mut self, now: Micros, submission: &mut Submission) {
-        let is_candidate = |&replica: &ReplicaId| {
+        let candidates = self.order.iter().copied().filter(|&replica| {
             submission.find_attempt(replica).is_none() && !self.is_suspected(now, replica)
-        };
-        if let Some(replica) = self.order.iter().copied().find(is_candidate) {
-            self.send_to(now, submission, replica);
+        });
+        let is_overdue =
+            |&replica: &ReplicaId| self.cluster.health.lock_replica(replica).is_overdue(now);
+        if let Some(replica) = candidates.min_by_key(is_overdue) {
+            let late_at = self.send_to(now, submission, replica);
+            submission.retry_at = submission.retry_at.max(late_at.min(submission.latest_retry_at));
         }
     }
 
@@ -77,21 +104,32 @@ impl Router {
             submission.retry_at = now + (timeout / 4).max((now - submission.submitted_at) / 8);
             return;
         }
-        let waiting_count = submission.list_waiting().count();
-        let missing_count =
-            self.cluster.get_committee().get_weak_quorum().saturating_sub(waiting_count);
+        let committee = self.cluster.get_committee();
+        // One correct replica answers a request, but a lookup may need f + 1.
+        let missing_count = match submission.get_lookup_id() {
+            Some(_) => committee.get_size() - submission.attempts.len(),
+            None => committee.get_weak_quorum().saturating_sub(submission.list_waiting().count()),
+        };
         submission.retry_count += 1;
-        for _ in 0..waiting_count.min(missing_count).max(1) {
-            let rank_replica = |&replica: &ReplicaId| {
-                let sent_at = submission.find_attempt(replica).map(|attempt| attempt.sent_at);
-                // A suspicion may be wrong, so it only postpones a replica's turn.
-                let delay = if self.is_suspected(now, replica) { MAX_TIMEOUT } else { 0 };
-                sent_at.map_or(submission.submitted_at, |sent_at| sent_at + 1) + delay
-            };
-            if let Some(replica) = self.order.iter().copied().min_by_key(rank_replica) {
-                self.send_to(now, submission, replica);
-            }
+        for _ in 0..submission.attempts.len().min(missing_count).max(1) {
+            let replica = self.select_retry_replica(now, submission);
+            self.start_round(now, submission, replica);
         }
+    }
+
+    /// Prefers replicas that have not had `submission`, and among them one that owes the process no
+    /// reply. The few retries that the budget allows then go to different replicas.
+    fn select_retry_replica(&self, now: Micros, submission: &Submission) -> ReplicaId {
+        let rank_replica = |&replica: &ReplicaId| {
+            let sent_at = submission.find_attempt(replica).map(|attempt| attempt.sent_at);
+            let health = self.cluster.health.lock_replica(replica);
+            // A suspicion may be wrong, so it only postpones a replica's turn.
+            let is_avoided = health.is_suspected(now) || health.is_overdue(now);
+            let delay = if is_avoided { MAX_TIMEOUT } else { 0 };
+            let due_at = sent_at.map_or(submission.submitted_at, |sent_at| sent_at + 1) + delay;
+            (due_at, health.get_awaited_time(now).is_some())
+        };
+        self.order.iter().copied().min_by_key(rank_replica).unwrap_or(self.home_replica)
     }
 
     /// Returns whether `attempt` will probably get no answer. Suspects its replica if that has
@@ -107,7 +145,7 @@ impl Router {
             health.record_failure(now);
             return true;
         }
-        overtaking_time >= LOSS_TIMEOUT_COUNT * timeout
+        overtaking_time >= (LOSS_TIMEOUT_COUNT * timeout).min(MAX_TIMEOUT)
     }
 
     /// Records that `replica` delivered the verified receipt of `submission` first.

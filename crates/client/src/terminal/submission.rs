@@ -7,9 +7,6 @@ use wulan_types::{
 use super::Completion;
 use crate::Cluster;
 
-/// This many `Busy` answers end a request. Asking f + 1 replicas would multiply an overload.
-const MAX_BUSY_ANSWERS: usize = 3;
-
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum AttemptState {
     Waiting,
@@ -31,6 +28,8 @@ pub(super) struct Submission {
     pub(super) attempts: Vec<Attempt>,
     pub(super) submitted_at: Micros,
     pub(super) retry_at: Micros,
+    /// No refusal or failure postpones `retry_at` beyond this time.
+    pub(super) latest_retry_at: Micros,
     pub(super) expires_at: Micros,
     pub(super) retry_count: u32,
 }
@@ -87,7 +86,7 @@ impl Submission {
         } else if reason == Refusal::Busy {
             // A replica that has not answered has probably accepted the request.
             !is_waiting
-                && (refusals.len() >= MAX_BUSY_ANSWERS.min(committee.get_weak_quorum())
+                && (refusals.len() >= committee.get_weak_quorum()
                     || cluster.health.is_overloaded(now))
         } else {
             // After one absence, further replicas may complete the proof.

@@ -67,10 +67,14 @@ impl Shared {
         let delay_functions: Vec<_> = banks
             .map(|bank| self.emulates_links.then(|| self.create_delay_function(bank)))
             .collect();
+        // Real terminals are separate machines, so the groups are as small as the limit on open
+        // files allows: a group has at most four failover connections for five terminals.
+        let group_size = self.cluster.get_committee().get_size() as TerminalIndex * 5 / 4;
         let create_client = |&terminal| {
             let bank = self.workload.get_bank(terminal);
             let delay_to_replica = delay_functions[usize::from(bank)].clone();
-            let options = ClientOptions { delay_to_replica, ..ClientOptions::default() };
+            let connection_group = u64::from(bank) << 32 | u64::from(terminal / group_size);
+            let options = ClientOptions { delay_to_replica, connection_group, timeout: None };
             let signer = self.workload.create_signer(&Ed25519, terminal);
             Client::new(self.cluster.clone(), signer, bank, options)
         };

@@ -13,7 +13,7 @@ use wulan_types::{CertifiedBlock, ClientMessage, Digest, ServerMessage};
 use super::session::{Delivery, Session};
 use crate::activity::Activity;
 use crate::clock::Clock;
-use crate::verifier::{Verifier, get_message_digest};
+use crate::verifier::Verifier;
 
 /// Output of the core for terminals.
 pub(crate) enum Reply {
@@ -72,15 +72,6 @@ impl Drop for Registration<'_> {
     }
 }
 
-/// Returns the digest of the request or query that `reply` answers.
-fn get_reply_digest(reply: &ServerMessage) -> Digest {
-    match reply {
-        ServerMessage::Receipt(receipt) => receipt.proof.entry.request_digest,
-        ServerMessage::ShortReceipt { proof, .. } => proof.entry.request_digest,
-        ServerMessage::Refusal { digest, .. } | ServerMessage::Answer { digest, .. } => *digest,
-    }
-}
-
 impl Gateway {
     pub(crate) fn new(
         max_connections: usize,
@@ -122,7 +113,7 @@ impl Gateway {
                 while session.can_read()
                     && let Some((index, message)) = unsent.next()
                 {
-                    let digest = get_message_digest(&message, &self.cluster_id);
+                    let digest = message.compute_digest(&self.cluster_id);
                     indexes.entry(digest).or_default().push(index);
                     self.submit_message(session, message);
                 }
@@ -132,7 +123,7 @@ impl Gateway {
                 session.wait_for_change().await;
                 let deliveries = session.take_deliveries().into_iter();
                 for reply in deliveries.filter_map(|delivery| delivery.create_message(&mut None)) {
-                    for index in indexes.remove(&get_reply_digest(&reply)).unwrap_or_default() {
+                    for index in indexes.remove(&reply.get_digest()).unwrap_or_default() {
                         replies[index] = Some(reply.clone());
                     }
                 }

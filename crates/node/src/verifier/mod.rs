@@ -72,13 +72,6 @@ impl Work {
 }
 
 /// Returns the digest that a refusal of `message` names.
-pub(crate) fn get_message_digest(message: &ClientMessage, cluster_id: &Digest) -> Digest {
-    match message {
-        ClientMessage::Request(request) => request.digest,
-        ClientMessage::Query(query) => query.create_check(cluster_id).digest,
-    }
-}
-
 /// Returns whether each element of `group` is valid. Valid input costs one batch verification.
 fn verify_group(committee: &Committee, group: &[Work]) -> Vec<bool> {
     let mut checks = Vec::with_capacity(group.iter().map(Work::get_signature_count).sum());
@@ -167,7 +160,7 @@ impl Verifier {
         let refused = pool.push_terminal_work(Work::Terminal { session: session.clone(), message });
         if let Some(Work::Terminal { message, .. }) = refused {
             session.finish_verification(true);
-            let digest = get_message_digest(&message, &self.committee.cluster_id);
+            let digest = message.compute_digest(&self.committee.cluster_id);
             session.send_refusal(digest, Refusal::Busy);
         }
     }
@@ -224,7 +217,7 @@ impl GroupResults {
         match work {
             Work::Member(work) => self.completions.push(work.into_event(is_valid)),
             Work::Terminal { session, message } => {
-                let digest = get_message_digest(&message, &committee.cluster_id);
+                let digest = message.compute_digest(&committee.cluster_id);
                 session.finish_verification(is_valid);
                 if !is_valid {
                     return session.send_refusal(digest, Refusal::InvalidSignature);
