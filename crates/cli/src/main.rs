@@ -124,7 +124,14 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
 
 fn main() -> ExitCode {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-    let arguments = Arguments::parse();
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if error.use_stderr() => error.exit(),
+        Err(help) => {
+            Printer { is_json: false }.check_write(help.print());
+            return Exit::Success.into();
+        }
+    };
     let printer = Printer { is_json: arguments.json };
     run_command(arguments.command, printer).unwrap_or_else(|error| {
         printer.print_error(&error);

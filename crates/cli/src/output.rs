@@ -1,7 +1,8 @@
 //! Exit codes, and results as text or JSON.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use comfy_table::{Table, presets};
 use serde::Serialize;
@@ -15,7 +16,10 @@ Exit codes:
   3  rejected: final, the request had no effect and never will
   4  refused: not final, the request may execute until it expires
   5  unknown: not final, use `wulan lookup`
-  6  a receipt, an approval or the history failed verification";
+  6  a receipt, an approval or the history failed verification
+  7  the command took effect, like 0, but its output could not be written";
+
+static HAS_OUTPUT_FAILED: AtomicBool = AtomicBool::new(false);
 
 /// See [`EXIT_CODE_HELP`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,11 +30,14 @@ pub enum Exit {
     Refused = 4,
     Unknown = 5,
     Invalid = 6,
+    OutputFailed = 7,
 }
 
 impl From<Exit> for ExitCode {
     fn from(exit: Exit) -> Self {
-        Self::from(exit as u8)
+        // The other codes tell what became of a payment, so a failed write must not replace them.
+        let is_output_lost = exit == Exit::Success && HAS_OUTPUT_FAILED.load(Relaxed);
+        Self::from(if is_output_lost { Exit::OutputFailed } else { exit } as u8)
     }
 }
 
@@ -41,19 +48,31 @@ pub struct Printer {
 }
 
 impl Printer {
-    /// Prints `value` as one line of JSON, or else `text`. Returns false if the output is closed,
-    /// which must not change the exit code of a payment.
+    /// Prints `value` as one line of JSON, or else `text`. Returns false if the write failed.
     pub fn print_result(self, value: &impl Serialize, text: &str) -> bool {
-        let mut output = std::io::stdout().lock();
-        if self.is_json {
-            serde_json::to_writer(&mut output, value).is_ok() && writeln!(output).is_ok()
+        let mut output = io::stdout().lock();
+        let result = if self.is_json {
+            serde_json::to_writer(&mut output, value)
+                .map_err(io::Error::from)
+                .and_then(|()| writeln!(output))
         } else {
-            writeln!(output, "{}", text.trim_end()).is_ok()
+            writeln!(output, "{}", text.trim_end())
+        };
+        self.check_write(result.and_then(|()| output.flush()))
+    }
+
+    /// Returns whether a write to standard output succeeded. A failure rules out exit code 0.
+    pub fn check_write(self, result: io::Result<()>) -> bool {
+        let Err(error) = result else { return true };
+        // A reader such as `head` closes its pipe on purpose, and expects no message.
+        if !HAS_OUTPUT_FAILED.swap(true, Relaxed) && error.kind() != io::ErrorKind::BrokenPipe {
+            self.print_note(&format!("error: cannot write to standard output: {error}"));
         }
+        false
     }
 
     pub fn print_note(self, text: &str) {
-        let _ = writeln!(std::io::stderr(), "{text}");
+        let _ = writeln!(io::stderr(), "{text}");
     }
 
     pub fn print_error(self, error: &anyhow::Error) {

@@ -7,8 +7,8 @@ use clap::Args;
 use serde::Serialize;
 use wulan_client::{ClientError, Lookup};
 use wulan_types::{
-    AccountId, EntryPosition, Height, MAX_PAGE_ROWS, Page, QueryAnswer, QueryKind, ReplicaId,
-    RequestId, StatementRow,
+    AccountId, EntryPosition, Height, MAX_PAGE_ROWS, Page, QueryAnswer, QueryKind, Refusal,
+    ReplicaId, RequestId, StatementRow,
 };
 
 use crate::output::{Exit, Printer, format_table, format_time};
@@ -27,7 +27,8 @@ pub struct LookupArguments {
 
 #[derive(Args)]
 struct PageArguments {
-    /// Continue from the `next` position of an earlier page [default: the oldest retained block]
+    /// Continue from the `next` position of an earlier page. `oldest` skips the blocks that the
+    /// replica has pruned [default: the first block]
     #[arg(long, value_name = "HEIGHT:INDEX", value_parser = parse_position)]
     start: Option<EntryPosition>,
     /// The most rows in one page
@@ -69,7 +70,11 @@ pub struct NetPositionsArguments {
 }
 
 fn parse_position(text: &str) -> Result<EntryPosition> {
-    let (height, index) = text.split_once(':').context("expected HEIGHT:INDEX, such as 1200:0")?;
+    if text == "oldest" {
+        return Ok(EntryPosition::OLDEST_RETAINED);
+    }
+    let (height, index) =
+        text.split_once(':').context("expected `oldest` or HEIGHT:INDEX, such as 1200:0")?;
     Ok(EntryPosition { height: height.parse()?, index: index.parse()? })
 }
 
@@ -131,8 +136,23 @@ async fn print_pages(
         let page = match terminal.client.send_query(create_query(start, arguments.limit)).await {
             Ok(QueryAnswer::Page(page)) => page,
             Ok(_) => bail!("the replica's answer is not a page"),
-            Err(error) => return Ok(convert_error(None, error).print_with_advice("", printer)),
+            Err(error) => {
+                let advice = match error {
+                    ClientError::Refused(Refusal::TooOld) => format!(
+                        "The replicas asked have pruned or lack block {}. Name one that holds it with --replica, or skip pruned blocks with --start oldest.",
+                        start.height.max(1)
+                    ),
+                    _ => String::new(),
+                };
+                return Ok(convert_error(None, error).print_with_advice(&advice, printer));
+            }
         };
+        if start == EntryPosition::OLDEST_RETAINED && page.next != start {
+            start = page.next;
+            printer
+                .print_note(&format!("Starting at block {}, the oldest retained.", start.height));
+            continue;
+        }
         let is_last = !arguments.follow && (page.is_complete || !arguments.all);
         let is_output_open = (page.rows.is_empty() && !is_last) || print_page(&page, printer);
         if is_last || !is_output_open {

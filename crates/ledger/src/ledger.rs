@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use wulan_types::{
-    Digest, Entry, EntryPosition, Genesis, Height, Micros, Outcome, Parameters, ProtocolRules,
-    PublicKey, Reference, ReferenceStatus, ReferencedTransfer, Refusal, Rejection, ReplicaId,
-    Request, RequestId,
+    AccountId, Digest, Entry, EntryPosition, Genesis, Height, Micros, Outcome, Parameters,
+    ProtocolRules, PublicKey, Reference, ReferenceStatus, ReferencedTransfer, Refusal, Rejection,
+    ReplicaId, Request, RequestId,
 };
 
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
@@ -236,6 +236,11 @@ impl Ledger {
         ledger_time
             .saturating_sub(self.parameters.validity_after_us)
             .saturating_sub(self.parameters.duplicate_grace_us)
+    }
+
+    /// Returns whether `account` exists.
+    pub fn has_account(&self, account: AccountId) -> bool {
+        self.state.accounts.find_account(account).is_some()
     }
 
     /// Returns the bank of an enrolled terminal or an admin key.

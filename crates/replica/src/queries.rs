@@ -168,6 +168,9 @@ impl Gateway {
                 self.plan_lookup(context, inputs, id)
             }
             QueryKind::Statement { account, start, row_limit } if account.bank == bank => {
+                if !inputs.ledger.has_account(account) {
+                    return Err(Refusal::UnknownAccount);
+                }
                 plan_page(PageScope::Account(account), start, row_limit)
             }
             QueryKind::Feed { bank: feed_bank, start, row_limit } if feed_bank == bank => {

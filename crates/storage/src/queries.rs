@@ -88,7 +88,10 @@ impl Storage {
         row_limit: u32,
     ) -> Option<Page> {
         let coverage = self.catalog.get_coverage();
-        let start = if start.height == 0 { get_block_start(coverage.oldest_height) } else { start };
+        if start == EntryPosition::OLDEST_RETAINED {
+            return Some(Page { next: get_block_start(coverage.oldest_height), ..Page::default() });
+        }
+        let start = start.max(get_block_start(1));
         let mut page = Page {
             rows: Vec::new(),
             next: start,

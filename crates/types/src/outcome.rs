@@ -111,6 +111,8 @@ pub enum Refusal {
     NotAuthorized,
     #[error("the request has not executed and has not expired")]
     Undecided,
+    #[error("the account does not exist")]
+    UnknownAccount,
 }
 
 /// An executed request: a leaf of its block's Merkle tree.

@@ -43,6 +43,12 @@ impl Entry {
     }
 }
 
+impl EntryPosition {
+    /// The `start` that asks for an empty page, whose `next` is the first position that the replica
+    /// has not pruned. Every other position at height 0 stands for the start of block 1.
+    pub const OLDEST_RETAINED: Self = Self { height: 0, index: u32::MAX };
+}
+
 impl Page {
     /// Adds the rows of `block` from `self.next` on. Returns false if one exceeds `row_limit`.
     pub fn append_rows(&mut self, block: &Block, scope: PageScope, row_limit: usize) -> bool {

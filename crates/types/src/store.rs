@@ -78,8 +78,8 @@ pub trait Store: Send + Sync {
     /// Finds the execution of `id`, which can only lie in `window` of ledger time.
     fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch;
 
-    /// Reads the entries that moved money in `scope`, from `start` on. A start at height 0 means
-    /// the oldest retained block. A page never skips a gap in the history.
+    /// Reads the entries that moved money in `scope`, from `start` on. A page never skips a
+    /// pruned or missing block; see [`EntryPosition::OLDEST_RETAINED`].
     fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page>;
 
     /// Returns the newest run of heights that should be stored but are missing or damaged.

@@ -177,7 +177,7 @@ components:
         status: {const: refused}
         code:
           enum: [busy, not_ready, too_early, unknown_terminal, too_old, invalid_signature, malformed,
-                 not_authorized, undecided]
+                 not_authorized, undecided, unknown_account]
         message: {type: string}
     Unknown:
       description: Not final. The timeout passed.

@@ -55,7 +55,11 @@ fn prunes_to_the_retention_and_keeps_an_unexecuted_batch() {
         store.read_page(PageScope::Bank(0), EntryPosition { height: 10, index: 0 }, 1),
         None
     );
-    let first_page = store.read_page(PageScope::Bank(0), EntryPosition::default(), 1).unwrap();
+    let read_page = |start| store.read_page(PageScope::Bank(0), start, 1);
+    assert_eq!(read_page(EntryPosition::default()), None);
+    let start = read_page(EntryPosition::OLDEST_RETAINED).unwrap().next;
+    assert_eq!(start, EntryPosition { height: oldest_height, index: 0 });
+    let first_page = read_page(start).unwrap();
     assert!(first_page.rows[0].position.height - oldest_height <= 1);
     let log_bytes: u64 = find_files(directory.path(), "log")
         .iter()
