@@ -1,30 +1,21 @@
-//! Archive files: for each height of one bucket, the frames of its batches, block and certificate.
-//!
-//! They depend on nothing in the data directory, so an archive outlives a wiped disk.
+//! Copies buckets to the archive.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 
-use wulan_types::{Block, BlockCertificate, Height, encode};
+use wulan_types::{Height, encode};
 
 use crate::Storage;
+use crate::archive_file::{MARKER, get_archive_path};
 use crate::catalog::read_certificate;
 use crate::error::{PathContext, create_data_error};
-use crate::files::{allow_missing, commit_file, create_temporary_file, get_file_length};
-use crate::frame::{FrameGroup, FrameKind, Marker, read_frame, read_header};
-use crate::layout::{BucketId, get_bucket_heights, get_sharded_path};
+use crate::files::{commit_file, create_temporary_file, get_file_length};
+use crate::frame::{FrameGroup, FrameKind};
+use crate::layout::{BucketId, get_bucket_heights};
 
-/// Ends with the version of the archive format.
-const MARKER: Marker = *b"WULANAR1";
 /// Bounds the dirty pages that a log sync can queue behind, if the archive shares its disk.
 const SYNC_INTERVAL_BYTES: u64 = 4 * 1024 * 1024;
-
-fn get_archive_path(archive_directory: &Path, bucket: BucketId) -> PathBuf {
-    get_sharded_path(archive_directory, bucket, "archive")
-}
 
 impl Storage {
     /// Durably copies the stored blocks of `bucket`.
@@ -76,49 +67,4 @@ impl Storage {
         group.push_frame(FrameKind::Block, block)?;
         group.push_frame(FrameKind::Certificate, encode(&certificate)).map(drop)
     }
-}
-
-/// An open archive file.
-pub(crate) struct ArchivedBucket {
-    pub bucket: BucketId,
-    path: PathBuf,
-    file: File,
-    /// The offset of each block's frame, and its certificate.
-    blocks: BTreeMap<Height, (u64, BlockCertificate)>,
-}
-
-impl ArchivedBucket {
-    /// Returns `None` if the archive lacks `bucket`.
-    pub fn open_file(archive_directory: &Path, bucket: BucketId) -> io::Result<Option<Self>> {
-        let path = get_archive_path(archive_directory, bucket);
-        let Some(file) = allow_missing(File::open(&path)).with_path(&path)? else {
-            return Ok(None);
-        };
-        let blocks = list_blocks(&file).with_path(&path)?;
-        Ok(Some(Self { bucket, path, file, blocks }))
-    }
-
-    pub fn read_block(&self, height: Height) -> io::Result<Option<(Arc<Block>, BlockCertificate)>> {
-        let Some((offset, certificate)) = self.blocks.get(&height) else { return Ok(None) };
-        let payload =
-            read_frame(&self.file, MARKER, *offset, FrameKind::Block).with_path(&self.path)?;
-        Ok(Some((borsh::from_slice(&payload)?, certificate.clone())))
-    }
-}
-
-fn list_blocks(file: &File) -> io::Result<BTreeMap<Height, (u64, BlockCertificate)>> {
-    let (mut blocks, mut block_offset, mut offset) = (BTreeMap::new(), 0, 0);
-    let length = file.metadata()?.len();
-    while offset < length {
-        let header = read_header(file, MARKER, offset)?;
-        if header.kind == FrameKind::Block {
-            block_offset = offset;
-        } else if header.kind == FrameKind::Certificate {
-            let certificate: BlockCertificate =
-                borsh::from_slice(&read_frame(file, MARKER, offset, header.kind)?)?;
-            blocks.insert(certificate.header.height, (block_offset, certificate));
-        }
-        offset += header.get_frame_length() as u64;
-    }
-    Ok(blocks)
 }

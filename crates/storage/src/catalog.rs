@@ -19,6 +19,7 @@ use wulan_types::{Block, Height, Micros, encode, encode_into};
 use crate::error::{PathContext, create_data_error};
 use crate::files::{allow_missing, open_for_writing, sync_parent, sync_path};
 use crate::frame::{FrameKind, StoredCertificate};
+use crate::full_block::FullBlock;
 use crate::layout::{BUCKET_HEIGHTS, BucketId, FileId, Layout, Location, SegmentId, get_bucket};
 use crate::manifest::Manifest;
 
@@ -56,6 +57,19 @@ impl Slot {
                 .with_path(&path);
         }
         Self::deserialize(&mut body)
+    }
+
+    /// Reads the block of this slot, and checks the slot against it.
+    pub fn read_full_block(&self, layout: &Layout, height: Height) -> io::Result<FullBlock> {
+        let full_block = FullBlock::read_frames(layout, self.certificate, height)?;
+        let locations = read_certificate(layout, self.certificate)?.take_locations()?;
+        if (self.ledger_time, self.block) != (full_block.block.header.ledger_time, locations.block)
+        {
+            return Err(create_data_error(format!(
+                "the slot of height {height} does not match its block"
+            )));
+        }
+        Ok(full_block)
     }
 
     fn encode_bytes(&self, height: Height) -> [u8; SLOT_BYTES] {

@@ -14,6 +14,7 @@ use crate::catalog::{CertifiedHeight, Slot};
 use crate::error::PathContext;
 use crate::files::open_for_writing;
 use crate::frame::{BlockLocations, FrameGroup, encode_record};
+use crate::full_block::FullBlock;
 use crate::layout::{FileId, Location, get_bucket};
 
 /// Bounds the dirty pages that a log sync can queue behind.
@@ -26,14 +27,9 @@ impl Storage {
         certificate: BlockCertificate,
         batches: &[Arc<Batch>],
     ) -> io::Result<()> {
-        let (height, ledger_time) = (block.header.height, block.header.ledger_time);
-        if block.header != certificate.header
-            || !batches.iter().map(|batch| &batch.id).eq(&block.batches)
-        {
-            let message =
-                format!("certificate or batches do not match the block at height {height}");
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-        }
+        let full_block = FullBlock::new(block, certificate, batches.to_vec())?;
+        let (height, ledger_time) = (full_block.get_height(), full_block.block.header.ledger_time);
+        let FullBlock { block, certificate, batches } = full_block;
         let _guard = self.fill_lock.lock();
         if !self.catalog.get_coverage().missing.contains(&height) {
             return Ok(());

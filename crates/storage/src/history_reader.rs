@@ -5,20 +5,38 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use wulan_types::{Block, BlockCertificate, Digest, Height};
+use bytes::Bytes;
+use rangemap::RangeInclusiveSet;
+use wulan_types::{Block, BlockCertificate, Digest, Height, SnapshotCertificate};
 
 use crate::StorageError;
-use crate::archive::ArchivedBucket;
-use crate::catalog::{Slot, read_block, read_certificate};
-use crate::error::PathContext;
+use crate::archive_file::{ArchiveFile, list_archived_buckets};
+use crate::catalog::Slot;
+use crate::error::{PathContext, create_data_error};
 use crate::frame::{FrameKind, StoredCertificate};
-use crate::layout::{FileId, Layout, Location, get_bucket, get_bucket_heights};
+use crate::full_block::FullBlock;
+use crate::layout::{FileId, Layout, Location, SegmentId, get_bucket, get_bucket_heights};
 use crate::manifest::Manifest;
 use crate::segment_scan::SegmentScan;
 
-type StoredBlock = (Arc<Block>, BlockCertificate);
+/// One stored copy of a block. Its batches have been read, and match the ids that it lists. The
+/// caller verifies the block against its header, and the certificate's signatures.
+#[derive(Debug, Clone)]
+pub struct StoredBlock {
+    pub block: Arc<Block>,
+    pub certificate: BlockCertificate,
+    /// The file that holds the certificate.
+    pub path: PathBuf,
+}
 
-/// Iterates over the blocks that were certified when it was opened, by height.
+impl StoredBlock {
+    fn new(full_block: FullBlock, path: PathBuf) -> Self {
+        Self { block: full_block.block, certificate: full_block.certificate, path }
+    }
+}
+
+/// Iterates over the blocks that were certified when it was opened, by height. A block that is in
+/// both the data directory and the archive comes twice.
 ///
 /// It skips heights that are pruned or missing, so the caller checks that they are consecutive.
 /// A damaged block yields an error, and iteration can continue after it.
@@ -26,10 +44,15 @@ pub struct HistoryReader {
     layout: Layout,
     manifest: Manifest,
     archive_directory: Option<PathBuf>,
-    archived_bucket: Option<ArchivedBucket>,
+    archive_file: Option<ArchiveFile>,
     /// Certificates after the snapshot, whose slots may not be written.
     recent_certificates: BTreeMap<Height, Location>,
+    damaged_segment: Option<SegmentId>,
+    /// The heights that the data directory or the archive may hold.
+    candidate_heights: RangeInclusiveSet<Height>,
     next_height: Height,
+    /// Whether the data directory's copy of `next_height` has been yielded.
+    is_archive_next: bool,
     last_height: Height,
 }
 
@@ -43,20 +66,45 @@ impl HistoryReader {
             std::fs::read_dir(directory).with_path(directory)?;
         }
         let manifest = Manifest::load_file(data_directory)?;
-        let layout = Layout { root: data_directory.into(), secret: manifest.secret };
-        let recent_certificates = find_recent_certificates(&layout, &manifest)?;
-        Ok(Self {
-            next_height: if archive_directory.is_some() { 1 } else { manifest.oldest_height },
-            last_height: recent_certificates
-                .keys()
-                .copied()
-                .fold(manifest.durable_height, Height::max),
+        let mut reader = Self {
+            layout: Layout { root: data_directory.into(), secret: manifest.secret },
             archive_directory: archive_directory.map(Path::to_path_buf),
-            archived_bucket: None,
-            recent_certificates,
-            layout,
+            archive_file: None,
+            recent_certificates: BTreeMap::new(),
+            damaged_segment: None,
+            candidate_heights: RangeInclusiveSet::new(),
+            next_height: 1,
+            is_archive_next: false,
+            last_height: manifest.durable_height,
             manifest,
-        })
+        };
+        reader.scan_recent_segments()?;
+        let live_heights = reader.manifest.oldest_height..=reader.last_height;
+        reader.candidate_heights.extend(Some(live_heights).filter(|heights| !heights.is_empty()));
+        let buckets = archive_directory.map(list_archived_buckets).transpose()?;
+        reader.candidate_heights.extend(buckets.into_iter().flatten().map(get_bucket_heights));
+        Ok(reader)
+    }
+
+    fn scan_recent_segments(&mut self) -> io::Result<()> {
+        let first_segment = self.manifest.get_replay_segment();
+        let last_segment = self.layout.find_last_segment(first_segment)?.unwrap_or(first_segment);
+        for segment in first_segment..=last_segment {
+            let Some(scan) = SegmentScan::read_settled_segment(&self.layout, segment)? else {
+                continue;
+            };
+            self.damaged_segment = self.damaged_segment.or(scan.is_damaged().then_some(segment));
+            for frame in scan.frames.iter().filter(|frame| frame.kind == FrameKind::Certificate) {
+                let stored: StoredCertificate = borsh::from_slice(scan.get_payload(frame))?;
+                let height = stored.certificate.header.height;
+                if stored.locations.is_some() {
+                    let (file, offset) = (FileId::Segment(segment), frame.range.start as u64);
+                    self.recent_certificates.insert(height, Location { file, offset });
+                    self.last_height = self.last_height.max(height);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the digest of the genesis that the directory belongs to.
@@ -64,104 +112,129 @@ impl HistoryReader {
         self.manifest.cluster_id
     }
 
-    /// Returns the height at which iteration ends.
+    /// Returns the newest height that the data directory should hold.
     pub fn get_last_height(&self) -> Height {
         self.last_height
     }
 
     /// Makes iteration continue with the first stored block at or above `height`.
     pub fn seek_height(&mut self, height: Height) {
-        let has_archive = self.archive_directory.is_some();
-        self.next_height = height.max(if has_archive { 1 } else { self.manifest.oldest_height });
+        (self.next_height, self.is_archive_next) = (height.max(1), false);
     }
 
-    fn read_live_block(&self, height: Height) -> io::Result<StoredBlock> {
-        let location = match self.recent_certificates.get(&height) {
-            Some(location) => *location,
-            None => Slot::read_file(&self.layout, height)?.certificate,
+    /// Fails if the log after the snapshot has lost synced frames, which may be the newest blocks.
+    pub fn verify_recent_log(&self) -> io::Result<()> {
+        self.damaged_segment.map_or(Ok(()), |segment| {
+            Err(create_data_error("a synced frame is invalid"))
+                .with_path(&self.layout.get_segment_path(segment))
+        })
+    }
+
+    /// Lists the stored snapshots, oldest first.
+    pub fn list_snapshots(&self) -> Result<Vec<SnapshotCertificate>, StorageError> {
+        let snapshots = Manifest::load_file(&self.layout.root)?.snapshots.into_iter();
+        Ok(snapshots.map(|snapshot| snapshot.certificate).collect())
+    }
+
+    /// Reads a chunk of a listed snapshot. Returns `None` if the replica has deleted the snapshot.
+    pub fn read_chunk(
+        &self,
+        snapshot: &SnapshotCertificate,
+        index: u32,
+    ) -> Result<Option<Bytes>, StorageError> {
+        match self.layout.read_chunk(snapshot.manifest.height, index) {
+            Err(_) if !self.list_snapshots()?.contains(snapshot) => Ok(None),
+            result => Ok(Some(result?)),
+        }
+    }
+
+    fn read_live_frames(&self, height: Height) -> io::Result<StoredBlock> {
+        let (location, block) = match self.recent_certificates.get(&height) {
+            // Recovery rewrites the slots above `durable_height`.
+            Some(&location) if height > self.manifest.durable_height => {
+                (location, FullBlock::read_frames(&self.layout, location, height)?)
+            }
+            _ => {
+                let slot = Slot::read_file(&self.layout, height)?;
+                (slot.certificate, slot.read_full_block(&self.layout, height)?)
+            }
         };
-        let mut stored = read_certificate(&self.layout, location)?;
-        Ok((read_block(&self.layout, stored.take_locations()?.block, height)?, stored.certificate))
+        Ok(StoredBlock::new(block, self.layout.get_file_path(location.file)))
     }
 
-    fn read_archived_block(&mut self, height: Height) -> io::Result<Option<StoredBlock>> {
-        let (Some(directory), bucket) = (&self.archive_directory, get_bucket(height)) else {
+    fn read_live_block(&mut self, height: Height) -> Result<Option<StoredBlock>, StorageError> {
+        if !(self.manifest.oldest_height..=self.last_height).contains(&height) {
             return Ok(None);
-        };
-        if self.archived_bucket.as_ref().is_none_or(|archived| archived.bucket != bucket) {
-            let archived = ArchivedBucket::open_file(directory, bucket);
-            let bucket_end = *get_bucket_heights(bucket).end() + 1;
-            if !matches!(archived, Ok(Some(_))) {
-                self.next_height =
-                    self.next_height.max(bucket_end.min(self.manifest.oldest_height));
-            }
-            self.archived_bucket = archived?;
         }
-        self.archived_bucket.as_ref().map_or(Ok(None), |archived| archived.read_block(height))
-    }
-
-    fn read_height(&mut self, height: Height) -> Result<Option<StoredBlock>, StorageError> {
-        let mut failure = None;
-        if height >= self.manifest.oldest_height {
-            match self.read_live_block(height) {
-                Ok(block) => return Ok(Some(block)),
-                Err(cause) if self.is_expected(height) => {
-                    // The replica may have pruned it meanwhile.
-                    self.manifest = Manifest::load_file(&self.layout.root)?;
-                    failure = self.is_expected(height).then_some(cause);
-                }
-                Err(_) => {}
-            }
+        let result = self.read_live_frames(height);
+        if result.is_err() && self.is_expected(height) {
+            // The replica may have pruned it meanwhile.
+            let durable_height = self.manifest.durable_height;
+            self.manifest = Manifest { durable_height, ..Manifest::load_file(&self.layout.root)? };
         }
-        match (self.read_archived_block(height), failure) {
-            (Err(cause), _) | (Ok(None), Some(cause)) => {
+        match result {
+            Err(cause) if self.is_expected(height) => {
                 Err(StorageError::UnreadableBlock { height, cause })
             }
-            (Ok(block), _) => Ok(block),
+            result => Ok(result.ok()),
         }
     }
 
     /// Certificates are written in order of height, so any gap that the manifest lacks is damage.
     fn is_expected(&self, height: Height) -> bool {
         let manifest = &self.manifest;
-        let is_skipped = manifest.missing_heights.iter().any(|gap| gap.contains(&height));
         height >= manifest.oldest_height
-            && (!is_skipped || self.recent_certificates.contains_key(&height))
+            && !manifest.missing_heights.iter().any(|gap| gap.contains(&height))
+    }
+
+    fn read_archived_block(&mut self, height: Height) -> io::Result<Option<StoredBlock>> {
+        let (Some(directory), bucket) = (&self.archive_directory, get_bucket(height)) else {
+            return Ok(None);
+        };
+        let is_open = self.archive_file.as_ref().is_some_and(|file| file.get_bucket() == bucket);
+        let read_block = |file: &ArchiveFile| {
+            Ok(file
+                .read_block(height)?
+                .map(|block| StoredBlock::new(block, file.get_path().into())))
+        };
+        if is_open && let Some(block) = self.archive_file.as_ref().map_or(Ok(None), read_block)? {
+            return Ok(Some(block));
+        }
+        // The replica may have added the block to the file, and pruned it, since the file was opened.
+        if is_open && height >= self.manifest.oldest_height {
+            return Ok(None);
+        }
+        self.archive_file = ArchiveFile::open(directory, bucket)?;
+        let Some(file) = &self.archive_file else { return Ok(None) };
+        file.verify_structure()?;
+        read_block(file)
+    }
+
+    /// Returns the lowest height from `next_height` on that may be stored.
+    fn find_next_candidate(&self) -> Option<Height> {
+        let later_heights = self.next_height..=Height::MAX;
+        let run = self.candidate_heights.overlapping(&later_heights).next()?;
+        Some(self.next_height.max(*run.start()))
     }
 }
 
 impl Iterator for HistoryReader {
-    type Item = Result<(Arc<Block>, BlockCertificate), StorageError>;
+    type Item = Result<StoredBlock, StorageError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        while self.next_height <= self.last_height {
-            let height = self.next_height;
-            self.next_height += 1;
-            if let Some(result) = self.read_height(height).transpose() {
+        loop {
+            let height = self.find_next_candidate()?;
+            let result = if self.is_archive_next {
+                self.seek_height(height + 1);
+                self.read_archived_block(height)
+                    .map_err(|cause| StorageError::UnreadableBlock { height, cause })
+            } else {
+                self.is_archive_next = true;
+                self.read_live_block(height)
+            };
+            if let Some(result) = result.transpose() {
                 return Some(result);
             }
         }
-        None
     }
-}
-
-fn find_recent_certificates(
-    layout: &Layout,
-    manifest: &Manifest,
-) -> io::Result<BTreeMap<Height, Location>> {
-    let mut certificates = BTreeMap::new();
-    let first_segment = manifest.get_replay_segment();
-    for segment in first_segment..=layout.find_last_segment(first_segment)?.unwrap_or(first_segment)
-    {
-        let Some(scan) = SegmentScan::read_segment(layout, segment)? else { continue };
-        for frame in scan.frames.iter().filter(|frame| frame.kind == FrameKind::Certificate) {
-            let stored: StoredCertificate = borsh::from_slice(scan.get_payload(frame))?;
-            if stored.locations.is_some() {
-                let location =
-                    Location { file: FileId::Segment(segment), offset: frame.range.start as u64 };
-                certificates.insert(stored.certificate.header.height, location);
-            }
-        }
-    }
-    Ok(certificates)
 }

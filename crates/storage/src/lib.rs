@@ -5,6 +5,7 @@
 
 mod allocator;
 mod archive;
+mod archive_file;
 mod background;
 mod catalog;
 mod chunks;
@@ -13,6 +14,7 @@ mod error;
 mod files;
 mod fill;
 mod frame;
+mod full_block;
 mod history_reader;
 mod key_index;
 mod layout;
@@ -29,7 +31,7 @@ mod tracker;
 
 pub use config::StorageConfig;
 pub use error::StorageError;
-pub use history_reader::HistoryReader;
+pub use history_reader::{HistoryReader, StoredBlock};
 pub use log::Log;
 pub use manifest::FORMAT_VERSION;
 pub use recovery::{Recovery, ReplaySummary};

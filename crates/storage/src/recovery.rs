@@ -126,7 +126,7 @@ impl Recovery {
                 replay.report_damage(segment, "the segment is missing");
                 continue;
             };
-            if scan.is_damaged {
+            if scan.is_damaged() {
                 replay.report_damage(segment, "a synced frame is invalid");
             }
             // A segment is written only after its predecessor's seal is synced.

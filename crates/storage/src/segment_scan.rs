@@ -22,8 +22,8 @@ pub(crate) struct SegmentScan {
     pub frames: Vec<ScannedFrame>,
     /// Where the torn tail or the unused space starts.
     pub end_offset: u64,
-    /// Whether bytes that were synced are invalid.
-    pub is_damaged: bool,
+    /// Where the first invalid bytes start that were synced.
+    damage_offset: Option<usize>,
 }
 
 impl SegmentScan {
@@ -34,15 +34,29 @@ impl SegmentScan {
         Ok(bytes.map(|bytes| Self::scan_bytes(bytes, layout.get_marker(FileId::Segment(segment)))))
     }
 
+    /// Like [`Self::read_segment`], beside a running log. A read that the log overtakes sees a gap
+    /// before synced frames. The gap is filled by the next read, which real damage is not.
+    pub fn read_settled_segment(layout: &Layout, segment: SegmentId) -> io::Result<Option<Self>> {
+        let mut previous_offset = None;
+        loop {
+            let scan = Self::read_segment(layout, segment)?;
+            let damage_offset = scan.as_ref().and_then(|scan| scan.damage_offset);
+            if damage_offset.is_none() || damage_offset == previous_offset {
+                return Ok(scan);
+            }
+            previous_offset = damage_offset;
+        }
+    }
+
     fn scan_bytes(bytes: Vec<u8>, marker: Marker) -> Self {
         let (mut frames, synced_offset) = find_frames(&bytes, marker);
-        let (mut end_offset, mut is_damaged, mut frame_count) = (0, false, 0);
+        let (mut end_offset, mut damage_offset, mut frame_count) = (0, None, 0);
         for frame in &frames {
             if frame.range.start != end_offset {
                 if end_offset >= synced_offset {
                     break;
                 }
-                is_damaged = true;
+                damage_offset.get_or_insert(end_offset);
                 if frame.range.start > synced_offset {
                     break;
                 }
@@ -50,8 +64,12 @@ impl SegmentScan {
             (end_offset, frame_count) = (frame.range.end, frame_count + 1);
         }
         frames.truncate(frame_count);
-        is_damaged |= end_offset < synced_offset;
-        Self { bytes, frames, end_offset: end_offset.max(synced_offset) as u64, is_damaged }
+        let damage_offset = damage_offset.or((end_offset < synced_offset).then_some(end_offset));
+        Self { bytes, frames, end_offset: end_offset.max(synced_offset) as u64, damage_offset }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damage_offset.is_some()
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -64,7 +82,7 @@ impl SegmentScan {
 }
 
 /// Returns every valid frame, and the highest `synced_offset` of any valid header.
-fn find_frames(bytes: &[u8], marker: Marker) -> (Vec<ScannedFrame>, usize) {
+pub(crate) fn find_frames(bytes: &[u8], marker: Marker) -> (Vec<ScannedFrame>, usize) {
     let finder = memchr::memmem::Finder::new(&marker);
     let (mut frames, mut synced_offset, mut offset) = (Vec::new(), 0, 0);
     while let Some(distance) = finder.find(&bytes[offset..]) {

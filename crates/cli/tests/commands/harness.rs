@@ -45,7 +45,7 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
 }
 
 /// The defaults name bank 0 of a testnet in `directory`. `arguments` is split at whitespace.
-fn create_command(directory: &Path, arguments: &str) -> Command {
+pub fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(BINARY);
     command.current_dir(directory).args(arguments.split_whitespace()).arg("--json");
     command.env("WULAN_GENESIS", "genesis.json").env("WULAN_KEY", "bank-0/terminal.key");

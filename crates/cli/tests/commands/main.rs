@@ -4,6 +4,7 @@
 
 mod deployment;
 mod harness;
+mod history;
 mod operator;
 mod payments;
 mod recovery;

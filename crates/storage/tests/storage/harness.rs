@@ -167,8 +167,8 @@ pub fn corrupt_bytes(directory: &Path, extension: &str, needle: &[u8]) {
 }
 
 pub fn read_heights(directory: &Path, archive_directory: Option<&Path>) -> Vec<Height> {
-    HistoryReader::open(directory, archive_directory)
-        .unwrap()
-        .map(|item| item.unwrap().0.header.height)
-        .collect()
+    let reader = HistoryReader::open(directory, archive_directory).unwrap();
+    let mut heights: Vec<_> = reader.map(|item| item.unwrap().block.header.height).collect();
+    heights.dedup();
+    heights
 }

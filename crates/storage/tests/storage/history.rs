@@ -46,7 +46,7 @@ fn a_read_finds_damage_below_the_snapshot_and_a_fill_repairs_it() {
             Err(StorageError::UnreadableBlock { height, .. }) => Some(height),
             _ => None,
         });
-    assert_eq!(errors.collect::<Vec<_>>(), [9, 12]);
+    assert_eq!(errors.collect::<Vec<_>>(), [5, 9, 12]);
 
     let mut harness = Harness::open(directory.path(), &config);
     assert!(!harness.recovered.is_damaged);
@@ -84,8 +84,11 @@ fn the_reader_sees_every_synced_block_of_a_running_replica() {
     harness.append_blocks(&chain, 1..=280);
     harness.commit_snapshot(270);
     harness.append_blocks(&chain, 281..=300);
-    let blocks: Vec<_> =
-        HistoryReader::open(directory.path(), None).unwrap().map(Result::unwrap).collect();
+    let blocks: Vec<_> = HistoryReader::open(directory.path(), None)
+        .unwrap()
+        .map(Result::unwrap)
+        .map(|stored| (stored.block, stored.certificate))
+        .collect();
     let expected = (1..=300)
         .map(|height| chain.create_block(height))
         .map(|block| (block.block, block.certificate));

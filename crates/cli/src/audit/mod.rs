@@ -1,0 +1,210 @@
+//! `audit` and `explain`. They read a replica's history from its disk, also while it runs, and
+//! trust only the genesis.
+
+mod decisions;
+mod explain;
+
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde::Serialize;
+use wulan_node::Home;
+use wulan_storage::{HistoryReader, StoredBlock};
+use wulan_types::{Committee, Digest, Ed25519, Genesis, Height, Signable, hash_chunk};
+
+use self::decisions::DecisionAudit;
+pub use self::explain::{ExplainArguments, run_explain};
+use crate::HomeArguments;
+use crate::output::{Exit, Printer};
+
+/// The most runs of missing heights in the text output.
+const MAX_PRINTED_GAPS: usize = 10;
+
+#[derive(Args)]
+pub struct AuditArguments {
+    #[command(flatten)]
+    home: HomeArguments,
+    /// Where pruned blocks are [default: the config's archive_directory]
+    #[arg(long, value_name = "DIRECTORY")]
+    archive_directory: Option<PathBuf>,
+}
+
+impl AuditArguments {
+    fn open_history(&self) -> Result<(Genesis, Arc<Committee>, HistoryReader)> {
+        let (config, genesis) = Home::read_public_files(&self.home.home_directory)?;
+        let data_directory = config.data_directory.unwrap_or_default();
+        let archive_directory = self.archive_directory.clone().or(config.storage.archive_directory);
+        let reader = HistoryReader::open(&data_directory, archive_directory.as_deref())?;
+        let committee = Arc::new(genesis.create_committee(Arc::new(Ed25519)));
+        ensure!(
+            reader.get_cluster_id() == committee.cluster_id,
+            "{} belongs to cluster {}, but the genesis has digest {}",
+            data_directory.display(),
+            reader.get_cluster_id(),
+            committee.cluster_id
+        );
+        Ok((genesis, committee, reader))
+    }
+}
+
+fn verify_block(committee: &Committee, stored: &StoredBlock) -> Result<()> {
+    let (height, path) = (stored.block.header.height, stored.path.display());
+    ensure!(
+        stored.certificate.verify_signatures(committee),
+        "block {height} in {path} lacks a valid certificate"
+    );
+    ensure!(
+        stored.block.verify_contents(),
+        "the contents of block {height} in {path} do not match its header"
+    );
+    Ok(())
+}
+
+#[derive(Default, Serialize)]
+struct AuditTotals {
+    block_count: u64,
+    entry_count: u64,
+    batch_count: u64,
+    snapshot_count: u64,
+    decision_count: u64,
+    last_height: Height,
+    /// Decisions after this height cannot be replayed.
+    first_missing_height: Option<Height>,
+    missing_heights: Vec<RangeInclusive<Height>>,
+}
+
+impl AuditTotals {
+    /// Records the heights between the last verified block and `next_height` as missing.
+    fn skip_to(&mut self, next_height: Height) {
+        let gap = self.last_height + 1..=next_height - 1;
+        if !gap.is_empty() {
+            self.first_missing_height.get_or_insert(*gap.start());
+            self.missing_heights.push(gap);
+        }
+    }
+
+    fn format_counts(&self) -> String {
+        let mut text = format!(
+            "  verified  {} blocks with {} entries and {} batches, up to height {}, and {} snapshots\n  replayed  {} decisions",
+            self.block_count,
+            self.entry_count,
+            self.batch_count,
+            self.last_height,
+            self.snapshot_count,
+            self.decision_count
+        );
+        for gap in self.missing_heights.iter().take(MAX_PRINTED_GAPS) {
+            text += &format!("\n  missing   heights {} to {}", gap.start(), gap.end());
+        }
+        if self.missing_heights.len() > MAX_PRINTED_GAPS {
+            text += &format!("\n  --json lists all {} gaps", self.missing_heights.len());
+        }
+        text
+    }
+}
+
+struct Audit {
+    committee: Arc<Committee>,
+    decisions: DecisionAudit,
+    /// The digest of the header at `totals.last_height`.
+    last_digest: Digest,
+    totals: AuditTotals,
+}
+
+impl Audit {
+    fn check_history(&mut self, mut reader: HistoryReader) -> Result<()> {
+        // A running replica soon deletes its snapshots, so they come first.
+        self.check_snapshots(&reader)?;
+        reader.by_ref().try_for_each(|stored| self.check_block(&stored?))?;
+        self.totals.skip_to(reader.get_last_height().max(1) + 1);
+        Ok(reader.verify_recent_log()?)
+    }
+
+    fn check_snapshots(&mut self, reader: &HistoryReader) -> Result<()> {
+        'snapshots: for snapshot in reader.list_snapshots()? {
+            let height = snapshot.manifest.height;
+            ensure!(
+                snapshot.verify_signatures(&self.committee),
+                "the snapshot at height {height} lacks a valid certificate"
+            );
+            for (index, digest) in (0..).zip(&snapshot.manifest.chunk_digests) {
+                let chunk = reader.read_chunk(&snapshot, index);
+                let chunk = chunk
+                    .with_context(|| format!("the snapshot at height {height} is unreadable"))?;
+                let Some(chunk) = chunk else { continue 'snapshots };
+                ensure!(
+                    hash_chunk(&chunk) == *digest,
+                    "chunk {index} of the snapshot at height {height} does not match its certificate"
+                );
+            }
+            self.totals.snapshot_count += 1;
+        }
+        Ok(())
+    }
+
+    fn check_block(&mut self, stored: &StoredBlock) -> Result<()> {
+        verify_block(&self.committee, stored)?;
+        let (header, totals) = (&stored.block.header, &mut self.totals);
+        let (height, digest) = (header.height, header.compute_digest(&self.committee.cluster_id));
+        if height == totals.last_height {
+            ensure!(
+                digest == self.last_digest,
+                "the archive holds another block at height {height}"
+            );
+            return Ok(());
+        }
+        ensure!(
+            height > totals.last_height + 1 || header.parent == self.last_digest,
+            "block {height} does not follow its parent"
+        );
+        totals.skip_to(height);
+        if totals.first_missing_height.is_none() {
+            self.decisions.check_block(&stored.block)?;
+        }
+        self.last_digest = digest;
+        totals.block_count += 1;
+        totals.entry_count += u64::from(header.entry_count);
+        totals.batch_count += stored.block.batches.len() as u64;
+        totals.decision_count = self.decisions.get_decision_count();
+        totals.last_height = height;
+        Ok(())
+    }
+}
+
+pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
+    #[derive(Serialize)]
+    struct AuditResult<'a> {
+        status: &'a str,
+        message: &'a str,
+        #[serde(flatten)]
+        totals: &'a AuditTotals,
+    }
+    let (genesis, committee, reader) = arguments.open_history()?;
+    let mut audit = Audit {
+        decisions: DecisionAudit::new(&genesis, committee.clone()),
+        last_digest: committee.cluster_id,
+        totals: AuditTotals::default(),
+        committee,
+    };
+    let result = audit.check_history(reader);
+    let totals = &audit.totals;
+    let (status, exit, message) = match (result, totals.first_missing_height) {
+        (Err(error), _) => ("invalid", Exit::Invalid, format!("{error:#}")),
+        (Ok(()), Some(height)) => (
+            "incomplete",
+            Exit::Unknown,
+            format!("block {height} is pruned, damaged or not yet stored, so later decisions were not replayed"),
+        ),
+        (Ok(()), None) => (
+            "passed",
+            Exit::Success,
+            "the stored data matches its certificates, and every decision follows from its signed inputs".into(),
+        ),
+    };
+    let text = format!("{status}: {message}\n{}", totals.format_counts());
+    printer.print_result(&AuditResult { status, message: &message, totals }, &text);
+    Ok(exit)
+}

@@ -1,0 +1,148 @@
+//! Statements and audits of pruned, archived and altered histories.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use serde_json::Value;
+
+use crate::harness::{Testnet, create_command, run_wulan, wait_until};
+
+const FRAME_HEADER_BYTES: usize = 29;
+
+/// Creates a stopped testnet that takes a snapshot at every epoch boundary and has small segments.
+fn create_testnet(path: &Path) {
+    Testnet::start_cluster(path).stop_cluster();
+    let mut genesis: Value =
+        serde_json::from_slice(&fs::read(path.join("genesis.json")).unwrap()).unwrap();
+    genesis["parameters"]["snapshot_interval_us"] = 200_000.into();
+    fs::write(path.join("genesis.json"), genesis.to_string()).unwrap();
+    for bank in 0..4 {
+        let home = path.join(format!("bank-{bank}"));
+        fs::remove_dir_all(home.join("data")).unwrap();
+        fs::create_dir(home.join("data")).unwrap();
+        fs::write(home.join("genesis.json"), genesis.to_string()).unwrap();
+        edit_config(path, bank, |config| {
+            config.remove("cluster_id");
+        });
+        set_storage_key(path, bank, "segment_bytes", 65_536.into());
+    }
+}
+
+fn edit_config(path: &Path, bank: usize, edit: impl FnOnce(&mut toml::Table)) {
+    let config_path = path.join(format!("bank-{bank}/config.toml"));
+    let mut config = fs::read_to_string(&config_path).unwrap().parse().unwrap();
+    edit(&mut config);
+    fs::write(config_path, config.to_string()).unwrap();
+}
+
+fn set_storage_key(path: &Path, bank: usize, key: &str, value: toml::Value) {
+    edit_config(path, bank, |config| {
+        let storage = config.entry("storage").or_insert(toml::Table::new().into());
+        storage.as_table_mut().unwrap().insert(key.into(), value);
+    });
+}
+
+fn find_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let paths = paths
+        .flat_map(|path| if path.is_dir() { find_files(&path, extension) } else { vec![path] });
+    paths.filter(|path| path.extension() == Some(extension.as_ref())).collect()
+}
+
+/// Changes the byte at `offset` of a file of frames, and recomputes its frame's checksums.
+fn alter_frame(bytes: &mut [u8], offset: usize) {
+    let find_end = |bytes: &[u8], start: usize| {
+        let length = u32::from_le_bytes(bytes[start + 9..start + 13].try_into().unwrap());
+        start + FRAME_HEADER_BYTES + length as usize
+    };
+    let mut start = 0;
+    while find_end(bytes, start) <= offset {
+        start = find_end(bytes, start);
+    }
+    bytes[offset] ^= 1;
+    let payload_crc = crc32fast::hash(&bytes[start + FRAME_HEADER_BYTES..find_end(bytes, start)]);
+    bytes[start + 21..start + 25].copy_from_slice(&payload_crc.to_le_bytes());
+    let header = [&(start as u64).to_le_bytes(), &bytes[start..start + 25]].concat();
+    bytes[start + 25..start + 29].copy_from_slice(&crc32fast::hash(&header).to_le_bytes());
+}
+
+/// Alters one byte in each of bank 0's files with `extension` for which `find_offset` names one,
+/// checks the audit's message, and restores the files.
+#[track_caller]
+fn assert_audit_detects(
+    path: &Path,
+    extension: &str,
+    find_offset: impl Fn(&[u8]) -> Option<usize>,
+    expected_message: &str,
+) {
+    let paths = find_files(&path.join("bank-0"), extension).into_iter();
+    let originals: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    for (original, path) in &originals {
+        let mut bytes = original.clone();
+        find_offset(original).into_iter().for_each(|offset| alter_frame(&mut bytes, offset));
+        fs::write(path, bytes).unwrap();
+    }
+    let message = run_wulan(path, "audit", 6)["message"].to_string();
+    assert!(message.contains(expected_message), "{message}");
+    originals.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    run_wulan(path, "audit", 0);
+}
+
+fn find_remittance(bytes: &[u8]) -> Option<usize> {
+    bytes.windows(10).position(|window| window == b"Invoice-77")
+}
+
+#[test]
+fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_pruning() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    create_testnet(path);
+    let testnet = Testnet::start_cluster(path);
+    run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 7 --remittance Invoice-77", 0);
+    wait_until("two snapshots exist", || run_wulan(path, "audit", 0)["snapshot_count"] == 2);
+    testnet.stop_cluster();
+    assert_audit_detects(path, "log", find_remittance, "does not match payload_digest");
+    let find_last_byte = |bytes: &[u8]| Some(bytes.len() - 1);
+    assert_audit_detects(path, "chunk", find_last_byte, "does not match its certificate");
+
+    fs::create_dir(path.join("bank-0/archive")).unwrap();
+    set_storage_key(path, 0, "archive_directory", "archive".into());
+    (0..4).for_each(|bank| set_storage_key(path, bank, "retention_bytes", 1.into()));
+    let testnet = Testnet::start_cluster(path);
+    wait_until("every replica has pruned the transfer", || {
+        (0..4).all(|bank| {
+            let segments = find_files(&path.join(format!("bank-{bank}/data")), "log");
+            segments
+                .iter()
+                .all(|path| fs::read(path).is_ok_and(|bytes| find_remittance(&bytes).is_none()))
+        })
+    });
+    assert_eq!(run_wulan(path, "statement 0-1 --all", 4)["code"], "too_old");
+    assert_eq!(run_wulan(path, "feed 0", 4)["code"], "too_old");
+    assert_eq!(run_wulan(path, "statement 0-1 --all --start oldest", 0)["is_complete"], true);
+    testnet.stop_cluster();
+    assert_audit_detects(path, "archive", find_remittance, "does not match payload_digest");
+    assert_audit_detects(path, "archive", find_last_byte, "lacks a valid certificate");
+    assert_eq!(run_wulan(path, "audit --home bank-1", 5)["missing_heights"][0]["start"], 1);
+}
+
+#[test]
+fn an_unknown_account_and_unwritable_output_are_errors() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let _testnet = Testnet::start_cluster(path);
+    assert_eq!(run_wulan(path, "statement 0-4000000000", 4)["code"], "unknown_account");
+    for (arguments, expected_code) in [
+        ("transfer --from 0-1 --to 1-1 --amount 1", 7),
+        ("transfer --from 0-1 --to 0-1 --amount 1", 3),
+        ("statement 0-1", 7),
+        ("feed 0 --follow", 7),
+        ("status", 7),
+        ("--version", 7),
+    ] {
+        let full_device = File::create("/dev/full").unwrap();
+        let output = create_command(path, arguments).stdout(full_device).output().unwrap();
+        assert_eq!(output.status.code(), Some(expected_code), "{arguments}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("cannot write"), "{arguments}");
+    }
+}

@@ -1,0 +1,56 @@
+//! A block with everything that the history stores for it.
+
+use std::io;
+use std::sync::Arc;
+
+use wulan_types::{Batch, Block, BlockCertificate, Height};
+
+use crate::catalog::{read_block, read_certificate};
+use crate::error::create_data_error;
+use crate::frame::{FrameKind, decode_batch};
+use crate::layout::{Layout, Location};
+
+/// A block, its certificate and its batches, which are known to belong together. Signatures and the
+/// header's digests are not verified.
+#[derive(Clone)]
+pub(crate) struct FullBlock {
+    pub block: Arc<Block>,
+    pub certificate: BlockCertificate,
+    pub batches: Vec<Arc<Batch>>,
+}
+
+impl FullBlock {
+    /// A batch's id is computed from its bytes, so equal ids prove each byte of `batches`.
+    pub fn new(
+        block: Arc<Block>,
+        certificate: BlockCertificate,
+        batches: Vec<Arc<Batch>>,
+    ) -> io::Result<Self> {
+        if block.header != certificate.header
+            || !batches.iter().map(|batch| &batch.id).eq(&block.batches)
+        {
+            let height = block.header.height;
+            return Err(create_data_error(format!(
+                "the certificate or the batches do not match the block at height {height}"
+            )));
+        }
+        Ok(Self { block, certificate, batches })
+    }
+
+    /// Reads the block at `height` from the log or a fill file, starting at its certificate's frame.
+    pub fn read_frames(layout: &Layout, certificate: Location, height: Height) -> io::Result<Self> {
+        let mut stored = read_certificate(layout, certificate)?;
+        let locations = stored.take_locations()?;
+        let batches = locations.batches.iter().map(|&(id, location)| {
+            let batch = decode_batch(layout.read_payload(location, FrameKind::Batch)?)?;
+            let create_error = || create_data_error(format!("{location:?} does not hold {id:?}"));
+            (batch.id == id).then_some(batch).ok_or_else(create_error)
+        });
+        let batches = batches.collect::<io::Result<_>>()?;
+        Self::new(read_block(layout, locations.block, height)?, stored.certificate, batches)
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.block.header.height
+    }
+}
