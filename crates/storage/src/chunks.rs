@@ -8,12 +8,15 @@ use std::path::PathBuf;
 use std::thread;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use wulan_types::{Chunk, Digest, Height, SnapshotManifest};
 
-use crate::Storage;
 use crate::error::PathContext;
-use crate::files::{allow_missing, create_parents, open_for_writing, sync_path};
+use crate::files::{
+    allow_missing, create_parents, list_numbered_entries, open_for_writing, sync_parent, sync_path,
+};
 use crate::frame::{FrameGroup, FrameKind, Marker, read_frame, read_header};
+use crate::layout::Layout;
 
 /// A shared chunk is never written again, so it is read back once in this many snapshots.
 const SCRUB_PERIOD: u8 = 64;
@@ -21,7 +24,7 @@ const MAX_READER_COUNT: usize = 8;
 
 /// The stored chunks by digest. A chunk that it lacks is only written again.
 #[derive(Default)]
-pub(crate) struct ChunkIndex {
+struct ChunkIndex {
     snapshots: BTreeMap<Height, HashMap<Digest, u32>>,
     /// Selects the chunks that the next snapshot reads back.
     scrub_phase: u8,
@@ -45,14 +48,6 @@ impl ChunkIndex {
         }
     }
 
-    pub fn remove_snapshot(&mut self, height: Height) {
-        self.snapshots.remove(&height);
-    }
-
-    pub fn advance_scrub(&mut self) {
-        self.scrub_phase = (self.scrub_phase + 1) % SCRUB_PERIOD;
-    }
-
     fn is_scrub_due(&self, digest: &Digest) -> bool {
         digest.0[0] % SCRUB_PERIOD == self.scrub_phase
     }
@@ -73,12 +68,21 @@ pub(crate) fn read_in_parallel<T: Send>(
     })
 }
 
-impl Storage {
-    pub(crate) fn get_snapshot_directory(&self, height: Height) -> PathBuf {
+pub(crate) struct ChunkStore {
+    layout: Layout,
+    chunk_index: Mutex<ChunkIndex>,
+}
+
+impl ChunkStore {
+    pub fn new(layout: Layout) -> Self {
+        Self { layout, chunk_index: Mutex::default() }
+    }
+
+    fn get_snapshot_directory(&self, height: Height) -> PathBuf {
         self.layout.get_snapshots_directory().join(format!("{height:012}"))
     }
 
-    pub(crate) fn get_chunk_path(&self, height: Height, index: u32) -> PathBuf {
+    fn get_chunk_path(&self, height: Height, index: u32) -> PathBuf {
         self.get_snapshot_directory(height).join(format!("{index:06}.chunk"))
     }
 
@@ -86,19 +90,13 @@ impl Storage {
         self.layout.derive_seed("chunk").to_le_bytes()
     }
 
-    pub(crate) fn write_chunk_file(
-        &self,
-        height: Height,
-        index: u32,
-        chunk: &Chunk,
-    ) -> io::Result<()> {
-        if self.link_chunk_file(height, index, &chunk.digest) {
+    pub fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
+        if self.link_chunk(height, index, &chunk.digest) {
             return Ok(());
         }
         let path = self.get_chunk_path(height, index);
         // A restarted replica writes the snapshots of replayed heights again.
-        let result = if self.read_chunk_file(height, index).is_ok_and(|bytes| bytes == chunk.bytes)
-        {
+        let result = if self.read_chunk(height, index).is_ok_and(|bytes| bytes == chunk.bytes) {
             sync_path(&path)
         } else {
             let mut group = FrameGroup::new(self.get_chunk_marker(), 0);
@@ -118,7 +116,7 @@ impl Storage {
     }
 
     /// Every failure yields false, after which the caller writes or fetches the chunk.
-    pub(crate) fn link_chunk_file(&self, height: Height, index: u32, digest: &Digest) -> bool {
+    pub fn link_chunk(&self, height: Height, index: u32, digest: &Digest) -> bool {
         let chunk_index = self.chunk_index.lock();
         let (source, is_scrub_due) =
             (chunk_index.find_chunk(digest), chunk_index.is_scrub_due(digest));
@@ -128,7 +126,7 @@ impl Storage {
         let path = self.get_chunk_path(height, index);
         let is_linked = File::open(&source_path)
             .is_ok_and(|file| read_header(&file, self.get_chunk_marker(), 0).is_ok())
-            && (!is_scrub_due || self.read_chunk_file(source_height, source_index).is_ok())
+            && (!is_scrub_due || self.read_chunk(source_height, source_index).is_ok())
             && (source_path == path
                 || create_parents(&path).and_then(|()| fs::hard_link(&source_path, &path)).is_ok());
         if is_linked {
@@ -137,7 +135,7 @@ impl Storage {
         is_linked
     }
 
-    pub(crate) fn read_chunk_file(&self, height: Height, index: u32) -> io::Result<Bytes> {
+    pub fn read_chunk(&self, height: Height, index: u32) -> io::Result<Bytes> {
         let path = self.get_chunk_path(height, index);
         let file = File::open(&path).with_path(&path)?;
         // Version 0.1.0 bound the marker to the chunk's position, so its files are never linked.
@@ -150,13 +148,47 @@ impl Storage {
     }
 
     /// Checks the chunks of a committed snapshot. The valid ones can be linked even if one is not.
-    pub(crate) fn index_chunks(&self, manifest: &SnapshotManifest) -> io::Result<()> {
+    pub fn index_chunks(&self, manifest: &SnapshotManifest) -> io::Result<()> {
         let (height, digests) = (manifest.height, &manifest.chunk_digests);
         let results = read_in_parallel(0..digests.len() as u32, |index| {
-            self.read_chunk_file(height, index)?;
+            self.read_chunk(height, index)?;
             self.chunk_index.lock().insert_chunk(height, index, digests[index as usize]);
             Ok(())
         });
         results.into_iter().collect()
+    }
+
+    /// Makes the names of a snapshot's chunks durable. Fails if one is missing.
+    pub fn sync_snapshot(&self, manifest: &SnapshotManifest) -> io::Result<()> {
+        for index in 0..manifest.chunk_digests.len() as u32 {
+            // Its contents were synced when they were written.
+            let path = self.get_chunk_path(manifest.height, index);
+            fs::metadata(&path).with_path(&path)?;
+        }
+        if !manifest.chunk_digests.is_empty() {
+            let directory = self.get_snapshot_directory(manifest.height);
+            sync_path(&directory)?;
+            sync_parent(&directory)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the snapshots whose height fails `is_kept`.
+    pub fn retain_snapshots(&self, is_kept: impl Fn(Height) -> bool) -> io::Result<()> {
+        let directories = list_numbered_entries(&self.layout.get_snapshots_directory())?;
+        for (height, path) in directories.into_iter().filter(|&(height, _)| !is_kept(height)) {
+            self.chunk_index.lock().snapshots.remove(&height);
+            // A job may be adding chunks to it. The next commit tries again.
+            if let Err(error) = fs::remove_dir_all(path) {
+                tracing::warn!(height, %error, "cannot delete an old snapshot");
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the next snapshot read back other shared chunks than the last one did.
+    pub fn advance_scrub(&self) {
+        let scrub_phase = &mut self.chunk_index.lock().scrub_phase;
+        *scrub_phase = (*scrub_phase + 1) % SCRUB_PERIOD;
     }
 }

@@ -12,6 +12,7 @@ use wulan_types::{Block, BlockCertificate, Digest, Height, SnapshotCertificate};
 use crate::StorageError;
 use crate::archive_file::{ArchiveFile, list_archived_buckets};
 use crate::catalog::Slot;
+use crate::chunks::ChunkStore;
 use crate::error::{PathContext, create_data_error};
 use crate::frame::{FrameKind, StoredCertificate};
 use crate::full_block::FullBlock;
@@ -142,7 +143,7 @@ impl HistoryReader {
         snapshot: &SnapshotCertificate,
         index: u32,
     ) -> Result<Option<Bytes>, StorageError> {
-        match self.layout.read_chunk(snapshot.manifest.height, index) {
+        match ChunkStore::new(self.layout.clone()).read_chunk(snapshot.manifest.height, index) {
             Err(_) if !self.list_snapshots()?.contains(snapshot) => Ok(None),
             result => Ok(Some(result?)),
         }

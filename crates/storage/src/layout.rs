@@ -123,15 +123,6 @@ impl Layout {
             .with_path(&path)
     }
 
-    /// Reads and verifies the frame of a snapshot's chunk.
-    pub fn read_chunk(&self, height: Height, index: u32) -> io::Result<Bytes> {
-        let path = self.get_snapshots_directory().join(format!("{height:012}/{index:06}.chunk"));
-        let marker = self.derive_seed(("chunk", height, index)).to_le_bytes();
-        File::open(&path)
-            .and_then(|file| read_frame(&file, marker, 0, FrameKind::Chunk))
-            .with_path(&path)
-    }
-
     /// Returns the highest existing segment that is at least `first_segment`.
     pub fn find_last_segment(&self, first_segment: SegmentId) -> io::Result<Option<SegmentId>> {
         let mut last_segment = None;

@@ -1,6 +1,5 @@
 //! The choice of a snapshot at start, and the commit that moves the start of recovery.
 
-use std::fs;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -8,8 +7,6 @@ use wulan_types::{Height, SnapshotCertificate, SnapshotManifest};
 
 use crate::Storage;
 use crate::catalog::{CertifiedHeight, clip_ranges};
-use crate::error::PathContext;
-use crate::files::{list_numbered_entries, sync_parent, sync_path};
 use crate::frame::{FrameKind, decode_batch};
 use crate::layout::SegmentId;
 use crate::log::Command;
@@ -22,7 +19,7 @@ impl Storage {
         let mut selected = None;
         for snapshot in manifest.snapshots.iter().rev() {
             let height = snapshot.certificate.manifest.height;
-            match self.index_chunks(&snapshot.certificate.manifest) {
+            match self.chunks.index_chunks(&snapshot.certificate.manifest) {
                 Ok(()) => {
                     selected = (snapshot.replay_segment >= manifest.first_segment)
                         .then(|| snapshot.clone());
@@ -54,7 +51,7 @@ impl Storage {
         {
             return Ok(());
         }
-        self.sync_snapshot_directory(height, certificate.manifest.chunk_digests.len() as u32)?;
+        self.chunks.sync_snapshot(&certificate.manifest)?;
         let replay_segment = self.advance_replay_segment(&certificate.manifest)?;
 
         self.catalog.publish_heights([CertifiedHeight { height, stored: None }]);
@@ -73,44 +70,19 @@ impl Storage {
         updated.save_file(&self.layout.root)?;
         *manifest = updated;
         self.damaged_snapshots.lock().clear();
-        self.chunk_index.lock().advance_scrub();
+        self.chunks.advance_scrub();
 
         self.measure_live_bytes(&manifest)?;
         self.delete_snapshots(&manifest, height)
     }
 
-    fn sync_snapshot_directory(&self, height: Height, chunk_count: u32) -> io::Result<()> {
-        let directory = self.get_snapshot_directory(height);
-        for path in (0..chunk_count).map(|index| self.get_chunk_path(height, index)) {
-            // Its contents were synced when they were written.
-            fs::metadata(&path).with_path(&path)?;
-        }
-        if chunk_count > 0 {
-            sync_path(&directory)?;
-            sync_parent(&directory)?;
-        }
-        Ok(())
-    }
-
     /// Deletes the snapshots below `height_limit` that `manifest` does not list.
     fn delete_snapshots(&self, manifest: &Manifest, height_limit: Height) -> io::Result<()> {
-        let committed: Vec<_> = manifest
-            .snapshots
-            .iter()
-            .map(|snapshot| snapshot.certificate.manifest.height)
-            .collect();
-        let directories = list_numbered_entries(&self.layout.get_snapshots_directory())?;
-        for (height, path) in &directories {
-            if committed.contains(height) || *height >= height_limit {
-                continue;
-            }
-            self.chunk_index.lock().remove_snapshot(*height);
-            // A job may be adding chunks to it. The next commit tries again.
-            if let Err(error) = fs::remove_dir_all(path) {
-                tracing::warn!(height, %error, "cannot delete an old snapshot");
-            }
-        }
-        Ok(())
+        self.chunks.retain_snapshots(|height| {
+            let mut committed = manifest.snapshots.iter();
+            height >= height_limit
+                || committed.any(|snapshot| snapshot.certificate.manifest.height == height)
+        })
     }
 
     /// Syncs the log, moves stale batches to its end, and returns where recovery from `snapshot` starts.

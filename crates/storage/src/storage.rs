@@ -21,7 +21,7 @@ use wulan_types::{
 use crate::StorageConfig;
 use crate::allocator::Allocator;
 use crate::catalog::{self, Catalog, Slot};
-use crate::chunks::{ChunkIndex, read_in_parallel};
+use crate::chunks::{ChunkStore, read_in_parallel};
 use crate::error::PathContext;
 use crate::files::get_file_length;
 use crate::frame::{FrameKind, decode_batch};
@@ -63,7 +63,7 @@ pub struct Storage {
     pub(crate) fill_lock: Mutex<()>,
     /// Heights of committed snapshots with invalid chunks, which a new commit may replace.
     pub(crate) damaged_snapshots: Mutex<BTreeSet<Height>>,
-    pub(crate) chunk_index: Mutex<ChunkIndex>,
+    pub(crate) chunks: ChunkStore,
     pub(crate) log_commands: Mutex<Option<Sender<Command>>>,
     pub(crate) active_segment: AtomicU64,
     pub(crate) queued_bytes: AtomicU64,
@@ -91,7 +91,7 @@ impl Storage {
             allocator: Allocator::new(layout.clone(), &config)?,
             fill_lock: Mutex::default(),
             damaged_snapshots: Mutex::default(),
-            chunk_index: Mutex::default(),
+            chunks: ChunkStore::new(layout.clone()),
             log_commands: Mutex::default(),
             active_segment: AtomicU64::new(0),
             queued_bytes: AtomicU64::new(0),
@@ -265,11 +265,11 @@ impl Store for Storage {
     }
 
     fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
-        self.write_chunk_file(height, index, chunk)
+        self.chunks.write_chunk(height, index, chunk)
     }
 
     fn link_chunk(&self, height: Height, index: u32, digest: &Digest) -> bool {
-        self.link_chunk_file(height, index, digest)
+        self.chunks.link_chunk(height, index, digest)
     }
 
     fn read_chunks(&self, height: Height, indexes: Range<u32>) -> Vec<Option<Chunk>> {
@@ -277,7 +277,7 @@ impl Store for Storage {
     }
 
     fn read_chunk(&self, height: Height, index: u32) -> Option<Bytes> {
-        self.read_chunk_file(height, index).ok()
+        self.chunks.read_chunk(height, index).ok()
     }
 
     fn commit_snapshot(&self, certificate: &SnapshotCertificate) -> io::Result<()> {
