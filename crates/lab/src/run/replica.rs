@@ -19,10 +19,11 @@ use super::child::Child;
 use super::files::{empty_directory, list_tree, remove_directory, replace_json};
 use super::mirror::{Mirror, TIMESTAMP_RESOLUTION};
 use super::plan::Plan;
+use super::sleep_until;
 use super::usage::UsageMeter;
 use crate::liars::FaultSet;
 use crate::records::{FaultRecord, Observations};
-use crate::scenario::{Fault, FaultKind};
+use crate::scenario::{CpuShare, Fault, FaultKind};
 use crate::summary::convert_to_seconds;
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -100,7 +101,9 @@ impl Supervisor {
     ) -> Result<()> {
         let mut sample_timer = tokio::time::interval(SAMPLE_INTERVAL);
         loop {
+            let slice_end = self.apply_cpu_share();
             tokio::select! {
+                () = sleep_until(slice_end.unwrap_or(0)), if slice_end.is_some() => {}
                 command = commands.recv() => match command {
                     Some(Command::Apply(desired_state)) => self.apply_desired_state(desired_state).await?,
                     Some(Command::CopyDisk(fault_index)) => self.start_copy(fault_index),
@@ -139,6 +142,14 @@ impl Supervisor {
     fn set_paused(&self, is_paused: bool) {
         let signal = if is_paused { Signal::STOP } else { Signal::CONT };
         self.child.iter().for_each(|child| child.send_signal(signal));
+    }
+
+    /// Stops or resumes a slow host, and returns when its current slice ends.
+    fn apply_cpu_share(&self) -> Option<Micros> {
+        let share = CpuShare::from_faults(self.list_faults())?;
+        let (is_running, slice_end) = share.get_slice(get_unix_time());
+        self.set_paused(!is_running || self.has_fault(FaultKind::Pause));
+        Some(slice_end)
     }
 
     async fn apply_desired_state(&mut self, desired_state: DesiredState) -> Result<()> {

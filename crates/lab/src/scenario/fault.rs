@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use wulan_types::{Micros, ReplicaId};
+use wulan_types::{MILLISECOND, Micros, ReplicaId};
 
 /// One `[[phase.fault]]` table.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -15,16 +15,54 @@ pub struct Fault {
     pub at_s: f64,
     /// By default the fault ends with its phase.
     pub for_s: Option<f64>,
-    /// Present exactly for the `slow_` kinds.
+    /// Present exactly for the `slow_` kinds other than `slow_host`.
     pub delay_ms: Option<f64>,
     /// Present exactly for `lie_metrics`.
     pub strategy: Option<LieStrategy>,
+    /// Present exactly for `slow_host`.
+    pub cpu_percent: Option<f64>,
+}
+
+/// The CPU time of a slow host: it runs at the start of each period, and is stopped for the rest.
+#[derive(Debug, Clone, Copy)]
+pub struct CpuShare {
+    running_us: Micros,
+}
+
+impl CpuShare {
+    const PERIOD: Micros = 50 * MILLISECOND;
+
+    /// Returns the smallest share among `faults`, or `None` if none is a `slow_host`.
+    pub fn from_faults<'a>(faults: impl Iterator<Item = &'a Fault>) -> Option<Self> {
+        let percent = faults.filter_map(|fault| fault.cpu_percent).reduce(f64::min)?;
+        Some(Self { running_us: (Self::PERIOD as f64 * percent / 100.0) as Micros })
+    }
+
+    /// Returns whether the host runs at `time`, and when that slice ends.
+    pub fn get_slice(self, time: Micros) -> (bool, Micros) {
+        let offset = time % Self::PERIOD;
+        let is_running = offset < self.running_us;
+        (is_running, time - offset + if is_running { self.running_us } else { Self::PERIOD })
+    }
+
+    /// Returns the part of the time in which the host is stopped.
+    pub fn get_withheld_permille(self) -> u64 {
+        1_000 - self.running_us * 1_000 / Self::PERIOD
+    }
 }
 
 impl Fault {
     /// Creates a fault without options, which lasts its whole phase.
     pub fn new(kind: FaultKind, replicas: FaultTargets) -> Self {
-        Self { kind, replicas, at_s: 0.0, for_s: None, delay_ms: None, strategy: None }
+        Self {
+            kind,
+            replicas,
+            at_s: 0.0,
+            for_s: None,
+            delay_ms: None,
+            strategy: None,
+            cpu_percent: None,
+        }
     }
 }
 
@@ -50,6 +88,7 @@ pub enum FaultKind {
     SlowFastPath,
     Corrupt,
     FloodValid,
+    SlowHost,
 }
 
 impl FaultKind {
@@ -65,7 +104,7 @@ impl FaultKind {
 
     /// Returns whether the replica departs from the protocol, so that it needs the lying wrapper.
     pub fn is_byzantine(self) -> bool {
-        !self.stops_process() && !matches!(self, Self::Pause | Self::Isolate)
+        !self.stops_process() && !matches!(self, Self::Pause | Self::Isolate | Self::SlowHost)
     }
 }
 

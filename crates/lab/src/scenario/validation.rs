@@ -105,6 +105,11 @@ impl Scenario {
             fault.delay_ms.is_some() == fault.kind.has_delay(),
             "delay_ms is required for slow_leader, slow_votes, slow_lanes and slow_fast_path, and valid for no other kind"
         );
+        check_range("cpu_percent", fault.cpu_percent, 1.0..=100.0)?;
+        ensure!(
+            fault.cpu_percent.is_some() == (fault.kind == FaultKind::SlowHost),
+            "cpu_percent is required for slow_host, and valid for no other kind"
+        );
         ensure!(
             fault.strategy.is_some() == (fault.kind == FaultKind::LieMetrics),
             "strategy is required for lie_metrics, and valid for no other kind"

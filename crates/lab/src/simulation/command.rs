@@ -19,10 +19,13 @@ use crate::summary::{Summary, convert_to_seconds};
 pub struct SimulateArguments {
     /// The scenario file; without one, each seed draws its own
     pub scenario: Option<PathBuf>,
+    /// Runs the plan.json that a run of one seed wrote
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["scenario", "seeds", "policy", "rate_scale", "replicas", "terminals", "all_liars"])]
+    pub plan: Option<PathBuf>,
     /// The seeds to run; B is excluded
     #[arg(long, value_name = "A..B", default_value = "0..1", value_parser = parse_seeds)]
     pub seeds: Range<u64>,
-    /// Where a run of one seed writes summary.json and report.html
+    /// Where a run of one seed writes plan.json, summary.json and report.html
     #[arg(long, value_name = "D", default_value = "target/simulation")]
     pub output_directory: PathBuf,
     /// learned, forest, rotate or fixed:<protocol> [default: drawn, or the product's with a scenario]
@@ -150,16 +153,21 @@ pub fn simulate_scenario(
 pub fn run_simulate(arguments: SimulateArguments) -> Result<ExitCode> {
     let (create_plan, seeds) = (arguments.create_planner()?, arguments.seeds.clone());
     if seeds.end - seeds.start == 1 {
-        let plan = create_plan(seeds.start);
+        let plan = arguments.plan.as_deref().map(Plan::read_file).transpose()?;
+        let plan = plan.unwrap_or_else(|| create_plan(seeds.start));
+        let output_directory = &arguments.output_directory;
+        std::fs::create_dir_all(output_directory)
+            .with_context(|| format!("cannot create {}", output_directory.display()))?;
+        plan.write_file(&output_directory.join("plan.json"))?;
         if arguments.trace {
             eprintln!("{plan:?}");
         }
         let mut summary = run_plan(&plan, arguments.trace).summary;
         summary.rate_scale = arguments.rate_scale;
-        if !summary.check.passed {
+        if !summary.check.passed && arguments.plan.is_none() {
             println!("repeat with: {}", arguments.format_command(seeds.start));
         }
-        return publish_summary(&summary, &arguments.output_directory);
+        return publish_summary(&summary, output_directory);
     }
     ensure!(!arguments.trace, "--trace needs one seed, but --seeds is {seeds:?}");
     let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?;

@@ -12,7 +12,7 @@ use super::queue::{MachineIndex, WorldEvent};
 use super::world::World;
 use crate::liars::FaultSet;
 use crate::records::FaultRecord;
-use crate::scenario::{Fault, FaultKind, FaultTargets};
+use crate::scenario::{CpuShare, Fault, FaultKind, FaultTargets};
 use crate::summary::convert_to_seconds;
 
 #[derive(Default)]
@@ -168,7 +168,7 @@ impl World<'_> {
             }
             let machine = &mut self.machines[target];
             match fault.kind {
-                FaultKind::Crash => {}
+                FaultKind::Crash | FaultKind::SlowHost => {}
                 FaultKind::Wipe | FaultKind::Rollback => {
                     let mut contents = self.disruption_states[index]
                         .copies
@@ -188,7 +188,7 @@ impl World<'_> {
             }
         }
         self.disruption_states[index].copies = Vec::new();
-        self.publish_lies();
+        self.publish_faults();
     }
 
     fn end_fault(&mut self, kind: FaultKind, targets: Vec<MachineIndex>) {
@@ -219,32 +219,29 @@ impl World<'_> {
                 _ => {}
             }
         }
-        self.publish_lies();
+        self.publish_faults();
     }
 
-    /// Tells every liar which of its faults are active, and who else lies.
-    fn publish_lies(&self) {
-        let lies: Vec<_> = (self.plan.disruptions.iter().zip(&self.disruption_states))
+    /// Applies each machine's active faults, and tells every liar who else lies.
+    fn publish_faults(&mut self) {
+        let active_faults: Vec<_> = (self.plan.disruptions.iter().zip(&self.disruption_states))
             .filter_map(|(disruption, state)| match &disruption.kind {
-                DisruptionKind::Fault { fault, .. } if fault.kind.is_byzantine() => {
-                    Some((fault, &state.targets))
-                }
+                DisruptionKind::Fault { fault, .. } => Some((fault, &state.targets)),
                 _ => None,
             })
             .collect();
-        let colluders: BTreeSet<_> = lies
-            .iter()
+        let colluders: BTreeSet<_> = (active_faults.iter())
+            .filter(|(fault, _)| fault.kind.is_byzantine())
             .flat_map(|(_, targets)| *targets)
             .map(|&target| target as ReplicaId)
             .collect();
-        for (index, machine) in self.machines.iter().enumerate() {
+        for (index, machine) in self.machines.iter_mut().enumerate() {
+            let faults = active_faults.iter().filter(|(_, targets)| targets.contains(&index));
+            let faults = faults.map(|(fault, _)| *fault);
+            machine.cpu.set_share(CpuShare::from_faults(faults.clone()));
             if let Some(shared) = &machine.faults {
-                let faults = lies.iter().filter(|(_, targets)| targets.contains(&index));
                 let colluders = colluders.iter().copied().collect();
-                shared.store_faults(FaultSet::from_faults(
-                    faults.map(|(fault, _)| *fault),
-                    colluders,
-                ));
+                shared.store_faults(FaultSet::from_faults(faults, colluders));
             }
         }
     }

@@ -73,6 +73,7 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
     if has_view_storm {
         // Views last longer than other disruptions, and a stalled cluster is cheap to simulate.
         scenario.phases.truncate(1);
+        scenario.phases[0].bandwidth_mbit = None;
         scenario.phases[0].duration_s += 5.0;
         scenario.phases[0].rate = Rate::Constant(10.0);
     }
@@ -93,6 +94,7 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
         config: drawer.draw_config(),
         noise: drawer.draw_noise(),
         skips_startup: drawer.rng.random_bool(0.2),
+        skips_suspension: drawer.rng.random_bool(0.5),
         disruptions: drawer.disruptions,
         twins,
     }
@@ -118,8 +120,10 @@ impl Drawer {
     fn draw_scenario(&mut self, seed: u64) -> Scenario {
         let mut near = self.draw_replicas(self.replica_count);
         let far = near.split_off(self.rng.random_range(1..self.replica_count));
-        let phases =
+        let mut phases: Vec<_> =
             (0..self.rng.random_range(1..=3)).map(|index| self.draw_phase(index)).collect();
+        // The last phase's links stay after the healing, and must carry the protocols' own traffic.
+        phases.last_mut().into_iter().for_each(|phase| phase.bandwidth_mbit = None);
         Scenario {
             name: "drawn".into(),
             seed,
@@ -154,7 +158,7 @@ impl Drawer {
             rtt_ms,
             jitter_ms: rtt_ms * self.choose_item(&[0.0, 0.1, 1.0, 3.0]),
             loss_percent: self.choose_item(&[0.0, 0.0, 2.0]),
-            bandwidth_mbit: None,
+            bandwidth_mbit: self.rng.random_bool(0.15).then(|| self.choose_item(&[0.3, 3.0])),
             links: far_link.into_iter().collect(),
             faults: Vec::new(),
         }
@@ -229,6 +233,8 @@ impl Drawer {
             delay_ms: kind.has_delay().then(|| self.choose_item(&[5.0, 30.0, 150.0, 600.0])),
             strategy: (kind == FaultKind::LieMetrics)
                 .then(|| self.choose_item(&[ForceWorst, Thrash, Freeze, Extreme])),
+            cpu_percent: (kind == FaultKind::SlowHost)
+                .then(|| self.choose_item(&[2.0, 10.0, 50.0])),
             ..Fault::new(kind, replicas)
         };
         DisruptionKind::Fault { fault, copy_age: self.draw_length() }
@@ -357,8 +363,12 @@ impl Drawer {
             11 if self.rng.random_bool(0.3) => DisruptionKind::FullDisk { replica },
             11 => DisruptionKind::SlowDisk { replica, extra_us: self.draw_length() / 4 },
             selector => {
-                let kind =
-                    self.choose_item(&[FaultKind::Crash, FaultKind::Pause, FaultKind::Isolate]);
+                let kind = self.choose_item(&[
+                    FaultKind::Crash,
+                    FaultKind::Pause,
+                    FaultKind::Isolate,
+                    FaultKind::SlowHost,
+                ]);
                 let targets = match selector {
                     12 => FaultTargets::List(self.draw_subset()),
                     13 => FaultTargets::List(vec![replica]),

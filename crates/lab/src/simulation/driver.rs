@@ -4,14 +4,17 @@ use std::rc::Rc;
 
 use rand::RngExt;
 use wulan_client::ConnectionFailure;
+use wulan_node::{MemberWork, Offenders};
 use wulan_replica::{Action, Core, Event, PeerMessage, Recovery, Setup};
 use wulan_types::{
     ClientMessage, Digest, Environment, LinkMeasurement, MILLISECOND, Micros, Recipients, Record,
-    ReplicaId, Request, SECOND, ServerMessage,
+    ReplicaId, SECOND, ServerMessage, detect_congestion,
 };
 
+use super::cpu::{ENTRY_COST, EVENT_COST, JOB_COST, PACKET_COST};
 use super::invariants::require;
 use super::machine::Process;
+use super::outcome::PACKET_BYTES;
 use super::queue::{MachineIndex, ProcessEvent, TerminalEvent};
 use super::world::{UNIX_START, Verdict, World};
 use crate::liars::{FloodRate, Liar};
@@ -21,10 +24,18 @@ const MEASUREMENT_INTERVAL: Micros = 50 * MILLISECOND;
 /// A link counts as disconnected after this long without an answer.
 const LINK_TIMEOUT: Micros = SECOND;
 const MAX_STRAGGLER_DELAY: Micros = SECOND / 2;
-/// The simulator has no model of CPU time.
-const CPU_PERMILLE: u16 = 200;
+/// From this utilisation on, a sample counts as saturated.
+const SATURATED_CPU_PERMILLE: u16 = 800;
 /// Virtual time has no "as fast as it can".
 const FLOOD_RATE: FloodRate = FloodRate { interval: 20 * MILLISECOND, message_count: 4 };
+
+#[derive(Default)]
+pub(super) struct DriverCounts {
+    pub forward_count: usize,
+    pub suspension_count: usize,
+    pub congested_sample_count: usize,
+    pub saturated_sample_count: usize,
+}
 
 impl World<'_> {
     /// Recovers a replica from the machine's disk.
@@ -57,6 +68,7 @@ impl World<'_> {
             is_syncing: false,
             links: vec![LinkMeasurement::default(); replica_count],
             reached_at: vec![0; replica_count],
+            offenders: Offenders::new(replica_count),
             deferred_events: Vec::new(),
             connections: Default::default(),
         });
@@ -108,7 +120,14 @@ impl World<'_> {
                 && self.machines[target].is_reachable()
                 && !self.links.is_severed(machine.id, peer)
                 && !self.links.is_severed(peer, machine.id)
+                && !self.is_link_suspended(index, target)
         })
+    }
+
+    fn is_link_suspended(&self, first: MachineIndex, second: MachineIndex) -> bool {
+        let (now, first, second) = (self.queue.now, &self.machines[first], &self.machines[second]);
+        self.counts.suspension_count > 0
+            && (first.has_suspended(now, second.id) || second.has_suspended(now, first.id))
     }
 
     fn measure_environment(&mut self, index: MachineIndex) {
@@ -134,13 +153,20 @@ impl World<'_> {
             }
             measurement.is_connected &= now < *reached_at + LINK_TIMEOUT;
         }
+        let congested_links = (0..).zip(&process.links).map(|(peer, measurement)| {
+            measurement.is_connected && self.links.is_congested(now, id, peer)
+        });
+        let is_congested = detect_congestion(&self.keys.committee, congested_links);
+        let cpu_permille = machine.cpu.measure_utilisation(now);
+        self.counts.congested_sample_count += usize::from(is_congested);
+        self.counts.saturated_sample_count += usize::from(cpu_permille >= SATURATED_CPU_PERMILLE);
         let environment = Environment {
             links: process.links.clone(),
-            cpu_permille: CPU_PERMILLE,
+            cpu_permille,
             sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
             clock_offset_us: (UNIX_START + process.started_at) as i64 + machine.clock_skew_us,
             is_disk_full: machine.full_disk_count > 0,
-            is_congested: false,
+            is_congested,
         };
         process.core.handle_event(now - process.started_at, Event::Environment(environment));
         machine.needs_turn = true;
@@ -155,7 +181,11 @@ impl World<'_> {
             return Ok(());
         }
         let event = match event {
+            ProcessEvent::Deliver { from, .. } if process.offenders.is_suspended(now, from) => {
+                return Ok(());
+            }
             ProcessEvent::Deliver { from, message } => {
+                machine.cpu.charge_background(count_packets(&message) * PACKET_COST);
                 Event::Peer { from, message: Rc::unwrap_or_clone(message) }
             }
             ProcessEvent::Submit { terminal, message } => match *message {
@@ -179,6 +209,13 @@ impl World<'_> {
                 let describe_error = |error| format!("failed in a job: {error}");
                 Event::JobFinished(job.run(&machine.disk).map_err(describe_error)?)
             }
+            ProcessEvent::FinishVerification(work) => {
+                return self.finish_verification(index, *work);
+            }
+            ProcessEvent::Reconnect(peer) => {
+                self.reconnect_link(index, peer);
+                return Ok(());
+            }
             ProcessEvent::Measure => {
                 self.measure_environment(index);
                 return Ok(());
@@ -189,6 +226,7 @@ impl World<'_> {
             }
         };
         process.core.handle_event(now - process.started_at, event);
+        machine.cpu.charge_core(now, EVENT_COST);
         machine.needs_turn = true;
         Ok(())
     }
@@ -198,6 +236,7 @@ impl World<'_> {
         let (now, machine) = (self.queue.now, &mut self.machines[index]);
         let Some(process) = &mut machine.process else { return Ok(()) };
         let mut actions = process.core.poll(now - process.started_at);
+        machine.cpu.charge_poll(now);
         let deadline = process.started_at + process.core.get_deadline();
         let needs_timer =
             std::mem::replace(&mut process.wake_at, deadline) != deadline || deadline <= now;
@@ -236,14 +275,11 @@ impl World<'_> {
         match action {
             Action::Send { to, message } => self.send_message(index, &to, message)?,
             Action::Append(record) => self.append_record(index, record)?,
-            Action::VerifyBatch(batch) => {
-                let is_valid = batch.verify_signatures(&self.keys.committee);
-                self.finish_verification(index, Event::BatchVerified { id: batch.id, is_valid });
-            }
-            Action::VerifyForward { from, mut requests } => {
-                requests.retain(|request| self.verify_request(request));
-                self.forward_count += usize::from(!self.machines[usize::from(from)].has_lied);
-                self.finish_verification(index, Event::ForwardVerified { from, requests });
+            Action::VerifyBatch(batch) => self.start_verification(index, MemberWork::Batch(batch)),
+            Action::VerifyForward { from, requests } => {
+                self.counts.forward_count +=
+                    usize::from(!self.machines[usize::from(from)].has_lied);
+                self.start_verification(index, MemberWork::Forward { from, requests });
             }
             Action::Reply { connection, message } => self.send_reply(index, connection, message),
             Action::Receipts { block, recipients } => {
@@ -259,6 +295,7 @@ impl World<'_> {
                 self.machines[index].history.push((self.queue.now, block));
             }
             Action::Run(job) => {
+                self.machines[index].cpu.charge_background(JOB_COST);
                 let delay = self.draw_duration(self.plan.noise.mean_job_us);
                 self.schedule_for_process(delay, index, ProcessEvent::FinishJob(Box::new(job)));
             }
@@ -266,21 +303,40 @@ impl World<'_> {
         Ok(())
     }
 
-    fn verify_request(&self, request: &Request) -> bool {
-        let (committee, mut checks) = (&self.keys.committee, Vec::new());
-        request.add_checks(&committee.cluster_id, &mut checks)
-            && committee.scheme.verify_all(&checks)
+    fn start_verification(&mut self, index: MachineIndex, work: MemberWork) {
+        let cpu = &mut self.machines[index].cpu;
+        let delay = cpu.charge_verification(self.queue.now, work.get_signature_count());
+        let delay = delay.max(self.draw_duration(self.plan.noise.mean_verification_us));
+        self.schedule_for_process(delay, index, ProcessEvent::FinishVerification(Box::new(work)));
     }
 
-    fn finish_verification(&mut self, index: MachineIndex, event: Event) {
-        let delay = self.draw_duration(self.plan.noise.mean_verification_us);
-        self.schedule_for_process(delay, index, ProcessEvent::Pass(Box::new(event)));
+    /// Passes the result to the replica, and suspends the sender of an invalid signature.
+    fn finish_verification(&mut self, index: MachineIndex, work: MemberWork) -> Verdict {
+        let (committee, member, mut checks) = (&self.keys.committee, work.get_member(), Vec::new());
+        let is_valid =
+            work.add_checks(committee, &mut checks) && committee.scheme.verify_all(&checks);
+        if !is_valid
+            && !self.plan.skips_suspension
+            && let Some(process) = &self.machines[index].process
+            && let Some(duration) = process.offenders.record_offence(self.queue.now, member)
+        {
+            require!(
+                self.machines[usize::from(member)].has_lied,
+                "suspended correct member {member}"
+            );
+            self.counts.suspension_count += 1;
+            self.schedule_for_process(duration, index, ProcessEvent::Reconnect(member));
+        }
+        self.handle_process_event(index, ProcessEvent::Pass(Box::new(work.into_event(is_valid))))
     }
 
     fn append_record(&mut self, index: MachineIndex, mut record: Record) -> Verdict {
         let machine = &mut self.machines[index];
         match &mut record {
-            Record::Block(block) => *block = self.invariants.check_block(block)?,
+            Record::Block(block) => {
+                machine.cpu.charge_core(self.queue.now, block.entries.len() as Micros * ENTRY_COST);
+                *block = self.invariants.check_block(block)?
+            }
             Record::Standing { is_rejoining: false } => machine.has_amnesia = false,
             Record::Standing { is_rejoining: true } => require!(
                 machine.has_lied || machine.has_lost_disk,
@@ -354,7 +410,9 @@ impl World<'_> {
     ) {
         let (from, noise) = (self.machines[index].id, &self.plan.noise);
         let is_listening = |&target: &MachineIndex| {
-            self.machines[target].process.is_some() && self.machines[target].isolation_count == 0
+            self.machines[target].process.is_some()
+                && self.machines[target].isolation_count == 0
+                && !self.is_link_suspended(index, target)
         };
         let Some(target) = self.find_peer_machine(index, peer).filter(is_listening) else { return };
         if self.draw_mishap(noise.drop_fraction) {
@@ -372,5 +430,13 @@ impl World<'_> {
                 ProcessEvent::Deliver { from, message: message.clone() },
             );
         }
+    }
+}
+
+/// Returns the packets that carry `message`. Only batches are both large and frequent.
+fn count_packets(message: &PeerMessage) -> u64 {
+    match message {
+        PeerMessage::Batch(batch) => batch.get_bytes().len().div_ceil(PACKET_BYTES) as u64,
+        _ => 1,
     }
 }

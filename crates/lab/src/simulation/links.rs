@@ -16,6 +16,10 @@ const SMALL_EXPECTED_WAIT_US: f64 = 200.0;
 /// The real link sends a small message in at most this many packets.
 const MAX_COPY_COUNT: i32 = 3;
 const MIN_RETRANSMISSION_US: Micros = 5 * MILLISECOND;
+/// The real link signals congestion at this queueing delay plus a tenth of the round trip.
+const CONGESTED_QUEUE_US: Micros = 14 * MILLISECOND;
+/// How long the real link reports one signal.
+const CONGESTION_SIGNAL_DURATION: Micros = 300 * MILLISECOND;
 
 pub(super) struct Links {
     replica_count: usize,
@@ -24,6 +28,8 @@ pub(super) struct Links {
     bytes_per_us: Option<f64>,
     /// When each replica's egress has sent the bulk data that it holds.
     egress_free_at: Vec<f64>,
+    /// For each directed link, until when it reports congestion.
+    congested_until: Vec<Micros>,
     /// For each directed link, the classes that are dropped, by disruption index.
     filters: Vec<BTreeMap<usize, Traffic>>,
 }
@@ -36,6 +42,7 @@ impl Links {
             links: Vec::new(),
             bytes_per_us: None,
             egress_free_at: vec![0.0; replica_count],
+            congested_until: vec![0; replica_count * replica_count],
             filters: vec![BTreeMap::new(); replica_count * replica_count],
         };
         links.start_phase(scenario, 0);
@@ -73,6 +80,11 @@ impl Links {
             || self.filters[index].values().any(|&traffic| traffic == Traffic::All)
     }
 
+    /// Returns whether a recent message from `from` to `to` waited in the egress queue.
+    pub fn is_congested(&self, now: Micros, from: ReplicaId, to: ReplicaId) -> bool {
+        now < self.congested_until[self.get_index(from, to)]
+    }
+
     /// Returns the time that `message` takes, or `None` if it does not arrive.
     pub fn draw_delay(
         &mut self,
@@ -102,6 +114,9 @@ impl Links {
         if let Some(bytes_per_us) = self.bytes_per_us {
             let transmission_us = borsh::object_length(message).unwrap_or(0) as f64 / bytes_per_us;
             let free_at = &mut self.egress_free_at[usize::from(from)];
+            if *free_at > (now + CONGESTED_QUEUE_US + round_trip_us / 10) as f64 {
+                self.congested_until[index] = now + CONGESTION_SIGNAL_DURATION;
+            }
             *free_at = free_at.max(now as f64) + transmission_us;
             // Small messages use bandwidth, but overtake the queue.
             delay += if is_small { transmission_us } else { *free_at - now as f64 } as Micros;

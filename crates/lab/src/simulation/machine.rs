@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use wulan_node::Offenders;
 use wulan_replica::{Core, ReplicaStatus};
 use wulan_types::{Block, LinkMeasurement, Micros, ReplicaId};
 
+use super::cpu::Cpu;
 use super::disk::Disk;
 use super::queue::ProcessEvent;
 use crate::liars::SharedFaults;
@@ -23,6 +25,8 @@ pub(super) struct Process {
     pub links: Vec<LinkMeasurement>,
     /// When each peer was last reachable.
     pub reached_at: Vec<Micros>,
+    /// The peers whose links are closed after an invalid signature.
+    pub offenders: Offenders,
     /// The events that arrived during a pause.
     pub deferred_events: Vec<ProcessEvent>,
     /// The open connections, with the time at which each completes its handshake.
@@ -42,6 +46,9 @@ pub(super) struct Machine {
     /// Counts the machine's crashes.
     pub generation: u32,
     pub disk: Disk,
+    pub cpu: Cpu,
+    /// The newest time for which a busy CPU has scheduled a wake-up.
+    pub resumes_at: Micros,
     /// How many active disruptions stop, pause and isolate the machine, and fill its disk.
     pub stop_count: u32,
     pub pause_count: u32,
@@ -72,6 +79,11 @@ impl Machine {
     /// Returns whether the machine sends and answers packets.
     pub fn is_reachable(&self) -> bool {
         self.process.is_some() && self.pause_count == 0 && self.isolation_count == 0
+    }
+
+    /// Returns whether the process has closed its link to `peer`.
+    pub fn has_suspended(&self, now: Micros, peer: ReplicaId) -> bool {
+        self.process.as_ref().is_some_and(|process| process.offenders.is_suspended(now, peer))
     }
 
     pub fn get_status(&self, now: Micros) -> Option<ReplicaStatus> {

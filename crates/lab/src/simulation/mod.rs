@@ -3,6 +3,7 @@
 
 mod choices;
 mod command;
+mod cpu;
 mod disk;
 mod disruptions;
 mod draw;

@@ -17,7 +17,7 @@ use crate::records::{BlockRecord, RecordStream, ReplicaHistory, RunDescription};
 use crate::summary::{Summary, convert_to_seconds};
 
 /// The packet size that the link model assumes.
-const PACKET_BYTES: usize = 1_450;
+pub(super) const PACKET_BYTES: usize = 1_450;
 
 /// How often runs reached the situations that the simulator exists to test.
 #[derive(Debug, Clone, Default)]
@@ -169,7 +169,10 @@ impl World<'_> {
         let jumps = self.machines.iter().flat_map(|machine| machine.history.windows(2));
         let counts = [
             ("events", self.event_count as usize),
-            ("forwards", self.forward_count),
+            ("forwards", self.counts.forward_count),
+            ("suspensions", self.counts.suspension_count),
+            ("congested_samples", self.counts.congested_sample_count),
+            ("saturated_samples", self.counts.saturated_sample_count),
             ("blocks", blocks().count()),
             ("executions", self.invariants.executions.len()),
             ("epochs", blocks().filter(|block| block.header.ends_epoch).count()),

@@ -1,5 +1,10 @@
 //! The complete input of one simulated run.
 
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use wulan_consensus::Message;
 use wulan_replica::{PeerMessage, ReplicaConfig};
 use wulan_types::{MILLISECOND, Micros, Parameters, Policy, ReplicaId, SECOND, VoteKind};
@@ -10,7 +15,8 @@ use crate::scenario::{Fault, Scenario};
 pub const NEVER: Micros = Micros::MAX;
 
 /// Everything that determines a run. Times are since the start of the first phase.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Plan {
     /// Drives every random choice of the network, the disks and the liars.
     pub seed: u64,
@@ -24,10 +30,13 @@ pub struct Plan {
     pub twins: Vec<ReplicaId>,
     /// Whether the first phase starts before the replicas are ready.
     pub skips_startup: bool,
+    /// Keeps a link open after an invalid signature, so that more invalid messages reach a replica.
+    pub skips_suspension: bool,
 }
 
 /// The random imperfections of the machines. The last three end with the last phase.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Noise {
     /// The resolution of time. A replica takes at most one turn in each tick.
     pub tick_us: Micros,
@@ -57,7 +66,8 @@ impl Default for Noise {
 }
 
 /// Something that goes wrong for an interval.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Disruption {
     pub start: Micros,
     pub end: Micros,
@@ -65,7 +75,8 @@ pub struct Disruption {
 }
 
 /// What goes wrong.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum DisruptionKind {
     /// A fault of the scenario schema. A rollback restores the disk of `copy_age` before the start.
     Fault {
@@ -109,7 +120,8 @@ pub enum DisruptionKind {
 }
 
 /// A class of messages.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Traffic {
     All,
     Consensus,
@@ -151,7 +163,46 @@ impl From<Fault> for DisruptionKind {
     }
 }
 
+/// Removes from the object `value` the entries that equal those of `default`, and the nulls.
+fn remove_defaults(value: &mut Value, default: &Value) {
+    match value {
+        Value::Object(entries) => entries.retain(|key, entry| {
+            let is_default = entry.is_null() || *entry == default[key];
+            remove_defaults(entry, &default[key]);
+            !is_default
+        }),
+        Value::Array(items) => {
+            items.iter_mut().for_each(|item| remove_defaults(item, &Value::Null))
+        }
+        _ => {}
+    }
+}
+
 impl Plan {
+    /// Reads a plan that [`Self::write_file`] wrote.
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let parse_file = || {
+            let plan: Self = serde_json::from_slice(&std::fs::read(path)?)?;
+            plan.validate_contents().map(|()| plan)
+        };
+        parse_file().with_context(|| format!("cannot load plan {}", path.display()))
+    }
+
+    fn validate_contents(&self) -> Result<()> {
+        anyhow::ensure!(self.noise.tick_us > 0, "noise.tick_us is 0, expected at least 1");
+        self.scenario.validate_contents()
+    }
+
+    /// Writes the plan as JSON. Settings with default values are left out, so that a stored plan
+    /// follows the product's defaults.
+    pub fn write_file(&self, path: &Path) -> Result<()> {
+        let mut value = serde_json::to_value(self)?;
+        remove_defaults(&mut value["config"], &serde_json::to_value(ReplicaConfig::default())?);
+        remove_defaults(&mut value, &Value::Null);
+        std::fs::write(path, format!("{value}\n"))
+            .with_context(|| format!("cannot write plan {}", path.display()))
+    }
+
     /// Plans a run of a valid `scenario` on machines without further imperfections.
     /// Seed 0 has the scenario's own workload.
     pub fn from_scenario(mut scenario: Scenario, policy: Policy, seed: u64) -> Self {
@@ -169,6 +220,7 @@ impl Plan {
             disruptions: disruptions.collect(),
             twins: Vec::new(),
             skips_startup: false,
+            skips_suspension: false,
             scenario,
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use wulan_client::{ConnectionFailure, Ticket};
+use wulan_node::MemberWork;
 use wulan_replica::{Event, Job, PeerMessage};
 use wulan_types::{ClientMessage, Micros, ReplicaId, ServerMessage};
 
@@ -14,11 +15,22 @@ pub(super) type MachineIndex = usize;
 
 /// What happens to one process of a replica.
 pub(super) enum ProcessEvent {
-    Deliver { from: ReplicaId, message: Rc<PeerMessage> },
-    Submit { terminal: TerminalIndex, message: Box<ClientMessage> },
+    Deliver {
+        from: ReplicaId,
+        message: Rc<PeerMessage>,
+    },
+    Submit {
+        terminal: TerminalIndex,
+        message: Box<ClientMessage>,
+    },
     Pass(Box<Event>),
-    FinishSync { record_count: u64 },
+    FinishSync {
+        record_count: u64,
+    },
     FinishJob(Box<Job>),
+    FinishVerification(Box<MemberWork>),
+    /// The suspension of this peer ends.
+    Reconnect(ReplicaId),
     Measure,
     Wake,
 }
@@ -62,6 +74,8 @@ pub(super) enum WorldEvent {
     EndDisruption(usize),
     /// Takes the copies that a rollback restores.
     CopyDisks(usize),
+    /// Causes a tick, in which a machine whose CPU was busy runs.
+    ResumeCpu,
     CheckProgress,
 }
 

@@ -10,6 +10,7 @@ use wulan_types::{Micros, ReplicaId, SECOND};
 
 use super::disk::Archive;
 use super::disruptions::DisruptionState;
+use super::driver::DriverCounts;
 use super::invariants::Invariants;
 use super::links::Links;
 use super::machine::Machine;
@@ -48,7 +49,8 @@ pub(super) struct World<'a> {
     pub started_at: Micros,
     pub observations: Observations,
     pub event_count: u64,
-    pub forward_count: usize,
+    /// How often the run reached the situations that only the driver sees.
+    pub counts: DriverCounts,
     /// Covers the time and the number of events of every tick.
     pub schedule_hasher: DefaultHasher,
 }
@@ -89,7 +91,7 @@ impl<'a> World<'a> {
             started_at: 0,
             observations: Observations::default(),
             event_count: 0,
-            forward_count: 0,
+            counts: DriverCounts::default(),
             schedule_hasher: DefaultHasher::new(),
             keys,
         }
@@ -116,6 +118,17 @@ impl<'a> World<'a> {
 
     /// Handles a machine's events of this tick together, while its state is in the CPU's cache.
     fn run_machine(&mut self, index: MachineIndex) -> Verdict {
+        let (now, machine) = (self.queue.now, &mut self.machines[index]);
+        if machine.inbox.is_empty() && !machine.needs_turn {
+            return Ok(());
+        }
+        let ready_at = machine.cpu.get_ready_time(now);
+        if ready_at > now {
+            if std::mem::replace(&mut machine.resumes_at, ready_at) != ready_at {
+                self.queue.schedule_at(ready_at, WorldEvent::ResumeCpu);
+            }
+            return Ok(());
+        }
         let mut inbox = std::mem::take(&mut self.machines[index].inbox);
         inbox.drain(..).try_for_each(|event| self.handle_process_event(index, event))?;
         self.machines[index].inbox = inbox;
@@ -140,6 +153,7 @@ impl<'a> World<'a> {
             WorldEvent::StartDisruption(index) => self.start_disruption(index),
             WorldEvent::EndDisruption(index) => self.end_disruption(index),
             WorldEvent::CopyDisks(index) => self.copy_disks(index),
+            WorldEvent::ResumeCpu => {}
             WorldEvent::CheckProgress => self.check_progress()?,
         }
         Ok(())

@@ -213,6 +213,7 @@ fn densest_lists_decode_within_the_bound() {
 fn mutated_messages_of_a_liar_cause_no_panic() {
     let mut plan = create_plan(4, Policy::Rotate, 3 * SECOND);
     plan.parameters.snapshot_interval_us = 300 * MILLISECOND;
+    plan.skips_suspension = true;
     mark_liars(&mut plan, &[0]);
     add_disruption(&mut plan, SECOND..2 * SECOND, create_fault(FaultKind::Isolate, &[3]));
     let (mut rng, mut mutant_count) = (rand_chacha::ChaCha8Rng::seed_from_u64(0), 0);

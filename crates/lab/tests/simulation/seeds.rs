@@ -1,25 +1,8 @@
 //! Drawn runs. `docs/simulator.md` has the commands for the large sweeps.
 
-use wulan_lab::simulation::{DrawOptions, draw_plan, run_plan, run_sweep};
+use std::fs::read_dir;
 
-/// Every seed that has ever failed, with its `--replicas`.
-const FAILED_SEEDS: [(Option<usize>, u64); 15] = [
-    (Some(4), 59_814),
-    (Some(4), 308),
-    (Some(4), 415),
-    (Some(4), 547),
-    (Some(4), 954),
-    (Some(4), 1_734),
-    (Some(4), 3_810),
-    (None, 39),
-    (Some(4), 6_641),
-    (Some(4), 8_154),
-    (Some(4), 16_839),
-    (Some(4), 18_006),
-    (Some(4), 22_942),
-    (Some(7), 6_748),
-    (Some(4), 40_772),
-];
+use wulan_lab::simulation::{DrawOptions, Plan, draw_plan, run_plan, run_sweep};
 
 #[test]
 fn quick_share_passes_and_reaches_rare_situations() {
@@ -31,11 +14,25 @@ fn quick_share_passes_and_reaches_rare_situations() {
 }
 
 #[test]
-fn seeds_that_once_failed_pass() {
-    for (replica_count, seed) in FAILED_SEEDS {
-        let options = DrawOptions { replica_count, ..Default::default() };
-        let check = run_plan(&draw_plan(seed, options), false).summary.check;
-        assert!(check.passed, "seed {seed} of {replica_count:?} replicas: {:?}", check.violations);
+fn plans_that_once_failed_pass() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/simulation/plans");
+    let paths: Vec<_> = read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!paths.is_empty());
+    for path in paths {
+        let check = run_plan(&Plan::read_file(&path).unwrap(), false).summary.check;
+        assert!(check.passed, "{path:?}: {:?}", check.violations);
+    }
+}
+
+#[test]
+fn stored_plan_repeats_its_run() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for seed in 0..5 {
+        let plan = draw_plan(seed, DrawOptions::default());
+        plan.write_file(file.path()).unwrap();
+        let plans = [Plan::read_file(file.path()).unwrap(), plan];
+        let [stored, expected] = plans.map(|plan| run_plan(&plan, false).fingerprint);
+        assert_eq!(stored, expected, "seed {seed}");
     }
 }
 
@@ -46,12 +43,4 @@ fn one_seed_repeats_exactly() {
     let fingerprints = [100, 101, 102, 103, 104].map(compute_fingerprint);
     assert_eq!(fingerprints, [100, 101, 102, 103, 104].map(compute_fingerprint));
     assert_ne!(fingerprints[0], fingerprints[1]);
-}
-
-#[test]
-fn seed_that_failed_with_ten_liars_passes() {
-    let options =
-        DrawOptions { replica_count: Some(31), has_all_liars: true, ..Default::default() };
-    let check = run_plan(&draw_plan(73, options), false).summary.check;
-    assert!(check.passed, "{:?}", check.violations);
 }

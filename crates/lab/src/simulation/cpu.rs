@@ -1,0 +1,110 @@
+//! Virtual CPU time: what each step costs, when it finishes, and the resulting utilisation.
+
+use wulan_node::CpuPressure;
+use wulan_types::{MILLISECOND, Micros};
+
+use crate::scenario::CpuShare;
+
+/// One core runs the replica's state machine, and the others verify signatures.
+const CORE_COUNT: u64 = 4;
+/// The node's sampler reads the utilisation this often, and averages it with the previous reading.
+const READING_INTERVAL: Micros = 200 * MILLISECOND;
+
+// These costs add up to the 27 to 30 µs for each request in `docs/performance.md`.
+pub(super) const POLL_COST: Micros = 10;
+pub(super) const EVENT_COST: Micros = 2;
+/// Executing, logging and answering one request.
+pub(super) const ENTRY_COST: Micros = 7;
+pub(super) const PACKET_COST: Micros = 5;
+pub(super) const JOB_COST: Micros = 200;
+const SIGNATURE_COST: Micros = 12;
+
+#[derive(Default)]
+pub(super) struct Cpu {
+    pressure: CpuPressure,
+    /// `None` unless the host is slow.
+    share: Option<CpuShare>,
+    core_free_at: Micros,
+    verifiers_free_at: Micros,
+    /// The CPU time charged since `read_at`.
+    busy_us: Micros,
+    read_at: Micros,
+    utilisation_permille: u16,
+}
+
+impl Cpu {
+    pub fn set_share(&mut self, share: Option<CpuShare>) {
+        self.share = share;
+    }
+
+    /// Returns the earliest time from `now` on at which the core thread runs.
+    pub fn get_ready_time(&self, now: Micros) -> Micros {
+        let time = now.max(self.core_free_at);
+        match self.share.map(|share| share.get_slice(time)) {
+            Some((false, resumes_at)) => resumes_at,
+            _ => time,
+        }
+    }
+
+    /// Charges work of the core thread, which delays its next iteration.
+    pub fn charge_core(&mut self, now: Micros, cost: Micros) {
+        self.busy_us += cost;
+        self.core_free_at = self.core_free_at.max(now) + cost;
+    }
+
+    /// Charges an iteration of the core thread, which the node spaces out under pressure.
+    pub fn charge_poll(&mut self, now: Micros) {
+        self.charge_core(now, POLL_COST);
+        self.core_free_at = self.core_free_at.max(now + self.pressure.get_turn_interval());
+    }
+
+    /// Charges work of the threads that nothing else waits for.
+    pub fn charge_background(&mut self, cost: Micros) {
+        self.busy_us += cost;
+    }
+
+    /// Charges `signature_count` verifications, and returns the time until they finish.
+    pub fn charge_verification(&mut self, now: Micros, signature_count: usize) -> Micros {
+        let cost = signature_count as Micros * SIGNATURE_COST;
+        self.busy_us += cost;
+        self.verifiers_free_at = self.verifiers_free_at.max(now) + cost / (CORE_COUNT - 1);
+        self.verifiers_free_at - now + self.pressure.get_group_delay() / 2
+    }
+
+    /// Returns the smoothed utilisation. Time that other tenants take counts as busy.
+    pub fn measure_utilisation(&mut self, now: Micros) -> u16 {
+        let elapsed = now - self.read_at;
+        if elapsed >= READING_INTERVAL {
+            let own_permille = std::mem::take(&mut self.busy_us) * 1_000 / (CORE_COUNT * elapsed);
+            let stolen_permille = self.share.map_or(0, CpuShare::get_withheld_permille);
+            let permille = (own_permille + stolen_permille).min(1_000) as u16;
+            self.read_at = now;
+            self.utilisation_permille = self.utilisation_permille.midpoint(permille);
+            self.pressure.set_utilisation(self.utilisation_permille);
+        }
+        self.utilisation_permille
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::SECOND;
+
+    use super::*;
+
+    #[test]
+    fn utilisation_and_verification_delay_follow_the_load() {
+        // 100 signatures a millisecond take 1.2 of the 4 cores, and 300 exceed the verifiers' 3.
+        for (signature_count, expected_permille, has_backlog) in
+            [(100, 300, false), (300, 900, true)]
+        {
+            let (mut cpu, mut permille, mut delay) = (Cpu::default(), 0, 0);
+            for now in (MILLISECOND..=2 * SECOND).step_by(MILLISECOND as usize) {
+                delay = cpu.charge_verification(now, signature_count);
+                permille = cpu.measure_utilisation(now);
+            }
+            assert!(permille.abs_diff(expected_permille) <= 2, "{permille}");
+            assert_eq!(delay > 100 * MILLISECOND, has_backlog, "{delay}");
+        }
+    }
+}
