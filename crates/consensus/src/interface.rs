@@ -52,6 +52,8 @@ pub trait Host {
     fn get_environment(&self) -> &Environment;
     /// Returns the time since any message from `peer`. A live peer sends at least every 50 ms.
     fn get_silence(&self, peer: ReplicaId) -> Micros;
+    /// Returns whether this replica saw `member` lose a view in the previous epoch.
+    fn was_deposed(&self, member: ReplicaId) -> bool;
     /// Returns the cut to propose now, if any. The instance calls this on each poll in which it
     /// may propose. The host paces the cuts and sets the timer for the next one.
     fn create_cut(&mut self) -> Option<Cut>;

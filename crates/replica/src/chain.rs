@@ -2,7 +2,6 @@
 //!
 //! Everything here is a function of the committed prefix. No local timer or setting enters it.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,6 +12,7 @@ use wulan_types::{
     Micros, Parameters, ProtocolRules, ReplicaId, SEQUENCE_BITS, Slot, Tip, get_incarnation,
 };
 
+use crate::complaints::Complaints;
 use crate::ledger_time::LaneClocks;
 
 /// Returns whether `position` starts an incarnation, so that no batch has it.
@@ -62,8 +62,7 @@ pub(crate) struct ChainState {
     pub learner: Learner,
     /// The next decision's input, as far as it is known.
     pub input: DecisionInput,
-    /// The complainants against each epoch and leader.
-    pub complaints: BTreeMap<(Epoch, ReplicaId), BTreeSet<ReplicaId>>,
+    pub complaints: Complaints,
     decided_at: Micros,
     snapshot_at: Micros,
 }
@@ -90,7 +89,7 @@ impl ChainState {
             members: vec![MemberState::default(); genesis.members.len()],
             learner,
             input: create_empty_input(genesis.members.len()),
-            complaints: BTreeMap::new(),
+            complaints: Complaints::new(genesis.members.len()),
             decided_at: 0,
             snapshot_at: 0,
         }
@@ -186,7 +185,6 @@ impl ChainState {
         self.members
             .iter_mut()
             .for_each(|member| (member.report_count, member.has_forged) = (0, false));
-        self.complaints.retain(|&(complaint_epoch, _), _| complaint_epoch >= epoch);
         DecisionRecord { decision: self.learner.decide(&input), input }
     }
 

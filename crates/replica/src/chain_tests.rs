@@ -142,6 +142,21 @@ fn alarm_needs_a_majority_of_distinct_complainants() {
 }
 
 #[test]
+fn complaints_expire_by_ledger_time_and_not_by_epochs() {
+    for (delay, is_alarm_expected) in [(0, true), (4 * SECOND, false)] {
+        let mut chain = Chain::new();
+        let leader = chain.get_leader();
+        let complain = |lane| (lane, Control::Complaint { epoch: 0, leader });
+        chain.run_block(&[complain(1), complain(2)], false);
+        for _ in 0..8 {
+            chain.time += delay / 8;
+            while !chain.run_block(&[], true).header.ends_epoch {}
+        }
+        assert_eq!(chain.run_block(&[complain(3)], false).header.ends_epoch, is_alarm_expected);
+    }
+}
+
+#[test]
 fn only_a_leaders_equivocation_ends_the_epoch_and_only_once() {
     let mut chain = Chain::new();
     let leader = chain.get_leader();

@@ -5,12 +5,16 @@
 //! rejoins are ignored until the next decision, which bounds the verifications that it can cause.
 
 use wulan_types::{
-    Alarm, Committee, Control, Epoch, Evidence, Parameters, Rejoin, ReplicaId, Report, Signed,
-    VoteKind, get_incarnation,
+    Alarm, Committee, Control, Epoch, Evidence, Micros, Parameters, Rejoin, ReplicaId, Report,
+    SECOND, Signed, VoteKind, get_incarnation,
 };
 
 use crate::chain::ChainState;
+use crate::complaints::Complaint;
 
+/// Covers the time for which a leader can hold back one lane. A complaint is repeated in each
+/// epoch, so two epochs are added.
+const COMPLAINT_LIFETIME: Micros = 2 * SECOND;
 const MAX_REPORTS_PER_DECISION: u8 = 2;
 const MAX_REPORT_AGE_EPOCHS: Epoch = 4;
 
@@ -75,14 +79,10 @@ impl ChainState {
     }
 
     fn apply_complaint(&mut self, complainant: ReplicaId, epoch: Epoch, leader: ReplicaId) {
-        let newest_epoch = self.get_newest_epoch();
-        if !(newest_epoch.saturating_sub(1)..=newest_epoch).contains(&epoch)
-            || usize::from(leader) >= self.members.len()
-        {
-            return;
-        }
-        let complainants = self.complaints.entry((epoch, leader)).or_default();
-        if complainants.insert(complainant) && complainants.len() == self.members.len() / 2 + 1 {
+        let lifetime = COMPLAINT_LIFETIME + 2 * self.configuration.max_duration_us;
+        let expires_at = self.ledger_time.saturating_add(lifetime);
+        let complaint = Complaint { complainant, leader, epoch, expires_at };
+        if self.complaints.add_complaint(complaint, self.ledger_time, self.get_newest_epoch()) {
             self.input.alarms.push(Alarm::SlowLeader(leader));
         }
     }

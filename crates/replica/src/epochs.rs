@@ -1,6 +1,6 @@
 //! The protocol instances that are alive: from an epoch's decision to its last block's certificate.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use wulan_consensus::{Host, Message, Output, Protocol, create_protocol};
@@ -27,6 +27,8 @@ struct Instance {
     /// `None` until the replica may vote in this epoch.
     protocol: Option<Box<dyn Protocol>>,
     started_at: Micros,
+    /// The lowest slot that was not executed at `started_at`.
+    first_slot: Slot,
     /// Replayed records, until the protocol starts.
     records: Vec<Vec<u8>>,
     /// The record count that makes all of the protocol's writes durable.
@@ -80,6 +82,8 @@ pub(crate) struct Epochs {
     instances: BTreeMap<Epoch, Instance>,
     newest_epoch: Epoch,
     timeout_level: u32,
+    /// The leaders that lost a view in each live epoch, and in the one before.
+    deposed_leaders: BTreeMap<Epoch, BTreeSet<ReplicaId>>,
     early_messages: BTreeMap<ReplicaId, EarlyMessages>,
 }
 
@@ -94,6 +98,7 @@ impl Epochs {
             instances: BTreeMap::new(),
             newest_epoch: 0,
             timeout_level: 0,
+            deposed_leaders: BTreeMap::new(),
             early_messages: BTreeMap::new(),
         };
         epochs.skip_to_boundary(0, state);
@@ -112,6 +117,7 @@ impl Epochs {
             configuration: Arc::new(configuration.clone()),
             protocol: None,
             started_at: now,
+            first_slot: 1,
             records: Vec::new(),
             record_count: 0,
             checkpoint: None,
@@ -162,6 +168,7 @@ impl Epochs {
                     instance.protocol = Some(instance.create_protocol(context, self.timeout_level));
                     instance.records = Vec::new();
                     instance.started_at = context.now;
+                    instance.first_slot = instance.executed_slot + 1;
                     has_started = true;
                 }
                 None => {}
@@ -317,6 +324,7 @@ impl Epochs {
         let epoch = certificate.header.epoch;
         if certificate.header.ends_epoch {
             self.instances.remove(&epoch);
+            self.deposed_leaders = self.deposed_leaders.split_off(&epoch);
         } else if let Some(instance) = self.instances.get_mut(&epoch) {
             instance.checkpoint = Some(certificate.clone());
             self.call_protocol(context, mempool, epoch, |protocol, host| {
@@ -351,6 +359,7 @@ impl Epochs {
             pacer,
             closing_since,
             started_at,
+            first_slot,
             ..
         }) = self.instances.get_mut(&epoch)
         else {
@@ -366,6 +375,10 @@ impl Epochs {
             is_closing,
             closing_since: *closing_since,
             started_at: *started_at,
+            first_slot: *first_slot,
+            deposed_leaders: epoch
+                .checked_sub(1)
+                .and_then(|epoch| self.deposed_leaders.get(&epoch)),
             outputs: Vec::new(),
         };
         call(&mut **protocol, &mut host);
@@ -423,8 +436,9 @@ impl Epochs {
             }
             Output::Evidence(evidence) => self.evidence.push(evidence),
             Output::Observation(observation) => {
-                if matches!(observation, Observation::ViewChange { .. }) {
+                if let Observation::ViewChange { replaced_leader, .. } = observation {
                     instance.proposed.clear();
+                    self.deposed_leaders.entry(epoch).or_default().insert(replaced_leader);
                     self.note_live_cuts(context.now, mempool);
                 }
                 self.observations.push(observation);

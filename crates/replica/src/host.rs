@@ -1,5 +1,7 @@
 //! What a protocol instance sees of its replica, including the pacing of proposals.
 
+use std::collections::BTreeSet;
+
 use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output};
 use wulan_mempool::Mempool;
 use wulan_types::{
@@ -49,11 +51,36 @@ pub(crate) struct InstanceHost<'a> {
     pub configuration: &'a EpochConfiguration,
     pub pacer: &'a mut Pacer,
     pub started_at: Micros,
+    /// The lowest slot that was not executed at `started_at`.
+    pub first_slot: Slot,
+    /// The leaders that lost a view in the previous epoch.
+    pub deposed_leaders: Option<&'a BTreeSet<ReplicaId>>,
     /// Whether the next epoch is decided, so that this instance only has to end.
     pub is_closing: bool,
     /// When the next epoch was decided, until the closing cut commits.
     pub closing_since: Option<Micros>,
     pub outputs: Vec<Output>,
+}
+
+impl InstanceHost<'_> {
+    /// Returns the highest slot that a correct leader can have reached. It may have started half an
+    /// epoch earlier, and a voter that started later still gains on it at twice its rate. So no
+    /// leader can end an epoch by `block_count` in less than three quarters of `max_duration_us`.
+    fn get_last_paced_slot(&self) -> Slot {
+        let EpochConfiguration { max_duration_us, block_interval_us, .. } = *self.configuration;
+        let allowance = max_duration_us / 2 + 2 * self.context.now.saturating_sub(self.started_at);
+        self.first_slot + allowance / block_interval_us.max(1)
+    }
+
+    fn is_censoring(&self, cut: &Cut) -> bool {
+        // The censorship timer restarts with each instance, and a leader can end its epoch sooner
+        // than that expires. So a tip that was overdue at the start must be in every cut.
+        let round_trip = || self.context.environment.get_quorum_round_trip();
+        let due_before =
+            self.started_at.saturating_sub(self.configuration.view_timeout_us + CENSORSHIP_MARGIN);
+        let omits_tip = |time| self.mempool.omits_tip_due_before(cut, time);
+        omits_tip(due_before) && omits_tip(due_before.saturating_sub(8 * round_trip()))
+    }
 }
 
 impl Host for InstanceHost<'_> {
@@ -70,6 +97,10 @@ impl Host for InstanceHost<'_> {
             return 0;
         }
         self.context.now.saturating_sub(self.context.peers.get_peer(peer).heard_at)
+    }
+
+    fn was_deposed(&self, member: ReplicaId) -> bool {
+        self.deposed_leaders.is_some_and(|leaders| leaders.contains(&member))
     }
 
     fn create_cut(&mut self) -> Option<Cut> {
@@ -96,16 +127,8 @@ impl Host for InstanceHost<'_> {
         cut
     }
 
-    fn permits_cut(&self, _slot: Slot, cut: &Cut) -> bool {
-        // The censorship timer restarts with each instance, and a leader can end its epoch sooner
-        // than that expires. So a tip that was overdue at the start must be in every cut.
-        let round_trip = || self.context.environment.get_quorum_round_trip();
-        let due_before =
-            self.started_at.saturating_sub(self.configuration.view_timeout_us + CENSORSHIP_MARGIN);
-        let omits_tip = |time| self.mempool.omits_tip_due_before(cut, time);
-        let is_censoring =
-            omits_tip(due_before) && omits_tip(due_before.saturating_sub(8 * round_trip()));
-        !is_censoring
+    fn permits_cut(&self, slot: Slot, cut: &Cut) -> bool {
+        slot <= self.get_last_paced_slot() && !self.is_censoring(cut)
     }
 
     fn holds_cut(&mut self, cut: &Cut, status: CutStatus) -> bool {

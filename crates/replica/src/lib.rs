@@ -6,6 +6,7 @@
 
 mod certifier;
 mod chain;
+mod complaints;
 mod config;
 mod context;
 mod controls;

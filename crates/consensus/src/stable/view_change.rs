@@ -39,7 +39,10 @@ impl StableLeader {
             && self.rules.monitor_leader(&self.context, host, &self.pacemaker);
         let (timeouts, leader) = (&self.context.timeouts, self.get_leader());
         let tip_age = self.pacemaker.measure_wait(now, host.get_oldest_uncommitted_at());
+        // The log does not show a view that was lost after the epoch's last fresh cut.
+        let is_deposed = self.get_view() == 0 && host.was_deposed(leader);
         if is_slow
+            || is_deposed
             || timeouts.is_silent(leader)
             || self.context.is_offender(leader)
             || self.pacemaker.get_time_without_progress(now) > timeouts.get_progress_timeout()

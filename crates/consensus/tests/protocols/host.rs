@@ -19,6 +19,7 @@ pub struct TestHost {
     pub batches_arrive_at: Micros,
     pub oldest_uncommitted_at: Option<Micros>,
     pub oldest_unproposed_at: Option<Micros>,
+    pub deposed_leader: Option<ReplicaId>,
     pub outputs: Vec<Output>,
 }
 
@@ -47,6 +48,10 @@ impl Host for TestHost {
 
     fn get_silence(&self, peer: ReplicaId) -> Micros {
         self.silent_since[usize::from(peer)].map_or(0, |time| self.now.saturating_sub(time))
+    }
+
+    fn was_deposed(&self, member: ReplicaId) -> bool {
+        self.deposed_leader == Some(member)
     }
 
     fn create_cut(&mut self) -> Option<Cut> {

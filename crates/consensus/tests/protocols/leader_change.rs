@@ -88,6 +88,16 @@ fn censoring_leader_is_replaced() {
 }
 
 #[test]
+fn leader_that_lost_a_view_does_not_lead_the_next_epoch() {
+    for protocol in STABLE_PROTOCOLS {
+        let mut cluster = Cluster::with_defaults(protocol, 4);
+        cluster.nodes.iter_mut().for_each(|node| node.host.deposed_leader = Some(0));
+        cluster.run_for(50 * MILLISECOND);
+        assert_eq!(cluster.get_instance(2).get_view(), 1, "{protocol}");
+    }
+}
+
+#[test]
 fn prime_replaces_a_slow_leader_that_pbft_keeps() {
     for (protocol, expected_view) in [(Prime, 1), (Pbft, 0)] {
         let mut cluster = Cluster::with_defaults(protocol, 7);
