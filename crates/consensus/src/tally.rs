@@ -1,6 +1,6 @@
 //! The vote counter of all protocols.
 
-use wulan_types::{Micros, Observation, ReplicaId, Signature, Signed, Vote, VoteKind};
+use wulan_types::{Micros, Observation, ReplicaId, Signature, Signed, View, Vote, VoteKind};
 
 use crate::context::Context;
 use crate::{Ballot, Certificate, Host, Output};
@@ -106,6 +106,11 @@ impl Tally {
         let (conflict, _) =
             self.counts.iter().find(|(other, _)| other.view == ballot.view && other != ballot)?;
         Some((self.list_voters(*conflict).next()?, *conflict))
+    }
+
+    /// Lists the ballots of `view` that have a vote.
+    pub fn list_ballots(&self, view: View) -> impl Iterator<Item = Ballot> {
+        self.counts.iter().map(|&(ballot, _)| ballot).filter(move |ballot| ballot.view == view)
     }
 
     fn list_entries(&self, ballot: Ballot) -> impl Iterator<Item = (ReplicaId, &Entry)> {

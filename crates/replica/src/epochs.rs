@@ -14,6 +14,7 @@ use crate::chain::ChainState;
 use crate::context::Context;
 use crate::host::{InstanceHost, Pacer};
 use crate::interface::NoHooks;
+use crate::slots::Slots;
 use crate::transfer::Ancestry;
 use crate::{Hooks, PeerMessage};
 
@@ -34,17 +35,10 @@ struct Instance {
     /// The record count that makes all of the protocol's writes durable.
     record_count: u64,
     checkpoint: Option<BlockCertificate>,
-    executed_slot: Slot,
-    last_slot: Slot,
+    slots: Slots,
     /// When the decision block executed here, until the last block commits.
     closing_since: Option<Micros>,
     pacer: Pacer,
-    /// Cuts above `executed_slot`.
-    proposed: BTreeMap<Slot, Arc<Cut>>,
-    speculative: BTreeMap<Slot, Arc<Cut>>,
-    committed: BTreeMap<Slot, Arc<Cut>>,
-    /// For each committed slot, the record count that makes the own votes for it durable.
-    commit_record_counts: BTreeMap<Slot, u64>,
 }
 
 impl Instance {
@@ -56,14 +50,15 @@ impl Instance {
             timeout_level,
             records: self.records.clone(),
             checkpoint: self.checkpoint.clone(),
-            executed_slot: self.executed_slot,
+            executed_slot: self.slots.get_executed_slot(),
         });
-        protocol.set_last_slot(self.last_slot);
+        protocol.set_last_slot(self.slots.get_last_slot());
         protocol
     }
 
-    fn is_slot_open(&self, slot: Slot) -> bool {
-        slot > self.executed_slot && slot <= self.last_slot
+    fn get_leader(&self) -> ReplicaId {
+        let configured_leader = self.configuration.leader_order[0];
+        self.protocol.as_ref().map_or(configured_leader, |protocol| protocol.get_leader())
     }
 }
 
@@ -121,14 +116,9 @@ impl Epochs {
             records: Vec::new(),
             record_count: 0,
             checkpoint: None,
-            executed_slot: 0,
-            last_slot: configuration.block_count,
+            slots: Slots::new(configuration.block_count),
             closing_since: None,
             pacer: Pacer::default(),
-            proposed: BTreeMap::new(),
-            speculative: BTreeMap::new(),
-            committed: BTreeMap::new(),
-            commit_record_counts: BTreeMap::new(),
         });
     }
 
@@ -168,7 +158,7 @@ impl Epochs {
                     instance.protocol = Some(instance.create_protocol(context, self.timeout_level));
                     instance.records = Vec::new();
                     instance.started_at = context.now;
-                    instance.first_slot = instance.executed_slot + 1;
+                    instance.first_slot = instance.slots.get_executed_slot() + 1;
                     has_started = true;
                 }
                 None => {}
@@ -194,11 +184,8 @@ impl Epochs {
     /// Returns the newest epoch's view, leader, start time and executed slot.
     pub fn get_newest_progress(&self) -> (View, ReplicaId, Micros, Slot) {
         let instance = &self.instances[&self.newest_epoch];
-        let (view, leader) = match &instance.protocol {
-            Some(protocol) => (protocol.get_view(), protocol.get_leader()),
-            None => (0, instance.configuration.leader_order[0]),
-        };
-        (view, leader, instance.started_at, instance.executed_slot)
+        let view = instance.protocol.as_ref().map_or(0, |protocol| protocol.get_view());
+        (view, instance.get_leader(), instance.started_at, instance.slots.get_executed_slot())
     }
 
     /// Returns a committed cut. A protocol counts its own vote before that is synced, and a crash
@@ -209,18 +196,12 @@ impl Epochs {
         epoch: Epoch,
         slot: Slot,
     ) -> Option<Arc<Cut>> {
-        let instance = self.instances.get(&epoch)?;
-        let is_durable = context.is_synced(*instance.commit_record_counts.get(&slot)?);
-        instance.committed.get(&slot).filter(|_| is_durable).cloned()
+        let (cut, record_count) = self.instances.get(&epoch)?.slots.get_commit(slot)?;
+        context.is_synced(*record_count).then(|| cut.clone())
     }
 
     pub fn get_speculative_cut(&self, epoch: Epoch, slot: Slot) -> Option<Arc<Cut>> {
-        self.instances
-            .get(&epoch)
-            .filter(|instance| instance.is_slot_open(slot))?
-            .speculative
-            .get(&slot)
-            .cloned()
+        self.instances.get(&epoch)?.slots.get_speculation(slot).cloned()
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
@@ -290,29 +271,21 @@ impl Epochs {
         state: &ChainState,
     ) {
         if let Some(instance) = self.instances.get_mut(&header.epoch) {
-            instance.executed_slot = header.slot;
-            instance.commit_record_counts.retain(|&slot, _| slot > header.slot);
             let decided_at = header.decision_digest.map(|_| now);
             instance.closing_since =
                 decided_at.or(instance.closing_since).filter(|_| !header.ends_epoch);
             let last_slot = if header.ends_epoch { header.slot } else { state.get_last_slot() };
-            if std::mem::replace(&mut instance.last_slot, last_slot) != last_slot
-                && let Some(protocol) = &mut instance.protocol
-            {
-                protocol.set_last_slot(last_slot);
-            }
-            for cuts in [&mut instance.proposed, &mut instance.speculative, &mut instance.committed]
-            {
-                cuts.retain(|&slot, _| slot > header.slot && slot <= last_slot);
-            }
+            instance.slots.set_open_range(header.slot, last_slot);
+            instance.protocol.iter_mut().for_each(|protocol| protocol.set_last_slot(last_slot));
         }
         if header.decision_digest.is_some() {
             self.add_instance(now, state.learner.get_configuration());
             mempool.set_configuration(state.learner.get_configuration());
         }
         if header.ends_epoch {
-            self.note_live_cuts(now, mempool);
+            self.forget_void_cuts(mempool);
         }
+        self.note_proposals(now, mempool);
     }
 
     pub fn handle_certified(
@@ -334,15 +307,20 @@ impl Epochs {
     }
 
     /// Makes the mempool forget the cuts that can no longer execute.
-    fn note_live_cuts(&self, now: Micros, mempool: &mut Mempool) {
+    fn forget_void_cuts(&mut self, mempool: &mut Mempool) {
         mempool.forget_unexecuted_cuts();
-        for instance in self.instances.values() {
-            instance
-                .proposed
-                .values()
-                .chain(instance.committed.values())
-                .for_each(|cut| mempool.note_proposed(now, cut));
-            instance.committed.values().for_each(|cut| mempool.note_committed(cut));
+        self.instances.values_mut().for_each(|instance| instance.slots.note_commits(mempool));
+    }
+
+    /// A leader that stays must close the old epoch before its proposals in the next one count.
+    fn note_proposals(&mut self, now: Micros, mempool: &mut Mempool) {
+        let mut blocking_leader = None;
+        for instance in self.instances.values_mut() {
+            let leader = Some(instance.get_leader());
+            if leader != blocking_leader {
+                let is_closed = instance.slots.note_proposals(now, mempool);
+                blocking_leader = leader.filter(|_| !is_closed);
+            }
         }
     }
 
@@ -407,25 +385,25 @@ impl Epochs {
             Output::SendAtOnce { to, message } => {
                 context.send_message(to, PeerMessage::Consensus { epoch, message })
             }
-            Output::Proposed { slot, cut } if instance.is_slot_open(slot) => {
+            Output::Proposed { slot, cut } if instance.slots.is_open(slot) => {
                 instance.pacer.record_proposal(
                     context.now,
                     instance.configuration.protocol,
                     mempool.has_unproposed_payload(&cut.tips),
                 );
-                mempool.note_proposed(context.now, &cut);
-                instance.proposed.insert(slot, cut);
+                instance.slots.add_proposal(slot, cut);
+                self.note_proposals(context.now, mempool);
             }
-            Output::Speculate { slot, cut } if instance.is_slot_open(slot) => {
-                instance.speculative.insert(slot, cut);
+            Output::Speculate { slot, cut } if instance.slots.is_open(slot) => {
+                instance.slots.add_speculation(slot, cut);
             }
-            Output::Committed { slot, cut } if instance.is_slot_open(slot) => {
+            Output::Committed { slot, cut } if instance.slots.is_open(slot) => {
                 if cut.closes_epoch {
                     instance.closing_since = None;
                 }
+                instance.slots.add_commit(slot, cut.clone(), instance.record_count);
+                self.note_proposals(context.now, mempool);
                 mempool.note_committed(&cut);
-                instance.committed.insert(slot, cut);
-                instance.commit_record_counts.entry(slot).or_insert(instance.record_count);
             }
             // The slot is executed or void.
             Output::Proposed { .. } | Output::Speculate { .. } | Output::Committed { .. } => {}
@@ -437,9 +415,10 @@ impl Epochs {
             Output::Evidence(evidence) => self.evidence.push(evidence),
             Output::Observation(observation) => {
                 if let Observation::ViewChange { replaced_leader, .. } = observation {
-                    instance.proposed.clear();
+                    instance.slots.drop_proposals();
                     self.deposed_leaders.entry(epoch).or_default().insert(replaced_leader);
-                    self.note_live_cuts(context.now, mempool);
+                    self.forget_void_cuts(mempool);
+                    self.note_proposals(context.now, mempool);
                 }
                 self.observations.push(observation);
             }

@@ -26,6 +26,7 @@ mod queries;
 mod rate_limit;
 mod recovery;
 mod replica;
+mod slots;
 mod snapshots;
 mod status;
 mod transfer;

@@ -228,6 +228,7 @@ impl Protocol for StableLeader {
         if is_tick {
             self.check_leader(host);
             self.broadcast_partial_votes(host);
+            self.fetch_late_proposals(host);
             self.resend_if_stalled(host);
         }
         let has_changed_view = self.advance_view(host);

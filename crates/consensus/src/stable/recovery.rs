@@ -78,6 +78,27 @@ impl StableLeader {
         }
     }
 
+    /// Asks the voters for a proposal that is a round trip later than their votes. A leader could
+    /// otherwise serve too few replicas for a quorum, and too many for a majority to complain.
+    pub(super) fn fetch_late_proposals(&mut self, host: &mut dyn Host) {
+        let (context, view) = (&self.context, self.pacemaker.get_view());
+        let opened_before =
+            host.get_time().saturating_sub(context.timeouts.get_synchronization_delay());
+        for (_, state) in self.slots.range_mut(context.committed_slot + 1..) {
+            if state.opened_at >= opened_before || state.get_proposal(context, view).is_some() {
+                continue;
+            }
+            for ballot in state.prepares.list_ballots(view) {
+                let voters = state.prepares.list_voters(ballot);
+                let mut voters =
+                    voters.filter(|&voter| state.asked_voters.insert(voter)).peekable();
+                if voters.peek().is_some() {
+                    context.fetch_value(host, &ballot, voters);
+                }
+            }
+        }
+    }
+
     pub(super) fn resend_if_stalled(&mut self, host: &mut dyn Host) {
         let first_open_slot = self.context.committed_slot + 1;
         // Only a proposal or a decision opens a slot: one faulty voter must not start the timer.

@@ -76,6 +76,8 @@ pub struct SlotState {
     /// The view in which this collector has broadcast a certificate that decides the slot.
     pub announced_view: Option<View>,
     pub fetched_digest: Option<Digest>,
+    /// The voters that were asked for the current view's late proposal.
+    pub asked_voters: BTreeSet<ReplicaId>,
     /// Peers whose retransmission timer expired on this slot.
     pub stalled_peers: BTreeSet<ReplicaId>,
 }

@@ -216,6 +216,7 @@ impl StableLeader {
         for (&slot, state) in &mut self.slots {
             state.opened_at = now;
             state.has_partial_votes = false;
+            state.asked_voters.clear();
             state.stalled_peers.clear();
             self.marked_slots.insert(slot);
         }

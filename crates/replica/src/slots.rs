@@ -1,0 +1,105 @@
+//! The cuts that one protocol instance has delivered and that have not executed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use wulan_mempool::Mempool;
+use wulan_types::{Cut, Micros, Slot};
+
+#[derive(Default)]
+struct SlotCuts {
+    proposed: Option<Arc<Cut>>,
+    speculative: Option<Arc<Cut>>,
+    /// With the record count that makes the own votes for it durable.
+    committed: Option<(Arc<Cut>, u64)>,
+    /// Whether the mempool counts this slot's cut as proposed.
+    is_noted: bool,
+}
+
+impl SlotCuts {
+    fn get_newest_cut(&self) -> Option<&Arc<Cut>> {
+        self.committed.as_ref().map(|(cut, _)| cut).or(self.proposed.as_ref())
+    }
+}
+
+pub(crate) struct Slots {
+    executed_slot: Slot,
+    last_slot: Slot,
+    cuts: BTreeMap<Slot, SlotCuts>,
+}
+
+impl Slots {
+    pub fn new(last_slot: Slot) -> Self {
+        Self { executed_slot: 0, last_slot, cuts: BTreeMap::new() }
+    }
+
+    pub fn get_executed_slot(&self) -> Slot {
+        self.executed_slot
+    }
+
+    pub fn get_last_slot(&self) -> Slot {
+        self.last_slot
+    }
+
+    /// Returns whether `slot` is neither executed nor void.
+    pub fn is_open(&self, slot: Slot) -> bool {
+        slot > self.executed_slot && slot <= self.last_slot
+    }
+
+    pub fn set_open_range(&mut self, executed_slot: Slot, last_slot: Slot) {
+        (self.executed_slot, self.last_slot) = (executed_slot, last_slot);
+        self.cuts.retain(|&slot, _| slot > executed_slot && slot <= last_slot);
+    }
+
+    pub fn add_proposal(&mut self, slot: Slot, cut: Arc<Cut>) {
+        let cuts = self.cuts.entry(slot).or_default();
+        (cuts.proposed, cuts.is_noted) = (Some(cut), false);
+    }
+
+    pub fn add_speculation(&mut self, slot: Slot, cut: Arc<Cut>) {
+        self.cuts.entry(slot).or_default().speculative = Some(cut);
+    }
+
+    pub fn add_commit(&mut self, slot: Slot, cut: Arc<Cut>, record_count: u64) {
+        self.cuts.entry(slot).or_default().committed.get_or_insert((cut, record_count));
+    }
+
+    pub fn get_speculation(&self, slot: Slot) -> Option<&Arc<Cut>> {
+        self.cuts.get(&slot)?.speculative.as_ref()
+    }
+
+    /// Returns the committed cut, and the record count that makes the own votes for it durable.
+    pub fn get_commit(&self, slot: Slot) -> Option<&(Arc<Cut>, u64)> {
+        self.cuts.get(&slot)?.committed.as_ref()
+    }
+
+    pub fn drop_proposals(&mut self) {
+        self.cuts.values_mut().for_each(|cuts| cuts.proposed = None);
+    }
+
+    /// Starts over after the mempool has forgotten all cuts.
+    pub fn note_commits(&mut self, mempool: &mut Mempool) {
+        for cuts in self.cuts.values_mut() {
+            cuts.is_noted = false;
+            cuts.committed.iter().for_each(|(cut, _)| mempool.note_committed(cut));
+        }
+    }
+
+    /// Passes the new proposals to the mempool, up to the first slot without one. A cut behind a gap
+    /// cannot execute, so it must not make its leader look timely. Returns whether they include
+    /// the last slot or a closing cut.
+    pub fn note_proposals(&mut self, now: Micros, mempool: &mut Mempool) -> bool {
+        let (mut previous_slot, mut has_closing_cut) = (self.executed_slot, false);
+        for (&slot, cuts) in &mut self.cuts {
+            let Some(cut) = cuts.get_newest_cut().filter(|_| slot == previous_slot + 1) else {
+                break;
+            };
+            has_closing_cut |= cut.closes_epoch;
+            if !cuts.is_noted {
+                mempool.note_proposed(now, cut);
+            }
+            (cuts.is_noted, previous_slot) = (true, slot);
+        }
+        has_closing_cut || previous_slot >= self.last_slot
+    }
+}
