@@ -51,7 +51,7 @@ impl Context {
             keyring: setup.keyring.clone(),
             configuration: setup.configuration.clone(),
             configuration_digest: setup.configuration.compute_digest(),
-            timeouts: Timeouts::new(setup.timeout_level),
+            timeouts: Timeouts::new(setup.timeout_level, setup.keyring.committee.get_fault_bound()),
             checkpoint: setup.checkpoint.clone().map(Arc::new),
             committed_slot: setup.executed_slot.max(checkpoint_slot),
             last_slot: setup.configuration.block_count,

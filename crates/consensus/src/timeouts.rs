@@ -20,20 +20,25 @@ const RECOVERY_COMMIT_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub struct Timeouts {
-    /// Each level adds half of the unscaled timeout.
+    /// The number of recent failed views.
     level: u32,
+    /// f failed views in a row may all have had faulty leaders, so they prove no timeout too short.
+    /// Each further one adds half of the unscaled timeout.
+    free_level: u32,
     timely_commit_count: u32,
     round_trip: Micros,
     sync_duration: Micros,
     slot_timeout: Micros,
     progress_timeout: Micros,
+    takeover_timeout: Micros,
     proposal_timeout: Micros,
     silent_peers: Vec<ReplicaId>,
 }
 
 impl Timeouts {
-    pub fn new(level: u32) -> Self {
-        Self { level: level.min(MAX_LEVEL), ..Self::default() }
+    pub fn new(level: u32, fault_bound: usize) -> Self {
+        let free_level = fault_bound as u32;
+        Self { level: level.min(free_level + MAX_LEVEL), free_level, ..Self::default() }
     }
 
     /// Takes the host's newest measurements.
@@ -57,6 +62,7 @@ impl Timeouts {
         let configured_timeout = configuration.view_timeout_us.min(MAX_INPUT);
         self.progress_timeout =
             measured_timeout.max(configured_timeout).max(MIN_PROGRESS_TIMEOUT) + IDLE_INTERVAL;
+        self.takeover_timeout = configured_timeout.max(measured_timeout + IDLE_INTERVAL);
         self.proposal_timeout = configured_timeout
             .max(self.slot_timeout + configuration.block_interval_us.min(MAX_INPUT));
         self.silent_peers = self.find_silent_peers(host, keyring);
@@ -81,7 +87,7 @@ impl Timeouts {
     }
 
     fn apply_level(&self, timeout: Micros) -> Micros {
-        timeout * Micros::from(2 + self.level) / 2
+        timeout * Micros::from(2 + self.level.saturating_sub(self.free_level)) / 2
     }
 
     pub fn get_level(&self) -> u32 {
@@ -89,7 +95,7 @@ impl Timeouts {
     }
 
     pub fn raise_level(&mut self) {
-        self.level = (self.level + 1).min(MAX_LEVEL);
+        self.level = (self.level + 1).min(self.free_level + MAX_LEVEL);
         self.timely_commit_count = 0;
     }
 
@@ -119,6 +125,12 @@ impl Timeouts {
     /// Returns the time without progress after which the leader is suspected.
     pub fn get_progress_timeout(&self) -> Micros {
         self.apply_level(self.progress_timeout)
+    }
+
+    /// Returns the time from entering a view until its stable leader's first proposal. It needs no
+    /// margin for a jump in latency, since the lost view has given the measurements time to follow.
+    pub fn get_takeover_timeout(&self) -> Micros {
+        self.apply_level(self.takeover_timeout)
     }
 
     /// Returns the time that a rotating leader gets for its proposal while payload waits.

@@ -41,11 +41,16 @@ impl StableLeader {
         let tip_age = self.pacemaker.measure_wait(now, host.get_oldest_uncommitted_at());
         // The log does not show a view that was lost after the epoch's last fresh cut.
         let is_deposed = self.get_view() == 0 && host.was_deposed(leader);
+        let has_proposed = self.active_view.as_ref().is_some_and(|view| view.proposed_slot > 0);
+        let progress_timeout = match has_proposed || self.get_view() == 0 {
+            true => timeouts.get_progress_timeout(),
+            false => timeouts.get_takeover_timeout(),
+        };
         if is_slow
             || is_deposed
             || timeouts.is_silent(leader)
             || self.context.is_offender(leader)
-            || self.pacemaker.get_time_without_progress(now) > timeouts.get_progress_timeout()
+            || self.pacemaker.get_time_without_progress(now) > progress_timeout
             || tip_age > timeouts.get_censorship_timeout()
         {
             self.suspect_leader(host);
@@ -210,7 +215,7 @@ impl StableLeader {
         {
             self.context.report_checkpoint(host, source, checkpoint);
         }
-        self.pacemaker.enter_view(&self.context, now, new_view.view);
+        // The timers keep running, or a late `NewView` would double what a faulty leader costs.
         self.active_view =
             Some(ActiveView { plan, new_view: Some(new_view), ..ActiveView::default() });
         for (&slot, state) in &mut self.slots {
