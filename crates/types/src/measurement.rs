@@ -120,6 +120,12 @@ pub enum Observation {
         slot: Slot,
         leader: ReplicaId,
     },
+    /// A rotating leader's proposal arrived `delay_us` after this replica had both the certificate
+    /// that lets it propose and payload to order.
+    RotationDelay {
+        leader: ReplicaId,
+        delay_us: Micros,
+    },
     /// A first-round vote arrived `lag_us` after the quorum was complete; zero if before.
     VoteLag {
         voter: ReplicaId,

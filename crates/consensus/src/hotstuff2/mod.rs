@@ -8,6 +8,9 @@
 //!   each sender's newest votes, so a failed leader does not cost its predecessor's block.
 //! - After a failed view the leader waits for the other replicas' locks, as in the paper, but no
 //!   longer than until every unsuspected member has sent its state.
+//! - While payload waits for a late proposal, replicas broadcast their votes. A leader is blamed
+//!   only for the time after a replica has certified the previous view itself, because its
+//!   predecessor can delay that certificate.
 //! - Reputation: only the trusted members of the epoch lead. Within the epoch, replicas skip a
 //!   leader that is silent, has equivocated or has recently timed out.
 //! - After the epoch's last slot, leaders propose empty cuts, which are never delivered.
@@ -20,8 +23,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_types::{
-    BlockCertificate, Cut, Digest, Micros, Recipients, ReplicaId, Signed, Slot, View, Vote,
-    VoteKind, decode,
+    BlockCertificate, Cut, Digest, Micros, Observation, Recipients, ReplicaId, Signed, Slot, View,
+    Vote, VoteKind, decode,
 };
 
 use self::chain::Chain;
@@ -52,6 +55,10 @@ pub struct HotStuff2 {
     locked_view: Option<View>,
     /// When the newest own vote was cast.
     voted_at: Micros,
+    /// Whether that vote went to the next leader alone.
+    is_vote_private: bool,
+    /// The newest view that this replica entered with a certificate that it passed to the leader.
+    timed_view: Option<View>,
     /// When this leader's wait for its turn to propose ends.
     proposal_deadline: Option<Micros>,
     reputation: Reputation,
@@ -72,6 +79,8 @@ impl HotStuff2 {
             own_votes: VecDeque::new(),
             locked_view: None,
             voted_at: setup.now,
+            is_vote_private: false,
+            timed_view: None,
             proposal_deadline: None,
             reputation: Reputation::default(),
         };
@@ -116,7 +125,7 @@ impl HotStuff2 {
         persist_record(host, block);
         let vote = self.record_vote(block);
         self.count_vote(host, &vote, true);
-        self.voted_at = host.get_time();
+        (self.voted_at, self.is_vote_private) = (host.get_time(), false);
         self.pacemaker.note_progress(self.voted_at);
         if vote.value.slot <= self.context.last_slot
             && vote.value.slot > self.context.committed_slot
@@ -166,7 +175,7 @@ impl HotStuff2 {
         }
     }
 
-    fn collect_votes(&mut self, now: Micros) {
+    fn collect_votes(&mut self, host: &mut dyn Host) {
         let (quorum, certified_view) = (self.context.get_quorum(), self.chain.get_certified_view());
         let uncertified =
             self.tallies.iter_mut().rev().take_while(|(view, _)| Some(**view) > certified_view);
@@ -174,8 +183,13 @@ impl HotStuff2 {
             let ballot = tally.find_ballot(quorum)?;
             tally.create_certificate(&mut self.context, VoteKind::Prepare, ballot, quorum)
         });
-        if let Some(certificate) = certificates.next() {
-            self.adopt_certificate(now, &certificate);
+        let Some(certificate) = certificates.next() else { return };
+        let previous_view = self.get_view();
+        self.adopt_certificate(host.get_time(), &certificate);
+        if self.get_view() > previous_view && !self.context.is_leader(self.get_view()) {
+            // Faulty voters may have withheld their votes from the leader.
+            self.send_status(host, Recipients::One(self.get_leader()), false);
+            self.timed_view = Some(self.get_view());
         }
     }
 
@@ -227,6 +241,11 @@ impl HotStuff2 {
         {
             if ballot.view == self.get_view() {
                 self.context.observe_proposal(host, &ballot);
+                if self.timed_view == Some(ballot.view) {
+                    let delay_us =
+                        self.pacemaker.measure_wait(now, host.get_oldest_unproposed_at());
+                    host.emit(Output::Observation(Observation::RotationDelay { leader, delay_us }));
+                }
             }
             self.count_vote(host, &block.vote, true);
             self.chain.add_block(block);
@@ -258,6 +277,7 @@ impl HotStuff2 {
             true => Recipients::AllPeers,
             false => Recipients::One(self.context.get_leader(next_view)),
         };
+        self.is_vote_private = !is_collector_skipped;
         send_after_sync(host, to, Message::Vote(vote));
     }
 
@@ -352,10 +372,9 @@ impl Protocol for HotStuff2 {
     }
 
     fn poll(&mut self, host: &mut dyn Host) {
-        let now = host.get_time();
         let is_tick = self.pacemaker.take_tick(&mut self.context, host);
         self.vote_on_proposal(host);
-        self.collect_votes(now);
+        self.collect_votes(host);
         self.synchronize_view(host, is_tick);
         self.vote_on_proposal(host);
         self.propose_block(host);

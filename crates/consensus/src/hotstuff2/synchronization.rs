@@ -89,7 +89,22 @@ impl HotStuff2 {
         self.tallies = self.tallies.split_off(&view.saturating_sub(VIEW_WINDOW));
     }
 
+    /// Lets every replica certify the current view if the next proposal is late.
+    fn broadcast_late_vote(&mut self, host: &mut dyn Host) {
+        let Some(vote) = self.own_votes.back().filter(|_| self.is_vote_private) else { return };
+        let waiting_since = host.get_oldest_unproposed_at().map(|time| time.max(self.voted_at));
+        if self.pacemaker.measure_wait(host.get_time(), waiting_since)
+            > self.context.timeouts.get_proposal_timeout() / 4
+        {
+            send_after_sync(host, Recipients::AllPeers, Message::Vote(vote.clone()));
+            self.is_vote_private = false;
+        }
+    }
+
     pub(super) fn synchronize_view(&mut self, host: &mut dyn Host, is_tick: bool) {
+        if is_tick {
+            self.broadcast_late_vote(host);
+        }
         let has_requested = self.check_leader(host);
         let has_joined = self.pacemaker.join_requests(&self.context);
         if let Some(view) = self.pacemaker.take_agreed_view(&self.context) {

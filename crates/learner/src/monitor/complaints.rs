@@ -32,10 +32,12 @@ pub(super) struct LeaderWatch {
     initial_round_trip_us: Micros,
     lane_delays: Vec<Vec<Micros>>,
     late_window_counts: Vec<u8>,
-    /// The newest proposal's time and leader, and its distance from the one before.
-    newest_proposal: Option<(Micros, ReplicaId, Micros)>,
-    /// For rotating leaders: the longest delay that each one's proposals caused.
-    turn_delays: Vec<Micros>,
+    /// The leader of the newest proposal.
+    newest_proposer: Option<ReplicaId>,
+    /// For rotating leaders: the longest delay of each one's proposals.
+    rotation_delays: Vec<Micros>,
+    /// Leaders that have lost a view since the previous poll.
+    replaced_leaders: Vec<ReplicaId>,
     /// The moving average of the latency of own batches.
     latency_us: Micros,
     complaints: VecDeque<(Micros, Epoch, ReplicaId)>,
@@ -49,16 +51,28 @@ impl LeaderWatch {
             initial_round_trip_us: 0,
             lane_delays: vec![Vec::new(); replica_count],
             late_window_counts: vec![0; replica_count],
-            newest_proposal: None,
-            turn_delays: vec![0; replica_count],
+            newest_proposer: None,
+            rotation_delays: vec![0; replica_count],
+            replaced_leaders: Vec::new(),
             latency_us: 0,
             complaints: VecDeque::new(),
         }
     }
 
-    pub fn record_proposal(&mut self, now: Micros, leader: ReplicaId) {
-        let gap = self.newest_proposal.map_or(0, |(time, ..)| now.saturating_sub(time));
-        self.newest_proposal = Some((now, leader, gap));
+    pub fn record_proposal(&mut self, leader: ReplicaId) {
+        self.newest_proposer = Some(leader);
+    }
+
+    pub fn record_rotation_delay(&mut self, leader: ReplicaId, delay_us: Micros) {
+        if let Some(longest_delay) = self.rotation_delays.get_mut(usize::from(leader)) {
+            *longest_delay = delay_us.max(*longest_delay);
+        }
+    }
+
+    pub fn record_lost_view(&mut self, leader: ReplicaId) {
+        if !self.replaced_leaders.contains(&leader) {
+            self.replaced_leaders.push(leader);
+        }
     }
 
     pub fn record_latency(&mut self, latency_us: Micros) {
@@ -66,12 +80,7 @@ impl LeaderWatch {
     }
 
     pub fn record_lane_delay(&mut self, lane: ReplicaId, delay_us: Micros) {
-        let Some((_, leader, gap)) = self.newest_proposal else { return };
-        if let Some(turn_delay) = self.turn_delays.get_mut(usize::from(leader)) {
-            // The rest of the delay passed under the previous leader.
-            *turn_delay = delay_us.min(gap).max(*turn_delay);
-        }
-        if Some(leader) == self.watched_leader
+        if self.watched_leader.is_some_and(|leader| Some(leader) == self.newest_proposer)
             && let Some(delays) = self.lane_delays.get_mut(usize::from(lane))
             && delays.len() < MAX_LANE_SAMPLES
         {
@@ -80,7 +89,24 @@ impl LeaderWatch {
     }
 
     /// Returns the leaders to complain about, each at most once in an epoch.
-    pub fn find_slow_leaders(
+    pub fn find_failed_leaders(
+        &mut self,
+        now: Micros,
+        progress: &EpochProgress,
+        environment: &Environment,
+    ) -> Vec<ReplicaId> {
+        let mut leaders = std::mem::take(&mut self.replaced_leaders);
+        // The log shows which stable leaders lost a view, but not which rotating ones.
+        if Arm::from_configuration(progress.configuration).has_stable_leader() {
+            leaders.clear();
+        }
+        leaders.extend(self.find_slow_leaders(now, progress, environment));
+        let epoch = progress.configuration.epoch;
+        leaders.retain(|&leader| self.register_complaint(now, epoch, leader));
+        leaders
+    }
+
+    fn find_slow_leaders(
         &mut self,
         now: Micros,
         progress: &EpochProgress,
@@ -112,7 +138,7 @@ impl LeaderWatch {
         let compute_bound = |leader| {
             (get_round_trip(leader) + configuration.block_interval_us + slack).max(least_bound)
         };
-        let mut slow_leaders = match leader {
+        let slow_leaders = match leader {
             _ if !is_same_leader || !is_steady => {
                 self.late_window_counts.fill(0);
                 Vec::new()
@@ -122,12 +148,9 @@ impl LeaderWatch {
                 let is_slow = self.check_lanes(bound, round_trip, &configuration.delayed_lanes);
                 Vec::from_iter(is_slow.then_some(leader))
             }
-            // One proposal is the only evidence, so it must be later by a wider margin.
             None => (0..)
-                .zip(&self.turn_delays)
-                .filter_map(|(leader, &delay)| {
-                    (delay > compute_bound(leader) + slack).then_some(leader)
-                })
+                .zip(&self.rotation_delays)
+                .filter_map(|(leader, &delay)| (delay > compute_bound(leader)).then_some(leader))
                 .collect(),
         };
         self.watched_leader = leader;
@@ -136,8 +159,7 @@ impl LeaderWatch {
         self.window_started_at = now;
         self.initial_round_trip_us = round_trip;
         self.lane_delays.iter_mut().for_each(Vec::clear);
-        self.turn_delays.fill(0);
-        slow_leaders.retain(|&leader| self.register_complaint(now, configuration.epoch, leader));
+        self.rotation_delays.fill(0);
         slow_leaders
     }
 

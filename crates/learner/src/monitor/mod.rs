@@ -84,7 +84,13 @@ impl Monitor {
                 }
                 self.leader_watch.record_latency(latency_us);
             }
-            Observation::Proposal { leader, .. } => self.leader_watch.record_proposal(now, leader),
+            Observation::Proposal { leader, .. } => self.leader_watch.record_proposal(leader),
+            Observation::RotationDelay { leader, delay_us } => {
+                self.leader_watch.record_rotation_delay(leader, delay_us);
+            }
+            Observation::ViewChange { replaced_leader, .. } => {
+                self.leader_watch.record_lost_view(replaced_leader);
+            }
             Observation::LaneDelay { lane, delay_us } => {
                 self.leader_watch.record_lane_delay(lane, delay_us);
             }
@@ -103,9 +109,9 @@ impl Monitor {
         if self.reported_epoch != Some(epoch) && self.is_report_due(now, progress) {
             outputs.push(self.create_report(now, epoch, progress));
         }
-        let slow_leaders = self.leader_watch.find_slow_leaders(now, progress, &self.environment);
+        let leaders = self.leader_watch.find_failed_leaders(now, progress, &self.environment);
         outputs.extend(
-            (slow_leaders.into_iter().filter(|&leader| leader != self.own_id))
+            (leaders.into_iter().filter(|&leader| leader != self.own_id))
                 .map(|leader| MonitorOutput::Complaint { epoch, leader }),
         );
         outputs

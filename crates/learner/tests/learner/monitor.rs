@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use wulan_learner::{EpochProgress, Monitor, MonitorOutput};
 use wulan_types::*;
 
@@ -145,14 +147,21 @@ fn leader_is_not_blamed_for_a_small_share_of_the_latency() {
 }
 
 #[test]
-fn rotating_leader_is_blamed_only_for_its_own_turn() {
+fn rotating_leader_is_blamed_only_for_its_own_delay_or_lost_view() {
     let mut watch = Watch::new(ProtocolKind::HotStuff2);
     for leader in (0..30).cycle().take(300) {
-        watch.now += if leader == 7 { 100 * MILLISECOND } else { 0 };
-        // The next leader inherits what the slow one left out.
-        watch.run_step(leader, &|_| if matches!(leader, 7 | 8) { 100 } else { 10 });
+        watch.now += if matches!(leader, 7 | 20) { 100 * MILLISECOND } else { 0 };
+        if leader == 20 {
+            watch.record_observation(Observation::ViewChange { epoch: 1, replaced_leader: leader });
+            continue;
+        }
+        let delay_us = if leader == 7 { 100 } else { 20 } * MILLISECOND;
+        watch.record_observation(Observation::RotationDelay { leader, delay_us });
+        // The next leader inherits what the failed one left out.
+        watch.run_step(leader, &|_| if matches!(leader, 7 | 8 | 21) { 100 } else { 10 });
     }
-    assert_eq!(watch.list_accused(), [7]);
+    assert_eq!(BTreeSet::from_iter(watch.list_accused()), [7, 20].into());
+    assert_eq!(watch.list_accused().len(), 2);
 }
 
 #[test]
