@@ -12,8 +12,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchHeader, BatchId, Digest, Evidence, MILLISECOND, Micros, ReplicaId, SECOND, Signed,
-    Tip, get_incarnation,
+    Batch, BatchHeader, BatchId, Digest, Evidence, Micros, ReplicaId, SECOND, Signed, Tip,
+    get_incarnation,
 };
 
 pub use self::missing::{MissingBatch, Need, Response};
@@ -32,9 +32,8 @@ const MAX_UNSOLICITED_FORKS: usize = 2;
 const MAX_POSITION_DISTANCE: u64 = 1 << 17;
 /// How far a lane may run ahead of its rate limits, such as after a network outage.
 const RECEIVE_BURST: Micros = SECOND;
-/// The pauses between checks of evidence, after a failed and after a successful one.
-const INVALID_EVIDENCE_INTERVAL: Micros = 100 * MILLISECOND;
-const VALID_EVIDENCE_INTERVAL: Micros = 2 * SECOND;
+/// How long after evidence of a fork further forks go unreported.
+const EVIDENCE_INTERVAL: Micros = 2 * SECOND;
 
 /// A pending batch in memory.
 pub struct HeldBatch {
@@ -89,7 +88,7 @@ pub struct Lane {
     /// Each peer's newest acks for missing batches. Their number bounds `missing`.
     unresolved_acks: Vec<VecDeque<Tip>>,
     throttle: Throttle,
-    evidence_check_at: Micros,
+    evidence_at: Micros,
     /// Includes every key of `missing` that is vouched or committed. Liars' acks can fill `missing`,
     /// so the search for late batches reads only these.
     vouched_tips: BTreeSet<Tip>,
@@ -138,7 +137,7 @@ impl Lane {
             unacked: BTreeSet::new(),
             unresolved_acks: vec![VecDeque::new(); replica_count],
             throttle: Throttle::new(RECEIVE_BURST),
-            evidence_check_at: 0,
+            evidence_at: 0,
             refreshed_position: progress.executed.position,
             repeated_ack_count: 0,
             vouched_tips: BTreeSet::new(),
@@ -223,27 +222,34 @@ impl Lane {
         self.process_at = 0;
     }
 
-    /// Outputs evidence if `batch` conflicts with a held batch or with `executed_batch`.
-    pub fn detect_fork(
-        &mut self,
-        context: &mut Context,
+    /// Lists the headers that conflict with `batch`, among the held ones and `executed_batch`. Only
+    /// a fork of the current incarnation can close the lane.
+    pub fn list_rival_headers(
+        &self,
+        now: Micros,
         batch: &Batch,
         executed_batch: Option<&Arc<Batch>>,
-    ) {
-        if context.now < self.evidence_check_at {
-            return;
+    ) -> Vec<Signed<BatchHeader>> {
+        if now < self.evidence_at || get_incarnation(batch.id.position) != self.get_incarnation() {
+            return Vec::new();
         }
-        let rivals = self.list_forks(batch.id.position).map(|held| &held.batch);
-        let rival =
-            rivals.chain(executed_batch).find(|rival| rival.header.value != batch.header.value);
-        let Some(rival_header) = rival.map(|rival| rival.header.clone()) else { return };
-        let evidence = Evidence::Batches(rival_header, batch.header.clone());
-        if evidence.verify_conflict(&context.keyring.committee) {
-            context.outputs.push(Output::Evidence(evidence));
+        let forks = self.list_forks(batch.id.position).map(|held| &held.batch);
+        let headers = forks.chain(executed_batch).map(|fork| &fork.header);
+        headers.filter(|header| header.value != batch.header.value).cloned().collect()
+    }
+
+    /// Outputs evidence if the owner has signed one of `rivals`. It has signed `header`.
+    pub fn report_fork(
+        &mut self,
+        context: &mut Context,
+        header: &Signed<BatchHeader>,
+        rivals: Vec<Signed<BatchHeader>>,
+    ) {
+        let committee = &context.keyring.committee;
+        if let Some(rival) = rivals.into_iter().find(|rival| committee.verify_signed(rival)) {
+            context.outputs.push(Output::Evidence(Evidence::Batches(rival, header.clone())));
             self.ordering.withdraw_optimism(context.now);
-            self.evidence_check_at = context.now + VALID_EVIDENCE_INTERVAL;
-        } else {
-            self.evidence_check_at = context.now + INVALID_EVIDENCE_INTERVAL;
+            self.evidence_at = context.now + EVIDENCE_INTERVAL;
         }
     }
 

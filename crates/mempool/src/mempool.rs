@@ -37,6 +37,7 @@ struct PeerQuotas {
     forwards: Throttle,
     /// Covers unvouched batches of other lanes, whose headers are verified on the core thread.
     relays: Throttle,
+    forks: Throttle,
 }
 
 /// One replica's view of all lanes.
@@ -70,6 +71,7 @@ impl Mempool {
             fetches: Throttle::new(FETCH_BURST),
             forwards: Throttle::new(QUOTA_BURST),
             relays: Throttle::new(FETCH_BURST),
+            forks: Throttle::new(SECOND),
         };
         Self {
             quotas: vec![quotas; replica_count],

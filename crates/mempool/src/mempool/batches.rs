@@ -17,6 +17,8 @@ const WITHHOLDING_DURATION: Micros = SECOND / 2;
 const BACKLOG_DURATION: Micros = SECOND / 5;
 /// Allows for streams that share a backlog, but are not equally late.
 const POSTPONEMENT_MARGIN: Micros = SECOND / 2;
+/// How many headers of forks one peer can make this replica verify.
+const FORK_CHECKS_PER_S: u64 = 100;
 /// What a fetch is charged for each range, even if it finds nothing.
 const RANGE_OVERHEAD_BYTES: usize = 256;
 /// How many peers are served at `fetch_bytes_per_s`. More of them share that total evenly.
@@ -63,11 +65,7 @@ impl Mempool {
         }
         if !lane.is_pending(tip) {
             if from == id.lane {
-                lane.detect_fork(
-                    &mut self.context,
-                    &batch,
-                    self.executed_batches.find_at_position(&id),
-                );
+                self.check_forks(from, &batch);
             }
             return;
         }
@@ -88,13 +86,16 @@ impl Mempool {
     fn accept_batch(&mut self, from: ReplicaId, batch: &Arc<Batch>) -> bool {
         let (owner, tip) = (batch.id.lane, batch.id.get_tip());
         let min_need = self.get_min_need(owner);
-        let (context, lane) = (&mut self.context, &mut self.lanes[usize::from(owner)]);
-        let need = lane.get_need(tip);
+        let need = self.lanes[usize::from(owner)].get_need(tip);
         let is_relayed = from != owner;
         if is_relayed && need < Some(min_need) {
             return false;
         }
-        lane.detect_fork(context, batch, None);
+        // A vouched batch is valid, and its lane must advance whatever its sender has used up.
+        if !self.check_forks(from, batch) && need < Some(Need::Vouched) {
+            return false;
+        }
+        let (context, lane) = (&mut self.context, &mut self.lanes[usize::from(owner)]);
         if !lane.has_room(context, tip, need) {
             return false;
         }
@@ -118,6 +119,25 @@ impl Mempool {
         }
         lane.insert_batch(context, batch.clone());
         true
+    }
+
+    /// Outputs evidence if `batch` conflicts with a known one. Returns false for a fork that is
+    /// forged, or that exceeds the sender's quota of checks. Such a fork is not stored, so invalid
+    /// forks cannot hide a real one.
+    fn check_forks(&mut self, from: ReplicaId, batch: &Batch) -> bool {
+        let (context, lane) = (&mut self.context, &mut self.lanes[usize::from(batch.id.lane)]);
+        let executed_batch = self.executed_batches.find_at_position(&batch.id);
+        let rivals = lane.list_rival_headers(context.now, batch, executed_batch);
+        if rivals.is_empty() {
+            return true;
+        }
+        let cost = compute_cost(1 + rivals.len(), FORK_CHECKS_PER_S);
+        let is_signed = self.quotas[usize::from(from)].forks.admit_cost(context.now, cost)
+            && context.keyring.committee.verify_signed(&batch.header);
+        if is_signed {
+            lane.report_fork(context, &batch.header, rivals);
+        }
+        is_signed
     }
 
     /// Returns the least need for which a batch of `owner`'s lane is taken from other members.
