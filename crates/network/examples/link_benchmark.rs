@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use wulan_network::{
     LinkConditions, Network, NetworkConfig, NetworkOptions, Outgoing, Peer, PeerConditions,
-    Priority, Receiver, tls,
+    Priority, Receiver, create_system_resolver, tls,
 };
 
 #[global_allocator]
@@ -51,6 +51,9 @@ struct Arguments {
     loss_percent: f64,
     #[arg(long)]
     bandwidth_mbit: Option<u32>,
+    /// Emulated limit on the UDP payload.
+    #[arg(long)]
+    max_packet_bytes: Option<u16>,
     /// A line of the `[network]` table, such as `packet_bytes=9000`. Repeatable.
     #[arg(long = "option")]
     options: Vec<String>,
@@ -89,6 +92,7 @@ impl Arguments {
             delay_us: round_trip_ms * 500,
             jitter_us: round_trip_ms * 25,
             loss_ppm: (self.loss_percent * 10_000.0) as u32,
+            max_packet_bytes: self.max_packet_bytes,
         };
         let peers = vec![peer; self.replicas.into()];
         LinkConditions { peers, bandwidth_mbit: self.bandwidth_mbit, isolated: false }
@@ -184,14 +188,15 @@ fn start_replicas(
 ) -> Result<(Vec<Network>, Vec<Arc<Recorder>>)> {
     let options: NetworkOptions = toml::from_str(&arguments.options.join("\n"))?;
     let create_secret = |index: u16| std::array::from_fn(|i| index.to_le_bytes()[i % 2]);
-    let mut peers: Vec<Peer> = Vec::new();
+    let (mut addresses, mut peers) = (Vec::new(), Vec::new());
     while let index = peers.len() as u16
         && index < arguments.replicas
     {
         let address = arguments.get_address(index)?;
-        if peers.iter().all(|peer| peer.address != address) {
+        if !addresses.contains(&address) {
             let transport_key = tls::derive_transport_key(&create_secret(index))?;
-            peers.push(Peer { address, transport_key });
+            peers.push(Peer { address: address.to_string(), transport_key });
+            addresses.push(address);
         }
     }
     let (mut networks, mut recorders) = (Vec::new(), Vec::new());
@@ -201,7 +206,8 @@ fn start_replicas(
             own_index,
             cluster_id: [0; 32],
             transport_secret: create_secret(own_index),
-            listen_address: peers[usize::from(own_index)].address,
+            listen_address: addresses[usize::from(own_index)],
+            resolver: create_system_resolver(),
             peers: peers.clone(),
             options: options.clone(),
         };

@@ -8,16 +8,17 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Resolver;
+
 /// The smallest UDP payload that QUIC allows.
-const MIN_PACKET_BYTES: u16 = 1_200;
-/// quinn encodes the length of a handshake packet in 14 bits.
-const MAX_QUIC_PACKET_BYTES: u16 = 16_383;
+pub(crate) const MIN_PACKET_BYTES: u16 = 1_200;
 pub(crate) const MAX_PACKET_BYTES: u16 = 65_000;
 
 /// A member of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
-    pub address: SocketAddr,
+    /// `HOST:PORT`, where the host is a name or an IP address.
+    pub address: String,
     /// The pinned Ed25519 public key.
     pub transport_key: [u8; 32],
 }
@@ -32,6 +33,7 @@ pub struct NetworkConfig {
     pub listen_address: SocketAddr,
     /// All replicas by index, including this one.
     pub peers: Vec<Peer>,
+    pub resolver: Resolver,
     pub options: NetworkOptions,
 }
 
@@ -39,17 +41,19 @@ pub struct NetworkConfig {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Transport {
-    /// A QUIC handshake, then UDP packets encrypted with keys exported from its TLS session.
+    /// The link protocol in QUIC datagrams, with QUIC's packet protection and MTU discovery.
     #[default]
-    Udp,
-    /// The same link protocol inside QUIC datagrams, so that every packet is standard QUIC.
-    /// It is off because it costs 28% more CPU. Use it behind a firewall that passes only QUIC.
     Quic,
+    /// As `Quic`, but between two replicas that both set it, the link's packets bypass QUIC and
+    /// are encrypted with keys exported from its TLS session. It saves CPU time for each packet
+    /// (`journal/path-mtu.md`). It is off because that encryption is this project's own. Use it
+    /// where the network thread is the limit and the members have audited `exported_keys.rs`.
+    Udp,
     /// TLS over TCP, one connection for each priority. It is off because one lost packet delays
     /// all later messages by a round trip, and because the emulator cannot drop its packets.
     /// Use it where UDP is blocked, or on a network without loss.
     Tcp,
-    /// Control messages as in `Udp`, batches and bulk data as in `Tcp`. It is off because batches
+    /// Control messages as in `Quic`, batches and bulk data as in `Tcp`. It is off because batches
     /// get no parity. Use it where packets are costly and loss is rare.
     #[serde(alias = "mixed")]
     QuicAndTcp,
@@ -59,7 +63,7 @@ pub enum Transport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NetworkOptions {
-    /// Largest UDP payload. Every path must carry it without fragmentation.
+    /// Upper bound of the UDP payload. Each link discovers how much of it its path carries.
     pub packet_bytes: u16,
     /// Number of threads that share the peers.
     pub thread_count: usize,
@@ -77,14 +81,15 @@ pub struct NetworkOptions {
     pub queue_bytes: usize,
     /// Limit on the rate of each link, enforced by both ends.
     pub max_link_mbit: u32,
-    /// Requested size of each kernel socket buffer.
+    /// Requested size of each kernel socket buffer. The kernel may grant less.
     pub socket_buffer_bytes: usize,
 }
 
 impl Default for NetworkOptions {
     fn default() -> Self {
         Self {
-            packet_bytes: 1_450,
+            // An Ethernet frame over IPv4.
+            packet_bytes: 1_472,
             thread_count: 1,
             transport: Transport::default(),
             redundancy: true,
@@ -101,12 +106,8 @@ impl Default for NetworkOptions {
 impl NetworkOptions {
     /// Checks that every option is within its range.
     pub fn validate(&self) -> Result<(), NetworkError> {
-        let max_packet_bytes = match self.transport {
-            Transport::Quic => MAX_QUIC_PACKET_BYTES,
-            _ => MAX_PACKET_BYTES,
-        };
         let max_thread_count = if cfg!(target_os = "linux") { 64 } else { 1 };
-        check_range("packet_bytes", self.packet_bytes, MIN_PACKET_BYTES..=max_packet_bytes)?;
+        check_range("packet_bytes", self.packet_bytes, MIN_PACKET_BYTES..=MAX_PACKET_BYTES)?;
         check_range("thread_count", self.thread_count, 1..=max_thread_count)?;
         check_range("poll_interval_us", self.poll_interval_us, 0..=10_000)?;
         check_range("control_packets_per_s", self.control_packets_per_s, 1_000..=u64::MAX)?;

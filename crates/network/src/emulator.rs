@@ -21,6 +21,8 @@ pub struct PeerConditions {
     pub jitter_us: u64,
     /// Independent loss of each packet, in parts per million.
     pub loss_ppm: u32,
+    /// Larger UDP payloads are dropped without notice, as in a tunnel.
+    pub max_packet_bytes: Option<u16>,
 }
 
 /// Emulated conditions of all links of one replica. The default changes nothing.
@@ -94,7 +96,7 @@ impl EmulatedPath {
         bytes: usize,
         bottleneck: &Bottleneck,
     ) -> Option<Micros> {
-        if self.isolated {
+        if self.isolated || self.conditions.max_packet_bytes.is_some_and(|max| bytes > max.into()) {
             return None;
         }
         let departure = match self.bandwidth_mbit {

@@ -3,8 +3,10 @@
 //! Messages are reliable while a link is connected, unordered, and delivered at most once.
 //! `docs/links.md` describes the protocol and its options.
 
+mod address;
 mod config;
 mod datagram;
+mod dial_schedule;
 mod emulator;
 mod erasure;
 #[cfg(not(fuzzing))]
@@ -18,6 +20,7 @@ mod tcp;
 pub mod tls;
 mod token_bucket;
 
+pub use address::{Resolver, create_system_resolver};
 pub use config::{NetworkConfig, NetworkError, NetworkOptions, Peer, Transport};
 pub use emulator::{LinkConditions, PeerConditions};
 pub use message::{MAX_MESSAGE_BYTES, Outgoing, Priority, Receiver};

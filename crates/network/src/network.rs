@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use crate::address::PeerAddress;
 use crate::datagram::DatagramTransport;
 use crate::emulator::Bottleneck;
 use crate::tcp::TcpTransport;
 use crate::{
     LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, Micros, NetworkConfig, NetworkError,
-    Outgoing, Priority, Receiver, Transport, tls,
+    Outgoing, Peer, Priority, Receiver, Transport, tls,
 };
 
 /// What the threads of all transports share.
@@ -17,9 +18,15 @@ pub(crate) struct Context {
     pub receiver: Arc<dyn Receiver>,
     pub bottleneck: Bottleneck,
     pub started_at: Instant,
+    /// By replica index.
+    addresses: Vec<Arc<PeerAddress>>,
 }
 
 impl Context {
+    pub fn get_address(&self, peer_index: u16) -> &Arc<PeerAddress> {
+        &self.addresses[usize::from(peer_index)]
+    }
+
     pub fn get_time(&self) -> Micros {
         self.started_at.elapsed().as_micros() as Micros
     }
@@ -28,6 +35,7 @@ impl Context {
 /// The links from one replica to all others. Dropping the last clone shuts them down.
 #[derive(Clone)]
 pub struct Network {
+    context: Arc<Context>,
     /// At least one is present. With both, `datagram` sends only control messages.
     datagram: Option<Arc<DatagramTransport>>,
     tcp: Option<Arc<TcpTransport>>,
@@ -46,7 +54,10 @@ impl Network {
         }
         let started_at = Instant::now();
         let bottleneck = Bottleneck::default();
-        let context = Arc::new(Context { config, receiver, bottleneck, started_at });
+        let create_address =
+            |peer: &Peer| PeerAddress::new(&peer.address, &config.resolver, config.listen_address);
+        let addresses = config.peers.iter().map(create_address).collect();
+        let context = Arc::new(Context { config, receiver, bottleneck, started_at, addresses });
         let start_datagram = || DatagramTransport::start(&context).map(Arc::new).map(Some);
         let start_tcp =
             |priorities| TcpTransport::start(&context, priorities).map(Arc::new).map(Some);
@@ -57,7 +68,7 @@ impl Network {
                 (start_datagram()?, start_tcp(&[Priority::Batch, Priority::Bulk])?)
             }
         };
-        Ok(Self { datagram, tcp })
+        Ok(Self { context, datagram, tcp })
     }
 
     /// Queues `messages`. Those for one peer share packets, and each thread wakes at most once.
@@ -88,7 +99,18 @@ impl Network {
         let merge_links = |first: Vec<LinkStatistics>, second| {
             first.into_iter().zip(second).map(|(link, other)| link.merge_with(other)).collect()
         };
-        datagram.chain(tcp).reduce(merge_links).unwrap_or_default()
+        let mut links = datagram.chain(tcp).reduce(merge_links).unwrap_or_default();
+        for (index, _) in self.context.config.list_remote_peers() {
+            let link = &mut links[usize::from(index)];
+            link.is_address_unresolved =
+                !link.connected && self.context.get_address(index).is_unresolved();
+        }
+        links
+    }
+
+    /// Returns how much of `socket_buffer_bytes` the kernel granted, or `None` with `tcp`.
+    pub fn get_socket_buffer_bytes(&self) -> Option<usize> {
+        self.datagram.as_ref().map(|datagram| datagram.get_socket_buffer_bytes())
     }
 
     /// Replaces the emulated conditions. They apply to every message sent after this call.

@@ -20,6 +20,12 @@ pub struct LinkStatistics {
     pub retransmission_count: u64,
     /// The congestion controller's current limit, in bytes per second.
     pub rate_limit: u64,
+    /// The largest UDP payload that the path is known to carry. It is 0 without a link, and on TCP.
+    pub packet_bytes: u16,
+    /// Handshakes that either end refused, for example for a wrong key or cluster id.
+    pub rejected_handshake_count: u64,
+    /// Whether there is no link, and the peer's host name has never resolved.
+    pub is_address_unresolved: bool,
 }
 
 impl LinkStatistics {
@@ -29,6 +35,8 @@ impl LinkStatistics {
             connected: self.connected && other.connected,
             queued_bytes: self.queued_bytes + other.queued_bytes,
             sent_bytes: self.sent_bytes + other.sent_bytes,
+            rejected_handshake_count: self.rejected_handshake_count
+                + other.rejected_handshake_count,
             ..self
         }
     }

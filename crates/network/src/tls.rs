@@ -18,7 +18,7 @@ use rustls::{
     PeerIncompatible, ServerConfig, SignatureScheme, WantsVerifier,
 };
 
-use crate::{NetworkConfig, NetworkError};
+use crate::{NetworkConfig, NetworkError, Transport};
 
 /// The DNS name in every certificate. Clients may send any name.
 pub const SERVER_NAME: &str = "wulan";
@@ -28,7 +28,9 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 /// DER that precedes the key in an Ed25519 SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The link protocol's ALPN identifier is this prefix and the cluster id.
-const PROTOCOL_PREFIX: &[u8] = b"wulan/1/";
+const PROTOCOL_PREFIX: &[u8] = b"wulan/2/";
+/// The prefix for the `udp` transport, which is used only if both ends offer it.
+pub(crate) const UDP_PROTOCOL_PREFIX: &[u8] = b"wulan-udp/2/";
 
 /// Creates the configuration of the terminals' port, which asks for no client certificate.
 pub fn create_server_config(transport_secret: &[u8; 32]) -> Result<ServerConfig, NetworkError> {
@@ -57,7 +59,7 @@ pub(crate) fn create_link_server_config(
     let mut tls = create_server_builder()?
         .with_client_cert_verifier(Arc::new(PinnedKeyVerifier::new(keys)))
         .with_single_cert(vec![certificate], key)?;
-    tls.alpn_protocols = vec![[PROTOCOL_PREFIX, &config.cluster_id].concat()];
+    tls.alpn_protocols = list_protocols(config);
     tls.send_tls13_tickets = 0;
     Ok(tls)
 }
@@ -70,7 +72,7 @@ pub(crate) fn create_link_client_config(
     let (certificate, key) = create_identity(&config.transport_secret)?;
     let mut tls =
         create_client_builder(server_key)?.with_client_auth_cert(vec![certificate], key)?;
-    tls.alpn_protocols = vec![[PROTOCOL_PREFIX, &config.cluster_id].concat()];
+    tls.alpn_protocols = list_protocols(config);
     tls.resumption = Resumption::disabled();
     Ok(tls)
 }
@@ -80,6 +82,13 @@ pub(crate) fn parse_public_key(certificate: &CertificateDer<'_>) -> Result<[u8; 
     let key_info = ParsedCertificate::try_from(certificate)?.subject_public_key_info();
     let key = key_info.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
     key.ok_or(Error::InvalidCertificate(CertificateError::BadEncoding))
+}
+
+/// Returns the ALPN identifiers in order of preference.
+fn list_protocols(config: &NetworkConfig) -> Vec<Vec<u8>> {
+    let udp_prefix = (config.options.transport == Transport::Udp).then_some(UDP_PROTOCOL_PREFIX);
+    let prefixes = udp_prefix.into_iter().chain([PROTOCOL_PREFIX]);
+    prefixes.map(|prefix| [prefix, &config.cluster_id].concat()).collect()
 }
 
 fn create_identity(

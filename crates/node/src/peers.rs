@@ -1,6 +1,5 @@
 //! Connects the links to the core: encoding on the way out, decoding on the way in.
 
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -61,16 +60,16 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn start_network(home: &Home, keyring: Keyring, decoder: Decoder) -> Result<Self> {
-        let listen_address = home.config.peer_listen_address;
         let create_peer = |member: &Member| Peer {
-            address: resolve_address(member, listen_address),
+            address: member.peer_address.clone(),
             transport_key: member.transport_key.0,
         };
         let config = NetworkConfig {
             own_index: home.replica_id,
             cluster_id: keyring.committee.cluster_id.0,
             transport_secret: home.secrets.transport_seed,
-            listen_address,
+            listen_address: home.config.peer_listen_address,
+            resolver: wulan_network::create_system_resolver(),
             peers: home.genesis.members.iter().map(create_peer).collect(),
             options: home.config.network.clone(),
         };
@@ -111,19 +110,4 @@ fn encode_exactly(message: &PeerMessage) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(borsh::object_length(message).unwrap_or(0));
     encode_into(&mut bytes, message);
     bytes
-}
-
-/// One bank's broken DNS must not keep the others from starting. Its address becomes port 0,
-/// which the network does not dial.
-fn resolve_address(member: &Member, listen_address: SocketAddr) -> SocketAddr {
-    let addresses = member.peer_address.to_socket_addrs().into_iter().flatten();
-    let address = addresses.min_by_key(|address| address.is_ipv4() != listen_address.is_ipv4());
-    address.unwrap_or_else(|| {
-        tracing::error!(
-            member = member.name,
-            peer_address = member.peer_address,
-            "cannot resolve peer_address; restart this replica once it resolves"
-        );
-        SocketAddr::new(listen_address.ip(), 0)
-    })
 }

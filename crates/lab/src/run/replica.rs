@@ -219,6 +219,7 @@ impl Supervisor {
                 delay_us: link.round_trip_us / 2,
                 jitter_us: link.jitter_us / 2,
                 loss_ppm: (link.loss_fraction * 1e6).round() as u32,
+                ..PeerConditions::default()
             }
         });
         let bandwidth_mbit =

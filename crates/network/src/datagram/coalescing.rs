@@ -14,18 +14,22 @@ const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
 const LAG_FACTOR: f64 = 24.0;
 /// The send interval as a multiple of the poll interval.
 const SEND_TO_POLL_RATIO: Micros = 4;
+/// A polling thread wakes before packets at this rate can fill its receive buffer.
+const PEAK_BYTES_PER_US: usize = 1_000;
 
 pub struct CoalescingPolicy {
     min_poll_interval: Micros,
+    max_poll_interval: Micros,
     min_send_interval: Micros,
     max_send_interval: Micros,
     mean_lag_us: f64,
 }
 
 impl CoalescingPolicy {
-    pub fn new(options: &NetworkOptions, peer_count: usize) -> Self {
+    pub fn new(options: &NetworkOptions, peer_count: usize, socket_buffer_bytes: usize) -> Self {
         Self {
             min_poll_interval: options.poll_interval_us,
+            max_poll_interval: (socket_buffer_bytes / PEAK_BYTES_PER_US) as Micros,
             min_send_interval: 1_000_000 * peer_count as u64 / options.control_packets_per_s,
             max_send_interval: options.max_coalescing_us,
             mean_lag_us: 0.0,
@@ -49,6 +53,7 @@ impl CoalescingPolicy {
     }
 
     pub fn get_poll_interval(&self) -> Micros {
-        self.min_poll_interval.max(self.get_pressure_interval() / SEND_TO_POLL_RATIO)
+        let interval = self.get_pressure_interval() / SEND_TO_POLL_RATIO;
+        interval.max(self.min_poll_interval).min(self.max_poll_interval)
     }
 }

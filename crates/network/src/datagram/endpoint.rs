@@ -1,4 +1,4 @@
-//! Configures quinn for handshakes and datagrams only.
+//! Configures quinn for handshakes, datagrams and MTU discovery only.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -8,13 +8,20 @@ use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, ConnectionId, ConnectionIdGenerator, Endpoint,
-    EndpointConfig, ServerConfig, TransportConfig, VarInt,
+    EndpointConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig, VarInt,
 };
 
-use crate::config::MAX_PACKET_BYTES;
-use crate::{NetworkConfig, NetworkError, NetworkOptions, Transport, tls};
+use crate::config::{MAX_PACKET_BYTES, MIN_PACKET_BYTES};
+use crate::{NetworkConfig, NetworkError, NetworkOptions, tls};
 
 const CONNECTION_ID_BYTES: usize = 8;
+/// A search for the path MTU ends within `packet_bytes` divided by this, after about eight sizes.
+const MTU_PRECISION_DIVISOR: u16 = 256;
+/// A search that has ended below `packet_bytes` is repeated at this interval.
+const MTU_SEARCH_INTERVAL: Duration = Duration::from_secs(10);
+/// The wait from a suspected black hole to the next search. It is short because congestion can
+/// raise that suspicion, and small packets add to the congestion.
+const BLACK_HOLE_COOLDOWN: Duration = Duration::from_millis(20);
 /// More than a link at 1 Gbit/s sends before it stalls.
 pub const MAX_UNACKNOWLEDGED_PACKETS: u64 = 1 << 17;
 
@@ -22,6 +29,7 @@ pub const MAX_UNACKNOWLEDGED_PACKETS: u64 = 1 << 17;
 pub fn create_endpoint(
     config: &NetworkConfig,
     thread_index: usize,
+    allows_mtu_discovery: bool,
 ) -> Result<Endpoint, NetworkError> {
     let crypto = QuicServerConfig::try_from(tls::create_link_server_config(config)?);
     let mut server = ServerConfig::with_crypto(Arc::new(crypto.map_err(convert_error)?));
@@ -32,7 +40,7 @@ pub fn create_endpoint(
         .grease_quic_bit(false)
         .max_udp_payload_size(MAX_PACKET_BYTES)
         .map_err(convert_error)?;
-    Ok(Endpoint::new(Arc::new(endpoint), Some(Arc::new(server)), false, None))
+    Ok(Endpoint::new(Arc::new(endpoint), Some(Arc::new(server)), allows_mtu_discovery, None))
 }
 
 /// Creates the configuration that dials the holder of `server_key`. The first connection id
@@ -61,18 +69,22 @@ fn create_transport_config(options: &NetworkOptions) -> Arc<TransportConfig> {
     ack_frequency
         .ack_eliciting_threshold(VarInt::from_u32(256))
         .reordering_threshold(VarInt::from_u32(0));
+    let mut discovery = MtuDiscoveryConfig::default();
+    discovery
+        .upper_bound(options.packet_bytes)
+        .minimum_change(options.packet_bytes / MTU_PRECISION_DIVISOR)
+        .interval(MTU_SEARCH_INTERVAL)
+        .black_hole_cooldown(BLACK_HOLE_COOLDOWN);
     let mut transport = TransportConfig::default();
     transport
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_concurrent_uni_streams(VarInt::from_u32(0))
         .max_idle_timeout(None)
         .initial_rtt(Duration::from_millis(100))
-        .mtu_discovery_config(None)
+        .initial_mtu(MIN_PACKET_BYTES)
+        .mtu_discovery_config(Some(discovery))
         .ack_frequency_config(Some(ack_frequency))
         .congestion_controller_factory(Arc::new(PacketWindow::default()));
-    if options.transport == Transport::Quic {
-        transport.initial_mtu(options.packet_bytes).min_mtu(options.packet_bytes);
-    }
     Arc::new(transport)
 }
 

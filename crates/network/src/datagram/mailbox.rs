@@ -55,7 +55,7 @@ impl Mailbox {
     }
 
     pub fn push_envelopes(&self, envelopes: &Arc<[Envelope]>) {
-        let lengths = envelopes.iter().map(|envelope| envelope.payload.get_padded_length());
+        let lengths = envelopes.iter().map(|envelope| envelope.payload.get_length());
         let bytes: usize = lengths.map(|length| length + ENVELOPE_OVERHEAD_BYTES).sum();
         self.update_inbox(|inbox| {
             if inbox.bytes < MAX_INBOX_BYTES {

@@ -1,11 +1,13 @@
-//! Links over UDP, set up by QUIC handshakes. Each thread owns a socket and a share of the peers.
+//! The `quic` and `udp` transports. Each thread owns a socket and a share of the peers.
 
 mod admission;
+mod burst;
 mod coalescing;
+mod connection;
 mod endpoint;
+mod exported_keys;
 mod mailbox;
 mod output;
-mod packet_protection;
 mod peer;
 mod session;
 mod socket;
@@ -17,6 +19,7 @@ use std::sync::Arc;
 use std::thread;
 
 use self::mailbox::{Envelope, Mailbox};
+use self::socket::Sockets;
 use self::worker::Worker;
 use crate::link::Payload;
 use crate::network::Context;
@@ -30,20 +33,30 @@ fn get_thread_index(peer_index: u16, thread_count: usize) -> usize {
 pub struct DatagramTransport {
     mailboxes: Vec<Arc<Mailbox>>,
     peer_count: usize,
-    packet_capacity: usize,
+    socket_buffer_bytes: usize,
 }
 
 impl DatagramTransport {
     pub fn start(context: &Arc<Context>) -> Result<Self, NetworkError> {
         let config = &context.config;
         let address = config.listen_address;
-        let sockets = socket::bind_sockets(address, &config.options)
+        let sockets = Sockets::bind_listeners(address, &config.options)
             .map_err(|source| NetworkError::Listen { address, source })?;
         crate::erasure::initialize_tables();
+        let requested_bytes = config.options.socket_buffer_bytes;
+        let granted_bytes = sockets[0].get_buffer_bytes();
+        if granted_bytes < requested_bytes {
+            tracing::warn!(
+                granted_bytes,
+                socket_buffer_bytes = requested_bytes,
+                "the UDP buffers are smaller than configured, so a stall under load causes \
+                 retransmissions: raise net.core.rmem_max and net.core.wmem_max"
+            );
+        }
         let mut transport = Self {
             mailboxes: Vec::new(),
             peer_count: config.peers.len(),
-            packet_capacity: packet_protection::get_packet_capacity(&config.options),
+            socket_buffer_bytes: granted_bytes,
         };
         for (thread_index, socket) in sockets.into_iter().enumerate() {
             let mailbox = Arc::new(Mailbox::new().map_err(NetworkError::Thread)?);
@@ -59,7 +72,7 @@ impl DatagramTransport {
 
     pub fn send(&self, messages: Vec<Outgoing>) {
         let create_envelope = |Outgoing { recipients, priority, message }| {
-            let payload = Arc::new(Payload::new(message, self.packet_capacity));
+            let payload = Arc::new(Payload::new(message));
             Envelope { recipients, priority, payload }
         };
         let envelopes: Arc<[Envelope]> = messages.into_iter().map(create_envelope).collect();
@@ -78,6 +91,10 @@ impl DatagramTransport {
             mailbox.copy_statistics(&mut statistics);
         }
         statistics
+    }
+
+    pub fn get_socket_buffer_bytes(&self) -> usize {
+        self.socket_buffer_bytes
     }
 
     pub fn set_link_conditions(&self, conditions: &LinkConditions) {

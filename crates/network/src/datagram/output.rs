@@ -1,35 +1,23 @@
 //! Groups packets into segmented sends, and passes them through the emulator.
 
-use std::collections::VecDeque;
-
-use super::socket::{Route, Socket};
+use super::burst::{Burst, BurstQueue, MAX_BURST_BYTES, Route};
+use super::socket::Sockets;
 use crate::emulator::{Bottleneck, EmulatedPath};
 use crate::{LinkConditions, Micros};
 
-/// The kernel's limit on one segmented send, less headers.
-const MAX_BURST_BYTES: usize = 65_000;
 /// Limit on the bytes that the emulator holds for one peer.
 const MAX_DELAYED_BYTES: usize = 64 << 20;
-
-/// Packets for one system call. All but the last have `segment_bytes`.
-struct Burst {
-    route: Route,
-    packets: Vec<u8>,
-    segment_bytes: usize,
-    due_at: Micros,
-}
 
 /// The emulated path to one peer, and the packets that are on it.
 pub struct DelayLine {
     path: EmulatedPath,
-    bursts: VecDeque<Burst>,
-    bytes: usize,
+    bursts: BurstQueue,
 }
 
 impl DelayLine {
     pub fn new(peer_index: u16) -> Self {
         let path = EmulatedPath::new(peer_index, rand::random());
-        Self { path, bursts: VecDeque::new(), bytes: 0 }
+        Self { path, bursts: BurstQueue::new(MAX_DELAYED_BYTES) }
     }
 
     pub fn set_conditions(&mut self, conditions: &LinkConditions) {
@@ -37,21 +25,25 @@ impl DelayLine {
     }
 
     pub fn get_deadline(&self) -> Micros {
-        self.bursts.front().map_or(Micros::MAX, |burst| burst.due_at)
+        self.bursts.get_deadline()
     }
 
-    pub fn release_packets(&mut self, now: Micros, socket: &Socket) {
-        while let Some(burst) = self.bursts.pop_front_if(|burst| burst.due_at <= now) {
-            self.bytes -= burst.packets.len();
-            socket.send_packets(burst.route, &burst.packets, burst.segment_bytes);
-        }
+    pub fn release_packets(&mut self, now: Micros, sockets: &mut Sockets) {
+        self.bursts.release_bursts(now, create_sender(sockets));
+    }
+}
+
+fn create_sender(sockets: &mut Sockets) -> impl FnMut(Burst) -> bool {
+    |burst| {
+        sockets.send_burst(burst);
+        true
     }
 }
 
 /// Sends packets to one peer. The last ones leave when it is dropped.
 pub struct PacketOutput<'a> {
     now: Micros,
-    socket: &'a Socket,
+    sockets: &'a mut Sockets,
     bottleneck: &'a Bottleneck,
     line: &'a mut DelayLine,
     /// The burst under construction. The buffer is shared by all peers, so it stays in cache.
@@ -66,13 +58,13 @@ pub struct PacketOutput<'a> {
 impl<'a> PacketOutput<'a> {
     pub fn new(
         now: Micros,
-        socket: &'a Socket,
+        sockets: &'a mut Sockets,
         bottleneck: &'a Bottleneck,
         line: &'a mut DelayLine,
         buffer: &'a mut Vec<u8>,
     ) -> Self {
         let (route, segment_bytes, departure, delay) = (None, 0, now, None);
-        Self { now, socket, bottleneck, line, buffer, route, segment_bytes, departure, delay }
+        Self { now, sockets, bottleneck, line, buffer, route, segment_bytes, departure, delay }
     }
 
     /// Sends a packet of `length` bytes, which `write` appends to the buffer that it is given.
@@ -93,21 +85,16 @@ impl<'a> PacketOutput<'a> {
             && length <= self.segment_bytes
             && self.buffer.len().is_multiple_of(self.segment_bytes)
             && self.buffer.len() + length <= MAX_BURST_BYTES
-            && self.buffer.len() < self.segment_bytes * self.socket.get_max_segment_count()
+            && self.buffer.len() < self.segment_bytes * self.sockets.get_max_segment_count()
     }
 
-    fn flush_burst(&mut self) {
+    /// Ends the current segmented send.
+    pub fn flush_burst(&mut self) {
         let Some(route) = self.route.take() else { return };
         let delay = *self.delay.get_or_insert_with(|| self.line.path.sample_delay());
         let due_at = self.departure.saturating_add(delay);
-        let segment_bytes = self.segment_bytes;
-        if due_at <= self.now && self.line.bursts.is_empty() {
-            self.socket.send_packets(route, self.buffer, segment_bytes);
-        } else if self.line.bytes < MAX_DELAYED_BYTES {
-            self.line.bytes += self.buffer.len();
-            let packets = self.buffer.clone();
-            self.line.bursts.push_back(Burst { route, packets, segment_bytes, due_at });
-        }
+        let burst = Burst { route, packets: self.buffer, segment_bytes: self.segment_bytes };
+        self.line.bursts.submit_burst(self.now, due_at, burst, create_sender(self.sockets));
         self.buffer.clear();
     }
 }

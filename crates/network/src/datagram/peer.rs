@@ -1,59 +1,40 @@
 //! The connection life cycle of one peer.
 //!
-//! The replica with the lower index dials. It starts new handshakes while it has no link or its
-//! link is silent, and finishes one only if that is still so. The other side takes every finished
-//! handshake as the new link. So a restarted peer is found without waiting for a timeout, and a
-//! short outage loses no message.
+//! Both replicas dial, so a link needs only one direction that can be dialed, and a restarted
+//! replica does not wait for its peer's backoff. The one with the lower index is the selector: it
+//! takes the first handshake that finishes while it has no link or its link is silent. The other
+//! dials only while it has no link, and takes each handshake that the selector has finished.
+//! So a restarted peer is found without waiting for a timeout, and a short outage loses no message.
 
 use std::fmt::Display;
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::sync::Arc;
 
-use quinn_proto::{ClientConfig, ConnectionEvent, ConnectionHandle};
+use quinn_proto::{ClientConfig, ConnectionError, ConnectionEvent, ConnectionHandle};
 
+use super::connection::{CloseReason, Connection};
 use super::endpoint::create_client_config;
 use super::output::PacketOutput;
-use super::packet_protection::{self, PacketKeys};
-use super::session::{Router, Session};
-use crate::link::{Link, LinkConfig, LinkError};
+use super::session::{PollContext, Router, Session};
+use crate::address::PeerAddress;
+use crate::dial_schedule::DialSchedule;
+use crate::link::Link;
 use crate::network::Context;
-use crate::{LinkStatistics, MILLISECOND, Micros, NetworkError, Peer, SECOND, Transport, tls};
+use crate::{LinkStatistics, MILLISECOND, Micros, NetworkError, Peer, SECOND, tls};
 
-/// The dialer starts handshakes when its link has been silent for this long.
+/// The selector looks for a new connection when its link has been silent for this long.
 const REDIAL_SILENCE: Micros = 250 * MILLISECOND;
-const DIAL_INTERVAL: Micros = 150 * MILLISECOND;
 const HANDSHAKE_TIMEOUT: Micros = 2 * SECOND;
-/// Limit on one peer's concurrent handshakes. A correct dialer stays below it.
+/// Limit on one peer's concurrent handshakes that it dials. A correct dialer stays below it.
 const MAX_HANDSHAKES: usize = 16;
-
-/// What a peer needs from its thread during one iteration of the event loop.
-pub struct PollContext<'a> {
-    pub now: Micros,
-    /// The same time as `now`, for quinn.
-    pub instant: Instant,
-    /// See [`Link::get_deadline`].
-    pub send_interval: Micros,
-    pub context: &'a Context,
-    pub router: &'a mut Router,
-    pub frame_buffer: &'a mut Vec<u8>,
-    pub quic_buffer: &'a mut Vec<u8>,
-}
-
-struct Connection {
-    session: Session,
-    link: Link,
-    send_keys: PacketKeys,
-    receive_keys: PacketKeys,
-    /// Set when the peer violates the protocol. The next iteration closes the connection.
-    violation: Option<LinkError>,
-}
 
 pub struct RemotePeer {
     index: u16,
-    identity: Peer,
-    /// Present if this replica is the one that dials.
-    client_config: Option<ClientConfig>,
-    next_dial_at: Micros,
+    transport_key: [u8; 32],
+    address: Arc<PeerAddress>,
+    is_selector: bool,
+    client_config: ClientConfig,
+    schedule: DialSchedule,
     handshakes: Vec<Session>,
     /// Limits the warnings to one until the next connection.
     has_reported_failure: bool,
@@ -64,13 +45,14 @@ pub struct RemotePeer {
 
 impl RemotePeer {
     pub fn new(context: &Context, index: u16, identity: &Peer) -> Result<Self, NetworkError> {
-        let client_config = (context.config.own_index < index)
-            .then(|| create_client_config(&context.config, &identity.transport_key));
+        let address = context.get_address(index);
         Ok(Self {
             index,
-            identity: identity.clone(),
-            client_config: client_config.transpose()?,
-            next_dial_at: 0,
+            transport_key: identity.transport_key,
+            address: address.clone(),
+            is_selector: context.config.own_index < index,
+            client_config: create_client_config(&context.config, &identity.transport_key)?,
+            schedule: DialSchedule::new(address.clone()),
             handshakes: Vec::new(),
             has_reported_failure: false,
             connection: None,
@@ -79,44 +61,52 @@ impl RemotePeer {
     }
 
     pub fn get_link(&mut self) -> Option<&mut Link> {
-        self.connection.as_mut().map(|connection| &mut connection.link)
+        self.connection.as_mut().map(Connection::get_link)
     }
 
     pub fn get_statistics(&self) -> LinkStatistics {
         let Some(connection) = &self.connection else { return self.history };
-        let mut statistics = connection.link.get_statistics();
+        let mut statistics = connection.get_statistics();
         statistics.sent_bytes += self.history.sent_bytes;
         statistics.retransmission_count += self.history.retransmission_count;
+        statistics.rejected_handshake_count = self.history.rejected_handshake_count;
         statistics
+    }
+
+    /// Returns whether a handshake that the peer starts now could become the link.
+    pub fn admit_handshake(&mut self, polling: &PollContext) -> bool {
+        let is_suspended = polling.context.receiver.is_suspended(self.index);
+        self.history.rejected_handshake_count += u64::from(is_suspended);
+        !is_suspended && (!self.is_selector || self.needs_connection(polling.now))
     }
 
     /// Returns whether a dialer must first prove its source address with a retry.
     pub fn has_many_handshakes(&self) -> bool {
-        self.handshakes.len() >= MAX_HANDSHAKES / 2
+        self.list_accepted_handshakes().count() >= MAX_HANDSHAKES / 2
     }
 
     /// Returns whether `address` is on the peer's configured host.
     pub fn has_host(&self, address: SocketAddr) -> bool {
-        address.ip() == self.identity.address.ip()
+        self.address.has_host(address)
     }
 
-    /// Adds a handshake. At the limit it evicts the oldest, sparing the configured address.
-    pub fn add_handshake(&mut self, session: Session, router: &mut Router) {
-        if self.handshakes.len() >= MAX_HANDSHAKES {
-            let is_foreign =
-                |session: &Session| !self.has_host(session.connection.remote_address());
-            let index = self.handshakes.iter().position(is_foreign).unwrap_or(0);
+    /// Adds a handshake that claims to be from the peer. At the limit it evicts the oldest such
+    /// one, sparing the configured host.
+    pub fn accept_handshake(&mut self, session: Session, router: &mut Router) {
+        let is_on_host = |session: &Session| self.has_host(session.get_route().destination);
+        let oldest = self.list_accepted_handshakes().min_by_key(|(_, session)| is_on_host(session));
+        if let Some((index, _)) = oldest
+            && self.list_accepted_handshakes().count() >= MAX_HANDSHAKES
+        {
             router.remove_session(&self.handshakes.remove(index));
         }
         self.handshakes.push(session);
     }
 
-    /// Handles a packet with the link's own protection. A forged one is ignored.
-    pub fn handle_protected_packet(&mut self, now: Micros, context: &Context, packet: &mut [u8]) {
-        let Some(connection) = &mut self.connection else { return };
-        let session = &connection.session.connection;
-        if let Some((number, frames)) = connection.receive_keys.open_packet(session, packet) {
-            connection.handle_frames(now, context, self.index, number, frames);
+    /// Handles a packet of the `udp` transport.
+    pub fn handle_protected_packet(&mut self, polling: &PollContext, packet: &mut [u8]) {
+        if let Some(connection) = &mut self.connection {
+            connection.handle_protected_packet(polling, packet);
         }
     }
 
@@ -126,24 +116,12 @@ impl RemotePeer {
         handle: ConnectionHandle,
         event: ConnectionEvent,
     ) {
-        if let Some(connection) = self.connection.as_mut().filter(|c| c.session.handle == handle) {
-            connection.session.handle_event(event);
-            while let Some(datagram) = connection.session.connection.datagrams().recv() {
-                if let Some((number, frames)) = datagram.split_first_chunk() {
-                    let number = u64::from_le_bytes(*number);
-                    connection.handle_frames(
-                        polling.now,
-                        polling.context,
-                        self.index,
-                        number,
-                        frames,
-                    );
-                }
-            }
+        if let Some(connection) = self.connection.as_mut().filter(|c| c.get_handle() == handle) {
+            connection.handle_quic_event(polling, event);
         } else if let Some(index) = self.handshakes.iter().position(|s| s.handle == handle) {
             self.handshakes[index].handle_event(event);
-            // The acceptor switches at once, because link packets follow the handshake directly.
-            if self.client_config.is_none() {
+            // The selector's link packets follow the handshake directly.
+            if !self.is_selector {
                 self.advance_handshakes(polling);
             }
         }
@@ -157,171 +135,125 @@ impl RemotePeer {
     ) -> Micros {
         if polling.context.receiver.is_suspended(self.index) {
             self.close_connection(polling, output);
-            self.handshakes.drain(..).for_each(|session| polling.router.remove_session(&session));
+            self.remove_handshakes(polling.router);
+            self.schedule.reset_backoff();
             return Micros::MAX;
         }
         self.check_connection(polling, output);
-        self.dial_if_needed(polling);
-        self.advance_handshakes(polling);
-        let mut deadline = Micros::MAX;
-        if let Some(connection) = &mut self.connection {
-            connection.write_packets(polling, output);
-            if connection.link.take_overflow_recovery() {
-                polling.context.receiver.handle_connected(self.index);
-            }
-            deadline = connection.link.get_deadline(polling.now, polling.send_interval);
+        if self.needs_connection(polling.now) {
+            self.dial_if_due(polling);
+        } else if self.is_selector {
+            self.remove_handshakes(polling.router);
+            self.schedule.reset_backoff();
         }
+        self.advance_handshakes(polling);
         for session in &mut self.handshakes {
             session.write_packets(polling.instant, polling.quic_buffer, output);
+        }
+        let Some(connection) = &mut self.connection else { return Micros::MAX };
+        let deadline = connection.write_packets(polling, output);
+        if connection.get_link().take_overflow_recovery() {
+            polling.context.receiver.handle_connected(self.index);
         }
         deadline
     }
 
     /// Closes the link, if there is one, and tells the peer.
     pub fn close_connection(&mut self, polling: &mut PollContext, output: &mut PacketOutput) {
-        if let Some(Connection { session, .. }) = &mut self.connection {
-            session.close(polling.instant);
-            session.write_packets(polling.instant, polling.quic_buffer, output);
+        if let Some(connection) = &mut self.connection {
+            connection.write_close_frame(polling, output);
         }
         self.remove_connection(polling.router);
     }
 
     fn check_connection(&mut self, polling: &mut PollContext, output: &mut PacketOutput) {
         let Some(connection) = &mut self.connection else { return };
-        let report =
-            |reason: &dyn Display| tracing::info!(peer = self.index, %reason, "link closed");
-        if let Some(violation) = &connection.violation {
-            tracing::warn!(peer = self.index, %violation, "the peer violated the link protocol");
-        } else if let Err(reason) = connection.link.check_timeout(polling.now) {
-            report(&reason);
-        } else if let Err(reason) =
-            connection.session.process_events(polling.instant, polling.router)
-        {
-            report(&reason);
-        } else {
-            return;
+        match connection.process_events(polling) {
+            Ok(()) => return,
+            Err(reason @ CloseReason::Violation(_)) => {
+                tracing::warn!(peer = self.index, %reason, "link closed");
+            }
+            Err(reason) => tracing::info!(peer = self.index, %reason, "link closed"),
         }
         self.close_connection(polling, output);
     }
 
     fn remove_connection(&mut self, router: &mut Router) {
+        let statistics = self.get_statistics();
         self.history =
-            LinkStatistics { connected: false, queued_bytes: 0, ..self.get_statistics() };
+            LinkStatistics { connected: false, queued_bytes: 0, packet_bytes: 0, ..statistics };
         if let Some(connection) = self.connection.take() {
-            router.remove_session(&connection.session);
+            connection.remove_from(router);
         }
     }
 
-    fn is_link_healthy(&self, now: Micros) -> bool {
-        self.connection.as_ref().is_some_and(|c| c.link.get_silence_duration(now) < REDIAL_SILENCE)
+    fn remove_handshakes(&mut self, router: &mut Router) {
+        self.handshakes.drain(..).for_each(|session| router.remove_session(&session));
     }
 
-    fn dial_if_needed(&mut self, polling: &mut PollContext) {
-        let Some(config) = &self.client_config else { return };
-        if self.is_link_healthy(polling.now) {
-            self.handshakes.drain(..).for_each(|session| polling.router.remove_session(&session));
-            return;
+    fn list_accepted_handshakes(&self) -> impl Iterator<Item = (usize, &Session)> {
+        self.handshakes.iter().enumerate().filter(|(_, s)| s.connection.side().is_server())
+    }
+
+    fn needs_connection(&self, now: Micros) -> bool {
+        self.connection.as_ref().is_none_or(|connection| {
+            self.is_selector && connection.get_silence_duration(now) >= REDIAL_SILENCE
+        })
+    }
+
+    /// `HANDSHAKE_TIMEOUT` and the schedule bound the number of dialed handshakes.
+    fn dial_if_due(&mut self, polling: &mut PollContext) {
+        let Some(address) = self.schedule.poll_attempt(polling.now) else { return };
+        let (router, config) = (&mut *polling.router, self.client_config.clone());
+        match router.endpoint.connect(polling.instant, config, address, tls::SERVER_NAME) {
+            Ok(dialed) => self.handshakes.push(router.add_session(polling.now, self.index, dialed)),
+            Err(error) => self.report_failure(&error),
         }
-        if polling.now < self.next_dial_at {
-            return;
-        }
-        self.next_dial_at = polling.now + DIAL_INTERVAL;
-        let address = self.identity.address;
-        match polling.router.endpoint.connect(
-            polling.instant,
-            config.clone(),
-            address,
-            tls::SERVER_NAME,
-        ) {
-            Ok(connection) => {
-                let session = polling.router.add_session(polling.now, self.index, connection);
-                self.add_handshake(session, polling.router);
-            }
-            Err(error) => tracing::warn!(peer = self.index, %address, %error, "cannot dial"),
+    }
+
+    /// Counts a rejected handshake, and logs the first of each outage.
+    pub fn report_failure(&mut self, error: &dyn Display) {
+        self.history.rejected_handshake_count += 1;
+        if !std::mem::replace(&mut self.has_reported_failure, true) {
+            tracing::warn!(peer = self.index, %error, "handshake failed");
         }
     }
 
     fn advance_handshakes(&mut self, polling: &mut PollContext) {
-        self.handshakes.retain_mut(|session| {
+        let mut index = 0;
+        while let Some(session) = self.handshakes.get_mut(index) {
             let result = session.process_events(polling.instant, polling.router);
-            if let Err(error) = &result
-                && !std::mem::replace(&mut self.has_reported_failure, true)
-            {
-                tracing::warn!(peer = self.index, %error, "handshake failed");
+            let key = session.get_authenticated_key();
+            let is_selected = self.is_selector || (key.is_some() && session.is_finished_by_peer());
+            match (result, key) {
+                // A reset means only that the peer has selected another handshake.
+                (Err(ConnectionError::Reset), _) => {}
+                (Err(error), _) => self.report_failure(&error),
+                // TLS accepts the key of any member.
+                (Ok(()), Some(key)) if key != self.transport_key => {
+                    self.report_failure(&"the dialer holds the key of another member");
+                }
+                (Ok(()), Some(_)) if is_selected => {
+                    let session = self.handshakes.remove(index);
+                    return self.replace_connection(polling, session);
+                }
+                _ if polling.now - session.started_at >= HANDSHAKE_TIMEOUT => {}
+                _ => {
+                    index += 1;
+                    continue;
+                }
             }
-            let is_alive = result.is_ok() && polling.now - session.started_at < HANDSHAKE_TIMEOUT;
-            if !is_alive {
-                polling.router.remove_session(session);
-            }
-            is_alive
-        });
-        // Another member's key passes TLS, but the handshake then just times out here.
-        let expected_key = Some(self.identity.transport_key);
-        let is_authenticated = |session: &Session| session.get_authenticated_key() == expected_key;
-        if let Some(index) = self.handshakes.iter().position(is_authenticated) {
-            let session = self.handshakes.remove(index);
-            self.replace_connection(polling, session);
+            polling.router.remove_session(&self.handshakes.remove(index));
         }
     }
 
     fn replace_connection(&mut self, polling: &mut PollContext, session: Session) {
         self.remove_connection(polling.router);
+        self.remove_handshakes(polling.router);
+        self.schedule.reset_backoff();
         self.has_reported_failure = false;
-        self.handshakes.drain(..).for_each(|session| polling.router.remove_session(&session));
-        let config = &polling.context.config;
-        let link_config = LinkConfig {
-            packet_capacity: packet_protection::get_packet_capacity(&config.options),
-            queue_bytes: config.options.queue_bytes,
-            max_rate: config.options.get_max_link_rate(),
-            redundancy: config.options.redundancy,
-        };
-        let round_trip = session.connection.rtt().as_micros() as Micros;
-        self.connection = Some(Connection {
-            session,
-            link: Link::new(polling.now, link_config, round_trip),
-            send_keys: PacketKeys::new(config.own_index),
-            receive_keys: PacketKeys::new(self.index),
-            violation: None,
-        });
-        tracing::debug!(peer = self.index, round_trip, "link connected");
+        let connection = Connection::new(polling.now, polling.context, self.index, session);
         polling.context.receiver.handle_connected(self.index);
-    }
-}
-
-impl Connection {
-    fn handle_frames(
-        &mut self,
-        now: Micros,
-        context: &Context,
-        from: u16,
-        number: u64,
-        frames: &[u8],
-    ) {
-        if self.violation.is_none() {
-            let deliver = |message| context.receiver.handle_message(from, message);
-            self.violation = self.link.handle_packet(now, number, frames, deliver).err();
-        }
-    }
-
-    fn write_packets(&mut self, polling: &mut PollContext, output: &mut PacketOutput) {
-        let Self { session, link, send_keys, .. } = self;
-        session.write_packets(polling.instant, polling.quic_buffer, output);
-        if link.get_deadline(polling.now, polling.send_interval) > polling.now {
-            return;
-        }
-        let uses_datagrams = polling.context.config.options.transport == Transport::Quic;
-        let route = session.get_route();
-        link.write_packets(polling.now, polling.frame_buffer, |number, frames| {
-            if uses_datagrams {
-                // Writing each at once keeps quinn from merging the copies of a small message.
-                session.queue_datagram(number, frames);
-                session.write_packets(polling.instant, polling.quic_buffer, output);
-            } else {
-                let length = frames.len() + packet_protection::OVERHEAD_BYTES;
-                output.push_packet(route, length, |burst| {
-                    send_keys.seal_packet(&session.connection, number, frames, burst);
-                });
-            }
-        });
+        self.connection.insert(connection).receive_datagrams(polling);
     }
 }

@@ -4,15 +4,30 @@ use std::collections::HashMap;
 use std::time::Instant;
 
 use bytes::{BufMut, Bytes};
+use quinn_proto::crypto::rustls::HandshakeData;
 use quinn_proto::{
     Connection, ConnectionError, ConnectionEvent, ConnectionHandle, Endpoint, EndpointEvent, Event,
 };
 use rustls::pki_types::CertificateDer;
 
 use super::admission::HandshakeLimiter;
+use super::burst::{MAX_BURST_BYTES, Route};
 use super::output::PacketOutput;
-use super::socket::Route;
+use crate::network::Context;
 use crate::{Micros, tls};
+
+/// What a peer needs from its thread during one iteration of the event loop.
+pub struct PollContext<'a> {
+    pub now: Micros,
+    /// The same time as `now`, for quinn.
+    pub instant: Instant,
+    /// See [`Link::get_deadline`](crate::link::Link::get_deadline).
+    pub send_interval: Micros,
+    pub context: &'a Context,
+    pub router: &'a mut Router,
+    pub frame_buffer: &'a mut Vec<u8>,
+    pub quic_buffer: &'a mut Vec<u8>,
+}
 
 /// A thread's QUIC endpoint, and the peer of each of its connections.
 pub struct Router {
@@ -37,7 +52,14 @@ impl Router {
         (handle, connection): (ConnectionHandle, Connection),
     ) -> Session {
         self.peer_indexes.insert(handle, peer_index);
-        Session { handle, connection, started_at: now, is_complete: false, has_input: true }
+        Session {
+            handle,
+            connection,
+            started_at: now,
+            is_complete: false,
+            has_input: true,
+            queued_count: 0,
+        }
     }
 
     /// Forgets `session` without telling the peer.
@@ -55,6 +77,8 @@ pub struct Session {
     is_complete: bool,
     /// Whether the connection may have new events or packets to send.
     has_input: bool,
+    /// Datagrams since the last [`Self::write_packets`].
+    queued_count: usize,
 }
 
 impl Session {
@@ -72,6 +96,18 @@ impl Session {
         let identity =
             self.is_complete.then(|| self.connection.crypto_session().peer_identity())??;
         tls::parse_public_key(identity.downcast_ref::<Vec<CertificateDer>>()?.first()?).ok()
+    }
+
+    /// Returns whether the peer has finished the handshake too, given that it is complete here.
+    pub fn is_finished_by_peer(&self) -> bool {
+        self.connection.side().is_server() || self.connection.stats().frame_rx.handshake_done > 0
+    }
+
+    /// Returns whether both ends have offered the `udp` transport.
+    pub fn uses_exported_keys(&self) -> bool {
+        let data = self.connection.crypto_session().handshake_data();
+        let protocol = data.and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
+        protocol.is_some_and(|name| name.starts_with(tls::UDP_PROTOCOL_PREFIX))
     }
 
     /// Runs the connection's timers and events. Fails if the connection has ended.
@@ -116,27 +152,42 @@ impl Session {
         if !std::mem::take(&mut self.has_input) {
             return;
         }
+        self.queued_count = 0;
         buffer.clear();
-        while let Some(transmit) = self.connection.poll_transmit(instant, 1, buffer) {
-            let packet = &buffer[..transmit.size];
-            output
-                .push_packet(Route::from(&transmit), packet.len(), |burst| burst.put_slice(packet));
+        let max_count = self.get_max_burst_length();
+        while let Some(transmit) = self.connection.poll_transmit(instant, max_count, buffer) {
+            let segment_bytes = transmit.segment_size.unwrap_or(transmit.size);
+            for packet in buffer[..transmit.size].chunks(segment_bytes) {
+                let write = |burst: &mut Vec<u8>| burst.put_slice(packet);
+                output.push_packet(Route::from(&transmit), packet.len(), write);
+            }
+            // This is an MTU probe. If it began a segmented send that the interface refuses, the
+            // next packet would be lost too, and quinn-udp might stop using segmentation.
+            if segment_bytes > self.connection.current_mtu().into() {
+                output.flush_burst();
+            }
             buffer.clear();
         }
     }
 
-    /// Queues a link packet as a QUIC datagram. A refusal counts as loss.
-    pub fn queue_datagram(&mut self, number: u64, frames: &[u8]) {
-        let datagram = Bytes::from([&number.to_le_bytes(), frames].concat());
-        if let Err(error) = self.connection.datagrams().send(datagram, true) {
+    /// Queues a QUIC datagram, and returns whether those queued fill a segmented send. A refusal
+    /// counts as loss.
+    pub fn queue_datagram(&mut self, datagram: Vec<u8>) -> bool {
+        if let Err(error) = self.connection.datagrams().send(datagram.into(), true) {
             tracing::debug!(%error, "cannot send a QUIC datagram");
         }
         self.has_input = true;
+        self.queued_count += 1;
+        self.queued_count >= self.get_max_burst_length()
     }
 
-    /// Queues a close frame, so that the peer need not wait for a timeout.
+    /// Queues a close frame.
     pub fn close(&mut self, instant: Instant) {
         self.connection.close(instant, 0_u32.into(), Bytes::new());
         self.has_input = true;
+    }
+
+    fn get_max_burst_length(&self) -> usize {
+        MAX_BURST_BYTES / usize::from(self.connection.current_mtu())
     }
 }

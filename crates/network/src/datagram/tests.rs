@@ -6,10 +6,11 @@ use aws_lc_rs::hmac;
 use quinn_proto::congestion::Controller;
 
 use super::admission::{HandshakeLimiter, Origin};
+use super::burst::{Burst, BurstQueue, Route};
 use super::coalescing::CoalescingPolicy;
 use super::endpoint::{MAX_UNACKNOWLEDGED_PACKETS, PacketWindow};
-use super::packet_protection::{KeyExporter, PacketKeys, parse_sender};
-use super::socket::{Route, bind_sockets};
+use super::exported_keys::{KeyExporter, PacketKeys, parse_sender};
+use super::socket::Sockets;
 use crate::{NetworkOptions, SECOND};
 
 /// Stands for a TLS session with this secret.
@@ -63,7 +64,7 @@ fn altered_reflected_and_foreign_packets_do_not_open() {
 #[test]
 fn coalescing_follows_scheduling_delay() {
     let options = NetworkOptions::default();
-    let mut policy = CoalescingPolicy::new(&options, 0);
+    let mut policy = CoalescingPolicy::new(&options, 0, 4 << 20);
     for (lag, expected) in [(80, (0, 250)), (2_000, (8_000, 2_000)), (80, (0, 250))] {
         (0..2_000).for_each(|_| policy.record_lag(lag));
         assert_eq!((policy.get_send_interval(), policy.get_poll_interval()), expected);
@@ -125,16 +126,60 @@ fn quic_window_closes_without_acknowledgements() {
 fn packets_leave_from_the_source_of_their_route() {
     let receiver = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     receiver.set_read_timeout(Some(std::time::Duration::from_secs(30))).unwrap();
-    let sockets = bind_sockets((Ipv4Addr::LOCALHOST, 0).into(), &NetworkOptions::default());
+    let sockets =
+        Sockets::bind_listeners((Ipv4Addr::LOCALHOST, 0).into(), &NetworkOptions::default());
     let source = Ipv4Addr::new(127, 0, 0, 2);
     let route = Route { destination: receiver.local_addr().unwrap(), source: Some(source.into()) };
-    sockets.unwrap()[0].send_packets(route, FRAMES, FRAMES.len());
+    sockets.unwrap()[0].send_burst(Burst { route, packets: FRAMES, segment_bytes: FRAMES.len() });
     assert_eq!(receiver.recv_from(&mut [0; 64]).unwrap().1.ip(), source);
 }
 
 #[test]
 fn control_packets_share_one_rate_limit_over_all_links() {
     let options = NetworkOptions::default();
-    assert_eq!(CoalescingPolicy::new(&options, 3).get_send_interval(), 300);
-    assert_eq!(CoalescingPolicy::new(&options, 30).get_send_interval(), 3_000);
+    assert_eq!(CoalescingPolicy::new(&options, 3, 4 << 20).get_send_interval(), 300);
+    assert_eq!(CoalescingPolicy::new(&options, 30, 4 << 20).get_send_interval(), 3_000);
+}
+
+#[test]
+fn keys_follow_packets_that_travelled_in_quic_datagrams() {
+    let (mut sending, mut receiving, number) = (PacketKeys::new(3), PacketKeys::new(3), 5 << 20);
+    let mut packet = Vec::new();
+    sending.skip_to_packet(number);
+    sending.seal_packet(&Secret(1), number + 1, FRAMES, &mut packet);
+    assert_eq!(receiving.open_packet(&Secret(1), &mut packet.clone()), None);
+    receiving.skip_to_packet(number);
+    assert_eq!(receiving.open_packet(&Secret(1), &mut packet), Some((number + 1, FRAMES)));
+}
+
+#[test]
+fn a_small_receive_buffer_is_polled_before_it_fills() {
+    let mut policy = CoalescingPolicy::new(&NetworkOptions::default(), 30, 212_992);
+    (0..2_000).for_each(|_| policy.record_lag(2_000));
+    assert_eq!(policy.get_poll_interval(), 212);
+}
+
+#[test]
+fn bursts_wait_in_order_for_a_full_send_buffer_up_to_the_limit() {
+    let route = Route { destination: (Ipv4Addr::LOCALHOST, 1).into(), source: None };
+    let (free_count, mut sent) = (Cell::new(1), Vec::new());
+    let mut send_burst = |burst: Burst| {
+        let has_space = free_count.get() > 0;
+        if has_space {
+            free_count.update(|count| count - 1);
+            sent.push(burst.packets[0]);
+        }
+        has_space
+    };
+    let mut queue = BurstQueue::new(300);
+    for (id, freed_count) in [(0, 0), (1, 0), (2, 1), (3, 0), (4, 0)] {
+        free_count.update(|count| count + freed_count);
+        let burst = Burst { route, packets: &[id; 100], segment_bytes: 100 };
+        queue.submit_burst(0, 0, burst, &mut send_burst);
+    }
+    queue.release_bursts(0, &mut send_burst);
+    assert_eq!(queue.get_deadline(), 0);
+    free_count.set(9);
+    queue.release_bursts(0, &mut send_burst);
+    assert_eq!((sent, queue.get_deadline()), (vec![0, 1, 2, 3], u64::MAX));
 }

@@ -1,5 +1,6 @@
 //! The event loop of one network thread.
 
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,15 +8,17 @@ use bytes::BytesMut;
 use quinn_proto::{DatagramEvent, Incoming, Transmit};
 use quinn_udp::RecvMeta;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use smallvec::SmallVec;
 
 use super::admission::Origin;
+use super::burst::{Burst, Route};
 use super::coalescing::CoalescingPolicy;
 use super::mailbox::{Inbox, Mailbox};
 use super::output::{DelayLine, PacketOutput};
-use super::peer::{PollContext, RemotePeer};
-use super::session::Router;
-use super::socket::{ReceiveBatch, Route, Socket};
-use super::{endpoint, get_thread_index, packet_protection};
+use super::peer::RemotePeer;
+use super::session::{PollContext, Router};
+use super::socket::{ReceiveBatch, Sockets};
+use super::{endpoint, exported_keys, get_thread_index};
 use crate::network::Context;
 use crate::{MILLISECOND, Micros, NetworkError, Priority};
 
@@ -42,7 +45,7 @@ impl PeerTable {
 }
 
 /// Whether packets arrived in an iteration, and whether more are waiting.
-#[derive(PartialEq)]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Activity {
     Idle,
     Drained,
@@ -52,7 +55,7 @@ enum Activity {
 pub struct Worker {
     context: Arc<Context>,
     mailbox: Arc<Mailbox>,
-    socket: Socket,
+    sockets: Sockets,
     router: Router,
     peers: PeerTable,
     coalescing: CoalescingPolicy,
@@ -66,7 +69,7 @@ impl Worker {
     pub fn new(
         context: Arc<Context>,
         thread_index: usize,
-        socket: Socket,
+        sockets: Sockets,
         mailbox: Arc<Mailbox>,
     ) -> Result<Self, NetworkError> {
         let mut slots = Vec::new();
@@ -77,14 +80,19 @@ impl Worker {
             }
         }
         Ok(Self {
-            router: Router::new(endpoint::create_endpoint(&context.config, thread_index)?),
+            router: Router::new(endpoint::create_endpoint(
+                &context.config,
+                thread_index,
+                sockets.supports_mtu_discovery(),
+            )?),
             coalescing: CoalescingPolicy::new(
                 &context.config.options,
                 context.config.peers.len() - 1,
+                sockets.get_buffer_bytes(),
             ),
             context,
             mailbox,
-            socket,
+            sockets,
             peers: PeerTable(slots),
             is_isolated: false,
             frame_buffer: Vec::new(),
@@ -101,7 +109,9 @@ impl Worker {
             let inbox = self.mailbox.take_inbox();
             self.apply_inbox(&inbox);
             let now = self.context.get_time();
+            self.sockets.flush_backlog();
             let deadline = self.visit_peers(now, RemotePeer::run_iteration);
+            let deadline = if self.sockets.has_backlog() { now } else { deadline };
             if inbox.is_shutdown_requested {
                 break;
             }
@@ -134,13 +144,15 @@ impl Worker {
         if duration == 0 {
             return;
         }
-        let mut descriptors = [
-            PollFd::new(self.mailbox.get_signal(), PollFlags::IN),
-            PollFd::new(&self.socket, PollFlags::IN),
-        ];
+        let sockets = self.sockets.list_descriptors().filter(|_| !is_polling);
+        let mut descriptors: SmallVec<[PollFd; 3]> =
+            std::iter::once(self.mailbox.get_signal().as_fd())
+                .chain(sockets)
+                .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN))
+                .collect();
         let timeout = Timespec { tv_sec: 0, tv_nsec: (duration * 1_000) as _ };
         // An interrupted wait only starts the next iteration early.
-        let result = poll(&mut descriptors[..if is_polling { 1 } else { 2 }], Some(&timeout));
+        let result = poll(&mut descriptors, Some(&timeout));
         if let Some(lag) = self.context.get_time().checked_sub(now + duration)
             && result.is_ok()
         {
@@ -177,12 +189,12 @@ impl Worker {
         now: Micros,
         visit: impl Fn(&mut RemotePeer, &mut PollContext, &mut PacketOutput) -> Micros,
     ) -> Micros {
-        let (mut polling, peers, socket, burst_buffer) = self.begin_iteration(now);
+        let (mut polling, peers, sockets, burst_buffer) = self.begin_iteration(now);
         let bottleneck = &polling.context.bottleneck;
         let mut deadline = Micros::MAX;
         for PeerSlot { peer, line, .. } in &mut peers.0 {
-            line.release_packets(now, socket);
-            let mut output = PacketOutput::new(now, socket, bottleneck, line, burst_buffer);
+            line.release_packets(now, sockets);
+            let mut output = PacketOutput::new(now, sockets, bottleneck, line, burst_buffer);
             deadline = deadline.min(visit(peer, &mut polling, &mut output));
             drop(output);
             deadline = deadline.min(line.get_deadline());
@@ -193,7 +205,7 @@ impl Worker {
     fn begin_iteration(
         &mut self,
         now: Micros,
-    ) -> (PollContext<'_>, &mut PeerTable, &Socket, &mut Vec<u8>) {
+    ) -> (PollContext<'_>, &mut PeerTable, &mut Sockets, &mut Vec<u8>) {
         let polling = PollContext {
             now,
             instant: self.context.started_at + Duration::from_micros(now),
@@ -203,12 +215,17 @@ impl Worker {
             frame_buffer: &mut self.frame_buffer,
             quic_buffer: &mut self.quic_buffer,
         };
-        (polling, &mut self.peers, &self.socket, &mut self.burst_buffer)
+        (polling, &mut self.peers, &mut self.sockets, &mut self.burst_buffer)
     }
 
     fn receive_packets(&mut self, batch: &mut ReceiveBatch) -> Activity {
+        let socket_indexes = 0..self.sockets.list_descriptors().count();
+        socket_indexes.map(|index| self.drain_socket(index, batch)).max().unwrap_or(Activity::Idle)
+    }
+
+    fn drain_socket(&mut self, socket_index: usize, batch: &mut ReceiveBatch) -> Activity {
         for call_index in 0..MAX_RECEIVE_CALLS {
-            self.socket.receive_packets(batch);
+            self.sockets.receive_packets(socket_index, batch);
             if batch.is_empty() && call_index == 0 {
                 return Activity::Idle;
             }
@@ -223,18 +240,17 @@ impl Worker {
     }
 
     fn handle_packets(&mut self, batch: &mut ReceiveBatch) {
-        let (mut polling, peers, socket, _) = self.begin_iteration(self.context.get_time());
+        let (mut polling, peers, sockets, _) = self.begin_iteration(self.context.get_time());
         for (metadata, packet) in batch.list_packets() {
-            if let Some(sender) = packet_protection::parse_sender(packet) {
+            if let Some(sender) = exported_keys::parse_sender(packet) {
                 if let Some(peer) = peers.find_peer(sender) {
-                    peer.handle_protected_packet(polling.now, polling.context, packet);
+                    peer.handle_protected_packet(&polling, packet);
                 }
-            } else if let Some(reply) = handle_quic_packet(&mut polling, peers, metadata, packet) {
-                socket.send_packets(
-                    Route::from(&reply),
-                    &polling.quic_buffer[..reply.size],
-                    reply.size,
-                );
+            } else if let Some(reply) =
+                handle_quic_packet(&mut polling, peers, sockets, metadata, packet)
+            {
+                let (route, packets) = (Route::from(&reply), &polling.quic_buffer[..reply.size]);
+                sockets.send_burst(Burst { route, packets, segment_bytes: reply.size });
             }
         }
     }
@@ -244,6 +260,7 @@ impl Worker {
 fn handle_quic_packet(
     polling: &mut PollContext,
     peers: &mut PeerTable,
+    sockets: &Sockets,
     metadata: &RecvMeta,
     packet: &[u8],
 ) -> Option<Transmit> {
@@ -262,7 +279,9 @@ fn handle_quic_packet(
             peer.handle_quic_event(polling, handle, event);
             None
         }
-        DatagramEvent::NewConnection(incoming) => accept_handshake(polling, peers, incoming),
+        DatagramEvent::NewConnection(incoming) => {
+            accept_handshake(polling, peers, sockets, incoming)
+        }
         DatagramEvent::Response(reply) => Some(reply),
     }
 }
@@ -270,13 +289,15 @@ fn handle_quic_packet(
 fn accept_handshake(
     polling: &mut PollContext,
     peers: &mut PeerTable,
+    sockets: &Sockets,
     incoming: Incoming,
 ) -> Option<Transmit> {
+    let claimed_peer = endpoint::parse_claimed_index(incoming.orig_dst_cid())
+        .filter(|_| sockets.is_served_by_listener(incoming.remote_address()))
+        .and_then(|index| Some((index, peers.find_peer(index)?)))
+        .and_then(|(index, peer)| peer.admit_handshake(polling).then_some((index, peer)));
     let endpoint = &mut polling.router.endpoint;
-    let claimed_index = endpoint::parse_claimed_index(incoming.orig_dst_cid())
-        .filter(|index| *index < polling.context.config.own_index)
-        .filter(|index| !polling.context.receiver.is_suspended(*index));
-    let Some((index, peer)) = claimed_index.and_then(|i| Some((i, peers.find_peer(i)?))) else {
+    let Some((index, peer)) = claimed_peer else {
         endpoint.ignore(incoming);
         return None;
     };
@@ -294,11 +315,11 @@ fn accept_handshake(
     match endpoint.accept(incoming, polling.instant, polling.quic_buffer, None) {
         Ok(connection) => {
             let session = polling.router.add_session(polling.now, index, connection);
-            peer.add_handshake(session, polling.router);
+            peer.accept_handshake(session, polling.router);
             None
         }
         Err(error) => {
-            tracing::debug!(peer = index, cause = %error.cause, "refused a handshake");
+            peer.report_failure(&error.cause);
             error.response
         }
     }

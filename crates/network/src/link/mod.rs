@@ -25,6 +25,7 @@ use self::received_packets::ReceivedPackets;
 use self::redundancy::LossEstimator;
 use self::send_queue::SendQueue;
 use self::sent_packets::{PacketOutcome, SentPackets};
+pub use self::transmit::Packet;
 use self::wire::{Ack, Frame};
 use crate::token_bucket::TokenBucket;
 use crate::{LinkStatistics, MAX_MESSAGE_BYTES, MILLISECOND, Micros, Priority, SECOND};
@@ -45,6 +46,8 @@ const MAX_DELIVERIES_PER_S: f64 = 8_000.0;
 const DELIVERY_BURST: f64 = WINDOW_MESSAGES as f64;
 /// Decoding is charged to the receive rate limit, at this many bytes of work for one received byte.
 const DECODING_COST_DIVISOR: usize = 2;
+/// Bytes of frames in the 1,200-byte packet that QUIC requires every path to carry.
+const MIN_PACKET_CAPACITY: usize = 1_154;
 /// Approximate IP, UDP and encryption bytes of a packet.
 const PACKET_OVERHEAD_BYTES: usize = 56;
 
@@ -67,8 +70,6 @@ pub enum LinkError {
 
 #[derive(Clone, Copy)]
 pub struct LinkConfig {
-    /// Bytes of frames that fit in one packet.
-    pub packet_capacity: usize,
     pub queue_bytes: usize,
     /// Bytes per second.
     pub max_rate: f64,
@@ -77,6 +78,8 @@ pub struct LinkConfig {
 
 pub struct Link {
     config: LinkConfig,
+    /// Bytes of frames that fit in one packet.
+    packet_capacity: usize,
     /// Both arrays are indexed by priority.
     queues: [SendQueue; 3],
     reassemblers: [Reassembler; 3],
@@ -99,6 +102,7 @@ pub struct Link {
     has_overflowed: [bool; 3],
     sent_bytes: u64,
     retransmission_count: u64,
+    retransmitted_at: Option<Micros>,
 }
 
 impl Link {
@@ -106,6 +110,7 @@ impl Link {
     pub fn new(now: Micros, config: LinkConfig, round_trip: Micros) -> Self {
         Self {
             config,
+            packet_capacity: MIN_PACKET_CAPACITY,
             queues: Default::default(),
             reassemblers: Default::default(),
             sent: SentPackets::new(round_trip.max(1)),
@@ -124,7 +129,13 @@ impl Link {
             has_overflowed: [false; 3],
             sent_bytes: 0,
             retransmission_count: 0,
+            retransmitted_at: None,
         }
+    }
+
+    /// Sets how many bytes of frames fit in one packet. It may fall while messages are in flight.
+    pub fn set_packet_capacity(&mut self, packet_capacity: usize) {
+        self.packet_capacity = packet_capacity.max(MIN_PACKET_CAPACITY);
     }
 
     /// Queues a message, or drops it if the queue of `priority` is full.
@@ -192,6 +203,11 @@ impl Link {
         now - self.received_at
     }
 
+    /// Returns whether a loss has required a retransmission within `duration`.
+    pub fn has_retransmitted_within(&self, now: Micros, duration: Micros) -> bool {
+        self.retransmitted_at.is_some_and(|time| now - time < duration)
+    }
+
     /// Fails if the peer has stopped acknowledging, which also bounds the tracked packets.
     pub fn check_timeout(&self, now: Micros) -> Result<(), LinkError> {
         match self.sent.get_oldest_send_time() {
@@ -211,6 +227,7 @@ impl Link {
             sent_bytes: self.sent_bytes,
             retransmission_count: self.retransmission_count,
             rate_limit: self.controller.get_rate() as u64,
+            ..LinkStatistics::default()
         }
     }
 
@@ -244,10 +261,11 @@ impl Link {
             self.controller.record_packet(packet.sent_at, packet.bytes, is_lost);
             for (priority, shard) in packet.contents {
                 let queue = &mut self.queues[priority as usize];
-                if is_lost {
-                    self.retransmission_count += queue.handle_lost(shard) as u64;
-                } else {
+                if !is_lost {
                     queue.handle_acknowledged(shard);
+                } else if let count @ 1.. = queue.handle_lost(shard) {
+                    self.retransmission_count += count as u64;
+                    self.retransmitted_at = Some(now);
                 }
             }
         }

@@ -27,7 +27,7 @@ pub struct Reassembler {
     first_id: u32,
     /// Padded length of all partial messages. Parity shards at most double it.
     partial_bytes: usize,
-    /// Bytes multiplied by the decoder since [`Self::take_decoding_work`].
+    /// Bytes multiplied by the decoder, or discarded, since [`Self::take_decoding_work`].
     decoding_work: usize,
 }
 
@@ -35,19 +35,34 @@ impl Reassembler {
     /// Returns the message unless it was delivered before.
     pub fn insert_message(&mut self, id: u32, bytes: &[u8]) -> Result<Option<Bytes>, LinkError> {
         let Some(offset) = self.reserve_slot(id)? else { return Ok(None) };
-        match self.slots[offset] {
-            Slot::Delivered => Ok(None),
-            Slot::Partial(_) => Err(LinkError::InvalidShard { id }),
-            Slot::Missing => {
-                self.mark_delivered(offset);
-                Ok(Some(Bytes::copy_from_slice(bytes)))
+        match &self.slots[offset] {
+            Slot::Delivered => return Ok(None),
+            Slot::Partial(message) if message.message_bytes != bytes.len() => {
+                return Err(LinkError::InvalidShard { id });
             }
+            // The whole message was overtaken by its shards for a smaller MTU.
+            Slot::Partial(message) => self.partial_bytes -= message.data.len(),
+            Slot::Missing => {}
         }
+        self.mark_delivered(offset);
+        Ok(Some(Bytes::copy_from_slice(bytes)))
     }
 
-    /// Returns the message if `shard` completes it.
+    /// Returns the message if `shard` completes it. Only the shortest shards of a message count,
+    /// because its sender starts again with shorter ones when the path MTU falls.
     pub fn insert_shard(&mut self, id: u32, shard: Shard<'_>) -> Result<Option<Bytes>, LinkError> {
         let Some(offset) = self.reserve_slot(id)? else { return Ok(None) };
+        if let Slot::Partial(message) = &self.slots[offset] {
+            if shard.message_bytes != message.message_bytes {
+                return Err(LinkError::InvalidShard { id });
+            } else if shard.shard_bytes > message.shard_bytes {
+                return Ok(None);
+            } else if shard.shard_bytes < message.shard_bytes {
+                self.partial_bytes -= message.data.len();
+                self.decoding_work += message.data.len();
+                self.slots[offset] = Slot::Missing;
+            }
+        }
         if matches!(self.slots[offset], Slot::Missing) {
             self.slots[offset] = Slot::Partial(Box::new(self.allocate_message(id, &shard)?));
         }
@@ -125,11 +140,8 @@ struct PartialMessage {
 }
 
 impl PartialMessage {
-    /// Returns `None` if `shard` does not belong to this message.
+    /// Returns `None` if the index of `shard` is out of range.
     fn insert_shard(&mut self, shard: Shard<'_>) -> Option<()> {
-        if (shard.message_bytes, shard.bytes.len()) != (self.message_bytes, self.shard_bytes) {
-            return None;
-        }
         if std::mem::replace(self.is_received.get_mut(shard.index)?, true) {
             return Some(());
         }

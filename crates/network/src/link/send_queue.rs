@@ -4,26 +4,48 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::payload::Payload;
+use super::payload::{Encoding, Payload};
 use super::{WINDOW_BYTES, WINDOW_MESSAGES};
 use crate::MESSAGE_OVERHEAD_BYTES;
 
 /// Names one shard of an open message. A small message is its own shard 0.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct ShardId {
     pub message_id: u32,
+    /// Identifies the encoding. The shards of a replaced one no longer count.
+    shard_bytes: u16,
     pub index: u16,
 }
 
 /// A message that has an id and is not yet known to be delivered.
 struct OpenMessage {
     payload: Arc<Payload>,
+    encoding: Arc<Encoding>,
     /// How many more acknowledged shards prove delivery. No shard of a coded message is in two
     /// tracked packets at once, so the acknowledged shards are distinct.
     needed_count: usize,
     /// Shards that are in flight or scheduled.
     outstanding_count: usize,
     lost_indexes: Vec<u16>,
+}
+
+impl OpenMessage {
+    fn new(
+        payload: Arc<Payload>,
+        packet_capacity: usize,
+        get_parity_count: impl Fn(usize) -> usize,
+    ) -> Self {
+        let encoding = payload.get_encoding(packet_capacity);
+        let needed_count = encoding.get_data_shard_count();
+        let outstanding_count = needed_count + get_parity_count(needed_count);
+        Self { payload, encoding, needed_count, outstanding_count, lost_indexes: Vec::new() }
+    }
+
+    /// Returns the first shard and the indexes of all, before any has been sent.
+    fn list_shards(&self, message_id: u32) -> (ShardId, Range<u16>) {
+        let shard = ShardId { message_id, shard_bytes: self.encoding.get_shard_bytes(), index: 0 };
+        (shard, 0..self.outstanding_count as u16)
+    }
 }
 
 #[derive(Default)]
@@ -36,13 +58,13 @@ pub struct SendQueue {
     open_bytes: usize,
     /// Shards of the newest open message that await their first transmission.
     unsent_indexes: Range<u16>,
-    newest_id: u32,
+    newest_shard: ShardId,
     retransmissions: VecDeque<ShardId>,
 }
 
 impl SendQueue {
     pub fn push_message(&mut self, payload: Arc<Payload>) {
-        self.waiting_bytes += payload.get_padded_length() + MESSAGE_OVERHEAD_BYTES;
+        self.waiting_bytes += payload.get_length() + MESSAGE_OVERHEAD_BYTES;
         self.waiting.push_back(payload);
     }
 
@@ -55,34 +77,36 @@ impl SendQueue {
         !self.retransmissions.is_empty() || !self.unsent_indexes.is_empty() || self.can_open()
     }
 
-    /// Returns the next shard to send. `get_parity_count` is called for each message opened.
+    /// Returns the next shard to send, which fits in `packet_capacity`. `get_parity_count` is
+    /// called with the number of data shards of each new encoding.
     pub fn pop_shard(
         &mut self,
-        mut get_parity_count: impl FnMut(&Payload) -> usize,
-    ) -> Option<ShardId> {
+        packet_capacity: usize,
+        get_parity_count: impl Fn(usize) -> usize,
+    ) -> Option<(ShardId, Arc<Encoding>)> {
         loop {
             let shard = if let Some(shard) = self.retransmissions.pop_front() {
                 shard
             } else if let Some(index) = self.unsent_indexes.next() {
-                ShardId { message_id: self.newest_id, index }
+                ShardId { index, ..self.newest_shard }
             } else if self.can_open() {
                 let payload = self.waiting.pop_front()?;
-                let parity_count = get_parity_count(&payload);
-                self.open_message(payload, parity_count);
+                self.open_message(OpenMessage::new(payload, packet_capacity, &get_parity_count));
                 continue;
             } else {
                 return None;
             };
-            if self.get_payload(shard.message_id).is_some() {
-                return Some(shard);
+            let Some(Some(message)) = self.get_slot(shard) else { continue };
+            if message.encoding.get_frame_length() <= packet_capacity {
+                return Some((shard, Arc::clone(&message.encoding)));
             }
+            // The path MTU has fallen. The message starts again under its id with shorter shards,
+            // at the first of which the receiver discards the longer ones.
+            *message =
+                OpenMessage::new(message.payload.clone(), packet_capacity, &get_parity_count);
+            let (shard, indexes) = message.list_shards(shard.message_id);
+            self.retransmissions.extend(indexes.map(|index| ShardId { index, ..shard }));
         }
-    }
-
-    /// Returns the payload of an open message.
-    pub fn get_payload(&self, message_id: u32) -> Option<&Arc<Payload>> {
-        let offset = message_id.wrapping_sub(self.first_open_id) as usize;
-        Some(&self.open.get(offset)?.as_ref()?.payload)
     }
 
     /// Records that a small message was sent in one more packet.
@@ -100,7 +124,7 @@ impl SendQueue {
             message.needed_count == 0
         });
         let Some(message) = delivered else { return };
-        self.open_bytes -= message.payload.get_padded_length();
+        self.open_bytes -= message.payload.get_max_padded_length();
         while self.open.pop_front_if(|slot| slot.is_none()).is_some() {
             self.first_open_id = self.first_open_id.wrapping_add(1);
         }
@@ -111,7 +135,7 @@ impl SendQueue {
     pub fn handle_lost(&mut self, shard: ShardId) -> usize {
         let Some(Some(message)) = self.get_slot(shard) else { return 0 };
         message.outstanding_count -= 1;
-        let is_small = message.payload.get_data_shard_count() == 1;
+        let is_small = message.encoding.get_data_shard_count() == 1;
         if is_small {
             // Its copies all have index 0, and would otherwise accumulate.
             message.lost_indexes.clear();
@@ -121,7 +145,6 @@ impl SendQueue {
             return 0;
         }
         // A coded message has a spare lost shard, which covers the loss of the retransmission.
-
         let kept_count = message.lost_indexes.len().saturating_sub(2);
         let indexes = message.lost_indexes.split_off(kept_count);
         message.outstanding_count += indexes.len();
@@ -129,26 +152,24 @@ impl SendQueue {
         indexes.len()
     }
 
+    /// Returns the slot of the message of `shard`, if it is still open with that encoding.
     fn get_slot(&mut self, shard: ShardId) -> Option<&mut Option<OpenMessage>> {
-        self.open.get_mut(shard.message_id.wrapping_sub(self.first_open_id) as usize)
+        let slot = self.open.get_mut(shard.message_id.wrapping_sub(self.first_open_id) as usize)?;
+        (slot.as_ref()?.encoding.get_shard_bytes() == shard.shard_bytes).then_some(slot)
     }
 
     fn can_open(&self) -> bool {
         self.waiting.front().is_some_and(|payload| {
             self.open.len() < WINDOW_MESSAGES
-                && self.open_bytes + payload.get_padded_length() <= WINDOW_BYTES
+                && self.open_bytes + payload.get_max_padded_length() <= WINDOW_BYTES
         })
     }
 
-    fn open_message(&mut self, payload: Arc<Payload>, parity_count: usize) {
-        let needed_count = payload.get_data_shard_count();
-        let outstanding_count = needed_count + parity_count;
-        self.waiting_bytes -= payload.get_padded_length() + MESSAGE_OVERHEAD_BYTES;
-        self.open_bytes += payload.get_padded_length();
-        self.newest_id = self.first_open_id.wrapping_add(self.open.len() as u32);
-        self.unsent_indexes = 0..outstanding_count as u16;
-        let lost_indexes = Vec::new();
-        let message = OpenMessage { payload, needed_count, outstanding_count, lost_indexes };
+    fn open_message(&mut self, message: OpenMessage) {
+        self.waiting_bytes -= message.payload.get_length() + MESSAGE_OVERHEAD_BYTES;
+        self.open_bytes += message.payload.get_max_padded_length();
+        let message_id = self.first_open_id.wrapping_add(self.open.len() as u32);
+        (self.newest_shard, self.unsent_indexes) = message.list_shards(message_id);
         self.open.push_back(Some(message));
     }
 }

@@ -1,10 +1,11 @@
 //! Decides what a link sends next, and packs it into packets.
 
+use super::payload::Encoding;
 use super::redundancy::{choose_copy_count, choose_parity_count};
 use super::send_queue::ShardId;
 use super::sent_packets::{PacketContents, SentPacket};
 use super::wire::Frame;
-use super::{Link, PACKET_OVERHEAD_BYTES, Payload};
+use super::{Link, PACKET_OVERHEAD_BYTES};
 use crate::{MILLISECOND, Micros, Priority};
 
 /// The pacer allows a burst of this many seconds at the rate limit, so a batch leaves at once.
@@ -26,6 +27,14 @@ const MIN_PROBE_DELAY: Micros = 10 * MILLISECOND;
 const COPY_INTERVALS_PER_ROUND_TRIP: Micros = 40;
 const MAX_COPY_INTERVAL: Micros = 5 * MILLISECOND;
 
+/// A finished packet, before encryption.
+pub struct Packet<'a> {
+    pub number: u64,
+    pub frames: &'a [u8],
+    /// Whether it holds one shard. Any other packet may be followed by a copy of itself.
+    pub has_shard: bool,
+}
+
 /// The packet under construction, and where finished packets go.
 struct PacketWriter<'a, E> {
     now: Micros,
@@ -37,14 +46,9 @@ struct PacketWriter<'a, E> {
 }
 
 impl Link {
-    /// Calls `emit` with the number and frames of each packet that is due. `scratch` is an empty
+    /// Calls `emit` with each packet that is due. `scratch` is an empty
     /// buffer that the links of a thread share.
-    pub fn write_packets(
-        &mut self,
-        now: Micros,
-        scratch: &mut Vec<u8>,
-        emit: impl FnMut(u64, &[u8]),
-    ) {
+    pub fn write_packets(&mut self, now: Micros, scratch: &mut Vec<u8>, emit: impl FnMut(Packet)) {
         self.pacer.refill_tokens(now, self.controller.get_rate(), self.get_burst_bytes());
         let contents = PacketContents::new();
         let mut writer = PacketWriter { now, frames: scratch, contents, has_shard: false, emit };
@@ -102,7 +106,7 @@ impl Link {
     /// Returns the pacer balance that a packet of `priority` requires.
     fn get_min_tokens(&self, priority: Priority) -> f64 {
         match priority {
-            Priority::Control => -CONTROL_DEBT_BYTES - self.config.packet_capacity as f64,
+            Priority::Control => -CONTROL_DEBT_BYTES - self.packet_capacity as f64,
             Priority::Batch => 0.0,
             Priority::Bulk => BULK_RESERVE * self.get_burst_bytes(),
         }
@@ -127,11 +131,7 @@ impl Link {
         if self.config.redundancy && has_headroom { self.loss.get_loss() } else { 0.0 }
     }
 
-    fn write_queue(
-        &mut self,
-        priority: Priority,
-        writer: &mut PacketWriter<impl FnMut(u64, &[u8])>,
-    ) {
+    fn write_queue(&mut self, priority: Priority, writer: &mut PacketWriter<impl FnMut(Packet)>) {
         if !self.queues[priority as usize].has_sendable_shard() {
             return;
         }
@@ -140,13 +140,13 @@ impl Link {
         while self.pacer.get_tokens() >= min_tokens {
             let loss =
                 if priority == Priority::Bulk { 0.0 } else { self.get_protected_loss(writer.now) };
-            let get_parity_count = |payload: &Payload| {
-                choose_parity_count(payload.get_data_shard_count(), loss, round_trip)
-            };
-            let Some(shard) = self.queues[priority as usize].pop_shard(get_parity_count) else {
+            let get_parity_count = |data_count| choose_parity_count(data_count, loss, round_trip);
+            let queue = &mut self.queues[priority as usize];
+            let Some((shard, encoding)) = queue.pop_shard(self.packet_capacity, get_parity_count)
+            else {
                 return;
             };
-            self.write_shard(priority, shard, writer);
+            self.write_shard(priority, shard, &encoding, writer);
         }
     }
 
@@ -154,13 +154,10 @@ impl Link {
         &mut self,
         priority: Priority,
         shard: ShardId,
-        writer: &mut PacketWriter<impl FnMut(u64, &[u8])>,
+        encoding: &Encoding,
+        writer: &mut PacketWriter<impl FnMut(Packet)>,
     ) {
-        let Some(payload) = self.queues[priority as usize].get_payload(shard.message_id).cloned()
-        else {
-            return;
-        };
-        let frame = payload.get_frame(priority, shard.message_id, shard.index.into());
+        let frame = encoding.get_frame(priority, shard.message_id, shard.index.into());
         let is_shard = matches!(frame, Frame::Shard { .. });
         if is_shard {
             self.finish_packet(writer);
@@ -173,15 +170,15 @@ impl Link {
         }
     }
 
-    fn write_frame(&mut self, frame: &Frame, writer: &mut PacketWriter<impl FnMut(u64, &[u8])>) {
-        if writer.frames.len() + frame.get_encoded_length() > self.config.packet_capacity {
+    fn write_frame(&mut self, frame: &Frame, writer: &mut PacketWriter<impl FnMut(Packet)>) {
+        if writer.frames.len() + frame.get_encoded_length() > self.packet_capacity {
             self.finish_packet(writer);
         }
         frame.encode(writer.frames);
     }
 
     /// Emits the packet under construction, several times if it holds small messages.
-    fn finish_packet(&mut self, writer: &mut PacketWriter<impl FnMut(u64, &[u8])>) {
+    fn finish_packet(&mut self, writer: &mut PacketWriter<impl FnMut(Packet)>) {
         if writer.frames.is_empty() {
             return;
         }
@@ -193,7 +190,7 @@ impl Link {
             self.data_sent_at = writer.now;
         }
         let is_urgent = contents.iter().any(|(priority, _)| *priority != Priority::Bulk);
-        if !std::mem::take(&mut writer.has_shard) && is_urgent {
+        if !writer.has_shard && is_urgent {
             self.copy_count = choose_copy_count(self.get_protected_loss(writer.now), round_trip);
             for _ in 1..self.copy_count {
                 for (priority, shard) in &contents {
@@ -204,17 +201,18 @@ impl Link {
         }
         self.emit_packet(contents, writer);
         writer.frames.clear();
+        writer.has_shard = false;
     }
 
     fn emit_packet(
         &mut self,
         contents: PacketContents,
-        writer: &mut PacketWriter<impl FnMut(u64, &[u8])>,
+        writer: &mut PacketWriter<impl FnMut(Packet)>,
     ) {
         let bytes = writer.frames.len() + PACKET_OVERHEAD_BYTES;
         self.pacer.spend_tokens(bytes);
         self.sent_bytes += bytes as u64;
         let number = self.sent.insert_packet(SentPacket { sent_at: writer.now, bytes, contents });
-        (writer.emit)(number, writer.frames);
+        (writer.emit)(Packet { number, frames: writer.frames, has_shard: writer.has_shard });
     }
 }

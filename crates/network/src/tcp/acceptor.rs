@@ -73,6 +73,7 @@ impl Acceptor {
                 }
                 Some(result) = handshakes.join_next() => {
                     let Ok(Ok(Ok(connection))) = result else { continue };
+                    acceptor.context.get_address(connection.peer_index).record_contact();
                     let key = (connection.peer_index, connection.priority);
                     let task = tokio::spawn(acceptor.clone().serve_connection(connection));
                     if let Some(previous) = connections.insert(key, task) {

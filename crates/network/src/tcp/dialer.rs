@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,11 +17,13 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::{PING, STREAM_BUFFER_BYTES, TIMEOUT, run_unless_isolated, sleep_until};
+use crate::dial_schedule::DialSchedule;
 use crate::emulator::EmulatedPath;
 use crate::network::Context;
 use crate::{LinkConditions, LinkStatistics, MESSAGE_OVERHEAD_BYTES, Micros, Priority, tls};
 
-const DIAL_INTERVAL: Duration = Duration::from_millis(150);
+/// The resolution of the dial schedule.
+const DIAL_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const PING_INTERVAL: Duration = Duration::from_millis(200);
 
 enum Frame {
@@ -82,12 +85,19 @@ impl Channel {
         conditions: watch::Receiver<LinkConditions>,
     ) {
         let connector = TlsConnector::from(tls);
+        let mut schedule = DialSchedule::new(self.context.get_address(self.peer_index).clone());
         loop {
-            let connection = self.run_connection(&connector, &conditions);
+            let Some(address) = schedule.poll_attempt(self.context.get_time()) else {
+                sleep(DIAL_POLL_INTERVAL).await;
+                continue;
+            };
+            let connection = self.run_connection(address, &connector, &conditions);
             let Err(error) = run_unless_isolated(&conditions, connection).await;
-            tracing::debug!(peer = self.peer_index, %error, "TCP connection ended");
+            tracing::debug!(peer = self.peer_index, %address, %error, "TCP connection ended");
+            if self.get_statistics().connected {
+                schedule.reset_backoff();
+            }
             self.reset_state();
-            sleep(DIAL_INTERVAL).await;
         }
     }
 
@@ -122,10 +132,12 @@ impl Channel {
 
     async fn run_connection(
         &self,
+        address: SocketAddr,
         connector: &TlsConnector,
         conditions: &watch::Receiver<LinkConditions>,
     ) -> io::Result<Infallible> {
-        let (reader, writer) = tokio::io::split(timeout(TIMEOUT, self.connect(connector)).await??);
+        let (reader, writer) =
+            tokio::io::split(timeout(TIMEOUT, self.connect(address, connector)).await??);
         self.state.lock().statistics.connected = true;
         self.context.receiver.handle_connected(self.peer_index);
         tokio::select! {
@@ -136,9 +148,9 @@ impl Channel {
 
     async fn connect(
         &self,
+        address: SocketAddr,
         connector: &TlsConnector,
     ) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
-        let address = self.context.config.peers[usize::from(self.peer_index)].address;
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         // BBR ignores random loss. Where it is not allowed, the system's default remains.
@@ -153,12 +165,15 @@ impl Channel {
             &self.context.config.options.socket_buffer_bytes,
         );
         let name = tls::SERVER_NAME.try_into().map_err(io::Error::other)?;
-        let mut stream = connector.connect(name, socket).await?;
-        stream.write_u8(self.priority as u8).await?;
-        stream.flush().await?;
-        // The acceptor's first byte shows that it accepted this replica's certificate.
-        stream.read_u8().await?;
-        Ok(stream)
+        let handshake = async {
+            let mut stream = connector.connect(name, socket).await?;
+            stream.write_u8(self.priority as u8).await?;
+            stream.flush().await?;
+            // The acceptor's first byte shows that it accepted this replica's certificate.
+            stream.read_u8().await?;
+            Ok(stream)
+        };
+        handshake.await.inspect_err(|_| self.state.lock().statistics.rejected_handshake_count += 1)
     }
 
     async fn write_frames(&self, writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {

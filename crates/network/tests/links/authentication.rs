@@ -2,33 +2,44 @@
 
 use std::net::UdpSocket;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustls::{ClientConnection, Connection, ServerConnection};
-use wulan_network::{NetworkConfig, NetworkOptions, Priority, tls};
+use wulan_network::{NetworkConfig, NetworkOptions, Priority, Transport, tls};
 
 use crate::cluster::*;
 
-/// Checks that replica `invalid_index`, altered by `change`, cannot connect to replica 2, and
-/// that the unaltered replica then can.
+/// Checks that replica 2 rejects replica `invalid_index`, altered by `change`, whichever of them
+/// dials, and that it then connects to the unaltered replica.
 pub fn check_refusal(
     options: &NetworkOptions,
-    invalid_index: usize,
+    invalid_index: u16,
     change: impl Fn(&mut NetworkConfig, &[NetworkConfig]),
 ) {
-    let configs = create_configs(4, options);
-    let mut invalid_config = configs[invalid_index].clone();
-    change(&mut invalid_config, &configs);
-    let (replica, invalid) = (Replica::start(&configs[2]), Replica::start(&invalid_config));
-    for _ in 0..10 {
-        invalid.send(&[2], Priority::Control, &create_messages([10]));
-        std::thread::sleep(Duration::from_millis(50));
+    let index = usize::from(invalid_index);
+    for is_invalid_dialer in [true, false] {
+        let mut configs = create_configs(4, options);
+        let mut invalid_config = configs[index].clone();
+        change(&mut invalid_config, &configs);
+        let undialed_peer = if is_invalid_dialer {
+            &mut configs[2].peers[index]
+        } else {
+            &mut invalid_config.peers[2]
+        };
+        undialed_peer.address = UNRESOLVED_ADDRESS.into();
+        let (replica, invalid) = (Replica::start(&configs[2]), Replica::start(&invalid_config));
+        wait_until(|| {
+            invalid.send(&[2], Priority::Control, &create_messages([10]));
+            let links = [replica.get_link(invalid_index), invalid.get_link(2)];
+            links.iter().any(|link| link.rejected_handshake_count >= 3)
+        });
+        assert_eq!(replica.count_connections(), 0);
+        assert!(replica.recorder.messages.lock().is_empty());
+        drop(invalid);
+        let valid = Replica::start(&configs[index]);
+        wait_until(|| valid.get_link(2).connected);
+        valid.send(&[2], Priority::Control, &create_messages([10]));
+        replica.expect_messages(label_messages(invalid_index, &create_messages([10])));
     }
-    assert_eq!(replica.count_connections(), 0);
-    assert!(replica.recorder.messages.lock().is_empty());
-    drop(invalid);
-    let _valid = Replica::start(&configs[invalid_index]);
-    wait_until(|| replica.count_connections() > 0);
 }
 
 pub fn use_unknown_key(config: &mut NetworkConfig, _: &[NetworkConfig]) {
@@ -59,7 +70,11 @@ fn refuses_another_cluster() {
 
 #[test]
 fn ignores_unauthenticated_packets() {
-    let configs = create_configs(2, &NetworkOptions::default());
+    [Transport::Quic, Transport::Udp].into_iter().for_each(check_unauthenticated_packets);
+}
+
+fn check_unauthenticated_packets(transport: Transport) {
+    let configs = create_configs(2, &NetworkOptions { transport, ..Default::default() });
     let replicas = start_cluster(&configs);
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     // No prefix, the header of a link packet from replica 0, and the start of a QUIC Initial.

@@ -14,6 +14,8 @@ use wulan_network::{
 };
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// The resolver of [`create_configs`] knows no name.
+pub const UNRESOLVED_ADDRESS: &str = "unresolved:1";
 
 #[derive(Default)]
 pub struct Recorder {
@@ -65,7 +67,15 @@ impl Replica {
     }
 
     pub fn set_conditions(&self, delay_us: u64, loss_ppm: u32) {
-        let peers = vec![PeerConditions { delay_us, jitter_us: delay_us / 20, loss_ppm }; 8];
+        let peers = vec![
+            PeerConditions {
+                delay_us,
+                jitter_us: delay_us / 20,
+                loss_ppm,
+                max_packet_bytes: None
+            };
+            8
+        ];
         self.network.set_link_conditions(LinkConditions { peers, ..Default::default() });
     }
 
@@ -110,7 +120,7 @@ pub fn label_messages(from: u16, messages: &[Bytes]) -> Vec<(u16, Bytes)> {
 }
 
 /// Returns a loopback address that is free for UDP and TCP, and that no other test was given.
-fn allocate_address() -> SocketAddr {
+pub fn allocate_address() -> SocketAddr {
     static ALLOCATED: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
     let mut allocated = ALLOCATED.lock();
     loop {
@@ -129,7 +139,7 @@ fn allocate_address() -> SocketAddr {
 pub fn create_configs(replica_count: u16, options: &NetworkOptions) -> Vec<NetworkConfig> {
     let secrets: Vec<[u8; 32]> = (0..replica_count).map(|_| rand::random()).collect();
     let create_peer = |secret| Peer {
-        address: allocate_address(),
+        address: allocate_address().to_string(),
         transport_key: tls::derive_transport_key(secret).unwrap(),
     };
     let peers: Vec<_> = secrets.iter().map(create_peer).collect();
@@ -137,7 +147,8 @@ pub fn create_configs(replica_count: u16, options: &NetworkOptions) -> Vec<Netwo
         own_index,
         cluster_id: [7; 32],
         transport_secret: secrets[usize::from(own_index)],
-        listen_address: peers[usize::from(own_index)].address,
+        listen_address: peers[usize::from(own_index)].address.parse().unwrap(),
+        resolver: Arc::new(|name| Err(std::io::Error::other(name))),
         peers: peers.clone(),
         options: options.clone(),
     };
@@ -147,11 +158,26 @@ pub fn create_configs(replica_count: u16, options: &NetworkOptions) -> Vec<Netwo
 /// Starts all replicas and waits until every link is connected.
 pub fn start_cluster(configs: &[NetworkConfig]) -> Vec<Replica> {
     let replicas: Vec<_> = configs.iter().map(Replica::start).collect();
+    wait_for_links(&replicas);
+    replicas
+}
+
+#[track_caller]
+pub fn wait_for_links(replicas: &[Replica]) {
     wait_until(|| {
         replicas.iter().all(|replica| {
             let links = replica.network.get_link_statistics();
-            links.iter().filter(|link| link.connected).count() == configs.len() - 1
+            links.iter().filter(|link| link.connected).count() == replicas.len() - 1
         })
     });
-    replicas
+}
+
+/// Checks that replicas 0 and 1 receive each other's messages.
+#[track_caller]
+pub fn check_exchange(replicas: &[Replica]) {
+    let messages = create_messages([10, 10_000]);
+    for (from, to) in [(0, 1), (1, 0)] {
+        replicas[usize::from(from)].send(&[to], Priority::Control, &messages);
+        replicas[usize::from(to)].expect_messages(label_messages(from, &messages));
+    }
 }

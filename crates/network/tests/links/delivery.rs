@@ -11,7 +11,9 @@ use crate::cluster::*;
 
 pub fn check_all_to_all(options: NetworkOptions, loss_ppm: u32) {
     let replicas = start_cluster(&create_configs(4, &options));
-    let messages = create_messages((0..40).map(|index| index * index * 150).chain(1_390..1_430));
+    let messages = create_messages(
+        (0..40).map(|index| index * index * 150).chain(1_140..1_160).chain(1_400..1_430),
+    );
     for replica in &replicas {
         replica.set_conditions(2_000, loss_ppm);
         // The own index and the unknown index 9 are ignored.
@@ -41,9 +43,10 @@ fn delivers_with_large_packets() {
 }
 
 #[test]
-fn delivers_in_quic_datagrams() {
-    for (packet_bytes, thread_count) in [(1_200, 2), (16_383, 1)] {
-        let transport = Transport::Quic;
+fn delivers_with_either_packet_protection() {
+    for (transport, packet_bytes, thread_count) in
+        [(Transport::Quic, 1_200, 2), (Transport::Udp, 1_472, 3), (Transport::Udp, 65_000, 1)]
+    {
         let options =
             NetworkOptions { transport, packet_bytes, thread_count, ..Default::default() };
         check_all_to_all(options, 50_000);
@@ -125,18 +128,18 @@ fn refuses_invalid_configurations() {
     assert!(get_error(|c| c.options.thread_count = 2).contains("cannot listen"));
 }
 
-#[cfg(target_os = "linux")]
 #[test]
-fn ipv6_sockets_reach_ipv4_peers() {
-    let mut configs = create_configs(2, &NetworkOptions::default());
-    let mapped_address = std::net::Ipv4Addr::LOCALHOST.to_ipv6_mapped();
-    if std::net::UdpSocket::bind((mapped_address, 0)).is_err() {
-        return eprintln!("skipped: this machine has no IPv6 sockets");
-    }
-    configs.iter_mut().for_each(|config| config.listen_address.set_ip(mapped_address.into()));
-    let (replicas, messages) = (start_cluster(&configs), create_messages([10, 100_000]));
-    for (sender, recipient) in [(0, 1), (1, 0)] {
-        replicas[usize::from(sender)].send(&[recipient], Priority::Batch, &messages);
-        replicas[usize::from(recipient)].expect_messages(label_messages(sender, &messages));
+fn small_socket_buffers_are_reported_and_lose_no_message() {
+    let options = NetworkOptions { socket_buffer_bytes: 1 << 16, ..Default::default() };
+    let replica = Replica::start(&create_configs(2, &options)[0]);
+    assert_eq!(replica.network.get_socket_buffer_bytes(), Some(1 << 16));
+    check_all_to_all(options, 0);
+}
+
+#[test]
+fn the_released_transport_names_are_accepted() {
+    for (name, expected) in [("udp", Transport::Udp), ("mixed", Transport::QuicAndTcp)] {
+        let options: NetworkOptions = toml::from_str(&format!("transport = '{name}'")).unwrap();
+        assert_eq!(options.transport, expected);
     }
 }

@@ -4,14 +4,6 @@ use wulan_network::{NetworkOptions, Priority};
 
 use crate::cluster::*;
 
-fn check_exchange(replicas: &[Replica]) {
-    let messages = create_messages([10, 10_000]);
-    for (from, to) in [(0, 1), (1, 0)] {
-        replicas[usize::from(from)].send(&[to], Priority::Control, &messages);
-        replicas[usize::from(to)].expect_messages(label_messages(from, &messages));
-    }
-}
-
 pub fn check_restart(options: NetworkOptions) {
     let configs = create_configs(2, &options);
     let mut replicas = start_cluster(&configs);
@@ -23,7 +15,7 @@ pub fn check_restart(options: NetworkOptions) {
         replicas[restarted].network.shut_down();
         replicas[restarted] = Replica::start(&configs[restarted]);
         wait_until(|| replicas[survivor].count_connections() > connection_count);
-        wait_until(|| replicas[0].get_link(1).connected && replicas[1].get_link(0).connected);
+        wait_for_links(&replicas);
     }
     check_exchange(&replicas);
 }
@@ -34,9 +26,8 @@ pub fn check_isolation(options: NetworkOptions) {
     wait_until(|| !replicas[0].get_link(1).connected && !replicas[1].get_link(0).connected);
     replicas[0].send(&[1], Priority::Control, &create_messages([77]));
     replicas[1].send(&[0], Priority::Control, &create_messages([77]));
-    std::thread::sleep(std::time::Duration::from_millis(200));
     replicas[1].set_isolated(false);
-    wait_until(|| replicas[0].get_link(1).connected && replicas[1].get_link(0).connected);
+    wait_for_links(&replicas);
     assert!(replicas.iter().all(|replica| replica.count_connections() >= 2));
     check_exchange(&replicas);
 }
@@ -67,10 +58,11 @@ fn suspension_by_either_side_closes_the_link_until_it_ends() {
         *receiver.recorder.suspended_peer.lock() = Some(offender);
         wait_until(|| !replicas[0].get_link(1).connected && !replicas[1].get_link(0).connected);
         let connection_count = receiver.count_connections();
-        std::thread::sleep(std::time::Duration::from_millis(400));
+        let rejected_count = receiver.get_link(offender).rejected_handshake_count;
+        wait_until(|| receiver.get_link(offender).rejected_handshake_count >= rejected_count + 6);
         assert_eq!(receiver.count_connections(), connection_count);
         *receiver.recorder.suspended_peer.lock() = None;
-        wait_until(|| replicas[0].get_link(1).connected && replicas[1].get_link(0).connected);
+        wait_for_links(&replicas);
         check_exchange(&replicas);
     }
 }

@@ -1,5 +1,6 @@
 //! Delays under loss and changing round trips, in virtual time.
 
+use bytes::Bytes;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -9,7 +10,7 @@ use super::simulation::{CONFIG, Simulation};
 use crate::erasure::MAX_PARITY_SHARDS;
 use crate::link::reassembly::Reassembler;
 use crate::link::wire::Frame;
-use crate::link::{LinkConfig, Payload};
+use crate::link::{Link, LinkConfig, Payload};
 use crate::{MILLISECOND, Priority, SECOND};
 
 /// Returns the p99.9 delays of votes and batches at a round trip of 200 ms with 5% loss.
@@ -83,6 +84,45 @@ fn bulk_data_does_not_delay_votes_or_batches() {
     assert_eq!(simulation.deliveries.iter().filter(|d| d.bytes == 16 << 20).count(), 2);
 }
 
+#[test]
+fn messages_in_flight_survive_every_change_of_the_packet_size() {
+    for batch_bytes in [1_300, 20_000, 100_000] {
+        let mut simulation = Simulation::new(2, batch_bytes, CONFIG);
+        simulation.set_conditions(50, 10, None);
+        for packet_capacity in [32_000, 8_854, 1_154, 16_000, 1_423, 1_154].repeat(3) {
+            simulation.set_packet_capacity(packet_capacity);
+            simulation.broadcast_message(Priority::Bulk, 400_000);
+            simulation.run_traffic(40 * MILLISECOND);
+        }
+        let period = 0..18 * 40 * MILLISECOND;
+        simulation.run_traffic(3 * SECOND);
+        assert!(simulation.get_delay_quantile(Priority::Batch, &period, 1.0) < 2 * SECOND);
+        assert_eq!(simulation.deliveries.iter().filter(|d| d.bytes == 400_000).count(), 2 * 18);
+    }
+}
+
+#[test]
+fn late_frames_of_a_replaced_encoding_deliver_a_message_once() {
+    let message = Bytes::from_iter((0..6_000).map(|index| (index % 251) as u8));
+    let payload = Payload::new(message.clone());
+    let [whole, long, short] = [9_000, 3_100, 2_100].map(|bytes| payload.get_encoding(bytes));
+    // Each order completes the message with its last frame. Index 3 of `short` is parity.
+    for frames in [
+        vec![(&long, 0), (&short, 2), (&long, 1), (&short, 0), (&short, 3)],
+        vec![(&long, 0), (&short, 1), (&whole, 0)],
+    ] {
+        let mut link = Link::new(0, CONFIG, 1_000);
+        let mut deliveries = Vec::new();
+        for (number, (encoding, index)) in (0..).zip(frames.iter().chain(&frames)) {
+            let mut packet = Vec::new();
+            encoding.get_frame(Priority::Batch, 0, *index).encode(&mut packet);
+            let deliver = |bytes| deliveries.push((number + 1, bytes));
+            link.handle_packet(0, number, &packet, deliver).unwrap();
+        }
+        assert_eq!(deliveries, [(frames.len() as u64, message.clone())]);
+    }
+}
+
 proptest! {
     #[test]
     fn any_sufficient_set_of_shards_restores_the_message_once(
@@ -94,14 +134,17 @@ proptest! {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut message = vec![0; length];
         random.fill_bytes(&mut message);
-        let payload = Payload::new(message.clone().into(), packet_capacity);
-        let data_count = payload.get_data_shard_count();
+        let payload = Payload::new(message.clone().into());
+        let encoding = payload.get_encoding(packet_capacity);
+        let data_count = encoding.get_data_shard_count();
+        let padded_length = data_count * usize::from(encoding.get_shard_bytes());
+        prop_assert!(padded_length <= payload.get_max_padded_length());
         let mut indexes: Vec<_> = (0..data_count + parity_count).collect();
         indexes.shuffle(&mut random);
         let mut reassembler = Reassembler::default();
         for (position, index) in indexes.into_iter().enumerate() {
             let mut packet = Vec::new();
-            payload.get_frame(Priority::Batch, 0, index).encode(&mut packet);
+            encoding.get_frame(Priority::Batch, 0, index).encode(&mut packet);
             prop_assert!(packet.len() <= packet_capacity);
             let Ok(Frame::Shard { shard, .. }) = Frame::decode(&mut packet.as_slice()) else {
                 panic!("shard {index} does not decode");

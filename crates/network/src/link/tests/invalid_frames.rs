@@ -5,9 +5,9 @@ use std::sync::Arc;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use super::simulation::CONFIG;
+use super::simulation::{CONFIG, PACKET_CAPACITY};
 use crate::link::wire::{Ack, Frame, Shard};
-use crate::link::{Link, LinkError, Payload, WINDOW_BYTES, WINDOW_MESSAGES};
+use crate::link::{Link, LinkConfig, LinkError, Payload, WINDOW_BYTES, WINDOW_MESSAGES};
 use crate::{MAX_MESSAGE_BYTES, Priority, SECOND};
 
 const SHARD_BYTES: [u8; 1_024] = [7; 1_024];
@@ -61,7 +61,7 @@ fn refuses_invalid_shards() {
         vec![create_shard(0, MAX_MESSAGE_BYTES + 1, 0, 1_024)],
         vec![create_shard(0, 1 << 20, 1_024, 1_024)],
         vec![valid.clone(), create_shard(0, 3_001, 1, 1_024)],
-        vec![valid.clone(), create_shard(0, 3_000, 1, 512)],
+        vec![valid.clone(), create_shard(0, 3_000, 1, 448)],
         vec![valid, create_message(0)],
     ] {
         let result = count_deliveries(&encode_frames(&frames));
@@ -76,6 +76,21 @@ fn bounds_the_memory_of_undelivered_messages() {
     let id = WINDOW_MESSAGES as u32;
     let result = count_deliveries(&encode_frames(&[create_message(id - 1), create_message(id)]));
     assert_eq!(result, Err(LinkError::WindowExceeded { id }));
+}
+
+#[test]
+fn charges_discarded_shards_to_the_rate_limit() {
+    let mut link = Link::new(0, LinkConfig { max_rate: 10e6, ..CONFIG }, 1_000);
+    let mut frames: Vec<_> =
+        [1_024, 960, 896].map(|length| create_shard(0, MAX_MESSAGE_BYTES, 0, length)).into();
+    frames.push(create_message(1));
+    let mut count = 0;
+    for (number, frame) in (0..).zip(frames) {
+        link.handle_packet(0, number, &encode_frames(&[frame]), |_| count += 1).unwrap();
+    }
+    assert_eq!(count, 0);
+    link.handle_packet(SECOND, 3, &encode_frames(&[create_message(1)]), |_| count += 1).unwrap();
+    assert_eq!(count, 1);
 }
 
 #[test]
@@ -98,7 +113,7 @@ fn limits_the_rate_of_tiny_messages() {
 #[test]
 fn fails_if_the_peer_sends_but_never_acknowledges() {
     let mut link = Link::new(0, CONFIG, 1_000);
-    link.write_packets(0, &mut Vec::new(), |_, _| {});
+    link.write_packets(0, &mut Vec::new(), |_| {});
     link.handle_packet(3 * SECOND, 0, &encode_frames(&[Frame::Ping]), |_| {}).unwrap();
     assert_eq!(link.check_timeout(3 * SECOND), Ok(()));
     assert_eq!(link.check_timeout(3 * SECOND + 1), Err(LinkError::Timeout));
@@ -141,9 +156,10 @@ proptest! {
         let mut link = Link::new(0, CONFIG, 1_000);
         for (now, (number, packet)) in (0..).step_by(7_000).zip(packets) {
             let message = vec![0; packet.len() * 3].into();
-            link.push_message(Priority::Batch, &Arc::new(Payload::new(message, CONFIG.packet_capacity)));
-            link.write_packets(now, &mut Vec::new(), |_, frames| {
-                assert!(frames.len() <= CONFIG.packet_capacity);
+            link.push_message(Priority::Batch, &Arc::new(Payload::new(message)));
+            link.set_packet_capacity(packet.len().min(PACKET_CAPACITY));
+            link.write_packets(now, &mut Vec::new(), |packet| {
+                assert!(packet.frames.len() <= PACKET_CAPACITY);
             });
             // The link must stay usable after an error too, until its owner closes it.
             let _ = link.handle_packet(now, number, &packet, |_| {});

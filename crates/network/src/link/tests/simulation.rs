@@ -7,11 +7,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::emulator::{Bottleneck, EmulatedPath};
-use crate::link::{Link, LinkConfig, Payload};
+use crate::link::{Link, LinkConfig, Packet, Payload};
 use crate::{LinkConditions, LinkStatistics, MILLISECOND, Micros, PeerConditions, Priority};
 
 pub const CONFIG: LinkConfig =
-    LinkConfig { packet_capacity: 1_423, queue_bytes: 32 << 20, max_rate: 125e6, redundancy: true };
+    LinkConfig { queue_bytes: 32 << 20, max_rate: 125e6, redundancy: true };
+pub const PACKET_CAPACITY: usize = 1_423;
 const TICK: Micros = 250;
 const VOTE_INTERVAL: Micros = 2_500;
 const VOTE_BYTES: usize = 200;
@@ -21,6 +22,7 @@ const BATCH_INTERVAL: Micros = 10 * MILLISECOND;
 struct End {
     link: Link,
     path: EmulatedPath,
+    packet_capacity: usize,
     in_flight: VecDeque<(Micros, u64, Vec<u8>)>,
 }
 
@@ -30,8 +32,9 @@ impl End {
             return;
         }
         let delay = self.path.sample_delay();
-        self.link.write_packets(now, &mut Vec::new(), |number, frames| {
-            assert!(frames.len() <= CONFIG.packet_capacity);
+        self.link.set_packet_capacity(self.packet_capacity);
+        self.link.write_packets(now, &mut Vec::new(), |Packet { number, frames, .. }| {
+            assert!(frames.len() <= self.packet_capacity);
             if let Some(departure) = self.path.admit_packet(now, frames.len() + 27, bottleneck) {
                 self.in_flight.push_back((departure + delay, number, frames.to_vec()));
             }
@@ -64,6 +67,7 @@ impl Simulation {
         let create_end = |seed| End {
             link: Link::new(0, config, 5 * MILLISECOND),
             path: EmulatedPath::new(0, seed),
+            packet_capacity: PACKET_CAPACITY,
             in_flight: VecDeque::new(),
         };
         let links =
@@ -83,6 +87,7 @@ impl Simulation {
             delay_us: round_trip_ms * 500,
             jitter_us: round_trip_ms * 25,
             loss_ppm: loss_percent * 10_000,
+            max_packet_bytes: None,
         }];
         let conditions = LinkConditions { peers, bandwidth_mbit: None, isolated: false };
         for [sender, receiver] in &mut self.links {
@@ -93,9 +98,14 @@ impl Simulation {
         }
     }
 
+    /// Changes the size of the sender's packets. Larger ones that are in flight still arrive.
+    pub fn set_packet_capacity(&mut self, packet_capacity: usize) {
+        self.links.iter_mut().for_each(|[sender, _]| sender.packet_capacity = packet_capacity);
+    }
+
     pub fn broadcast_message(&mut self, priority: Priority, length: usize) {
         let message = self.now.to_le_bytes().into_iter().cycle().take(length).collect();
-        let payload = Arc::new(Payload::new(message, CONFIG.packet_capacity));
+        let payload = Arc::new(Payload::new(message));
         self.links.iter_mut().for_each(|[sender, _]| sender.link.push_message(priority, &payload));
     }
 

@@ -1,4 +1,4 @@
-//! Encrypts link packets with keys exported from the connection's TLS session (RFC 8446, 7.5).
+//! The `udp` transport's encryption, with keys exported from the TLS session (RFC 8446, 7.5).
 //!
 //! A packet is a zero byte, the sender's index (u16), the packet number (u64), then the frames
 //! under AES-128-GCM and the tag. The header is the associated data and the number is the nonce.
@@ -7,23 +7,13 @@
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::{Buf, BufMut};
 
-use crate::{NetworkOptions, Transport};
-
 const MARKER: u8 = 0;
 const HEADER_BYTES: usize = 11;
 const TAG_BYTES: usize = 16;
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
-/// quinn's worst case for a packet with one datagram frame, and the link's packet number.
-const QUIC_OVERHEAD_BYTES: usize = 38 + size_of::<u64>();
 /// Each key protects 2^20 packets, which is within RFC 9001's limit for packets of any size.
 const KEY_GENERATION_SHIFT: u32 = 20;
 const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL wulan link packet key";
-
-/// Returns how many bytes of frames fit in one packet.
-pub fn get_packet_capacity(options: &NetworkOptions) -> usize {
-    let is_quic = options.transport == Transport::Quic;
-    usize::from(options.packet_bytes) - if is_quic { QUIC_OVERHEAD_BYTES } else { OVERHEAD_BYTES }
-}
 
 /// Returns the unauthenticated sender of a link packet, or `None` for any other packet.
 pub fn parse_sender(packet: &[u8]) -> Option<u16> {
@@ -58,6 +48,15 @@ pub struct PacketKeys {
 impl PacketKeys {
     pub fn new(sender: u16) -> Self {
         Self { sender, generation: 0, keys: [None, None, None] }
+    }
+
+    /// Records that the authentic packet `number` travelled in a QUIC datagram. Such packets may
+    /// span any number of generations.
+    pub fn skip_to_packet(&mut self, number: u64) {
+        let generation = number >> KEY_GENERATION_SHIFT;
+        if generation > self.generation {
+            *self = Self { generation, ..Self::new(self.sender) };
+        }
     }
 
     /// Appends the protected packet to `output`, or nothing if `session` exports no key.

@@ -1,0 +1,188 @@
+//! An established link, and the QUIC connection that carries its packets.
+
+use quinn_proto::{ConnectionError, ConnectionEvent, ConnectionHandle};
+
+use super::exported_keys::{self, PacketKeys};
+use super::output::PacketOutput;
+use super::session::{PollContext, Router, Session};
+use crate::link::{Link, LinkConfig, LinkError, Packet};
+use crate::network::Context;
+use crate::{LinkStatistics, Micros, SECOND};
+
+/// A QUIC datagram is the link's packet number, then its frames.
+const NUMBER_BYTES: usize = size_of::<u64>();
+/// QUIC detects a fall of the path MTU only from the loss of its own packets. So the `udp`
+/// transport sends QUIC datagrams for this long after each retransmission.
+const BLACK_HOLE_TEST_DURATION: Micros = SECOND;
+
+/// Why a connection must be closed.
+#[derive(Debug, thiserror::Error)]
+pub enum CloseReason {
+    #[error("the peer violated the link protocol: {0}")]
+    Violation(LinkError),
+    #[error(transparent)]
+    Link(#[from] LinkError),
+    #[error(transparent)]
+    Quic(#[from] ConnectionError),
+}
+
+struct ExportedKeys {
+    sending: PacketKeys,
+    receiving: PacketKeys,
+}
+
+pub struct Connection {
+    peer_index: u16,
+    session: Session,
+    link: Link,
+    /// Present if both ends use the `udp` transport.
+    keys: Option<ExportedKeys>,
+    /// The path MTU at the last iteration.
+    packet_bytes: u16,
+    violation: Option<LinkError>,
+}
+
+impl Connection {
+    pub fn new(now: Micros, context: &Context, peer_index: u16, session: Session) -> Self {
+        let options = &context.config.options;
+        let link_config = LinkConfig {
+            queue_bytes: options.queue_bytes,
+            max_rate: options.get_max_link_rate(),
+            redundancy: options.redundancy,
+        };
+        let round_trip = session.connection.rtt().as_micros() as Micros;
+        let keys = session.uses_exported_keys().then(|| ExportedKeys {
+            sending: PacketKeys::new(context.config.own_index),
+            receiving: PacketKeys::new(peer_index),
+        });
+        tracing::debug!(peer = peer_index, round_trip, "link connected");
+        let link = Link::new(now, link_config, round_trip);
+        Self { peer_index, session, link, keys, packet_bytes: 0, violation: None }
+    }
+
+    pub fn get_handle(&self) -> ConnectionHandle {
+        self.session.handle
+    }
+
+    pub fn get_link(&mut self) -> &mut Link {
+        &mut self.link
+    }
+
+    pub fn get_silence_duration(&self, now: Micros) -> Micros {
+        self.link.get_silence_duration(now)
+    }
+
+    pub fn get_statistics(&self) -> LinkStatistics {
+        LinkStatistics { packet_bytes: self.packet_bytes, ..self.link.get_statistics() }
+    }
+
+    /// Handles a packet of the `udp` transport. A forged or unexpected one is ignored.
+    pub fn handle_protected_packet(&mut self, polling: &PollContext, packet: &mut [u8]) {
+        if let Some(keys) = &mut self.keys
+            && let Some((number, frames)) =
+                keys.receiving.open_packet(&self.session.connection, packet)
+        {
+            self.handle_frames(polling, number, frames);
+        }
+    }
+
+    pub fn handle_quic_event(&mut self, polling: &PollContext, event: ConnectionEvent) {
+        self.session.handle_event(event);
+        self.receive_datagrams(polling);
+    }
+
+    /// Passes the datagrams that QUIC has received to the link.
+    pub fn receive_datagrams(&mut self, polling: &PollContext) {
+        while let Some(datagram) = self.session.connection.datagrams().recv() {
+            let Some((number, frames)) = datagram.split_first_chunk() else { continue };
+            let number = u64::from_le_bytes(*number);
+            self.keys.iter_mut().for_each(|keys| keys.receiving.skip_to_packet(number));
+            self.handle_frames(polling, number, frames);
+        }
+    }
+
+    /// Runs the timers, and fails if the connection must be closed.
+    pub fn process_events(&mut self, polling: &mut PollContext) -> Result<(), CloseReason> {
+        if let Some(violation) = self.violation.take() {
+            return Err(CloseReason::Violation(violation));
+        }
+        self.link.check_timeout(polling.now)?;
+        self.session.process_events(polling.instant, polling.router)?;
+        self.update_packet_size();
+        Ok(())
+    }
+
+    /// Sends what is due, and returns when to be called again at the latest.
+    pub fn write_packets(
+        &mut self,
+        polling: &mut PollContext,
+        output: &mut PacketOutput,
+    ) -> Micros {
+        let mut deadline = self.link.get_deadline(polling.now, polling.send_interval);
+        if deadline <= polling.now {
+            self.write_link_packets(polling, output);
+            deadline = self.link.get_deadline(polling.now, polling.send_interval);
+        }
+        self.session.write_packets(polling.instant, polling.quic_buffer, output);
+        deadline
+    }
+
+    /// Tells the peer that the connection ends, so that it need not wait for a timeout.
+    pub fn write_close_frame(&mut self, polling: &mut PollContext, output: &mut PacketOutput) {
+        self.session.close(polling.instant);
+        self.session.write_packets(polling.instant, polling.quic_buffer, output);
+    }
+
+    pub fn remove_from(self, router: &mut Router) {
+        router.remove_session(&self.session);
+    }
+
+    fn update_packet_size(&mut self) {
+        let packet_bytes = self.session.connection.current_mtu();
+        if packet_bytes == self.packet_bytes {
+            return;
+        }
+        if packet_bytes < self.packet_bytes {
+            let (peer, lost_packet_bytes) = (self.peer_index, self.packet_bytes);
+            tracing::info!(peer, lost_packet_bytes, "large packets are lost, probing the path MTU");
+        }
+        self.packet_bytes = packet_bytes;
+        let datagram_bytes = self.session.connection.datagrams().max_size().unwrap_or(0);
+        self.link.set_packet_capacity(datagram_bytes.saturating_sub(NUMBER_BYTES));
+    }
+
+    fn handle_frames(&mut self, polling: &PollContext, number: u64, frames: &[u8]) {
+        if self.violation.is_none() {
+            let deliver =
+                |message| polling.context.receiver.handle_message(self.peer_index, message);
+            self.violation = self.link.handle_packet(polling.now, number, frames, deliver).err();
+        }
+    }
+
+    fn write_link_packets(&mut self, polling: &mut PollContext, output: &mut PacketOutput) {
+        let Self { session, link, keys, .. } = self;
+        if keys.is_some() {
+            // The end of the handshake must precede the packets that depend on it.
+            session.write_packets(polling.instant, polling.quic_buffer, output);
+        }
+        let is_testing_path = link.has_retransmitted_within(polling.now, BLACK_HOLE_TEST_DURATION);
+        link.write_packets(polling.now, polling.frame_buffer, |packet| {
+            let Packet { number, frames, has_shard } = packet;
+            if let Some(ExportedKeys { sending, .. }) = keys {
+                if !is_testing_path {
+                    let length = frames.len() + exported_keys::OVERHEAD_BYTES;
+                    return output.push_packet(session.get_route(), length, |burst| {
+                        sending.seal_packet(&session.connection, number, frames, burst);
+                    });
+                }
+                sending.skip_to_packet(number);
+            }
+            let is_burst_full = session.queue_datagram([&number.to_le_bytes(), frames].concat());
+            // quinn pads the shards that it writes together to one length, as a segmented send
+            // requires. But it would merge the copies of a small packet.
+            if is_burst_full || !has_shard {
+                session.write_packets(polling.instant, polling.quic_buffer, output);
+            }
+        });
+    }
+}
