@@ -8,6 +8,7 @@ mod payment_file;
 mod proposals;
 mod queries;
 mod receipts;
+mod reference_search;
 mod setup;
 mod status;
 mod terminal;
@@ -74,6 +75,8 @@ enum Command {
     Explain(audit::ExplainArguments),
     /// Verify a replica's history, and replay every protocol decision in it
     Audit(audit::AuditArguments),
+    /// Search a replica's history and archive for the payments with a reference
+    FindPayment(reference_search::FindPaymentArguments),
     /// Administer a bank's accounts and terminals, or the consortium
     #[command(subcommand)]
     Admin(admin::AdminCommand),
@@ -117,6 +120,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
         Command::Status(arguments) => run_async(status::run_status(arguments, printer)),
         Command::Explain(arguments) => audit::run_explain(arguments, printer),
         Command::Audit(arguments) => audit::run_audit(arguments, printer),
+        Command::FindPayment(arguments) => reference_search::run_find_payment(arguments, printer),
         Command::Admin(command) => run_async(admin::run_admin(command, printer)),
     };
     exit.map(ExitCode::from)

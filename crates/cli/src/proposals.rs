@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use wulan_node::get_unix_time;
 use wulan_types::{
     AccountId, Approval, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Digest, Ed25519,
-    Genesis, Micros, Operation, ProtocolKind, ProtocolRules, ReplicaId, SECOND, Signable,
-    SignatureCheck, SignatureScheme, get_quorum,
+    Genesis, Micros, Operation, ProtocolKind, ProtocolRules, ReferenceLimits, ReplicaId, SECOND,
+    Signable, SignatureCheck, SignatureScheme, get_quorum,
 };
 
 use crate::admin::{find_admin_bank, submit_admin_operation};
@@ -38,6 +38,19 @@ pub enum ProposeCommand {
         /// Remove the limit
         #[arg(long, conflicts_with = "cap")]
         remove: bool,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Set how many payment references a bank holds, and for how long
+    ReferenceLimits {
+        #[arg(long, value_name = "INDEX")]
+        bank: ReplicaId,
+        /// The most references at a time; each takes about 65 bytes of every replica's memory
+        #[arg(long, value_name = "COUNT")]
+        capacity: u32,
+        /// How long a settled payment keeps its reference
+        #[arg(long, value_name = "HOURS")]
+        window_hours: u16,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -143,6 +156,11 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         }
         ProposeCommand::DebitCap { bank, cap, proposal, .. } => {
             (ConsortiumAction::SetDebitCap { bank, cap }, Some(bank), proposal)
+        }
+        ProposeCommand::ReferenceLimits { bank, capacity, window_hours, proposal } => {
+            let limits = ReferenceLimits { window_us: Micros::from(window_hours) * HOUR, capacity };
+            limits.validate_ranges().map_err(anyhow::Error::msg)?;
+            (ConsortiumAction::SetReferenceLimits { bank, limits }, Some(bank), proposal)
         }
         ProposeCommand::Protocols { pin, bar, proposal } => {
             let rules = ProtocolRules { pinned: pin, barred: bar };

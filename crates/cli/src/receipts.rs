@@ -170,9 +170,9 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
             format!("remove the debit cap of bank {bank}")
         }
         ConsortiumAction::SetReferenceLimits { bank, limits } => format!(
-            "let bank {bank} hold {} references, each for {} s",
+            "let bank {bank} hold {} references, each for {} hours",
             limits.capacity,
-            limits.window_us as f64 / 1e6
+            limits.window_us as f64 / 3.6e9
         ),
         ConsortiumAction::SetProtocolRules(rules) => {
             let pinned = rules.pinned.map_or("none".into(), |protocol| protocol.to_string());

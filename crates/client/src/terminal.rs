@@ -355,9 +355,13 @@ impl Terminal {
             }
             (
                 QueryKind::ReferenceStatuses { transfers },
-                QueryAnswer::ReferenceStatuses { height, statuses },
+                QueryAnswer::ReferenceStatuses { height, window_us, statuses },
             ) if statuses.len() == transfers.len() => {
-                Completion::Answer(Box::new(QueryAnswer::ReferenceStatuses { height, statuses }))
+                Completion::Answer(Box::new(QueryAnswer::ReferenceStatuses {
+                    height,
+                    window_us,
+                    statuses,
+                }))
             }
             (QueryKind::NetPositions { .. }, positions @ QueryAnswer::NetPositions { .. }) => {
                 Completion::Answer(Box::new(positions))

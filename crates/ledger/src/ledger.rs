@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use wulan_types::{
     AccountId, Digest, Entry, EntryPosition, Genesis, Height, Micros, Outcome, Parameters,
-    ProtocolRules, PublicKey, Reference, ReferenceStatus, ReferencedTransfer, Refusal, Rejection,
-    ReplicaId, Request, RequestId,
+    ProtocolRules, PublicKey, Reference, ReferenceLimits, ReferenceStatus, ReferencedTransfer,
+    Refusal, Rejection, ReplicaId, Request, RequestId,
 };
 
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
@@ -217,6 +217,11 @@ impl Ledger {
     pub fn find_reference(&self, bank: ReplicaId, reference: &Reference) -> Option<EntryPosition> {
         let table = self.state.references.get(usize::from(bank))?;
         table.find_position(reference, self.state.totals.ledger_time)
+    }
+
+    /// Returns the current limits of `bank`.
+    pub fn get_reference_limits(&self, bank: ReplicaId) -> Option<ReferenceLimits> {
+        self.state.references.get(usize::from(bank)).map(|table| table.limits)
     }
 
     /// Compares `transfer` with the settled transfer that holds its reference.

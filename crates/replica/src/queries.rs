@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use wulan_types::{
     Absence, Block, CertifiedBlock, Digest, EntryPosition, Height, Keyring, MAX_PAGE_ROWS,
     MAX_STATUS_TRANSFERS, Micros, PageScope, Query, QueryAnswer, QueryKind, Receipt,
-    ReferenceStatus, ReferencedTransfer, Refusal, RequestId, RequestSearch, SECOND, ServerMessage,
-    Store,
+    ReferenceStatus, ReferencedTransfer, Refusal, ReplicaId, RequestId, RequestSearch, SECOND,
+    ServerMessage, Store,
 };
 
 use crate::ConnectionId;
@@ -195,7 +195,7 @@ impl Gateway {
             QueryKind::ReferenceStatuses { ref transfers }
                 if transfers.iter().all(|transfer| transfer.from.bank == bank) =>
             {
-                return list_reference_statuses(inputs, transfers).map(Plan::Answer);
+                return list_reference_statuses(inputs, bank, transfers).map(Plan::Answer);
             }
             QueryKind::Lookup { .. }
             | QueryKind::Statement { .. }
@@ -228,12 +228,14 @@ impl Gateway {
 /// The ledger also holds blocks that are not certified, and those may still be undone.
 fn list_reference_statuses(
     inputs: &GatewayInputs,
+    bank: ReplicaId,
     transfers: &[ReferencedTransfer],
 ) -> Result<QueryAnswer, Refusal> {
     if transfers.len() > MAX_STATUS_TRANSFERS {
         return Err(Refusal::Malformed);
     }
     let height = inputs.certified_height;
+    let window_us = inputs.ledger.get_reference_limits(bank).ok_or(Refusal::Malformed)?.window_us;
     let statuses =
         transfers.iter().map(|transfer| match inputs.ledger.get_reference_status(transfer) {
             ReferenceStatus::Settled(position) | ReferenceStatus::Conflict(position)
@@ -243,5 +245,9 @@ fn list_reference_statuses(
             }
             status => Ok(status),
         });
-    Ok(QueryAnswer::ReferenceStatuses { height, statuses: statuses.collect::<Result<_, _>>()? })
+    Ok(QueryAnswer::ReferenceStatuses {
+        height,
+        window_us,
+        statuses: statuses.collect::<Result<_, _>>()?,
+    })
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rangemap::RangeInclusiveSet;
-use wulan_types::{Block, BlockCertificate, Digest, Height, SnapshotCertificate};
+use wulan_types::{Block, BlockCertificate, BlockHeader, Digest, Height, SnapshotCertificate};
 
 use crate::StorageError;
 use crate::archive_file::{ArchiveFile, list_archived_buckets};
@@ -121,6 +121,24 @@ impl HistoryReader {
     /// Makes iteration continue with the first stored block at or above `height`.
     pub fn seek_height(&mut self, height: Height) {
         (self.next_height, self.is_archive_next) = (height.max(1), false);
+    }
+
+    /// Seeks to the lowest height whose next readable block satisfies the monotonic `predicate`,
+    /// and returns that height.
+    pub fn seek_first(&mut self, predicate: impl Fn(&BlockHeader) -> bool) -> Height {
+        let (mut low, mut high) = (1, self.last_height + 1);
+        while low < high {
+            let middle = low.midpoint(high);
+            self.seek_height(middle);
+            match self.find_map(Result::ok) {
+                Some(StoredBlock { block, .. }) if !predicate(&block.header) => {
+                    low = block.header.height + 1
+                }
+                _ => high = middle,
+            }
+        }
+        self.seek_height(low);
+        low
     }
 
     /// Fails if the log after the snapshot has lost synced frames, which may be the newest blocks.

@@ -143,6 +143,8 @@ pub enum QueryAnswer {
     /// One status for each transfer of the query, after block `height`.
     ReferenceStatuses {
         height: Height,
+        /// The current window of the terminal's bank.
+        window_us: Micros,
         statuses: Vec<ReferenceStatus>,
     },
 }

@@ -3,8 +3,7 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use wulan_learner::explain_decision;
-use wulan_storage::{HistoryReader, StoredBlock};
-use wulan_types::{Epoch, Height};
+use wulan_types::Epoch;
 
 use super::{AuditArguments, verify_block};
 use crate::output::{Exit, Printer};
@@ -17,22 +16,6 @@ pub struct ExplainArguments {
     source: AuditArguments,
 }
 
-/// Returns the lowest height whose next stored block has an epoch of at least `epoch`.
-fn find_epoch_start(reader: &mut HistoryReader, epoch: Epoch) -> Result<Height> {
-    let (mut low, mut high) = (1, reader.get_last_height() + 1);
-    while low < high {
-        let middle = low.midpoint(high);
-        reader.seek_height(middle);
-        match reader.next().transpose()? {
-            Some(StoredBlock { block, .. }) if block.header.epoch < epoch => {
-                low = block.header.height + 1
-            }
-            _ => high = middle,
-        }
-    }
-    Ok(low)
-}
-
 pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit> {
     let (_, committee, mut reader) = arguments.source.open_history()?;
     reader.seek_height(reader.get_last_height());
@@ -42,8 +25,7 @@ pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit
     let deciding_epoch = epoch
         .checked_sub(1)
         .context("epoch 0 has no decision: the genesis fixes its configuration")?;
-    let start = find_epoch_start(&mut reader, deciding_epoch)?;
-    reader.seek_height(start);
+    reader.seek_first(|header| header.epoch >= deciding_epoch);
     let stored = reader.find(
         |stored| !matches!(stored, Ok(stored) if stored.block.header.decision_digest.is_none()),
     );

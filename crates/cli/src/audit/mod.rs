@@ -33,7 +33,7 @@ pub struct AuditArguments {
 }
 
 impl AuditArguments {
-    fn open_history(&self) -> Result<(Genesis, Arc<Committee>, HistoryReader)> {
+    pub fn open_history(&self) -> Result<(Genesis, Arc<Committee>, HistoryReader)> {
         let (config, genesis) = Home::read_public_files(&self.home.home_directory)?;
         let data_directory = config.data_directory.unwrap_or_default();
         let archive_directory = self.archive_directory.clone().or(config.storage.archive_directory);

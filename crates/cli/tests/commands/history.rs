@@ -10,7 +10,7 @@ use crate::harness::{Testnet, create_command, run_wulan, wait_until};
 const FRAME_HEADER_BYTES: usize = 29;
 
 /// Creates a stopped testnet that takes a snapshot at every epoch boundary and has small segments.
-fn create_testnet(path: &Path) {
+pub fn create_testnet(path: &Path) {
     Testnet::start_cluster(path).stop_cluster();
     let mut genesis: Value =
         serde_json::from_slice(&fs::read(path.join("genesis.json")).unwrap()).unwrap();
@@ -35,7 +35,7 @@ fn edit_config(path: &Path, bank: usize, edit: impl FnOnce(&mut toml::Table)) {
     fs::write(config_path, config.to_string()).unwrap();
 }
 
-fn set_storage_key(path: &Path, bank: usize, key: &str, value: toml::Value) {
+pub fn set_storage_key(path: &Path, bank: usize, key: &str, value: toml::Value) {
     edit_config(path, bank, |config| {
         let storage = config.entry("storage").or_insert(toml::Table::new().into());
         storage.as_table_mut().unwrap().insert(key.into(), value);

@@ -8,4 +8,5 @@ mod history;
 mod operator;
 mod payments;
 mod recovery;
+mod references;
 mod setup;

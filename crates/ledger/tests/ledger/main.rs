@@ -5,5 +5,6 @@
 mod fixture;
 mod model;
 mod properties;
+mod references;
 mod rules;
 mod snapshots;

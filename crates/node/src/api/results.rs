@@ -2,8 +2,8 @@
 
 use serde::Serialize;
 use wulan_types::{
-    Absence, Height, Outcome, Page, QueryAnswer, Receipt, ReferenceStatus, Refusal, Rejection,
-    ServerMessage, Signed,
+    Absence, Height, Micros, Outcome, Page, QueryAnswer, Receipt, ReferenceStatus, Refusal,
+    Rejection, ServerMessage, Signed,
 };
 
 /// The reply to one request or query.
@@ -18,7 +18,7 @@ pub(super) enum ApiResult {
     Page(Page),
     NetPositions { height: Height, positions: Vec<String> },
     UnusedReference { height: Height },
-    ReferenceStatuses { height: Height, statuses: Vec<ReferenceStatus> },
+    ReferenceStatuses { height: Height, window_us: Micros, statuses: Vec<ReferenceStatus> },
 }
 
 impl ApiResult {
@@ -51,8 +51,8 @@ impl ApiResult {
             QueryAnswer::Receipt(receipt) => Self::from_receipt(receipt),
             QueryAnswer::Absence(absence) => Self::Absent { absence },
             QueryAnswer::UnusedReference { height } => Self::UnusedReference { height },
-            QueryAnswer::ReferenceStatuses { height, statuses } => {
-                Self::ReferenceStatuses { height, statuses }
+            QueryAnswer::ReferenceStatuses { height, window_us, statuses } => {
+                Self::ReferenceStatuses { height, window_us, statuses }
             }
             QueryAnswer::Page(page) => Self::Page(page),
             QueryAnswer::NetPositions { height, positions } => Self::NetPositions {

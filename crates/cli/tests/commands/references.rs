@@ -1,0 +1,119 @@
+//! The reference table across a restart, pruning and a change of its limits.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use wulan_client::{Client, ClientError, ClientOptions, Cluster, Resolution};
+use wulan_storage::HistoryReader;
+use wulan_types::*;
+
+use crate::harness::{Testnet, run_wulan, wait_until};
+use crate::history::{create_testnet, set_storage_key};
+
+/// A blocking client of one key of bank 0.
+struct Payer {
+    runtime: tokio::runtime::Runtime,
+    client: Client,
+}
+
+impl Payer {
+    fn new(path: &Path, key_name: &str) -> Self {
+        let genesis = fs::read_to_string(path.join("genesis.json")).unwrap();
+        let cluster = Cluster::new(Arc::new(Genesis::parse_json(&genesis).unwrap())).unwrap();
+        let key = fs::read_to_string(path.join("bank-0").join(key_name)).unwrap();
+        let signer = Ed25519.create_signer(&hex::FromHex::from_hex(key.trim()).unwrap());
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        Self { runtime, client: Client::new(cluster, signer, 0, ClientOptions::default()) }
+    }
+
+    fn submit_transfer(&self, transfer: &ReferencedTransfer) -> Box<Receipt> {
+        let operation = Operation::ReferencedTransfer(Box::new(transfer.clone()));
+        let request = self.client.sign_request(operation, b"rent").unwrap();
+        match self.runtime.block_on(self.client.submit_request(request)) {
+            Resolution::Saved(receipt) => receipt,
+            resolution => panic!("the resolution is {resolution:?}, expected a receipt"),
+        }
+    }
+
+    fn send_query(&self, kind: QueryKind) -> Result<QueryAnswer, ClientError> {
+        self.runtime.block_on(self.client.send_query(kind))
+    }
+
+    fn look_up(&self, bank: ReplicaId, reference: &str) -> Result<QueryAnswer, ClientError> {
+        self.send_query(QueryKind::Reference { bank, reference: reference.parse().unwrap() })
+    }
+}
+
+fn create_transfer(reference: &str, amount: u64) -> ReferencedTransfer {
+    let (from, to) = ("0-1".parse().unwrap(), "1-1".parse().unwrap());
+    ReferencedTransfer::new(from, to, amount, reference.parse().unwrap(), b"rent")
+}
+
+#[test]
+fn a_payment_is_found_by_its_reference_after_a_restart_and_in_the_archive() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    create_testnet(path);
+    let testnet = Testnet::start_cluster(path);
+    let (payer, transfer) = (Payer::new(path, "terminal.key"), create_transfer("INV-1", 7));
+    let first = payer.submit_transfer(&transfer);
+    let (height, index) = (first.certificate.header.height, first.proof.index);
+    let answer = payer.look_up(0, "INV-1");
+    assert!(matches!(answer, Ok(QueryAnswer::Receipt(receipt)) if receipt.proof == first.proof));
+    assert!(matches!(payer.look_up(0, "INV-2"), Ok(QueryAnswer::UnusedReference { .. })));
+    assert!(matches!(payer.look_up(1, "INV-1"), Err(ClientError::Refused(Refusal::NotAuthorized))));
+    assert_eq!(
+        run_wulan(path, "find-payment --bank 1 --reference INV-1", 3)["status"],
+        "not_found"
+    );
+    testnet.stop_cluster();
+
+    fs::create_dir(path.join("bank-0/archive")).unwrap();
+    set_storage_key(path, 0, "archive_directory", "archive".into());
+    (0..4).for_each(|bank| set_storage_key(path, bank, "retention_bytes", 1.into()));
+    let _testnet = Testnet::start_cluster(path);
+    let payer = Payer::new(path, "admin.key");
+    let position = EntryPosition { height, index };
+    wait_until("replicas 0 and 1 have pruned the transfer", || {
+        ["bank-0/data", "bank-1/data"].iter().all(|name| {
+            let oldest = HistoryReader::open(&path.join(name), None).unwrap().next();
+            matches!(oldest, Some(Ok(stored)) if stored.block.header.height > height)
+        })
+    });
+    let outcome = payer.submit_transfer(&transfer).proof.entry.outcome;
+    assert_eq!(outcome, Outcome::AlreadySettled { height, index });
+    let transfers = vec![transfer, create_transfer("INV-1", 8), create_transfer("INV-2", 7)];
+    let answer = payer.send_query(QueryKind::ReferenceStatuses { transfers });
+    let Ok(QueryAnswer::ReferenceStatuses { statuses, .. }) = answer else { panic!("{answer:?}") };
+    use ReferenceStatus::{Conflict, Settled, Unused};
+    assert_eq!(statuses, [Settled(position), Conflict(position), Unused]);
+
+    let search = "find-payment --bank 0 --reference INV-1";
+    let found = run_wulan(path, &format!("{search} --since 2020-01-01 --receipt r.json"), 0);
+    assert_eq!(found["receipts"].as_array().unwrap().len(), 1);
+    let receipt = &run_wulan(path, "verify-receipt r.json", 0)["receipt"];
+    assert_eq!(receipt["proof"], serde_json::to_value(&first.proof).unwrap());
+    run_wulan(path, &format!("{search} --until 2020-01-01"), 3);
+    run_wulan(path, &format!("{search} --since 9000-01-01"), 3);
+    let without_archive = run_wulan(path, &format!("{search} --home bank-1"), 5);
+    assert_eq!(without_archive["missing_heights"][0]["start"], 1);
+}
+
+#[test]
+fn a_quorum_changes_the_capacity_of_a_bank() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let _testnet = Testnet::start_cluster(path);
+    let limits = "--bank 0 --capacity 1 --window-hours 24";
+    run_wulan(path, &format!("admin propose reference-limits {limits} --output p.json"), 0);
+    for bank in 0..3 {
+        let options = format!("--key bank-{bank}/admin.key --output {bank}.json");
+        run_wulan(path, &format!("admin approve p.json {options}"), 0);
+    }
+    run_wulan(path, "admin submit p.json 0.json 1.json 2.json --key bank-0/admin.key", 0);
+    let payer = Payer::new(path, "terminal.key");
+    let outcomes = ["A", "B"]
+        .map(|reference| payer.submit_transfer(&create_transfer(reference, 1)).proof.entry.outcome);
+    assert_eq!(outcomes, [Outcome::Settled, Outcome::Rejected(Rejection::ReferenceTableFull)]);
+}

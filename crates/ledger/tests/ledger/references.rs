@@ -1,0 +1,184 @@
+//! The reference table: its rules, its limits, and its pages in snapshots.
+
+use std::ops::Range;
+
+use wulan_ledger::{Ledger, REFERENCE_PAGE_LENGTH};
+use wulan_types::testing::TestCluster;
+use wulan_types::*;
+
+use crate::fixture::*;
+
+const PAGE_LENGTH: u32 = REFERENCE_PAGE_LENGTH as u32;
+const WINDOW: Micros = 100 * SECOND;
+const CONFLICT: Outcome = Outcome::Rejected(Rejection::ReferenceConflict);
+const TABLE_FULL: Outcome = Outcome::Rejected(Rejection::ReferenceTableFull);
+
+fn run_payment(fixture: &mut Fixture, bank: ReplicaId, reference: &str, amount: u64) -> Outcome {
+    let operation = add_reference(create_transfer((bank, 0), (3, 1), amount), reference, &[]);
+    fixture.run_operation(("terminal", bank, 0), operation)
+}
+
+/// Pays the references `numbers` of bank 0.
+fn create_payments(fixture: &Fixture, numbers: Range<u32>) -> Vec<Request> {
+    let create_request = |number: u32| {
+        let operation = add_reference(create_transfer((0, 0), (1, 0), 1), &number.to_string(), &[]);
+        fixture.sign_request(("terminal", 0, 0), fixture.time + u64::from(number), operation)
+    };
+    numbers.map(create_request).collect()
+}
+
+fn commit_payments(fixture: &mut Fixture, numbers: Range<u32>) -> Vec<Outcome> {
+    let requests = create_payments(fixture, numbers);
+    fixture.commit_requests(&requests).entries.iter().map(|entry| entry.outcome).collect()
+}
+
+fn list_held_numbers(ledger: &Ledger, end: u32) -> Vec<u32> {
+    let is_held =
+        |number: &u32| ledger.find_reference(0, &number.to_string().parse().unwrap()).is_some();
+    (0..end).filter(is_held).collect()
+}
+
+#[test]
+fn the_same_payment_from_any_key_names_the_first_and_other_content_conflicts() {
+    let mut fixture = Fixture::new();
+    let mut run_request = |(role, index), from, to, amount, remittance: &[u8]| {
+        fixture.time += SECOND;
+        let operation = add_reference(create_transfer(from, to, amount), "INV-1", remittance);
+        let signer = fixture.cluster.create_signer(role, from.0, index);
+        let cluster_id = &fixture.cluster.committee.cluster_id;
+        let request = Request::sign(&*signer, cluster_id, fixture.time, operation, remittance);
+        let entry = fixture.commit_requests(&[request.unwrap()]).entries.remove(0);
+        assert_eq!(entry.get_moved_accounts().count() > 0, entry.outcome == Outcome::Settled);
+        entry.outcome
+    };
+    let terminal = ("terminal", 0);
+    assert_eq!(run_request(terminal, (0, 0), (1, 0), 5, b"rent"), Outcome::Settled);
+    for key in [terminal, ("terminal", 1), ("admin", 0)] {
+        let expected = Outcome::AlreadySettled { height: 1, index: 0 };
+        assert_eq!(run_request(key, (0, 0), (1, 0), 5, b"rent"), expected);
+    }
+    assert_eq!(run_request(terminal, (0, 1), (1, 0), 5, b"rent"), CONFLICT);
+    assert_eq!(run_request(terminal, (0, 0), (1, 1), 5, b"rent"), CONFLICT);
+    assert_eq!(run_request(terminal, (0, 0), (1, 0), 6, b"rent"), CONFLICT);
+    assert_eq!(run_request(terminal, (0, 0), (1, 0), 5, b"Rent"), CONFLICT);
+    assert_eq!(run_request(terminal, (2, 0), (1, 0), 5, b"rent"), Outcome::Settled);
+    assert_eq!(fixture.read_balance(0, 0), Outcome::Balance(TestCluster::BALANCE - 5));
+}
+
+#[test]
+fn a_rejection_leaves_the_reference_free_and_a_repeat_needs_no_funds() {
+    let mut fixture = Fixture::new();
+    let rejection = run_payment(&mut fixture, 0, "A", TestCluster::BALANCE + 1);
+    assert_eq!(rejection, Outcome::Rejected(Rejection::InsufficientFunds));
+    assert_eq!(run_payment(&mut fixture, 0, "A", TestCluster::BALANCE), Outcome::Settled);
+    let repeat = run_payment(&mut fixture, 0, "A", TestCluster::BALANCE);
+    assert_eq!(repeat, Outcome::AlreadySettled { height: 2, index: 0 });
+}
+
+#[test]
+fn a_reference_is_held_for_seven_days_by_default() {
+    let mut fixture = Fixture::new();
+    assert_eq!(run_payment(&mut fixture, 0, "A", 1), Outcome::Settled);
+    fixture.time += 7 * 86_400 * SECOND - 1;
+    assert_eq!(run_payment(&mut fixture, 0, "A", 2), CONFLICT);
+    assert_eq!(run_payment(&mut fixture, 0, "A", 2), Outcome::Settled);
+}
+
+#[test]
+fn a_full_table_rejects_only_new_references_of_its_bank() {
+    let mut fixture = Fixture::with_reference_limits(WINDOW, 2);
+    assert_eq!(run_payment(&mut fixture, 0, "A", 1), Outcome::Settled);
+    fixture.time += WINDOW / 2;
+    assert_eq!(run_payment(&mut fixture, 0, "B", 1), Outcome::Settled);
+    assert_eq!(run_payment(&mut fixture, 0, "C", 1), TABLE_FULL);
+    assert_eq!(
+        run_payment(&mut fixture, 0, "A", 1),
+        Outcome::AlreadySettled { height: 1, index: 0 }
+    );
+    assert_eq!(run_payment(&mut fixture, 1, "C", 1), Outcome::Settled);
+    assert_eq!(fixture.run_transfer((0, 0), (1, 0), 1), Outcome::Settled);
+    fixture.time += WINDOW / 2;
+    assert_eq!(run_payment(&mut fixture, 0, "C", 1), Outcome::Settled);
+    assert_eq!(run_payment(&mut fixture, 0, "D", 1), TABLE_FULL);
+}
+
+#[test]
+fn lower_limits_forget_no_reference_early() {
+    let mut fixture = Fixture::with_reference_limits(WINDOW, 2);
+    assert_eq!(commit_payments(&mut fixture, 0..2), [Outcome::Settled; 2]);
+    let limits = ReferenceLimits { window_us: SECOND, capacity: 1 };
+    let action = ConsortiumAction::SetReferenceLimits { bank: 0, limits };
+    assert_eq!(fixture.run_consortium_action(action), Outcome::Applied);
+    fixture.time += WINDOW - SECOND;
+    assert_eq!(commit_payments(&mut fixture, 2..3), [TABLE_FULL]);
+    assert_eq!(list_held_numbers(&fixture.ledger, 3), [0, 1]);
+}
+
+#[test]
+fn a_rollback_across_a_page_boundary_leaves_no_trace() {
+    let mut fixture = Fixture::new();
+    commit_payments(&mut fixture, 0..PAGE_LENGTH - 10);
+    let (snapshot, chunks) = (fixture.ledger.create_snapshot(), encode_ledger(&fixture.ledger));
+    let requests = create_payments(&fixture, PAGE_LENGTH - 10..PAGE_LENGTH + 10);
+    fixture.ledger.execute_block(2, fixture.time, requests.iter());
+    fixture.ledger.execute_block(3, fixture.time + MAX_REFERENCE_WINDOW, [].iter());
+    assert!(snapshot.encode_chunks().map(|chunk| chunk.bytes).eq(chunks.clone()));
+    fixture.ledger.roll_back();
+    assert!(encode_ledger(&fixture.ledger) == chunks);
+    let held_numbers = list_held_numbers(&fixture.ledger, PAGE_LENGTH + 10);
+    assert!(held_numbers.into_iter().eq(0..PAGE_LENGTH - 10));
+}
+
+#[test]
+fn snapshots_share_full_pages_and_do_not_depend_on_restores_or_pruning() {
+    let mut fixtures = [(); 2].map(|()| Fixture::with_reference_limits(WINDOW, 4 * PAGE_LENGTH));
+    let step_length = PAGE_LENGTH * 2 / 3;
+    let mut previous_chunks = Vec::new();
+    for step in 0..8 {
+        let end = (step + 1) * step_length;
+        for fixture in &mut fixtures {
+            fixture.time += WINDOW * 2 / 5;
+            let outcomes = commit_payments(fixture, end - step_length..end);
+            assert!(outcomes.iter().all(|outcome| *outcome == Outcome::Settled));
+            let held_numbers = list_held_numbers(&fixture.ledger, end);
+            assert!(held_numbers.into_iter().eq(step.saturating_sub(2) * step_length..end));
+        }
+        let chunks = encode_ledger(&fixtures[0].ledger);
+        assert!(chunks == encode_ledger(&fixtures[1].ledger), "step {step}");
+        // The last chunk has the other tables. Of the pages, at most one is new and one is open.
+        let pages = &chunks[..chunks.len() - 1];
+        assert!(pages.iter().filter(|page| !previous_chunks.contains(*page)).count() <= 2);
+        assert!(step < 3 || pages.len() == 3, "step {step} has {} pages", pages.len());
+        fixtures[1].ledger = restore_ledger(&fixtures[1].cluster.genesis, chunks.clone()).unwrap();
+        previous_chunks = chunks;
+    }
+}
+
+#[test]
+fn a_reference_that_is_reused_before_its_old_record_is_pruned_is_held() {
+    let mut fixture = Fixture::with_reference_limits(WINDOW, PAGE_LENGTH);
+    commit_payments(&mut fixture, 0..PAGE_LENGTH);
+    fixture.time += WINDOW + 1;
+    assert_eq!(commit_payments(&mut fixture, PAGE_LENGTH - 1..PAGE_LENGTH), [Outcome::Settled]);
+    for _ in 0..PAGE_LENGTH / 1_000 + 1 {
+        fixture.commit_requests(&[]);
+    }
+    assert_eq!(list_held_numbers(&fixture.ledger, PAGE_LENGTH), [PAGE_LENGTH - 1]);
+}
+
+#[test]
+fn a_malformed_page_is_an_error() {
+    let mut fixture = Fixture::new();
+    commit_payments(&mut fixture, 0..2);
+    let [page, items] = encode_ledger(&fixture.ledger).try_into().unwrap();
+    let unknown_bank = [&[page[0], 9, 0], &page[3..]].concat();
+    for pages in [
+        vec![page[..2].to_vec()],
+        vec![page[..page.len() - 1].to_vec()],
+        vec![page.clone(), page.clone()],
+        vec![unknown_bank],
+    ] {
+        let chunks = [pages, vec![items.clone()]].concat();
+        assert!(restore_ledger(&fixture.cluster.genesis, chunks).is_err());
+    }
+}

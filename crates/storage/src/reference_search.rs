@@ -1,0 +1,67 @@
+//! Finds payments by reference in the history and the archive, also after the window has passed.
+
+use std::ops::RangeInclusive;
+
+use wulan_types::{CertifiedBlock, Height, Micros, Receipt, Reference, ReplicaId};
+
+use crate::{HistoryReader, StorageError, StoredBlock};
+
+/// The result of [`HistoryReader::search_reference`].
+#[derive(Debug, Default)]
+pub struct ReferenceSearch {
+    /// Not verified, oldest first. A reference can settle once in each window.
+    pub receipts: Vec<Receipt>,
+    /// The heights that may lie in the interval but are pruned, missing or damaged.
+    pub missing_heights: Vec<RangeInclusive<Height>>,
+}
+
+impl HistoryReader {
+    /// Reads every block whose ledger time is in `interval`, and collects the transfers of `bank`
+    /// that settled with `reference`.
+    pub fn search_reference(
+        &mut self,
+        bank: ReplicaId,
+        reference: &Reference,
+        interval: RangeInclusive<Micros>,
+    ) -> Result<ReferenceSearch, StorageError> {
+        let mut search = ReferenceSearch::default();
+        let mut expected_height = self.seek_first(|header| header.ledger_time >= *interval.start());
+        let mut end_height = self.get_last_height() + 1;
+        for stored in self {
+            let StoredBlock { block, certificate, .. } = match stored {
+                // The next readable block reveals the gap.
+                Err(StorageError::UnreadableBlock { .. }) => continue,
+                stored => stored?,
+            };
+            let height = block.header.height;
+            if block.header.ledger_time > *interval.end() {
+                end_height = height;
+                break;
+            }
+            if height < expected_height || block.header.ledger_time < *interval.start() {
+                // The archive's copy of a block that was read, or a block before the interval.
+                expected_height = expected_height.max(height + 1);
+                continue;
+            }
+            search.add_gap(expected_height, height);
+            expected_height = height + 1;
+            // A window is longer than a block, so a block has at most one.
+            if let Some(index) =
+                block.entries.iter().position(|entry| entry.is_settlement_of(bank, reference))
+            {
+                let block = CertifiedBlock::new(block, certificate);
+                search.receipts.extend(block.create_receipt(index as u32));
+            }
+        }
+        search.add_gap(expected_height, end_height);
+        Ok(search)
+    }
+}
+
+impl ReferenceSearch {
+    fn add_gap(&mut self, start_height: Height, end_height: Height) {
+        if start_height < end_height {
+            self.missing_heights.push(start_height..=end_height - 1);
+        }
+    }
+}
