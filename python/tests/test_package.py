@@ -52,8 +52,11 @@ def test_a_batch_returns_results_in_order(network):
         rows += page.rows
     assert sorted(row.amount for row in rows) == amounts[:-1]
     assert client.read_feed(0, rows[0].position, 1).rows == rows[:1]
-    positions = client.read_net_positions().positions
-    assert sum(positions) == 0 and positions[1] >= sum(amounts[:-1])
+    admin = wulan.Client(network.cluster, wulan.read_key(network.directory / "bank-0/admin.key"))
+    answer = admin.read_net_positions()
+    assert sum(answer.positions) == 0 and answer.positions[1] >= sum(amounts[:-1])
+    expected = [answer.positions[0], None, None, None]
+    assert client.read_net_positions(answer.height).positions == expected
 
 
 def test_refusals_and_timeouts_are_not_final(network):

@@ -1,10 +1,9 @@
 """One terminal."""
 
-import json
 from collections.abc import Iterable
 
 from wulan._native import Cluster, Key, Request, Terminal
-from wulan._results import NetPositions, Page, Result, Status, parse_page
+from wulan._results import NetPositions, Page, Result, Status, parse_net_positions, parse_page
 
 
 class Client:
@@ -77,6 +76,4 @@ class Client:
 
     def read_net_positions(self, height: int | None = None) -> NetPositions:
         """Read the net positions after block `height` or the newest, on one replica's word."""
-        return NetPositions(
-            **json.loads(self._terminal.read_net_positions(height))["net_positions"]
-        )
+        return parse_net_positions(self._terminal.read_net_positions(height))

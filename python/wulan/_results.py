@@ -7,6 +7,8 @@ from typing import Any
 
 from wulan._native import Receipt
 
+_UNDISCLOSED_POSITION = -(2**127)
+
 
 class Status(str, Enum):
     """What is known of a request."""
@@ -64,10 +66,19 @@ class Page:
 
 @dataclass(frozen=True, slots=True)
 class NetPositions:
-    """Each bank's credits minus debits after block `height`."""
+    """Each bank's credits minus debits after block `height`.
+
+    Another bank's position is None, unless the client has an admin key.
+    """
 
     height: int
-    positions: list[int]
+    positions: list[int | None]
+
+
+def parse_net_positions(text: str) -> NetPositions:
+    answer = json.loads(text)["net_positions"]
+    positions = [None if value == _UNDISCLOSED_POSITION else value for value in answer["positions"]]
+    return NetPositions(answer["height"], positions)
 
 
 def parse_page(answer_json: str) -> Page:

@@ -8,7 +8,7 @@ use serde::Serialize;
 use wulan_client::{ClientError, Lookup};
 use wulan_types::{
     AccountId, EntryPosition, Height, MAX_PAGE_ROWS, Page, QueryAnswer, QueryKind, Refusal,
-    ReplicaId, RequestId, StatementRow,
+    ReplicaId, RequestId, StatementRow, UNDISCLOSED_POSITION,
 };
 
 use crate::output::{Exit, Printer, format_table, format_time};
@@ -197,20 +197,27 @@ pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printe
     #[derive(Serialize)]
     struct PositionsResult {
         height: Height,
-        positions: Vec<i128>,
+        positions: Vec<Option<i128>>,
     }
     let terminal = arguments.terminal.create_terminal(None)?;
     let query = QueryKind::NetPositions { height: arguments.height };
     let result = match terminal.client.send_query(query).await {
         Ok(QueryAnswer::NetPositions { height, positions }) => {
-            PositionsResult { height, positions }
+            let disclose_position =
+                |position| (position != UNDISCLOSED_POSITION).then_some(position);
+            PositionsResult {
+                height,
+                positions: positions.into_iter().map(disclose_position).collect(),
+            }
         }
         Ok(_) => bail!("the replica's answer holds no net positions"),
         Err(error) => return Ok(convert_error(None, error).print_with_advice("", printer)),
     };
     let banks = terminal.genesis.members.iter().zip(&result.positions).enumerate();
     let rows = banks.map(|(bank, (member, position))| {
-        [bank.to_string(), member.name.clone(), position.to_string()]
+        let position =
+            position.map_or("needs an admin key".into(), |position| position.to_string());
+        [bank.to_string(), member.name.clone(), position]
     });
     let table = format_table(["Bank", "Name", "Credits minus debits"], rows);
     printer

@@ -1,27 +1,28 @@
 //! Admits terminals' requests and answers them when their block is certified.
 
-use std::collections::VecDeque;
+mod quotas;
+
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use smallvec::SmallVec;
 use wulan_ledger::{Admission, Ledger};
 use wulan_mempool::Mempool;
 use wulan_types::{
-    CertifiedBlock, Digest, Height, MILLISECOND, Micros, PublicKey, Refusal, Request, RequestId,
-    SECOND,
+    CertifiedBlock, Digest, Height, MILLISECOND, Micros, Query, Refusal, ReplicaId, Request,
+    RequestId, SECOND,
 };
 
+use self::quotas::{ConnectionQuotas, QueryTimes, Signer, SignerQuotas};
 use crate::context::Context;
 use crate::job::Task;
 use crate::queries::{Read, ReadKind, find_execution_index};
-use crate::rate_limit::RateLimit;
 use crate::{Action, ConnectionId};
 
-/// The most connections that wait for one request.
-const MAX_WAITER_COUNT: usize = 8;
 /// The most reads that wait for the disk.
 const MAX_READ_COUNT: usize = 64;
+/// Repeated messages leave the other reads to new queries.
+const MAX_REPEAT_READ_COUNT: usize = 48;
 /// The certified blocks, and their entries, kept in memory for retries. They cover the several
 /// seconds over which terminals retry, since each receipt from disk hashes its whole block.
 const RECENT_BLOCK_COUNT: usize = 1_024;
@@ -32,7 +33,9 @@ const RETRY_AGE: Micros = 200 * MILLISECOND;
 const RESUBMIT_DELAY: Micros = SECOND;
 
 struct PendingRequest {
-    connections: SmallVec<[ConnectionId; 2]>,
+    first_connection: ConnectionId,
+    /// No waiter is ever evicted, since any of them may be the terminal's own connection.
+    other_connections: BTreeSet<ConnectionId>,
     submitted_at: Micros,
 }
 
@@ -43,8 +46,13 @@ pub(crate) struct Gateway {
     arrivals: VecDeque<(Micros, Digest)>,
     recent_blocks: VecDeque<Arc<CertifiedBlock>>,
     recent_entry_count: usize,
-    terminal_limits: HashMap<PublicKey, RateLimit>,
-    bank_limits: HashMap<u16, RateLimit>,
+    /// The total size of all `other_connections`.
+    other_waiter_count: usize,
+    signer_quotas: SignerQuotas,
+    /// For conflicts and expired requests. They consume no id, so a replay is ordered again.
+    unexecutable_quotas: SignerQuotas,
+    connection_quotas: ConnectionQuotas,
+    query_times: QueryTimes,
     read_count: usize,
 }
 
@@ -98,10 +106,10 @@ impl Gateway {
         if let Admission::Refused(reason) = admission {
             return Err(reason);
         }
-        self.charge_terminal(context, inputs.ledger, &id.terminal)?;
         if let Admission::Executed { height } = admission
             && height <= inputs.certified_height
         {
+            self.connection_quotas.charge_connection(context, connection)?;
             return self
                 .send_stored_receipt(context, connection, digest, height, id)
                 .map(|()| false);
@@ -111,59 +119,83 @@ impl Gateway {
         if unix_time < *validity.start() {
             return Err(Refusal::TooEarly);
         }
-        let is_needed = match self.pending.get(&digest) {
+        let is_unexecuted = matches!(admission, Admission::New);
+        if let Some(pending) = self.pending.get_mut(&digest) {
+            self.connection_quotas.charge_connection(context, connection)?;
+            if connection != pending.first_connection
+                && !pending.other_connections.contains(&connection)
+            {
+                if self.other_waiter_count >= context.config.max_pending_requests {
+                    return Err(Refusal::Busy);
+                }
+                pending.other_connections.insert(connection);
+                self.other_waiter_count += 1;
+            }
             // During a stall, ordering a request again only adds to the backlog.
-            Some(pending) => {
-                now >= pending.submitted_at + RESUBMIT_DELAY
-                    && inputs.certified_at + RESUBMIT_DELAY / 2 > now
+            let is_needed = is_unexecuted
+                && now >= pending.submitted_at + RESUBMIT_DELAY
+                && inputs.certified_at + RESUBMIT_DELAY / 2 > now;
+            if is_needed {
+                mempool.submit_request(now, request)?;
+                pending.submitted_at = now;
             }
-            None if self.pending.len() >= context.config.max_pending_requests => {
-                return Err(Refusal::Busy);
-            }
-            None => {
-                unix_time.saturating_sub(id.created_at) < RETRY_AGE
-                    || !mempool.holds_request(&request)
-            }
-        } && matches!(admission, Admission::New);
+            return Ok(is_needed);
+        }
+        if self.pending.len() >= context.config.max_pending_requests {
+            return Err(Refusal::Busy);
+        }
+        let is_needed = is_unexecuted
+            && (unix_time.saturating_sub(id.created_at) < RETRY_AGE
+                || !mempool.holds_request(&request));
         if is_needed {
-            mempool.submit_request(now, request)?;
+            let bank = inputs.ledger.get_owner(&id.terminal).ok_or(Refusal::UnknownTerminal)?;
+            let can_execute =
+                unix_time <= *validity.end() && inputs.ledger.find_execution(&id).is_none();
+            let quotas =
+                if can_execute { &mut self.signer_quotas } else { &mut self.unexecutable_quotas };
+            let signer = Signer { terminal: id.terminal, bank };
+            quotas.charge_signer(context, signer, || mempool.submit_request(now, request))?;
+        } else {
+            self.connection_quotas.charge_connection(context, connection)?;
         }
-        let pending = self.pending.entry(digest).or_insert_with(|| {
-            self.arrivals.push_back((now + (validity.end() - validity.start()), digest));
-            PendingRequest { connections: SmallVec::new(), submitted_at: now }
-        });
-        if is_needed {
-            pending.submitted_at = now;
-        }
-        if !pending.connections.contains(&connection) {
-            if pending.connections.len() == MAX_WAITER_COUNT {
-                pending.connections.remove(0);
-            }
-            pending.connections.push(connection);
-        }
+        self.arrivals.push_back((now + (validity.end() - validity.start()), digest));
+        let other_connections = BTreeSet::new();
+        self.pending.insert(
+            digest,
+            PendingRequest { first_connection: connection, other_connections, submitted_at: now },
+        );
         Ok(is_needed)
     }
 
-    /// Counts one request or query against its terminal's and its bank's limits.
-    pub fn charge_terminal(
+    /// Counts `query` of a terminal of `bank` against its signer or, if it may be a repeat, against
+    /// `connection`.
+    pub fn charge_query(
         &mut self,
         context: &Context,
-        ledger: &Ledger,
-        terminal: &PublicKey,
+        connection: ConnectionId,
+        bank: ReplicaId,
+        query: &Query,
     ) -> Result<(), Refusal> {
-        let bank = ledger.get_owner(terminal).ok_or(Refusal::UnknownTerminal)?;
-        let is_admitted = self
-            .terminal_limits
-            .entry(*terminal)
-            .or_default()
-            .try_acquire(context.now, context.config.terminal_requests_per_s)
-            && (bank == context.keyring.own_id
-                || self
-                    .bank_limits
-                    .entry(bank)
-                    .or_default()
-                    .try_acquire(context.now, context.config.foreign_bank_requests_per_s));
-        is_admitted.then_some(()).ok_or(Refusal::Busy)
+        let terminal = query.terminal;
+        if self.query_times.record_query(terminal, query.created_at) {
+            return self.signer_quotas.charge_signer(context, Signer { terminal, bank }, || Ok(()));
+        }
+        self.check_repeat_reads()?;
+        self.connection_quotas.charge_connection(context, connection)
+    }
+
+    fn check_repeat_reads(&self) -> Result<(), Refusal> {
+        (self.read_count < MAX_REPEAT_READ_COUNT).then_some(()).ok_or(Refusal::Busy)
+    }
+
+    /// Forgets the pending request `digest`, and returns the connections that waited for it.
+    fn take_waiters(&mut self, digest: &Digest) -> impl Iterator<Item = ConnectionId> + use<> {
+        let pending = self.pending.remove(digest);
+        self.other_waiter_count -=
+            pending.as_ref().map_or(0, |pending| pending.other_connections.len());
+        pending.into_iter().flat_map(|pending| {
+            std::iter::once(pending.first_connection).chain(pending.other_connections)
+        })
     }
 
     pub fn find_recent_block(&self, height: Height) -> Option<&Arc<CertifiedBlock>> {
@@ -183,6 +215,7 @@ impl Gateway {
         id: RequestId,
     ) -> Result<(), Refusal> {
         let Some(block) = self.find_recent_block(height) else {
+            self.check_repeat_reads()?;
             return self.start_read(
                 context,
                 Read {
@@ -221,18 +254,14 @@ impl Gateway {
     ) {
         let mut recipients = Vec::new();
         for (index, entry) in (0..).zip(&block.block.entries) {
-            if let Some(pending) = self.pending.remove(&entry.request_digest) {
-                recipients
-                    .extend(pending.connections.into_iter().map(|connection| (connection, index)));
-            }
+            let waiters = self.take_waiters(&entry.request_digest);
+            recipients.extend(waiters.map(|connection| (connection, index)));
         }
         if !recipients.is_empty() {
             context.actions.push(Action::Receipts { block: block.clone(), recipients });
         }
         for &(digest, reason) in refusals {
-            for connection in
-                self.pending.remove(&digest).into_iter().flat_map(|pending| pending.connections)
-            {
+            for connection in self.take_waiters(&digest) {
                 context.send_refusal(connection, digest, reason);
             }
         }
@@ -251,7 +280,7 @@ impl Gateway {
         while let Some((_, digest)) = self.arrivals.pop_front_if(|(deadline, digest)| {
             *deadline <= now || !self.pending.contains_key(digest)
         }) {
-            self.pending.remove(&digest);
+            drop(self.take_waiters(&digest));
         }
     }
 }

@@ -6,7 +6,7 @@ use wulan_types::{
     Absence, Block, CertifiedBlock, Digest, EntryPosition, Height, Keyring, MAX_PAGE_ROWS,
     MAX_STATUS_TRANSFERS, Micros, PageScope, Query, QueryAnswer, QueryKind, Receipt,
     ReferenceStatus, ReferencedTransfer, Refusal, ReplicaId, RequestId, RequestSearch, SECOND,
-    ServerMessage, Store,
+    ServerMessage, Store, UNDISCLOSED_POSITION,
 };
 
 use crate::ConnectionId;
@@ -25,11 +25,26 @@ pub(crate) struct Read {
 }
 
 pub(crate) enum ReadKind {
-    Receipt { height: Height, id: RequestId, is_query: bool },
+    Receipt {
+        height: Height,
+        id: RequestId,
+        is_query: bool,
+    },
     ReceiptAt(EntryPosition),
-    Search { id: RequestId, window: RangeInclusive<Micros> },
-    Page { scope: PageScope, start: EntryPosition, row_limit: u32 },
-    NetPositions { height: Height },
+    Search {
+        id: RequestId,
+        window: RangeInclusive<Micros>,
+    },
+    Page {
+        scope: PageScope,
+        start: EntryPosition,
+        row_limit: u32,
+    },
+    /// With `only_bank`, the other banks' positions are undisclosed.
+    NetPositions {
+        height: Height,
+        only_bank: Option<ReplicaId>,
+    },
 }
 
 /// How a query gets its answer.
@@ -40,6 +55,14 @@ enum Plan {
 
 fn create_receipt_answer(block: &CertifiedBlock, index: u32) -> Option<QueryAnswer> {
     block.create_receipt(index).map(Box::new).map(QueryAnswer::Receipt)
+}
+
+/// The differences between consecutive blocks' positions are the banks' payments.
+fn create_positions_answer(block: &Block, only_bank: Option<ReplicaId>) -> QueryAnswer {
+    let positions = (0..).zip(&block.net_positions).map(|(bank, &position)| {
+        if only_bank.is_none_or(|own| own == bank) { position } else { UNDISCLOSED_POSITION }
+    });
+    QueryAnswer::NetPositions { height: block.header.height, positions: positions.collect() }
 }
 
 pub(crate) fn find_execution_index(block: &Block, id: &RequestId) -> Option<u32> {
@@ -89,12 +112,9 @@ impl Read {
             ReadKind::Page { scope, start, row_limit } => {
                 store.read_page(scope, start, row_limit).map(QueryAnswer::Page).map(create_answer)
             }
-            ReadKind::NetPositions { height } => store.read_block(height).map(|(block, _)| {
-                create_answer(QueryAnswer::NetPositions {
-                    height,
-                    positions: block.net_positions.clone(),
-                })
-            }),
+            ReadKind::NetPositions { height, only_bank } => store
+                .read_block(height)
+                .map(|(block, _)| create_answer(create_positions_answer(&block, only_bank))),
         };
         reply.unwrap_or(ServerMessage::Refusal { digest, reason: Refusal::TooOld })
     }
@@ -110,13 +130,14 @@ impl Gateway {
         digest: Digest,
         query: &Query,
     ) {
-        let result = self.plan_query(context, inputs, query).and_then(|plan| match plan {
-            Plan::Answer(answer) => {
-                context.send_reply(connection, ServerMessage::Answer { digest, answer });
-                Ok(())
-            }
-            Plan::Read(kind) => self.start_read(context, Read { connection, digest, kind }),
-        });
+        let result =
+            self.plan_query(context, inputs, connection, query).and_then(|plan| match plan {
+                Plan::Answer(answer) => {
+                    context.send_reply(connection, ServerMessage::Answer { digest, answer });
+                    Ok(())
+                }
+                Plan::Read(kind) => self.start_read(context, Read { connection, digest, kind }),
+            });
         if let Err(reason) = result {
             context.send_refusal(connection, digest, reason);
         }
@@ -130,10 +151,9 @@ impl Gateway {
             ReadKind::ReceiptAt(EntryPosition { height, index }) => {
                 create_receipt_answer(self.find_recent_block(height)?, index)
             }
-            ReadKind::NetPositions { height } => Some(QueryAnswer::NetPositions {
-                height,
-                positions: self.find_recent_block(height)?.block.net_positions.clone(),
-            }),
+            ReadKind::NetPositions { height, only_bank } => {
+                Some(create_positions_answer(&self.find_recent_block(height)?.block, only_bank))
+            }
             ReadKind::Search { .. } | ReadKind::Page { .. } => None,
         }
     }
@@ -142,6 +162,7 @@ impl Gateway {
         &mut self,
         context: &Context,
         inputs: &GatewayInputs,
+        connection: ConnectionId,
         query: &Query,
     ) -> Result<Plan, Refusal> {
         if !inputs.is_serving {
@@ -156,7 +177,7 @@ impl Gateway {
                 Refusal::TooOld
             });
         }
-        self.charge_terminal(context, inputs.ledger, &query.terminal)?;
+        self.charge_query(context, connection, bank, query)?;
         let plan_page = |scope, start, row_limit: u32| {
             Ok(ReadKind::Page { scope, start, row_limit: row_limit.clamp(1, MAX_PAGE_ROWS) })
         };
@@ -182,7 +203,14 @@ impl Gateway {
                 Err(Refusal::TooEarly)
             }
             QueryKind::NetPositions { height } => {
-                Ok(ReadKind::NetPositions { height: height.unwrap_or(inputs.certified_height) })
+                // An admin key belongs to a member, whose replica holds every block anyway.
+                let is_admin =
+                    context.genesis.members[usize::from(bank)].admin_key == query.terminal;
+                let only_bank = (!is_admin).then_some(bank);
+                Ok(ReadKind::NetPositions {
+                    height: height.unwrap_or(inputs.certified_height),
+                    only_bank,
+                })
             }
             QueryKind::Reference { bank: payer_bank, ref reference } if payer_bank == bank => {
                 let height = inputs.certified_height;

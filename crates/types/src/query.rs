@@ -10,6 +10,8 @@ use crate::{
 
 /// The most rows in one page.
 pub const MAX_PAGE_ROWS: u32 = 1_000;
+/// Stands for a net position that the query's key may not read. No real position reaches it.
+pub const UNDISCLOSED_POSITION: i128 = i128::MIN;
 /// The most transfers in one [`QueryKind::ReferenceStatuses`].
 pub const MAX_STATUS_TRANSFERS: usize = 100;
 
@@ -44,7 +46,8 @@ pub enum QueryKind {
     Statement { account: AccountId, start: EntryPosition, row_limit: u32 },
     /// The debits and credits of all accounts of a bank, from `start` on.
     Feed { bank: ReplicaId, start: EntryPosition, row_limit: u32 },
-    /// Every bank's net position after block `height`, or after the newest block.
+    /// The net positions after block `height`, or after the newest block. Only an admin key reads
+    /// those of other banks.
     NetPositions { height: Option<Height> },
     /// The receipt of the transfer that holds `reference` in `bank`, or `UnusedReference`.
     Reference { bank: ReplicaId, reference: Reference },

@@ -80,6 +80,12 @@ fn history_is_paged_and_survives_a_restart() {
     assert_eq!(list_amounts(&run_wulan(path, &format!("feed 0 --start {start}"), 0)), [3]);
     assert_eq!(list_amounts(&run_wulan(path, "statement 0-2", 0)), [2]);
     let height = &payments[1]["receipt"]["certificate"]["header"]["height"];
-    let positions = run_wulan(path, &format!("net-positions --height {height}"), 0);
-    assert_eq!(positions["positions"], json!([-3, 0, 3, 0]));
+    for (key, expected) in [
+        ("bank-0/admin.key", json!([-3, 0, 3, 0])),
+        ("bank-0/terminal.key", json!([-3, null, null, null])),
+        ("bank-2/terminal.key", json!([null, null, 3, null])),
+    ] {
+        let arguments = format!("net-positions --height {height} --key {key} --replica 0");
+        assert_eq!(run_wulan(path, &arguments, 0)["positions"], expected);
+    }
 }

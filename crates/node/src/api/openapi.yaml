@@ -220,7 +220,9 @@ components:
         status: {const: net_positions}
         height: {$ref: "#/components/schemas/Integer"}
         positions:
-          description: Each bank's credits minus debits, as signed 128-bit numbers.
+          description: >-
+            Each bank's credits minus debits, as signed 128-bit numbers. Unless an admin key asks, every
+            other bank's element is -2^127, which means undisclosed.
           type: array
           items: {type: string, pattern: "^-?[0-9]+$"}
     Position:

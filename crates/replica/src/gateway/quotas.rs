@@ -1,0 +1,87 @@
+//! Decides whose rate limit a signed message counts against.
+//!
+//! Members see signed messages and can replay them, and a connection is not bound to a key. So a
+//! message counts against its signer at most once, and every repeat against its connection.
+
+use foldhash::HashMap;
+use wulan_types::{Micros, PublicKey, Refusal, ReplicaId, SECOND};
+
+use crate::ConnectionId;
+use crate::context::Context;
+use crate::rate_limit::{IntervalLimit, RateLimit};
+
+/// A key and its bank.
+#[derive(Clone, Copy)]
+pub(super) struct Signer {
+    pub terminal: PublicKey,
+    pub bank: ReplicaId,
+}
+
+/// One rate limit for each terminal, and one for each other bank.
+#[derive(Default)]
+pub(super) struct SignerQuotas {
+    terminals: HashMap<PublicKey, RateLimit>,
+    banks: HashMap<ReplicaId, RateLimit>,
+}
+
+impl SignerQuotas {
+    /// Runs `admit` if `signer` has capacity, and charges `signer` if it succeeds.
+    pub fn charge_signer(
+        &mut self,
+        context: &Context,
+        signer: Signer,
+        admit: impl FnOnce() -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        let (now, config) = (context.now, &context.config);
+        let terminal = self.terminals.entry(signer.terminal).or_default();
+        let bank = (signer.bank != context.keyring.own_id)
+            .then(|| self.banks.entry(signer.bank).or_default());
+        if !terminal.has_capacity(now) || bank.as_ref().is_some_and(|bank| !bank.has_capacity(now))
+        {
+            return Err(Refusal::Busy);
+        }
+        admit()?;
+        terminal.charge_amount(now, 1, config.terminal_requests_per_s);
+        if let Some(bank) = bank {
+            bank.charge_amount(now, 1, config.foreign_bank_requests_per_s);
+        }
+        Ok(())
+    }
+}
+
+/// One rate limit for each connection that has recently sent a repeat.
+#[derive(Default)]
+pub(super) struct ConnectionQuotas {
+    connections: HashMap<ConnectionId, RateLimit>,
+    pruning: IntervalLimit,
+}
+
+impl ConnectionQuotas {
+    pub fn charge_connection(
+        &mut self,
+        context: &Context,
+        connection: ConnectionId,
+    ) -> Result<(), Refusal> {
+        let now = context.now;
+        if self.pruning.try_pass(now, SECOND) {
+            self.connections.retain(|_, limit| limit.is_busy(now));
+        }
+        let limit = self.connections.entry(connection).or_default();
+        let is_admitted = limit.try_acquire(now, context.config.terminal_requests_per_s);
+        is_admitted.then_some(()).ok_or(Refusal::Busy)
+    }
+}
+
+/// The creation time of each terminal's newest query. Only a later query is certainly no repeat.
+#[derive(Default)]
+pub(super) struct QueryTimes(HashMap<PublicKey, Micros>);
+
+impl QueryTimes {
+    /// Records `created_at`, and returns whether it is the latest of `terminal` so far.
+    pub fn record_query(&mut self, terminal: PublicKey, created_at: Micros) -> bool {
+        let latest = self.0.entry(terminal).or_default();
+        let is_latest = created_at > *latest;
+        *latest = created_at.max(*latest);
+        is_latest
+    }
+}
