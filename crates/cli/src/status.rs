@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use wulan_node::{Home, NodeConfig, NodeStatus, fetch_status};
+use wulan_node::{Home, NodeConfig, NodeStatus, fetch_status, get_code};
 
 use crate::output::{Exit, Printer, format_milliseconds, format_table, format_time};
 use crate::terminal::parse_seconds;
@@ -33,22 +33,29 @@ pub async fn run_status(arguments: StatusArguments, printer: Printer) -> Result<
         (None, None) => NodeConfig::default().operator_listen_address,
     };
     let status = match arguments.wait {
-        Some(duration) => wait_until_ready(address, duration).await?,
+        Some(duration) => {
+            wait_for_status(address, duration, |status| status.replica.is_ready).await?
+        }
         None => fetch_status(address).await?,
     };
     printer.print_result(&status, &format_status(&status, address));
     Ok(Exit::Success)
 }
 
-pub async fn wait_until_ready(address: SocketAddr, timeout: Duration) -> Result<NodeStatus> {
+/// Polls until `is_ready` accepts the status. The error after `timeout` names the problem.
+pub async fn wait_for_status(
+    address: SocketAddr,
+    timeout: Duration,
+    is_ready: fn(&NodeStatus) -> bool,
+) -> Result<NodeStatus> {
     let started_at = Instant::now();
     loop {
         let result = fetch_status(address).await.and_then(|status| {
-            ensure!(status.replica.is_ready, "its standing is {:?}", status.replica.standing);
+            ensure!(is_ready(&status), "{}", status.summary);
             Ok(status)
         });
         if result.is_ok() || started_at.elapsed() >= timeout {
-            return result.with_context(|| format!("the replica is not ready after {timeout:?}"));
+            return result.with_context(|| format!("the wait timed out after {timeout:?}"));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -57,24 +64,26 @@ pub async fn wait_until_ready(address: SocketAddr, timeout: Duration) -> Result<
 fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
     let replica = &status.replica;
     let get_name = |index: usize| status.member_names.get(index).cloned().unwrap_or_default();
-    let members = replica.members.iter().zip(&status.member_health).enumerate();
+    let members = replica.members.iter().zip(&replica.member_health).enumerate();
     let rows = members.map(|(index, (member, health))| {
         [
             index.to_string(),
             get_name(index),
-            format!("{health:?}").to_lowercase(),
+            get_code(health),
             replica.certified_height.saturating_sub(member.certified_height).to_string(),
             format_milliseconds(member.link.round_trip_us),
             format!("{:.1}%", f64::from(member.link.loss_ppm) / 1e4),
+            member
+                .clock_offset_us
+                .map_or(String::new(), |offset| format!("{:+.1} s", offset as f64 / 1e6)),
         ]
     });
     let lines = [
         format!(
-            "{} (bank {}) is {}; standing: {:?}",
+            "{} (bank {}) is {}",
             get_name(replica.replica_id.into()),
             replica.replica_id,
-            if replica.is_ready { "ready" } else { "not ready" },
-            replica.standing
+            status.summary
         ),
         format!(
             "  cluster    {} ({}), policy {}",
@@ -93,7 +102,7 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
             format_time(replica.ledger_time),
             replica.snapshot_height
         ),
-        format!("  faults     {} more tolerated", status.fault_margin.max(0)),
+        format!("  faults     {} more tolerated", replica.fault_margin.max(0)),
         format!(
             "  terminals  {} connected, {} requests pending",
             status.connection_count, replica.pending_request_count
@@ -105,7 +114,10 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
             if status.is_disk_full { ", FULL" } else { "" }
         ),
         format!("  dashboard  http://{address}/\n"),
-        format_table(["Bank", "Name", "Health", "Lag, blocks", "Round trip", "Loss"], rows),
+        format_table(
+            ["Bank", "Name", "Health", "Lag, blocks", "Round trip", "Loss", "Clock"],
+            rows,
+        ),
     ];
     lines.join("\n")
 }

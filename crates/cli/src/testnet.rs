@@ -10,13 +10,16 @@ use clap::Args;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
-use wulan_node::{ApiConfig, Home, NodeConfig, TerminationSignals, create_home, read_genesis_file};
+use wulan_node::{
+    ApiConfig, Home, NodeConfig, NodeStatus, Problem, TerminationSignals, create_home,
+    read_genesis_file,
+};
 use wulan_types::{AccountRange, Genesis, MAX_REPLICAS, MIN_REPLICAS, Parameters, Policy};
 
 use crate::files::{create_key_file, write_json_file};
 use crate::output::{Exit, Printer};
 use crate::setup::create_member;
-use crate::status::wait_until_ready;
+use crate::status::wait_for_status;
 
 const SAMPLE_ACCOUNTS: AccountRange =
     AccountRange { first_number: 0, count: 1_000, balance: 100_000_000 };
@@ -168,8 +171,12 @@ impl ReplicaProcess {
     }
 
     async fn wait_for_start(&mut self) -> Result<()> {
+        // A replica with a full disk still answers reads.
+        let has_started = |status: &NodeStatus| {
+            status.replica.is_ready || status.replica.problem == Some(Problem::DiskFull)
+        };
         tokio::select! {
-            result = wait_until_ready(self.operator_address, START_TIMEOUT) => {
+            result = wait_for_status(self.operator_address, START_TIMEOUT, has_started) => {
                 result.map(drop).with_context(|| format!("see {}", self.log_path.display()))
             }
             _ = self.child.wait() => bail!(self.describe_exit().unwrap_or_default()),

@@ -6,17 +6,20 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::histogram::Histogram;
 use serde::Serialize;
 use wulan_types::{
     Block, Decision, Entry, Epoch, Micros, ProtocolKind, Refusal, ReplicaId, SECOND, TipMode,
 };
 
-use crate::get_unix_time;
+use crate::{get_code, get_unix_time};
 
 const MAX_SAMPLES: usize = 300;
 const MAX_SWITCHES: usize = 200;
 const MAX_LATENCY: Micros = 60 * SECOND;
+/// A quantile is interpolated within its bucket, so an alert's threshold must be one of these.
+const LATENCY_BUCKETS_S: [f64; 14] =
+    [0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 2.0, 5.0, 10.0, 30.0];
 /// Older blocks come from recovery or catch-up, and do not show the cluster's current throughput.
 const MAX_LIVE_BLOCK_AGE: Micros = 10 * SECOND;
 
@@ -43,9 +46,7 @@ pub(crate) struct Counters {
 
 impl Counters {
     pub fn count_refusal(&self, reason: Refusal) {
-        if let Ok(serde_json::Value::String(code)) = serde_json::to_value(reason) {
-            self.refusals.get_or_create(&[("reason", code)]).inc();
-        }
+        self.refusals.get_or_create(&[("reason", get_code(reason))]).inc();
     }
 }
 
@@ -112,7 +113,7 @@ impl Activity {
             hdrhistogram::Histogram::new_with_max(MAX_LATENCY, 2).expect("the bounds are valid");
         Arc::new(Self {
             counters: Arc::default(),
-            receipt_latency: Histogram::new(exponential_buckets(0.005, 2.0, 13)),
+            receipt_latency: Histogram::new(LATENCY_BUCKETS_S),
             interval: Mutex::new(Interval {
                 started_at: get_unix_time(),
                 executed_count: 0,

@@ -25,6 +25,7 @@ mod process;
 mod run;
 mod sampler;
 mod status;
+mod summary;
 mod terminals;
 #[cfg(test)]
 mod tests;
@@ -42,6 +43,8 @@ pub use offenders::Offenders;
 pub use pacing::CpuPressure;
 pub use process::{TerminationSignals, raise_file_limit};
 pub use run::run_node;
-pub use status::{MemberHealth, NodeStatus, fetch_status};
+pub use status::{NodeStatus, fetch_status};
+pub use summary::get_code;
 pub use terminals::{ClientPortConfig, Gateway};
 pub use verifier::MemberWork;
+pub use wulan_replica::Problem;

@@ -11,32 +11,18 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
-use wulan_replica::ReplicaStatus;
+use wulan_replica::{Problem, ReplicaStatus};
 use wulan_storage::Storage;
-use wulan_types::{Digest, Genesis, Height, Micros, Policy, SECOND, get_fault_bound};
+use wulan_types::{Digest, Genesis, Micros, Policy, SECOND};
 
 use crate::Gateway;
-use crate::clock::Clock;
+use crate::clock::{Clock, get_unix_time};
+use crate::summary::{describe_health, get_code};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STATUS_BYTES: usize = 1024 * 1024;
-/// A live peer sends every 50 ms.
-const MAX_SILENCE: Micros = 2 * SECOND;
-/// Two seconds at the shortest block interval.
-const MAX_LAG_BLOCKS: Height = 1_000;
 /// Fails readiness even if the core thread is blocked and publishes nothing.
 const MAX_STALL: Micros = 5 * SECOND;
-
-/// How a member looks from this replica.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum MemberHealth {
-    Healthy,
-    /// The ledger holds evidence that it signed conflicting statements.
-    Equivocated,
-    Silent,
-    Lagging,
-}
 
 /// The replica's own status, and what the node adds to it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,9 +34,10 @@ pub struct NodeStatus {
     pub cluster_id: Digest,
     pub policy: Policy,
     pub member_names: Vec<String>,
-    pub member_health: Vec<MemberHealth>,
-    /// f minus the members that are not healthy. Below zero the cluster may stall.
-    pub fault_margin: i64,
+    /// Whether requests settle, and if not why, and which members are not healthy, as a sentence.
+    pub summary: String,
+    /// The Unix time by this replica's clock.
+    pub time: Micros,
     pub uptime_us: Micros,
     /// The time since the certified height last rose.
     pub stall_us: Micros,
@@ -101,19 +88,19 @@ impl StatusSource {
         };
         let now = self.clock.get_time();
         let stall_us = now.saturating_sub(progressed_at);
-        replica.is_ready &= stall_us < MAX_STALL;
-        let member_health = assess_members(&replica);
-        let fault_count =
-            member_health.iter().filter(|&&health| health != MemberHealth::Healthy).count();
+        if replica.is_ready && stall_us >= MAX_STALL {
+            (replica.is_ready, replica.problem) = (false, Some(Problem::Stalled));
+            replica.fault_margin = replica.fault_margin.min(-1);
+        }
         let statistics = self.storage.get_statistics();
-        Some(NodeStatus {
+        let mut status = NodeStatus {
             version: env!("CARGO_PKG_VERSION").into(),
             cluster_name: self.genesis.name.clone(),
             cluster_id: self.cluster_id,
             policy: self.genesis.parameters.policy,
             member_names: self.genesis.members.iter().map(|member| member.name.clone()).collect(),
-            fault_margin: get_fault_bound(member_health.len()) as i64 - fault_count as i64,
-            member_health,
+            summary: String::new(),
+            time: get_unix_time(),
             uptime_us: now,
             stall_us,
             connection_count: self.gateway.get_connection_count(),
@@ -122,14 +109,25 @@ impl StatusSource {
             stored_bytes: statistics.stored_bytes,
             is_disk_full: statistics.is_disk_full,
             replica,
-        })
+        };
+        status.summary = describe_health(&status);
+        Some(status)
     }
 }
 
 fn log_changes(previous: &ReplicaStatus, current: &ReplicaStatus) {
     let (height, epoch) = (current.certified_height, current.epoch);
-    if (previous.standing, previous.is_ready) != (current.standing, current.is_ready) {
-        tracing::info!(standing = ?current.standing, is_ready = current.is_ready, height, epoch, "standing changed");
+    if previous.problem != current.problem {
+        match current.problem {
+            Some(problem) => {
+                tracing::warn!(problem = get_code(problem), height, epoch, "not ready")
+            }
+            None => tracing::info!(height, epoch, "ready"),
+        }
+    }
+    let health_pairs = previous.member_health.iter().zip(&current.member_health);
+    for (member, (_, health)) in health_pairs.enumerate().filter(|(_, pair)| pair.0 != pair.1) {
+        tracing::info!(member, health = get_code(health), "a member's health changed");
     }
     if previous.view_change_count != current.view_change_count {
         tracing::warn!(epoch, view = current.view, leader = current.leader, "view changed");
@@ -139,23 +137,6 @@ fn log_changes(previous: &ReplicaStatus, current: &ReplicaStatus) {
             tracing::warn!(member, height, "a member signed conflicting statements");
         }
     }
-}
-
-fn assess_members(status: &ReplicaStatus) -> Vec<MemberHealth> {
-    let assess_member = |(index, member): (usize, &wulan_replica::MemberStatus)| {
-        if member.offence_count > 0 {
-            MemberHealth::Equivocated
-        } else if index == usize::from(status.replica_id) {
-            MemberHealth::Healthy
-        } else if !member.link.is_connected || member.silence_us > MAX_SILENCE {
-            MemberHealth::Silent
-        } else if status.certified_height.saturating_sub(member.certified_height) > MAX_LAG_BLOCKS {
-            MemberHealth::Lagging
-        } else {
-            MemberHealth::Healthy
-        }
-    };
-    status.members.iter().enumerate().map(assess_member).collect()
 }
 
 /// Reads the status from a node's operator address. Fails after three seconds.

@@ -14,6 +14,7 @@ mod dispatch;
 mod epochs;
 mod executor;
 mod gateway;
+mod health;
 mod host;
 mod interface;
 mod job;
@@ -41,6 +42,7 @@ mod gateway_tests;
 mod ledger_time_tests;
 
 pub use config::ReplicaConfig;
+pub use health::{MemberHealth, Problem};
 pub use interface::{Action, ConnectionId, Core, Event, Hooks, Setup};
 pub use job::{Job, JobResult};
 pub use ledger_time::PendingJump;

@@ -6,9 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
     Batch, BatchHeader, BatchId, BlockCertificate, BlockDecision, BlockHeader, Cut, DecodeError,
-    Digest, Epoch, Height, Outcome, Rejoin, Signature, Signed, SnapshotCertificate, Vote, decode,
-    get_leading_variant,
+    Digest, Epoch, Height, Micros, Outcome, Rejoin, Signature, Signed, SnapshotCertificate, Vote,
+    decode, get_leading_variant,
 };
+
+use crate::Standing;
 
 /// A message on an authenticated link. Messages may be lost, repeated and reordered.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -90,6 +92,10 @@ pub struct HeightSignature {
 pub struct Progress {
     pub certified_height: Height,
     pub snapshot_height: Height,
+    /// The rest is only for the operator's status.
+    pub standing: Standing,
+    pub is_disk_full: bool,
+    pub unix_time: Micros,
 }
 
 /// The newest statements of the asking replica that the sender holds.

@@ -9,6 +9,8 @@ use crate::rate_limit::IntervalLimit;
 pub(crate) struct Peer {
     pub heard_at: Micros,
     pub progress: Progress,
+    /// The peer's Unix time minus this replica's monotonic time, less the delay of the link.
+    pub clock_offset_us: Option<i64>,
     /// A claimed height that is old enough for consensus to have delivered it here too.
     pub overdue_height: Height,
     pub handshake_limit: IntervalLimit,
@@ -52,6 +54,8 @@ impl Peers {
     ) {
         let peer = self.get_peer_mut(id);
         peer.progress = progress;
+        let unix_time = i64::try_from(progress.unix_time).unwrap_or(i64::MAX);
+        peer.clock_offset_us = Some(unix_time.saturating_sub_unsigned(now));
         let (height, claimed_at) = peer.aging_claim;
         if now >= claimed_at + delay {
             peer.overdue_height = height.min(progress.certified_height);

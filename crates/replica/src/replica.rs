@@ -14,11 +14,12 @@ use crate::context::Context;
 use crate::epochs::Epochs;
 use crate::executor::Executor;
 use crate::gateway::Gateway;
+use crate::health::HealthMonitor;
 use crate::membership::Membership;
 use crate::rate_limit::IntervalLimit;
 use crate::snapshots::Snapshots;
 use crate::transfer::{Downloader, HistoryFill, SnapshotFetch, TransferServer};
-use crate::{Action, Core, Event, Hooks, PeerMessage, Progress, ReplicaStatus, Setup};
+use crate::{Action, Core, Event, Hooks, PeerMessage, ReplicaStatus, Setup};
 
 /// The longest interval between `Progress` messages. In its second half, one joins any other
 /// broadcast, which saves a packet to every peer.
@@ -46,6 +47,7 @@ pub struct Replica {
     pub(crate) certifier: Certifier,
     pub(crate) gateway: Gateway,
     pub(crate) monitor: Monitor,
+    pub(crate) health: HealthMonitor,
     pub(crate) snapshots: Snapshots,
     pub(crate) downloader: Downloader,
     pub(crate) snapshot_fetch: SnapshotFetch,
@@ -80,6 +82,7 @@ impl Replica {
             certifier: Certifier::new(state.height, 0),
             gateway: Gateway::default(),
             monitor: Monitor::new(setup.keyring.own_id, state.members.len()),
+            health: HealthMonitor::new(state.members.len()),
             snapshots: Snapshots::default(),
             downloader: Downloader::new(false, DOWNLOAD_REQUEST_COUNT),
             snapshot_fetch: SnapshotFetch::default(),
@@ -220,7 +223,7 @@ impl Replica {
     }
 
     fn send_progress(&mut self) {
-        let context = &mut self.context;
+        let context = &self.context;
         let elapsed = context.now.saturating_sub(self.progress_sent_at);
         let is_broadcast =
             |action: &Action| matches!(action, Action::Send { to: Recipients::AllPeers, .. });
@@ -228,11 +231,9 @@ impl Replica {
             || (elapsed >= PROGRESS_INTERVAL / 2 && context.actions.iter().any(is_broadcast))
         {
             self.progress_sent_at = context.now;
-            let progress = Progress {
-                certified_height: self.certifier.certified_height,
-                snapshot_height: self.snapshots.get_height(),
-            };
-            context.send_message(Recipients::AllPeers, PeerMessage::Progress(progress));
+            self.observe_members();
+            let message = PeerMessage::Progress(self.create_progress());
+            self.context.send_message(Recipients::AllPeers, message);
         }
     }
 

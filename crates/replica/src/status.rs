@@ -1,20 +1,28 @@
 //! What a replica tells its operator.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use wulan_types::{
-    Epoch, Height, LinkMeasurement, Micros, ProtocolKind, ReplicaId, SECOND, TipMode, View,
-};
+use wulan_types::{Epoch, Height, LinkMeasurement, Micros, ProtocolKind, ReplicaId, TipMode, View};
 
-use crate::Replica;
-
-/// A replica is not ready if it has certified nothing for this long.
-const STALL_TIMEOUT: Micros = 3 * SECOND;
+use crate::{MemberHealth, PendingJump, Problem, Progress, Replica};
 
 /// How far a replica takes part.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
     /// It waits for its peers' answers to the start-up handshake.
+    #[default]
     Starting,
     /// Its disk is intact, and it fetches the blocks that it missed.
     CatchingUp,
@@ -30,6 +38,8 @@ pub struct MemberStatus {
     pub certified_height: Height,
     /// Time since its last message.
     pub silence_us: Micros,
+    /// Its clock minus the median of all clocks. It is unknown while the member is silent.
+    pub clock_offset_us: Option<i64>,
     pub link: LinkMeasurement,
     pub lane_position: u64,
     pub is_lane_closed: bool,
@@ -42,8 +52,12 @@ pub struct MemberStatus {
 pub struct ReplicaStatus {
     pub replica_id: ReplicaId,
     pub standing: Standing,
-    /// Whether it votes, is up to date, and has certified a block in the last few seconds.
+    /// Whether requests settle here. `problem` says why not.
     pub is_ready: bool,
+    pub problem: Option<Problem>,
+    /// f minus the members that are not healthy, and below zero if the cluster settles nothing.
+    pub fault_margin: i64,
+    pub member_health: Vec<MemberHealth>,
     /// The newest decided epoch. The next four fields describe it.
     pub epoch: Epoch,
     pub protocol: ProtocolKind,
@@ -54,6 +68,7 @@ pub struct ReplicaStatus {
     pub certified_height: Height,
     pub snapshot_height: Height,
     pub ledger_time: Micros,
+    pub pending_jump: Option<PendingJump>,
     /// Views entered since this start.
     pub view_change_count: u64,
     /// Speculative blocks undone since this start.
@@ -63,30 +78,54 @@ pub struct ReplicaStatus {
 }
 
 impl Replica {
-    pub(crate) fn create_status(&self, now: Micros) -> ReplicaStatus {
-        let (state, context) = (&self.executor.state, &self.context);
-        let configuration = state.learner.get_configuration();
-        let (view, leader, ..) = self.epochs.get_newest_progress();
-        let own_id = context.keyring.own_id;
-        let standing = if self.membership.is_starting() {
+    pub(crate) fn get_standing(&self) -> Standing {
+        let state = &self.executor.state;
+        let first_voting_epoch = self.membership.get_first_voting_epoch(&self.context, state);
+        if self.membership.is_starting() {
             Standing::Starting
-        } else if self.membership.get_first_voting_epoch(context, state) > state.configuration.epoch
-        {
+        } else if first_voting_epoch > state.configuration.epoch {
             Standing::Rejoining
         } else if self.is_behind {
             Standing::CatchingUp
         } else {
             Standing::Voting
-        };
-        let certified_height = self.certifier.certified_height;
+        }
+    }
+
+    /// Returns what this replica tells its peers about itself.
+    pub(crate) fn create_progress(&self) -> Progress {
+        Progress {
+            certified_height: self.certifier.certified_height,
+            snapshot_height: self.snapshots.get_height(),
+            standing: self.get_standing(),
+            is_disk_full: self.context.environment.is_disk_full,
+            unix_time: self.context.get_unix_time(),
+        }
+    }
+
+    pub(crate) fn create_status(&self, now: Micros) -> ReplicaStatus {
+        let (state, context) = (&self.executor.state, &self.context);
+        let configuration = state.learner.get_configuration();
+        let (view, leader, ..) = self.epochs.get_newest_progress();
+        let own_id = context.keyring.own_id;
+        let clock_offsets = self.compute_clock_offsets(now);
+        let member_health: Vec<_> = (0..)
+            .zip(&clock_offsets)
+            .map(|(id, &offset)| self.assess_member(now, id, offset))
+            .collect();
+        let problem = self.find_problem(now);
+        let fault_count = member_health.iter().filter(|&&health| health != MemberHealth::Healthy);
+        let mut fault_margin =
+            context.get_committee().get_fault_bound() as i64 - fault_count.count() as i64;
+        // A problem that is not this replica's own fault is the cluster's.
+        if problem.is_some() && member_health[usize::from(own_id)] == MemberHealth::Healthy {
+            fault_margin = fault_margin.min(-1);
+        }
         let members = (0..).zip(&state.members).map(|(id, member)| {
             let peer = context.peers.get_peer(id);
             MemberStatus {
-                certified_height: if id == own_id {
-                    certified_height
-                } else {
-                    peer.progress.certified_height
-                },
+                certified_height: self.get_claim(id).certified_height,
+                clock_offset_us: clock_offsets[usize::from(id)],
                 silence_us: if id == own_id { 0 } else { now.saturating_sub(peer.heard_at) },
                 link: context.environment.links.get(usize::from(id)).copied().unwrap_or_default(),
                 lane_position: member.executed.position,
@@ -96,19 +135,21 @@ impl Replica {
         });
         ReplicaStatus {
             replica_id: own_id,
-            standing,
-            is_ready: standing == Standing::Voting
-                && self.is_serving()
-                && now < self.certifier.certified_at + STALL_TIMEOUT,
+            standing: self.get_standing(),
+            is_ready: problem.is_none(),
+            problem,
+            fault_margin,
+            member_health,
             epoch: configuration.epoch,
             protocol: configuration.protocol,
             view,
             leader,
             tip_mode: configuration.tip_mode,
             executed_height: state.height,
-            certified_height,
+            certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),
             ledger_time: state.ledger_time,
+            pending_jump: state.clocks.find_pending_jump(state.ledger_time),
             view_change_count: self.view_change_count,
             rollback_count: self.executor.rollback_count,
             pending_request_count: self.gateway.get_pending_count(),

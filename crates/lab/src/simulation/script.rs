@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use wulan_replica::PeerMessage;
+use wulan_replica::{PeerMessage, ReplicaStatus};
 use wulan_types::testing::TestCluster;
 use wulan_types::{Micros, ReplicaId};
 
@@ -27,6 +27,8 @@ pub struct Transit<'a> {
     /// Further messages, each with its sender and its receiver. The script does not see them.
     pub injections: Vec<(ReplicaId, ReplicaId, PeerMessage)>,
     pub keys: &'a TestCluster,
+    /// Returns the status of a running replica.
+    pub get_status: &'a dyn Fn(ReplicaId) -> Option<ReplicaStatus>,
 }
 
 impl Transit<'_> {
@@ -52,6 +54,7 @@ impl World<'_> {
             delay: Some(0),
             injections: Vec::new(),
             keys: &self.keys,
+            get_status: &|id| self.machines[usize::from(id)].get_status(self.queue.now),
         };
         script(&mut transit);
         let Transit { message, delay, injections, .. } = transit;

@@ -84,7 +84,8 @@ fn false_heights_do_not_pin_the_catch_up() {
         let (duration, outcome) = measure_catch_up(&plan, |transit| {
             let height = if (transit.time / SECOND) % 2 == 1 { u64::MAX } else { 1 };
             if let PeerMessage::Progress(progress) = &mut transit.message {
-                *progress = Progress { certified_height: height, snapshot_height: height };
+                *progress =
+                    Progress { certified_height: height, snapshot_height: height, ..*progress };
             }
             if let Some(response) = get_response(transit) {
                 *response = TransferResponse::Unavailable;

@@ -6,16 +6,16 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use wulan_replica::{MemberStatus, Standing};
+use wulan_replica::{MemberHealth, MemberStatus, Standing};
 use wulan_types::{Micros, ProtocolKind, SECOND};
 
 use crate::activity::{Activity, Label};
-use crate::{MemberHealth, NodeStatus};
+use crate::{NodeStatus, get_code};
 
 /// Returns the OpenMetrics text. `status` is `None` during recovery.
 pub(super) fn encode_metrics(status: Option<&NodeStatus>, activity: &Activity) -> String {
     let mut registry = Registry::with_prefix("wulan");
-    let is_ready = status.is_some_and(|status| status.replica.is_ready && !status.is_disk_full);
+    let is_ready = status.is_some_and(|status| status.replica.is_ready);
     registry.register("ready", "Whether /ready succeeds", ConstGauge::new(i64::from(is_ready)));
     register_activity(&mut registry, activity);
     if let Some(status) = status {
@@ -71,6 +71,7 @@ fn register_activity(registry: &mut Registry, activity: &Activity) {
 fn register_status(registry: &mut Registry, status: &NodeStatus) {
     let replica = &status.replica;
     let is_voting = replica.standing == Standing::Voting;
+    let jump_us = replica.pending_jump.map_or(0, |jump| jump.size_us);
     for (name, help, value) in [
         ("voting", "Whether the replica votes", f64::from(is_voting)),
         ("epoch", "The current epoch", replica.epoch as f64),
@@ -79,11 +80,16 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ("certified_height", "The newest certified block", replica.certified_height as f64),
         ("snapshot_height", "The newest certified snapshot", replica.snapshot_height as f64),
         ("ledger_time_seconds", "Ledger time", convert_to_seconds(replica.ledger_time)),
+        ("clock_jump_seconds", "Size of a pending clock jump", convert_to_seconds(jump_us)),
         ("stall_seconds", "Time since the newest block", convert_to_seconds(status.stall_us)),
-        ("fault_margin", "f minus the members that are not healthy", status.fault_margin as f64),
+        ("fault_margin", "f minus the members that are not healthy", replica.fault_margin as f64),
         ("pending_requests", "Requests that await a receipt", replica.pending_request_count as f64),
         ("connections", "Open connections of terminals", status.connection_count as f64),
-        ("cpu_ratio", "Utilisation of the machine", f64::from(status.cpu_permille) / 1e3),
+        (
+            "cpu_ratio",
+            "Utilisation of the CPU that it may use",
+            f64::from(status.cpu_permille) / 1e3,
+        ),
         ("sync_seconds", "Recent duration of a log sync", convert_to_seconds(status.sync_us)),
         ("stored_bytes", "Size of the stored history", status.stored_bytes as f64),
         ("disk_full", "Whether a full disk refuses work", f64::from(status.is_disk_full)),
@@ -96,6 +102,8 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
+    let problems = replica.problem.map(|problem| (get_code(problem), 1.0));
+    registry.register("problem", "Why /ready fails", create_family("problem", problems));
     let protocols =
         ProtocolKind::ALL.map(|protocol| (protocol, f64::from(protocol == replica.protocol)));
     registry.register(
@@ -122,10 +130,22 @@ fn register_members(registry: &mut Registry, status: &NodeStatus) {
     register_gauge("member_offences", "Proven equivocations", &|member| {
         f64::from(member.offence_count)
     });
-    let health =
-        status.member_health.iter().map(|&health| f64::from(health == MemberHealth::Healthy));
-    let family = create_family("member", health.enumerate());
-    registry.register("member_healthy", "0 if silent, lagging or proven to lie", family);
+    register_gauge("member_clock_offset_seconds", "Clock minus the median clock", &|member| {
+        member.clock_offset_us.map_or(f64::NAN, |offset| offset as f64 / SECOND as f64)
+    });
+    let members = status.replica.member_health.iter().enumerate();
+    let values =
+        members.clone().map(|(index, &health)| (index, f64::from(health == MemberHealth::Healthy)));
+    registry.register(
+        "member_healthy",
+        "0 if it counts as a fault",
+        create_family("member", values),
+    );
+    let family = Family::<[(&str, String); 2], Gauge>::default();
+    for (index, health) in members {
+        family.get_or_create(&[("member", index.to_string()), ("health", get_code(health))]).set(1);
+    }
+    registry.register("member_health", "1 for the member's current health", family);
 }
 
 fn create_family(

@@ -59,17 +59,10 @@ async fn get_status(State(sources): State<Sources>) -> Result<Json<NodeStatus>, 
 
 async fn get_readiness(sources: State<Sources>) -> Result<&'static str, Unavailable> {
     let Json(status) = get_status(sources).await?;
-    if status.replica.is_ready && !status.is_disk_full {
+    if status.replica.is_ready {
         return Ok("ready\n");
     }
-    let reason = format!(
-        "not ready: standing={:?} stall_ms={} fault_margin={} is_disk_full={}\n",
-        status.replica.standing,
-        status.stall_us / 1_000,
-        status.fault_margin,
-        status.is_disk_full
-    );
-    Err((StatusCode::SERVICE_UNAVAILABLE, reason))
+    Err((StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", status.summary)))
 }
 
 async fn get_timeline(State(sources): State<Sources>) -> Json<Timeline> {

@@ -1,0 +1,124 @@
+//! What the status says while requests do not settle, or would not after one more fault.
+
+use wulan_lab::scenario::FaultKind;
+use wulan_lab::simulation::{DisruptionKind, Plan, Traffic, Transit, run_scripted_plan};
+use wulan_replica::MemberHealth::{self, *};
+use wulan_replica::{PeerMessage, Problem, ReplicaStatus};
+use wulan_types::{Micros, Policy, ProtocolKind, SECOND, encode};
+
+use crate::support::{add_disruption, create_fault, create_partition, create_plan};
+
+const DURATION: Micros = 6 * SECOND;
+
+fn create_faulty_plan(kinds: impl IntoIterator<Item = DisruptionKind>) -> Plan {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), DURATION);
+    kinds.into_iter().for_each(|kind| add_disruption(&mut plan, SECOND..DURATION, kind));
+    plan
+}
+
+/// Returns the statuses of the running replicas just before the faults end.
+fn collect_statuses(plan: &Plan, mut script: impl FnMut(&mut Transit)) -> Vec<ReplicaStatus> {
+    let mut statuses = Vec::new();
+    let outcome = run_scripted_plan(plan, |transit| {
+        if transit.time < DURATION - SECOND / 2 {
+            script(transit);
+        } else if statuses.is_empty() {
+            statuses.extend((0..4).filter_map(transit.get_status));
+        }
+    });
+    assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+    statuses
+}
+
+fn create_skew(replica: u16, offset_s: i64) -> DisruptionKind {
+    DisruptionKind::ClockSkew { replica, offset_us: offset_s * SECOND as i64 }
+}
+
+#[track_caller]
+fn check_status(
+    status: &ReplicaStatus,
+    problem: Option<Problem>,
+    margin: i64,
+    health: [MemberHealth; 4],
+) {
+    assert_eq!((status.problem, status.fault_margin), (problem, margin), "{status:?}");
+    assert_eq!((status.is_ready, &status.member_health[..]), (problem.is_none(), &health[..]));
+}
+
+#[test]
+fn cluster_without_faults_is_ready_with_its_whole_margin() {
+    for status in collect_statuses(&create_faulty_plan([create_skew(3, -2)]), |_| {}) {
+        check_status(&status, None, 1, [Healthy; 4]);
+    }
+}
+
+#[test]
+fn skewed_clock_uses_up_the_margin_that_maintenance_would_need() {
+    let statuses = collect_statuses(&create_faulty_plan([create_skew(3, -60)]), |_| {});
+    let health = [Healthy, Healthy, Healthy, ClockSkewed];
+    check_status(&statuses[0], None, 0, health);
+    check_status(&statuses[3], Some(Problem::ClockSkewed), 0, health);
+
+    let mut plan = create_faulty_plan([create_skew(3, -60), create_fault(FaultKind::Crash, &[2])]);
+    plan.parameters.validity_before_us = 2 * SECOND;
+    let health = [Healthy, Healthy, Silent, ClockSkewed];
+    check_status(&collect_statuses(&plan, |_| {})[0], Some(Problem::ClockSkewed), -1, health);
+}
+
+#[test]
+fn jump_of_all_clocks_is_named() {
+    let plan = create_faulty_plan((0..4).map(|replica| create_skew(replica, 86_400)));
+    for status in collect_statuses(&plan, |_| {}) {
+        check_status(&status, Some(Problem::ClockJump), -1, [Healthy; 4]);
+    }
+}
+
+#[test]
+fn path_that_drops_large_messages_is_named() {
+    let statuses = collect_statuses(&create_faulty_plan([]), |transit| {
+        let is_large = matches!(&transit.message, PeerMessage::Batch(batch) if !batch.requests.is_empty())
+            || (matches!(transit.message, PeerMessage::Mempool(_))
+                && encode(&transit.message).len() > 400);
+        transit.drop_if(transit.time > SECOND && transit.from == 3 && is_large);
+    });
+    let health = [Healthy, Healthy, Healthy, BatchesLost];
+    check_status(&statuses[0], None, 0, health);
+    check_status(&statuses[3], Some(Problem::BatchesLost), 0, health);
+}
+
+#[test]
+fn blocks_that_execute_no_lane_are_not_health() {
+    let everyone = [0, 1, 2, 3];
+    let plan = create_faulty_plan([create_partition(&everyone, &everyone, Traffic::Batches)]);
+    for status in collect_statuses(&plan, |_| {}) {
+        check_status(&status, Some(Problem::BatchesLost), -3, [BatchesLost; 4]);
+    }
+}
+
+#[test]
+fn member_that_cannot_finish_its_rejoin_counts_as_faulty() {
+    let mut plan = create_faulty_plan([]);
+    add_disruption(&mut plan, SECOND..SECOND + 1, create_fault(FaultKind::Wipe, &[3]));
+    let statuses = collect_statuses(&plan, |transit| {
+        transit.drop_if(matches!(transit.message, PeerMessage::Rejoin(_)));
+    });
+    let health = [Healthy, Healthy, Healthy, Rejoining];
+    check_status(&statuses[0], None, 0, health);
+    check_status(&statuses[3], Some(Problem::Rejoining), 0, health);
+}
+
+#[test]
+fn member_with_a_full_disk_counts_as_faulty() {
+    let plan = create_faulty_plan([DisruptionKind::FullDisk { replica: 3 }]);
+    let (statuses, health) =
+        (collect_statuses(&plan, |_| {}), [Healthy, Healthy, Healthy, DiskFull]);
+    check_status(&statuses[0], None, 0, health);
+    check_status(&statuses[3], Some(Problem::DiskFull), 0, health);
+}
+
+#[test]
+fn stall_names_the_silent_members() {
+    let plan = create_faulty_plan([create_fault(FaultKind::Crash, &[2, 3])]);
+    let health = [Healthy, Healthy, Silent, Silent];
+    check_status(&collect_statuses(&plan, |_| {})[0], Some(Problem::Stalled), -1, health);
+}

@@ -1,0 +1,77 @@
+//! The health of a replica as one sentence, for `/ready`, `wulan status` and the dashboard.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use wulan_replica::{MemberHealth, Problem};
+use wulan_types::{Micros, SECOND};
+
+use crate::NodeStatus;
+
+/// Returns the name that JSON gives to a variant without fields.
+pub fn get_code(variant: impl Serialize) -> String {
+    let value = serde_json::to_value(variant).unwrap_or_default();
+    value.as_str().unwrap_or_default().into()
+}
+
+pub(crate) fn describe_health(status: &NodeStatus) -> String {
+    let replica = &status.replica;
+    let mut text = match (replica.problem, replica.pending_jump) {
+        (Some(problem), _) => {
+            format!("not ready ({}): {}", get_code(problem), describe_problem(problem, status))
+        }
+        (None, Some(jump)) => format!(
+            "ready: it votes; a terminal's clock must confirm that the clocks jumped by {}",
+            format_duration(jump.size_us)
+        ),
+        (None, None) => "ready: it votes, and requests settle".into(),
+    };
+    let mut names_by_health = BTreeMap::<_, Vec<&str>>::new();
+    for (name, &health) in status.member_names.iter().zip(&replica.member_health) {
+        if health != MemberHealth::Healthy {
+            names_by_health.entry(get_code(health)).or_default().push(name);
+        }
+    }
+    for (health, names) in names_by_health {
+        text += &format!("; {health}: {}", names.join(", "));
+    }
+    text
+}
+
+fn describe_problem(problem: Problem, status: &NodeStatus) -> String {
+    let replica = &status.replica;
+    match problem {
+        Problem::Starting => "it waits for a quorum of members, and for its first block".into(),
+        Problem::Rejoining => "its disk was old, empty or damaged, so it may not vote yet".into(),
+        Problem::CatchingUp => "it fetches the blocks that it missed".into(),
+        Problem::DiskFull => "its disk is full, so it refuses requests".into(),
+        Problem::LaneClosed => "its lane is closed, because its key signed two batches".into(),
+        Problem::Stalled => format!(
+            "the cluster has stalled, with no block for {}",
+            format_duration(status.stall_us)
+        ),
+        Problem::BatchesLost => "short messages arrive, but its batches do not reach a quorum; \
+            the path may drop large packets"
+            .into(),
+        Problem::LaneStalled => "blocks are certified, but they execute none of its batches".into(),
+        Problem::ClockJump => format!(
+            "most clocks are {} ahead of ledger time, after a jump or an outage, and no request \
+            executes until that is confirmed or corrected",
+            format_duration(replica.pending_jump.map_or(0, |jump| jump.size_us))
+        ),
+        Problem::ClockSkewed => format!(
+            "its clock is {} {} ledger time",
+            format_duration(status.time.abs_diff(replica.ledger_time)),
+            if status.time > replica.ledger_time { "ahead of" } else { "behind" }
+        ),
+    }
+}
+
+fn format_duration(duration: Micros) -> String {
+    match duration / SECOND {
+        seconds @ ..120 => format!("{seconds} s"),
+        seconds @ ..7_200 => format!("{} min", seconds / 60),
+        seconds @ ..172_800 => format!("{} h", seconds / 3_600),
+        seconds => format!("{} days", seconds / 86_400),
+    }
+}
