@@ -68,6 +68,11 @@ pub fn get_digest_prefix(digest: &Digest) -> u64 {
 }
 
 impl Answer {
+    /// Returns whether the answer is a receipt of an execution, which an expiry is not.
+    pub fn is_executed(self) -> bool {
+        matches!(self, Self::Receipt { outcome, .. } if outcome != Outcome::Rejected(wulan_types::Rejection::Expired))
+    }
+
     /// Ties `request` to the receipt's header, independently of the client. The checker ties
     /// that header to the replicas' chains.
     pub fn from_receipt(request: &Request, receipt: &Receipt, cluster_id: &Digest) -> Self {

@@ -30,17 +30,14 @@ pub(super) fn ack_blindly(
     };
     let acks: Vec<_> = acks.into_iter().filter(|id| conspirator.is_colluder(id.lane)).collect();
     if !acks.is_empty() {
-        let message = Message::Acks {
-            acks,
-            incarnation: u64::MAX,
-            verifiers: Vec::new(),
-            accepts_forwards: true,
-        };
-        output.push(Action::Send {
-            to: Recipients::AllPeers,
-            message: PeerMessage::Mempool(message),
-        });
+        output.push(Action::Send { to: Recipients::AllPeers, message: create_false_acks(acks) });
     }
+}
+
+/// Returns acks that claim an incarnation which no rejoin ends.
+pub fn create_false_acks(acks: Vec<BatchId>) -> PeerMessage {
+    let (incarnation, verifiers) = (u64::MAX, Vec::new());
+    PeerMessage::Mempool(Message::Acks { acks, incarnation, verifiers, accepts_forwards: true })
 }
 
 /// Keeps batches from f correct replicas, which differ between liars. Returns whether the action

@@ -4,17 +4,19 @@
 //! would commit it. This exposes an unsafe view change without a schedule in which somebody commits.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use wulan_consensus::{Ballot, Certificate, ChainBlock, compute_block_digest};
 use wulan_types::{
-    BlockHeader, Digest, Epoch, ProtocolKind, ReplicaId, Slot, View, Vote, VoteKind, get_quorum,
+    BlockHeader, Cut, Digest, Epoch, ProtocolKind, ReplicaId, Slot, View, Vote, VoteKind,
+    get_quorum,
 };
 
 use super::invariants::require;
 use super::world::Verdict;
 
 /// One bit for each replica.
-type ReplicaSet = u128;
+pub(super) type ReplicaSet = u128;
 
 const KEPT_EPOCH_COUNT: Epoch = 2;
 
@@ -31,6 +33,9 @@ struct EpochVotes {
     voters: BTreeMap<(Slot, View, bool, Digest), ReplicaSet>,
     links: BTreeMap<Digest, ChainLink>,
     choices: BTreeMap<Slot, Digest>,
+    cuts: BTreeMap<Digest, Arc<Cut>>,
+    /// The replicas that were faulty at any time before the epoch ended.
+    faulty_replicas: ReplicaSet,
 }
 
 impl EpochVotes {
@@ -63,18 +68,35 @@ impl EpochVotes {
 
 pub(super) struct Choices {
     replica_count: usize,
-    /// The replicas that have lied, or have voted after an unnoticed loss of their disks.
+    /// The replicas that lie, or vote after an unnoticed loss of their disks.
     faulty_replicas: ReplicaSet,
+    /// The epoch of the next block.
+    open_epoch: Epoch,
     epochs: BTreeMap<Epoch, EpochVotes>,
 }
 
 impl Choices {
     pub fn new(replica_count: usize) -> Self {
-        Self { replica_count, faulty_replicas: 0, epochs: BTreeMap::new() }
+        Self { replica_count, faulty_replicas: 0, open_epoch: 0, epochs: BTreeMap::new() }
     }
 
     pub fn mark_faulty(&mut self, replica: ReplicaId) {
         self.faulty_replicas |= 1 << replica;
+    }
+
+    /// Takes effect for the epochs in which nobody has voted yet.
+    pub fn mark_correct(&mut self, replica: ReplicaId) {
+        self.faulty_replicas &= !(1 << replica);
+    }
+
+    /// Records a cut that any replica has proposed.
+    pub fn add_cut(&mut self, epoch: Epoch, cut: &Arc<Cut>) {
+        self.epochs.entry(epoch).or_default().cuts.insert(cut.compute_digest(), cut.clone());
+    }
+
+    pub fn find_chosen_cut(&self, epoch: Epoch, slot: Slot) -> Option<&Cut> {
+        let votes = self.epochs.get(&epoch)?;
+        Some(votes.cuts.get(votes.choices.get(&slot)?)?)
     }
 
     /// Records a block of HotStuff-2 that any replica has sent.
@@ -126,9 +148,12 @@ impl Choices {
         };
         let (votes, Ballot { view, slot, digest }) =
             (self.epochs.entry(epoch).or_default(), ballot);
+        if epoch >= self.open_epoch {
+            votes.faulty_replicas |= self.faulty_replicas;
+        }
         let voters = votes.voters.entry((slot, view, is_commit, digest)).or_default();
         *voters |= added;
-        if ((*voters | self.faulty_replicas).count_ones() as usize) < threshold {
+        if ((*voters | votes.faulty_replicas).count_ones() as usize) < threshold {
             Ok(())
         } else if is_chained {
             votes.choose_chain(votes.find_committed_parent(&digest))
@@ -141,9 +166,11 @@ impl Choices {
     pub fn check_header(&mut self, header: &BlockHeader) -> Verdict {
         self.epochs.retain(|&epoch, _| epoch.saturating_add(KEPT_EPOCH_COUNT) >= header.epoch);
         let votes = self.epochs.entry(header.epoch).or_default();
+        votes.faulty_replicas |= self.faulty_replicas;
+        self.open_epoch = header.epoch + Epoch::from(header.ends_epoch);
         // A replica counts its own vote before it sends it, so it may execute one vote early.
         let is_decisive = |(key, voters): (&(Slot, View, bool, Digest), &ReplicaSet)| {
-            (voters | self.faulty_replicas).count_ones() as usize + 1
+            (voters | votes.faulty_replicas).count_ones() as usize + 1
                 >= get_quorum(self.replica_count)
                 && votes.find_committed_parent(&key.3).is_some()
         };

@@ -46,6 +46,9 @@ pub struct SimulateArguments {
     /// Makes f replicas collude in every drawn run, and never heals them
     #[arg(long, conflicts_with = "scenario")]
     pub all_liars: bool,
+    /// Gives every drawn run the adversary
+    #[arg(long, conflicts_with_all = ["scenario", "plan"])]
+    pub adversary: bool,
     /// The runs in parallel [default: one for each core]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
@@ -81,6 +84,7 @@ impl SimulateArguments {
             replica_count: replicas,
             policy: self.policy,
             has_all_liars: self.all_liars,
+            has_adversary: self.adversary,
         };
         options.apply_overrides(draw_plan(0, draw_options).scenario)?;
         let epoch_duration_ms = self.epoch_duration_ms;
@@ -112,6 +116,7 @@ impl SimulateArguments {
             self.terminals.map(|count| format!("--terminals {count}")),
             self.epoch_duration_ms.map(|duration| format!("--epoch-duration-ms {duration}")),
             self.all_liars.then(|| "--all-liars".into()),
+            self.adversary.then(|| "--adversary".into()),
         ];
         format!("wulan lab simulate {}", words.into_iter().flatten().collect::<Vec<_>>().join(" "))
     }
@@ -126,8 +131,12 @@ impl SimulateArguments {
         }
         let counts = sweep.coverage.counts.iter().map(|(name, count)| format!("{name}={count} "));
         println!("{}protocol_pairs={}", counts.collect::<String>(), sweep.coverage.switches.len());
-        let (recovery_time, seed) = sweep.slowest_recovery;
-        println!("slowest recovery: {:.2} s, with seed {seed}", convert_to_seconds(recovery_time));
+        for (name, (duration, seed)) in [
+            ("recovery", sweep.slowest_recovery),
+            ("request on a stable network", sweep.slowest_settlement),
+        ] {
+            println!("slowest {name}: {:.2} s, with seed {seed}", convert_to_seconds(duration));
+        }
         let verdict = if sweep.failures.is_empty() { "passed" } else { "failed" };
         println!(
             "seeds={} failed={} elapsed_s={elapsed_s:.1} check={verdict}",

@@ -129,6 +129,18 @@ impl DiskContents {
         self.drop_unsynced_records();
     }
 
+    /// Returns the height up to which the replica needs no batch from a peer.
+    pub fn get_executed_height(&self) -> Height {
+        self.synced_height.max(self.get_snapshot_height())
+    }
+
+    /// Finds a batch that is pending, or that the block at `height` executed.
+    pub fn find_batch(&self, height: Height, id: &BatchId) -> Option<&Arc<Batch>> {
+        let find_executed =
+            || self.history.get(&height)?.batches.iter().find(|batch| batch.id == *id);
+        self.open_batches.get(id).or_else(find_executed)
+    }
+
     fn get_snapshot_height(&self) -> Height {
         self.snapshot.as_ref().map_or(0, |snapshot| snapshot.manifest.height)
     }

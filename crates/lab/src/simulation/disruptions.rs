@@ -136,7 +136,7 @@ impl World<'_> {
     }
 
     /// Returns the leader that most running replicas name.
-    fn find_leader(&self) -> ReplicaId {
+    pub fn find_leader(&self) -> ReplicaId {
         let mut counts = BTreeMap::<ReplicaId, usize>::new();
         for status in self.machines.iter().filter_map(|machine| machine.get_status(self.queue.now))
         {
@@ -181,10 +181,7 @@ impl World<'_> {
                 }
                 FaultKind::Pause => machine.pause_count += 1,
                 FaultKind::Isolate => machine.isolation_count += 1,
-                _ => machine.has_lied = true,
-            }
-            if machine.has_lied {
-                self.invariants.choices.mark_faulty(replica);
+                _ => self.mark_byzantine(replica),
             }
         }
         self.disruption_states[index].copies = Vec::new();
@@ -223,12 +220,16 @@ impl World<'_> {
     }
 
     /// Applies each machine's active faults, and tells every liar who else lies.
-    fn publish_faults(&mut self) {
+    pub fn publish_faults(&mut self) {
+        let controlled = self.adversary.iter().flat_map(|adversary| adversary.get_controlled());
+        let controlled: Vec<_> = controlled.map(|&member| usize::from(member)).collect();
+        let adversary_faults = self.plan.adversary.iter().flat_map(|strategy| &strategy.faults);
         let active_faults: Vec<_> = (self.plan.disruptions.iter().zip(&self.disruption_states))
             .filter_map(|(disruption, state)| match &disruption.kind {
                 DisruptionKind::Fault { fault, .. } => Some((fault, &state.targets)),
                 _ => None,
             })
+            .chain(adversary_faults.map(|fault| (fault, &controlled)))
             .collect();
         let colluders: BTreeSet<_> = (active_faults.iter())
             .filter(|(fault, _)| fault.kind.is_byzantine())

@@ -1,6 +1,8 @@
 //! Draws a short, hostile run from a seed. At most f replicas lie or lose their disks, and any
 //! number crash, pause or are cut off.
 
+mod strategy;
+
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -15,6 +17,10 @@ use super::plan::{Disruption, DisruptionKind, NEVER, Noise, Plan, Traffic};
 use crate::scenario::{
     Fault, FaultKind, FaultTargets, LieStrategy, LinkOverride, Phase, Rate, Scenario, WorkloadMix,
 };
+
+/// The shares of runs with the adversary, and of the others that end on a stable network.
+const ADVERSARY_FRACTION: f64 = 0.0;
+const STABLE_FRACTION: f64 = 0.0;
 
 const LIES: [FaultKind; 15] = [
     FaultKind::Equivocate,
@@ -54,6 +60,8 @@ pub struct DrawOptions {
     pub policy: Option<Policy>,
     /// Makes f replicas collude for the whole run.
     pub has_all_liars: bool,
+    /// Gives the run the adversary.
+    pub has_adversary: bool,
 }
 
 struct Drawer {
@@ -68,7 +76,9 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
     let rng = ChaCha8Rng::seed_from_u64(seed);
     let mut drawer = Drawer { rng, replica_count: 0, duration: 0, disruptions: Vec::new() };
     drawer.replica_count = options.replica_count.unwrap_or(drawer.choose_item(&[4, 4, 4, 5, 7]));
-    let has_view_storm = drawer.rng.random_bool(0.3);
+    let has_adversary = drawer.rng.random_bool(ADVERSARY_FRACTION) || options.has_adversary;
+    let adversary = has_adversary.then(|| drawer.sample_strategy(options.has_all_liars));
+    let has_view_storm = drawer.rng.random_bool(if has_adversary { 0.1 } else { 0.3 });
     let mut scenario = drawer.draw_scenario(seed);
     if has_view_storm {
         // Views last longer than other disruptions, and a stalled cluster is cheap to simulate.
@@ -77,10 +87,16 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
         scenario.phases[0].duration_s += 5.0;
         scenario.phases[0].rate = Rate::Constant(10.0);
     }
+    if let Some(strategy) = &adversary {
+        drawer.extend_for_steps(&mut scenario, strategy);
+    }
+    let is_stable = has_adversary || drawer.rng.random_bool(STABLE_FRACTION);
+    let stable_duration_us = is_stable.then(|| drawer.add_stable_phase(&mut scenario));
     drawer.duration = scenario.get_duration();
     let mut parameters = drawer.draw_parameters();
     parameters.policy = options.policy.unwrap_or(parameters.policy);
-    let twins = drawer.add_faulty_replicas(options.has_all_liars);
+    let twins =
+        if has_adversary { Vec::new() } else { drawer.add_faulty_replicas(options.has_all_liars) };
     for _ in 0..drawer.choose_item(&[0, 1, 2, 3, 5, 8, 12]) {
         drawer.add_benign_disruption();
     }
@@ -91,11 +107,13 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
         seed,
         scenario,
         parameters,
-        config: drawer.draw_config(),
+        config: drawer.draw_config(is_stable),
         noise: drawer.draw_noise(),
         skips_startup: drawer.rng.random_bool(0.2),
         skips_suspension: drawer.rng.random_bool(0.5),
         disruptions: drawer.disruptions,
+        adversary,
+        stable_duration_us,
         twins,
     }
 }
@@ -164,6 +182,23 @@ impl Drawer {
         }
     }
 
+    /// Appends the links that stay after the healing, and returns how long they are observed.
+    fn add_stable_phase(&mut self, scenario: &mut Scenario) -> Micros {
+        let rtt_ms = self.choose_item(&[2.0, 10.0, 10.0, 40.0]);
+        scenario.phases.push(Phase {
+            name: "stable".into(),
+            duration_s: 0.001,
+            rate: Rate::Constant(0.0),
+            rtt_ms,
+            jitter_ms: rtt_ms / 10.0,
+            loss_percent: 0.0,
+            bandwidth_mbit: None,
+            links: Vec::new(),
+            faults: Vec::new(),
+        });
+        self.choose_item(&[1, 1, 1, 1, 2, 2, 2, 10]) * SECOND
+    }
+
     fn draw_parameters(&mut self) -> Parameters {
         let fixed = Policy::Fixed(self.choose_item(&ProtocolKind::ALL));
         let policy = match self.rng.random_range(0..16) {
@@ -184,15 +219,15 @@ impl Drawer {
         }
     }
 
-    /// Lowers some limits so far that the small load reaches them.
-    fn draw_config(&mut self) -> ReplicaConfig {
+    /// Lowers some limits so far that the small load reaches them, unless latency is checked.
+    fn draw_config(&mut self, is_stable: bool) -> ReplicaConfig {
         let mut config = ReplicaConfig::default();
         let mempool = &mut config.mempool;
         mempool.verification_policy =
             self.choose_item(&[VerificationPolicy::Adaptive, VerificationPolicy::Assigned]);
         mempool.spare_verifier_count = self.choose_item(&[0, mempool.spare_verifier_count]);
         mempool.min_egress_bytes_per_s = self.choose_item(&[2_000, mempool.min_egress_bytes_per_s]);
-        if self.rng.random_bool(0.3) {
+        if !is_stable && self.rng.random_bool(0.3) {
             mempool.batch_bytes = self.choose_item(&[300, mempool.batch_bytes]);
             mempool.cluster_requests_per_s =
                 self.choose_item(&[200, mempool.cluster_requests_per_s]);
@@ -227,16 +262,20 @@ impl Drawer {
         self.disruptions.push(Disruption { start, end, kind });
     }
 
-    fn draw_fault(&mut self, kind: FaultKind, replicas: FaultTargets) -> DisruptionKind {
+    fn sample_fault(&mut self, kind: FaultKind, replicas: FaultTargets) -> Fault {
         use LieStrategy::{Extreme, ForceWorst, Freeze, Thrash};
-        let fault = Fault {
+        Fault {
             delay_ms: kind.has_delay().then(|| self.choose_item(&[5.0, 30.0, 150.0, 600.0])),
             strategy: (kind == FaultKind::LieMetrics)
                 .then(|| self.choose_item(&[ForceWorst, Thrash, Freeze, Extreme])),
             cpu_percent: (kind == FaultKind::SlowHost)
                 .then(|| self.choose_item(&[2.0, 10.0, 50.0])),
             ..Fault::new(kind, replicas)
-        };
+        }
+    }
+
+    fn draw_fault(&mut self, kind: FaultKind, replicas: FaultTargets) -> DisruptionKind {
+        let fault = self.sample_fault(kind, replicas);
         DisruptionKind::Fault { fault, copy_age: self.draw_length() }
     }
 

@@ -15,6 +15,7 @@ use super::cpu::{ENTRY_COST, EVENT_COST, JOB_COST, PACKET_COST};
 use super::invariants::require;
 use super::machine::Process;
 use super::outcome::PACKET_BYTES;
+use super::progress::Stage;
 use super::queue::{MachineIndex, ProcessEvent, TerminalEvent};
 use super::world::{UNIX_START, Verdict, World};
 use crate::liars::{FloodRate, Liar};
@@ -33,6 +34,8 @@ const FLOOD_RATE: FloodRate = FloodRate { interval: 20 * MILLISECOND, message_co
 pub(super) struct DriverCounts {
     pub forward_count: usize,
     pub suspension_count: usize,
+    pub adversary_proposal_count: usize,
+    pub recovered_member_count: usize,
     pub congested_sample_count: usize,
     pub saturated_sample_count: usize,
 }
@@ -291,6 +294,9 @@ impl World<'_> {
             }
             Action::Certified(certified) => {
                 self.trace_event(index, format_args!("certifies {:?}", certified.block.header));
+                if let Some(record) = certified.block.decision.get_record() {
+                    self.trace_event(index, format_args!("decides {:?}", record.decision));
+                }
                 let block = self.invariants.check_block(&certified.block)?;
                 self.machines[index].history.push((self.queue.now, block));
             }
@@ -320,10 +326,7 @@ impl World<'_> {
             && let Some(process) = &self.machines[index].process
             && let Some(duration) = process.offenders.record_offence(self.queue.now, member)
         {
-            require!(
-                self.machines[usize::from(member)].has_lied,
-                "suspended correct member {member}"
-            );
+            require!(self.invariants.has_been_faulty(member), "suspended correct member {member}");
             self.counts.suspension_count += 1;
             self.schedule_for_process(duration, index, ProcessEvent::Reconnect(member));
         }
@@ -371,6 +374,9 @@ impl World<'_> {
         to: &Recipients,
         message: PeerMessage,
     ) -> Verdict {
+        let Some(message) = self.filter_message(self.machines[index].id, message) else {
+            return Ok(());
+        };
         self.trace_event(index, format_args!("sends to {to:?}: {message:?}"));
         let machine = &mut self.machines[index];
         let from = machine.id;
@@ -378,7 +384,12 @@ impl World<'_> {
         // No peer that answered the handshake could prove the loss.
         if machine.has_amnesia && matches!(message, PeerMessage::Consensus { .. }) {
             machine.has_voted_with_amnesia = true;
-            self.invariants.choices.mark_faulty(from);
+            self.invariants.mark_faulty(from);
+        }
+        if machine.has_amnesia
+            && matches!(&message, PeerMessage::Batch(batch) if batch.id.lane == from)
+        {
+            self.invariants.allow_evidence(from);
         }
         if !machine.has_lied && !machine.has_amnesia && !machine.has_voted_with_amnesia {
             self.invariants.check_message(from, &machine.disk.lock_contents(), &message)?;
@@ -415,6 +426,11 @@ impl World<'_> {
                 && !self.is_link_suspended(index, target)
         };
         let Some(target) = self.find_peer_machine(index, peer).filter(is_listening) else { return };
+        let is_healed = !matches!(self.stage, Stage::Phases);
+        let scheduled_delay = (self.adversary.as_ref()).map_or(Some(0), |adversary| {
+            adversary.schedule_message((from, peer), message, is_healed)
+        });
+        let Some(extra_delay) = scheduled_delay.map(|delay| delay + extra_delay) else { return };
         if self.draw_mishap(noise.drop_fraction) {
             return;
         }

@@ -8,11 +8,11 @@ use wulan_consensus::Message;
 use wulan_learner::Learner;
 use wulan_replica::PeerMessage;
 use wulan_types::{
-    Batch, Block, Committee, Digest, EntryPosition, Epoch, EpochConfiguration, Genesis, Height,
-    Micros, Record, ReplicaId, RequestId, Signable, Slot, View, Vote, VoteKind,
+    Batch, Block, Committee, Control, Cut, Digest, EntryPosition, Epoch, EpochConfiguration,
+    Genesis, Height, Micros, Record, ReplicaId, RequestId, Signable, Slot, View, Vote, VoteKind,
 };
 
-use super::choices::Choices;
+use super::choices::{Choices, ReplicaSet};
 use super::disk::DiskContents;
 
 /// Statements are forgotten this many epochs, or batches, after the signer's newest.
@@ -56,6 +56,8 @@ pub(super) struct Invariants {
     /// The decision slot of the chain's last epoch.
     decision_slot: Option<Slot>,
     statements: Vec<Statements>,
+    /// The members that may ever have signed conflicting or invalid statements.
+    past_faulty_members: ReplicaSet,
 }
 
 fn check_unique<K: Ord + std::fmt::Debug>(
@@ -85,11 +87,50 @@ impl Invariants {
 
             configurations: vec![Learner::new(genesis).get_configuration().clone()],
             decision_slot: None,
+            past_faulty_members: 0,
         }
     }
 
     pub fn get_block(&self, height: Height) -> Option<&(Arc<Block>, Digest)> {
         self.chain.get(height.checked_sub(1)? as usize)
+    }
+
+    /// Returns the epoch and the slot of the block after the chain's last.
+    pub fn get_next_slot(&self) -> (Epoch, Slot) {
+        match self.chain.last().map(|(block, _)| &block.header) {
+            None => (0, 1),
+            Some(parent) if parent.ends_epoch => (parent.epoch + 1, 1),
+            Some(parent) => (parent.epoch, parent.slot + 1),
+        }
+    }
+
+    pub fn get_configuration(&self, epoch: Epoch) -> Option<&EpochConfiguration> {
+        self.configurations.get(usize::try_from(epoch).ok()?)
+    }
+
+    pub fn get_newest_configuration(&self) -> &EpochConfiguration {
+        self.configurations.last().expect("the genesis has a configuration")
+    }
+
+    /// Returns the cut at `height`, which is at most one above the chain, if it is chosen.
+    pub fn find_committed_cut(&self, height: Height) -> Option<&Cut> {
+        let (epoch, slot) = self.get_next_slot();
+        let executed = self.get_block(height).map(|(block, _)| &block.cut);
+        executed.or_else(|| self.choices.find_chosen_cut(epoch, slot))
+    }
+
+    /// Counts `member` among the f faults until [`Choices::mark_correct`].
+    pub fn mark_faulty(&mut self, member: ReplicaId) {
+        self.choices.mark_faulty(member);
+        self.allow_evidence(member);
+    }
+
+    pub fn allow_evidence(&mut self, member: ReplicaId) {
+        self.past_faulty_members |= 1 << member;
+    }
+
+    pub fn has_been_faulty(&self, member: ReplicaId) -> bool {
+        self.past_faulty_members >> member & 1 == 1
     }
 
     /// Checks a block that a replica has executed as committed, and returns the chain's copy.
@@ -117,13 +158,9 @@ impl Invariants {
     /// Checks that `block` extends the chain, and that its slot is not void.
     fn check_successor(&mut self, block: &Block) -> Result<(), String> {
         let header = &block.header;
-        let expected = match self.chain.last().map(|(parent, digest)| (&parent.header, *digest)) {
-            None => (1, self.committee.cluster_id, 0, 1),
-            Some((parent, digest)) if parent.ends_epoch => {
-                (parent.height + 1, digest, parent.epoch + 1, 1)
-            }
-            Some((parent, digest)) => (parent.height + 1, digest, parent.epoch, parent.slot + 1),
-        };
+        let parent = self.chain.last().map_or(self.committee.cluster_id, |(_, digest)| *digest);
+        let (epoch, slot) = self.get_next_slot();
+        let expected = (self.chain.len() as Height + 1, parent, epoch, slot);
         let actual = (header.height, header.parent, header.epoch, header.slot);
         require!(
             actual == expected,
@@ -153,25 +190,37 @@ impl Invariants {
         Ok(())
     }
 
-    /// Checks that an executed batch carries only valid signatures.
+    /// Checks that an executed batch carries only valid signatures, and no proof against a correct member.
     pub fn check_batch(&self, batch: &Batch) -> Result<(), String> {
         require!(
             batch.verify_signatures(&self.committee),
             "executed {batch:?} with an invalid signature"
         );
+        for control in &batch.controls {
+            if let Control::Evidence(evidence) = control {
+                require!(
+                    !evidence.verify_conflict(&self.committee)
+                        || self.has_been_faulty(evidence.get_offender()),
+                    "executed evidence against a correct member: {evidence:?}"
+                );
+            }
+        }
         Ok(())
     }
 
     /// Records the proposals of any replica.
     pub fn observe_message(&mut self, now: Micros, message: &PeerMessage) {
-        let vote = match message {
-            PeerMessage::Consensus { message: Message::Proposal(proposal), .. } => &proposal.vote,
+        let (vote, cut) = match message {
+            PeerMessage::Consensus { message: Message::Proposal(proposal), .. } => {
+                (&proposal.vote, &proposal.cut)
+            }
             PeerMessage::Consensus { epoch, message: Message::Block(block) } => {
                 self.choices.add_block(*epoch, block);
-                &block.vote
+                (&block.vote, &block.cut)
             }
             _ => return,
         };
+        self.choices.add_cut(vote.value.epoch, cut);
         let proposal = FirstProposal { sent_at: now, leader: vote.signer };
         self.proposals.entry((vote.value.epoch, vote.value.slot)).or_insert(proposal);
     }

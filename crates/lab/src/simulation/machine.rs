@@ -65,6 +65,8 @@ pub(super) struct Machine {
     pub has_amnesia: bool,
     /// Whether it has voted in that state, which makes it one of the f faults.
     pub has_voted_with_amnesia: bool,
+    /// Whether the adversary has wiped it, and it has not caught up since.
+    pub is_recovering: bool,
     /// The events of the current tick.
     pub inbox: Vec<ProcessEvent>,
     pub needs_turn: bool,

@@ -1,6 +1,9 @@
 //! The deterministic simulator: the production replica and terminal on virtual time, network and
 //! disk. A [`Plan`] determines a run exactly. `docs/simulator.md` describes the model.
 
+pub mod adversary;
+mod attack;
+mod availability;
 mod choices;
 mod command;
 mod cpu;
@@ -16,6 +19,7 @@ mod plan;
 mod progress;
 mod queue;
 mod script;
+mod stability;
 mod sweep;
 mod terminals;
 mod world;
@@ -26,4 +30,5 @@ pub use invariants::FirstProposal;
 pub use outcome::{Coverage, RunOutcome, run_plan, run_scripted_plan};
 pub use plan::{Disruption, DisruptionKind, NEVER, Noise, Plan, Traffic};
 pub use script::Transit;
+pub use stability::Bounds;
 pub use sweep::{Sweep, run_sweep};

@@ -50,6 +50,8 @@ pub struct RunOutcome {
     pub started_at: Micros,
     /// From the healing until the progress check passed.
     pub recovery_time: Micros,
+    /// The longest time that a request took on the stable network.
+    pub slowest_settlement: Micros,
     /// The last status of each replica that runs at the end.
     pub statuses: Vec<ReplicaStatus>,
     pub chain: Vec<Arc<Block>>,
@@ -87,7 +89,8 @@ fn run_world(mut world: World) -> RunOutcome {
         coverage: world.measure_coverage(),
         fingerprint: world.schedule_hasher.finish(),
         started_at: world.started_at,
-        recovery_time: world.get_recovery_time(),
+        recovery_time: world.recovery_time.unwrap_or(world.get_recovery_time()),
+        slowest_settlement: world.slowest_settlement,
         statuses: world
             .machines
             .iter()
@@ -170,6 +173,8 @@ impl World<'_> {
         let counts = [
             ("events", self.event_count as usize),
             ("forwards", self.counts.forward_count),
+            ("adversary_proposals", self.counts.adversary_proposal_count),
+            ("recovered_members", self.counts.recovered_member_count),
             ("suspensions", self.counts.suspension_count),
             ("congested_samples", self.counts.congested_sample_count),
             ("saturated_samples", self.counts.saturated_sample_count),

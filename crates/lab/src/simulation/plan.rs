@@ -9,6 +9,7 @@ use wulan_consensus::Message;
 use wulan_replica::{PeerMessage, ReplicaConfig};
 use wulan_types::{MILLISECOND, Micros, Parameters, Policy, ReplicaId, SECOND, VoteKind};
 
+use super::adversary::Strategy;
 use crate::scenario::{Fault, Scenario};
 
 /// The end of a disruption that outlasts the healing.
@@ -26,6 +27,10 @@ pub struct Plan {
     pub config: ReplicaConfig,
     pub noise: Noise,
     pub disruptions: Vec<Disruption>,
+    /// Its members are the only faulty ones, so `disruptions` must hold no Byzantine fault or disk loss.
+    pub adversary: Option<Strategy>,
+    /// The least time for which the bounds of a stable network are checked after the recovery.
+    pub stable_duration_us: Option<Micros>,
     /// Replicas that run twice under one identity.
     pub twins: Vec<ReplicaId>,
     /// Whether the first phase starts before the replicas are ready.
@@ -218,6 +223,8 @@ impl Plan {
             config: ReplicaConfig::default(),
             noise: Noise::default(),
             disruptions: disruptions.collect(),
+            adversary: None,
+            stable_duration_us: None,
             twins: Vec::new(),
             skips_startup: false,
             skips_suspension: false,

@@ -1,12 +1,13 @@
 //! The stages of a run, and the demand for progress after the healing.
 
 use wulan_replica::{ReplicaStatus, Standing};
-use wulan_types::{Epoch, MILLISECOND, Micros, SECOND};
+use wulan_types::{Epoch, MILLISECOND, Micros, ReplicaId, SECOND};
 
 use super::invariants::require;
 use super::queue::WorldEvent;
+use super::stability::StabilityCheck;
 use super::world::{Verdict, World};
-use crate::records::{Answer, ProcessUsage};
+use crate::records::{Answer, ProcessUsage, RequestRecord};
 use crate::summary::convert_to_seconds;
 
 const CHECK_INTERVAL: Micros = 50 * MILLISECOND;
@@ -26,6 +27,8 @@ pub(super) enum Stage {
         lane_positions: Vec<u64>,
         first_record_index: usize,
     },
+    /// Checks the bounds of a stable network under load.
+    Stable(Box<StabilityCheck>),
     Finished,
 }
 
@@ -90,8 +93,12 @@ impl World<'_> {
     pub fn check_progress(&mut self) -> Verdict {
         self.queue.schedule_after(CHECK_INTERVAL, WorldEvent::CheckProgress);
         self.record_recoveries();
-        if matches!(self.stage, Stage::Phases) {
-            return Ok(());
+        self.change_faulty_set();
+        self.check_availability()?;
+        match self.stage {
+            Stage::Phases => return Ok(()),
+            Stage::Stable(_) => return self.check_stability(),
+            _ => {}
         }
         let statuses = self.list_correct_statuses();
         let open_count = self.terminals.count_open_submissions();
@@ -108,19 +115,14 @@ impl World<'_> {
                         let lane = usize::from(owner.replica_id);
                         status.members[lane].lane_position > lane_positions[lane]
                     };
-                    // A fetched snapshot raises the certified height without a trace in the history.
-                    let history = &self.machines[usize::from(status.replica_id)].history;
-                    let exported_height =
-                        history.last().map_or(0, |(_, block)| block.header.height);
-                    let is_certified = |answer| matches!(answer, Answer::Receipt { position, .. } if position.height <= exported_height);
                     status.epoch >= epoch + 2
                         && statuses.iter().all(has_lane_advanced)
-                        && probes.iter().all(|probe| is_certified(probe.answer))
+                        && self.has_exported(status.replica_id, probes)
                 };
                 if probes.iter().any(|probe| !matches!(probe.answer, Answer::Receipt { .. })) {
                     self.stage = Stage::Recovery;
                 } else if statuses.iter().all(has_advanced) {
-                    self.stage = Stage::Finished;
+                    self.finish_recovery();
                     return self.check_absences();
                 }
             }
@@ -135,6 +137,47 @@ impl World<'_> {
         Ok(())
     }
 
+    /// Returns whether the history of `member` has the block of every receipt in `records`. A
+    /// fetched snapshot raises the certified height without a trace in the history.
+    fn has_exported(&self, member: ReplicaId, records: &[RequestRecord]) -> bool {
+        let history = &self.machines[usize::from(member)].history;
+        let exported_height = history.last().map_or(0, |(_, block)| block.header.height);
+        records.iter().all(|record| {
+            !matches!(record.answer, Answer::Receipt { position, .. } if position.height > exported_height)
+        })
+    }
+
+    fn finish_recovery(&mut self) {
+        self.trace_event(0, format_args!("and all others have recovered"));
+        self.recovery_time = Some(self.get_recovery_time());
+        self.stage = self.plan.stable_duration_us.map_or(Stage::Finished, |duration| {
+            let check = StabilityCheck::new(self.plan, self.queue.now, duration, &self.invariants);
+            Stage::Stable(Box::new(check))
+        });
+    }
+
+    fn check_stability(&mut self) -> Verdict {
+        let Stage::Stable(check) = &mut self.stage else { return Ok(()) };
+        let correct = self.machines.iter().filter(|machine| !machine.has_lied);
+        let correct: Vec<_> =
+            correct.filter(|machine| machine.process.is_some()).map(|machine| machine.id).collect();
+        check.check_decisions(&self.invariants, &correct)?;
+        let banks = check.check_requests(self.queue.now, &correct, &self.terminals.records)?;
+        self.slowest_settlement = check.slowest_settlement;
+        if let Some(finished_at) = check.finished_at {
+            let lagging =
+                correct.iter().find(|&&id| !self.has_exported(id, &self.terminals.records));
+            match lagging {
+                None => self.stage = Stage::Finished,
+                Some(member) => require!(
+                    self.queue.now < finished_at + PROGRESS_TIMEOUT,
+                    "stall: replica {member} lacks the block of a receipt"
+                ),
+            }
+        }
+        banks.into_iter().try_for_each(|bank| self.submit_transfer(bank))
+    }
+
     fn start_probing(&mut self, statuses: &[ReplicaStatus]) -> Verdict {
         let get_position = |lane: usize| {
             statuses.iter().map(|status| status.members[lane].lane_position).max().unwrap_or(0)
@@ -147,7 +190,7 @@ impl World<'_> {
         };
         // The oldest request, and those without a final execution.
         let lookups: Vec<_> = (0..records.len())
-            .filter(|&index| index == 0 || !is_executed(records[index].answer))
+            .filter(|&index| index == 0 || !records[index].answer.is_executed())
             .take(MAX_LOOKUP_COUNT)
             .collect();
         lookups.into_iter().try_for_each(|index| self.submit_lookup(index))?;
@@ -182,9 +225,4 @@ impl World<'_> {
             }
         }
     }
-}
-
-fn is_executed(answer: Answer) -> bool {
-    use wulan_types::{Outcome, Rejection};
-    matches!(answer, Answer::Receipt { outcome, .. } if outcome != Outcome::Rejected(Rejection::Expired))
 }

@@ -74,8 +74,8 @@ pub(super) enum WorldEvent {
     EndDisruption(usize),
     /// Takes the copies that a rollback restores.
     CopyDisks(usize),
-    /// Causes a tick, in which a machine whose CPU was busy runs.
-    ResumeCpu,
+    /// Causes a tick, in which the adversary and every machine with pending work run.
+    Tick,
     CheckProgress,
 }
 

@@ -18,6 +18,8 @@ pub struct Sweep {
     pub coverage: Coverage,
     /// The longest recovery of a run that passed, with its seed.
     pub slowest_recovery: (Micros, u64),
+    /// The same for a request on the stable network.
+    pub slowest_settlement: (Micros, u64),
 }
 
 /// Runs the plan of each seed, and starts no further one after `failure_limit` failures.
@@ -37,6 +39,8 @@ pub fn run_sweep(
             sweep.coverage.merge_coverage(&outcome.coverage);
             if outcome.summary.check.passed {
                 sweep.slowest_recovery = sweep.slowest_recovery.max((outcome.recovery_time, seed));
+                sweep.slowest_settlement =
+                    sweep.slowest_settlement.max((outcome.slowest_settlement, seed));
             } else {
                 sweep.failures.insert(seed, outcome.summary.check.violations);
             }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use wulan_client::{Cluster, Completion, ConnectionFailure, Output, Terminal, Ticket};
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
-    ClientMessage, EntryPosition, Micros, Operation, QueryKind, ReplicaId, Request, RequestId,
-    SECOND,
+    AccountId, ClientMessage, EntryPosition, Micros, Operation, QueryKind, ReplicaId, Request,
+    RequestId, SECOND,
 };
 
 use super::invariants::require;
@@ -154,15 +154,31 @@ impl World<'_> {
         self.schedule_timer(index, ticket);
     }
 
-    /// Submits a read to `replica`. It is checked, but not counted as offered.
+    /// Submits a read to `replica`.
     pub fn submit_probe(&mut self, replica: ReplicaId) -> Verdict {
-        let (index, now) = (0, self.queue.now);
-        let account =
-            wulan_types::AccountId { bank: self.terminals.workload.get_bank(index), number: 0 };
-        let request = self.sign_request(index, Operation::Balance { account });
+        let account = AccountId { bank: self.terminals.workload.get_bank(0), number: 0 };
+        self.submit_operation(0, Operation::Balance { account }, Some(replica))
+    }
+
+    /// Submits a transfer from the first terminal of `bank` to the next bank.
+    pub fn submit_transfer(&mut self, bank: ReplicaId) -> Verdict {
+        let banks = [bank, (bank + 1) % self.plan.scenario.replicas as ReplicaId];
+        let [from, to] = banks.map(|bank| AccountId { bank, number: 0 });
+        let terminal = self.terminals.workload.get_terminals(bank).start;
+        self.submit_operation(terminal, Operation::Transfer { from, to, amount: 1 }, None)
+    }
+
+    /// Submits a request that is checked, but not counted as offered.
+    fn submit_operation(
+        &mut self,
+        index: TerminalIndex,
+        operation: Operation,
+        replica: Option<ReplicaId>,
+    ) -> Verdict {
+        let (now, request) = (self.queue.now, self.sign_request(index, operation));
         let record =
             RequestRecord { is_retry: true, ..RequestRecord::new(index, &request, now, now) };
-        self.submit_request(record, request, Some(replica));
+        self.submit_request(record, request, replica);
         self.flush_terminal(index)
     }
 

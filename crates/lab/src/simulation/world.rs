@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{Micros, ReplicaId, SECOND};
 
+use super::adversary::Adversary;
 use super::disk::Archive;
 use super::disruptions::DisruptionState;
 use super::driver::DriverCounts;
@@ -32,6 +33,8 @@ pub(super) struct World<'a> {
     pub plan: &'a Plan,
     pub is_traced: bool,
     pub script: Option<Script<'a>>,
+    pub adversary: Option<Adversary<'a>>,
+    pub adversary_wakes_at: Micros,
     pub keys: TestCluster,
     pub rng: ChaCha8Rng,
     pub queue: EventQueue,
@@ -47,6 +50,10 @@ pub(super) struct World<'a> {
     pub stage: Stage,
     /// The start of the first phase.
     pub started_at: Micros,
+    /// From the healing until the progress check passed.
+    pub recovery_time: Option<Micros>,
+    /// The longest time that a request took on the stable network.
+    pub slowest_settlement: Micros,
     pub observations: Observations,
     pub event_count: u64,
     /// How often the run reached the situations that only the driver sees.
@@ -62,10 +69,11 @@ impl<'a> World<'a> {
         genesis.parameters = plan.parameters.clone();
         let keys = TestCluster::from_genesis(genesis, Arc::new(HashScheme));
         let may_lie = |id| {
-            plan.disruptions.iter().any(|disruption| {
-                matches!(&disruption.kind, DisruptionKind::Fault { fault, .. }
+            plan.adversary.as_ref().is_some_and(|strategy| !strategy.faults.is_empty())
+                || plan.disruptions.iter().any(|disruption| {
+                    matches!(&disruption.kind, DisruptionKind::Fault { fault, .. }
                     if fault.kind.is_byzantine() && fault.replicas.may_include(id))
-            })
+                })
         };
         let machines =
             keys.committee.get_ids().chain(plan.twins.iter().copied()).map(|id| Machine {
@@ -78,6 +86,9 @@ impl<'a> World<'a> {
             plan,
             is_traced,
             script: None,
+            adversary: (plan.adversary.as_ref())
+                .map(|strategy| Adversary::new(strategy, plan.scenario.replicas)),
+            adversary_wakes_at: 0,
             rng: ChaCha8Rng::seed_from_u64(!plan.seed),
             queue: EventQueue::new(plan.noise.tick_us),
             links: Links::new(&plan.scenario),
@@ -89,6 +100,8 @@ impl<'a> World<'a> {
             twin_audience: &[],
             stage: Stage::Startup,
             started_at: 0,
+            recovery_time: None,
+            slowest_settlement: 0,
             observations: Observations::default(),
             event_count: 0,
             counts: DriverCounts::default(),
@@ -99,7 +112,7 @@ impl<'a> World<'a> {
 
     /// Runs until the healed cluster has made progress, or until the first violation.
     pub fn run_events(&mut self) -> Verdict {
-        self.plan.twins.iter().for_each(|&twin| self.invariants.choices.mark_faulty(twin));
+        self.plan.twins.iter().for_each(|&twin| self.mark_byzantine(twin));
         (0..self.machines.len()).for_each(|machine| self.start_process(machine));
         self.queue.schedule_after(0, WorldEvent::CheckProgress);
         let mut events = Vec::new();
@@ -112,8 +125,15 @@ impl<'a> World<'a> {
                 let id = self.machines[machine].id;
                 self.run_machine(machine).map_err(|problem| format!("replica {id} {problem}"))?;
             }
+            self.poll_adversary();
         }
         Ok(())
+    }
+
+    /// Exempts `member` from what the invariants demand of a correct replica.
+    pub fn mark_byzantine(&mut self, member: ReplicaId) {
+        self.machines[usize::from(member)].has_lied = true;
+        self.invariants.mark_faulty(member);
     }
 
     /// Handles a machine's events of this tick together, while its state is in the CPU's cache.
@@ -125,7 +145,7 @@ impl<'a> World<'a> {
         let ready_at = machine.cpu.get_ready_time(now);
         if ready_at > now {
             if std::mem::replace(&mut machine.resumes_at, ready_at) != ready_at {
-                self.queue.schedule_at(ready_at, WorldEvent::ResumeCpu);
+                self.queue.schedule_at(ready_at, WorldEvent::Tick);
             }
             return Ok(());
         }
@@ -153,7 +173,7 @@ impl<'a> World<'a> {
             WorldEvent::StartDisruption(index) => self.start_disruption(index),
             WorldEvent::EndDisruption(index) => self.end_disruption(index),
             WorldEvent::CopyDisks(index) => self.copy_disks(index),
-            WorldEvent::ResumeCpu => {}
+            WorldEvent::Tick => {}
             WorldEvent::CheckProgress => self.check_progress()?,
         }
         Ok(())
