@@ -401,9 +401,9 @@ impl Epochs {
                 if cut.closes_epoch {
                     instance.closing_since = None;
                 }
-                instance.slots.add_commit(slot, cut.clone(), instance.record_count);
-                self.note_proposals(context.now, mempool);
                 mempool.note_committed(&cut);
+                instance.slots.add_commit(slot, cut, instance.record_count);
+                self.note_proposals(context.now, mempool);
             }
             // The slot is executed or void.
             Output::Proposed { .. } | Output::Speculate { .. } | Output::Committed { .. } => {}

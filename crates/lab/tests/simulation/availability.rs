@@ -4,12 +4,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_consensus::{Message, Proposal};
-use wulan_lab::scenario::Rate;
+use wulan_lab::scenario::{FaultKind, Rate};
 use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, Transit};
 use wulan_replica::PeerMessage;
 use wulan_types::*;
 
 use crate::support::*;
+
+fn create_ack(id: BatchId, verifiers: Vec<ReplicaId>) -> PeerMessage {
+    let (acks, incarnation, accepts_forwards) = (vec![id], 0, false);
+    PeerMessage::Mempool(wulan_mempool::Message::Acks {
+        acks,
+        incarnation,
+        verifiers,
+        accepts_forwards,
+    })
+}
 
 /// A leader that a script replaces after its first proposal, together with its accomplices.
 struct Takeover<'a, 'b> {
@@ -53,14 +63,11 @@ impl Takeover<'_, '_> {
     fn send_batch(&mut self, batch: &Arc<Batch>, receivers: &[ReplicaId]) {
         self.send_message(self.liars[0], receivers, PeerMessage::Batch(batch.clone()));
         for &liar in self.liars {
-            let (acks, verifiers) = (vec![batch.id], self.list_correct());
-            let acks = wulan_mempool::Message::Acks {
-                acks,
-                incarnation: 0,
-                verifiers,
-                accepts_forwards: false,
-            };
-            self.send_message(liar, &self.list_correct(), PeerMessage::Mempool(acks));
+            self.send_message(
+                liar,
+                &self.list_correct(),
+                create_ack(batch.id, self.list_correct()),
+            );
         }
     }
 
@@ -209,6 +216,42 @@ fn holders_serve_an_executed_batch_until_its_block_is_certified() {
         transit.drop_if(is_signature && matches!((transit.from, transit.to), (1, 2) | (2, 1)));
     });
     assert_eq!(find_execution(&outcome, &batch.unwrap()), Some(index));
+}
+
+/// Member 6 shows a batch only to member 5, which acks it, loses its disk and rejoins. With the acks
+/// of members 0 and 6 that makes f + 1, and member 0 then proposes it.
+#[test]
+fn batch_whose_only_correct_acker_lost_its_disk_is_not_committed() {
+    let mut plan = create_pbft_plan(7, 5 * SECOND);
+    mark_liars(&mut plan, &[0, 6]);
+    add_disruption(&mut plan, SECOND..SECOND + SECOND / 10, create_fault(FaultKind::Wipe, &[5]));
+    let (mut hidden, mut has_proposed) = (None::<BatchId>, false);
+    let outcome = run_scripted(&plan, |transit| {
+        if let PeerMessage::Batch(batch) = &transit.message
+            && (batch.id.lane, transit.from) == (6, 6)
+            && transit.time >= SECOND / 2
+        {
+            let is_shown = *hidden.get_or_insert(batch.id) == batch.id && transit.time < SECOND;
+            return transit.drop_if(!is_shown || transit.to != 5);
+        }
+        let Some(id) = hidden else { return };
+        transit.drop_if(transit.from == 6);
+        if let PeerMessage::Consensus { message: Message::Proposal(proposal), .. } =
+            &mut transit.message
+            && (transit.from, proposal.vote.signer) == (0, 0)
+            && transit.time >= 4 * SECOND
+        {
+            Arc::make_mut(&mut proposal.cut).tips[6] = id.get_tip();
+            let vote = Vote { digest: proposal.cut.compute_digest(), ..proposal.vote.value };
+            proposal.vote = transit.keys.create_keyring(0).sign_value(vote);
+            transit
+                .injections
+                .extend([0, 6].map(|from| (from, transit.to, create_ack(id, vec![]))));
+            has_proposed = true;
+        }
+    });
+    assert!(has_proposed);
+    assert!(outcome.chain.iter().all(|block| !block.batches.contains(&hidden.unwrap())));
 }
 
 /// The power fails everywhere in the tick after the first, and after the second, signature of a

@@ -5,7 +5,9 @@
 
 use std::collections::VecDeque;
 
-use wulan_types::{Environment, Epoch, MILLISECOND, Micros, ReplicaId, SECOND, get_fault_bound};
+use wulan_types::{
+    Environment, Epoch, EpochConfiguration, MILLISECOND, Micros, ReplicaId, SECOND, get_fault_bound,
+};
 
 use super::EpochProgress;
 use crate::arm::Arm;
@@ -19,6 +21,8 @@ const BASE_SLACK_US: Micros = 15 * MILLISECOND;
 const FETCH_SLACK_US: Micros = 50 * MILLISECOND;
 /// A single late lane needs this many windows in a row. f + 1 late lanes need one.
 const LATE_LANE_WINDOWS: u8 = 3;
+/// One stall proves nothing, but this many in twice as many epochs set the tail latency.
+const REPEATED_STALL_COUNT: usize = 3;
 /// How long a complaint counts towards the back-off.
 const COMPLAINT_MEMORY_US: Micros = 30 * SECOND;
 /// The same with rotating leaders, where one disturbance draws complaints about many.
@@ -32,6 +36,8 @@ pub(super) struct LeaderWatch {
     initial_round_trip_us: Micros,
     lane_delays: Vec<Vec<Micros>>,
     late_window_counts: Vec<u8>,
+    /// The ends of the recent windows in which the watched leader stalled more than f lanes.
+    stall_times: VecDeque<Micros>,
     /// The leader of the newest proposal.
     newest_proposer: Option<ReplicaId>,
     /// For rotating leaders: the longest delay of each one's proposals.
@@ -51,6 +57,7 @@ impl LeaderWatch {
             initial_round_trip_us: 0,
             lane_delays: vec![Vec::new(); replica_count],
             late_window_counts: vec![0; replica_count],
+            stall_times: VecDeque::new(),
             newest_proposer: None,
             rotation_delays: vec![0; replica_count],
             replaced_leaders: Vec::new(),
@@ -141,11 +148,12 @@ impl LeaderWatch {
         let slow_leaders = match leader {
             _ if !is_same_leader || !is_steady => {
                 self.late_window_counts.fill(0);
+                self.stall_times.clear();
                 Vec::new()
             }
             Some(leader) => {
                 let bound = compute_bound(leader);
-                let is_slow = self.check_lanes(bound, round_trip, &configuration.delayed_lanes);
+                let is_slow = self.check_lanes(now, bound, round_trip, configuration);
                 Vec::from_iter(is_slow.then_some(leader))
             }
             None => (0..)
@@ -174,25 +182,34 @@ impl LeaderWatch {
 
     fn check_lanes(
         &mut self,
+        now: Micros,
         bound: Micros,
         round_trip: Micros,
-        delayed_lanes: &[ReplicaId],
+        configuration: &EpochConfiguration,
     ) -> bool {
         let fetch_time = 2 * round_trip + FETCH_SLACK_US;
-        let mut late_lane_count = 0;
+        let (mut late_lane_count, mut stalled_lane_count) = (0, 0);
         let lanes = self.lane_delays.iter_mut().zip(&mut self.late_window_counts);
         for (lane, (delays, late_window_count)) in (0..).zip(lanes) {
             if delays.is_empty() {
                 continue;
             }
-            let bound = bound + if delayed_lanes.contains(&lane) { fetch_time } else { 0 };
+            let is_delayed = configuration.delayed_lanes.contains(&lane);
+            let bound = bound + if is_delayed { fetch_time } else { 0 };
+            stalled_lane_count +=
+                usize::from(delays.iter().any(|&delay| delay > bound + fetch_time));
             // The lower quartile ignores a single stall, of the leader or of this replica.
             let delay = select_percentile(delays, 25);
             late_lane_count += usize::from(delay > bound && delays.len() > 1);
             *late_window_count =
                 if delay > bound + fetch_time { late_window_count.saturating_add(1) } else { 0 };
         }
-        late_lane_count > get_fault_bound(self.lane_delays.len())
+        let fault_bound = get_fault_bound(self.lane_delays.len());
+        let memory = 2 * REPEATED_STALL_COUNT as Micros * configuration.max_duration_us;
+        self.stall_times.retain(|&time| time + memory > now);
+        self.stall_times.extend((stalled_lane_count > fault_bound).then_some(now));
+        late_lane_count > fault_bound
+            || self.stall_times.len() >= REPEATED_STALL_COUNT
             || self.late_window_counts.iter().any(|&count| count >= LATE_LANE_WINDOWS)
     }
 

@@ -129,6 +129,18 @@ fn stall_jump_and_overload_draw_no_complaint() {
 }
 
 #[test]
+fn short_stalls_draw_a_complaint_only_if_they_recur() {
+    for (period_ms, expected) in [(2_000, &NOBODY[..]), (500, &[0])] {
+        let mut watch = Watch::new(ProtocolKind::Pbft);
+        for _ in 0..4 {
+            watch.run_for(period_ms, |_| 10);
+            watch.run_for(5, |_| 300);
+        }
+        assert_eq!(watch.list_accused(), expected);
+    }
+}
+
+#[test]
 fn leader_is_not_blamed_for_a_small_share_of_the_latency() {
     for (latency_ms, expected) in [(500, &NOBODY[..]), (150, &[0])] {
         let mut watch = Watch::new(ProtocolKind::Pbft);

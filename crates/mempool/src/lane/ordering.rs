@@ -39,7 +39,7 @@ pub struct OrderingState {
 impl OrderingState {
     pub fn new(executed_position: u64) -> Self {
         let mut state = Self::default();
-        state.record_commit(executed_position);
+        state.advance_prefix(executed_position);
         state
     }
 
@@ -121,7 +121,6 @@ impl OrderingState {
 
     pub fn record_commit(&mut self, position: u64) {
         self.committed_position = self.committed_position.max(position);
-        self.proposed_position = self.proposed_position.max(position);
     }
 
     /// Withdraws optimism if a proposed tip has stayed uncertified for `timeout`, because voters
@@ -149,6 +148,7 @@ impl OrderingState {
 
     pub fn advance_prefix(&mut self, executed_position: u64) {
         self.record_commit(executed_position);
+        self.proposed_position = self.proposed_position.max(executed_position);
         self.optimistic_proposal.take_if(|(position, _)| *position <= executed_position);
         while self.certified.pop_front_if(|entry| entry.tip.position <= executed_position).is_some()
         {

@@ -1,0 +1,213 @@
+//! Leaders that sign nothing conflicting, and still try to stop or slow the ledger.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use wulan_consensus::{Message, Proposal};
+use wulan_lab::scenario::Rate;
+use wulan_lab::simulation::{Plan, RunOutcome, Transit};
+use wulan_replica::PeerMessage;
+use wulan_types::*;
+
+use crate::support::*;
+
+const PBFT: Policy = Policy::Fixed(ProtocolKind::Pbft);
+const HOTSTUFF2: Policy = Policy::Fixed(ProtocolKind::HotStuff2);
+/// By then the learner has measured the network.
+const ATTACK_START: Micros = SECOND;
+
+/// Plans a light load under the default parameters.
+fn create_attack_plan(replica_count: usize, policy: Policy, byzantine: &[ReplicaId]) -> Plan {
+    let mut plan = create_plan(replica_count, policy, 6 * SECOND);
+    plan.parameters = Parameters { policy, ..Parameters::default() };
+    plan.scenario.terminals = plan.scenario.terminals.max(replica_count as u32);
+    mark_liars(&mut plan, byzantine);
+    plan
+}
+
+fn list_decisions(outcome: &RunOutcome) -> impl DoubleEndedIterator<Item = &DecisionRecord> {
+    outcome.chain.iter().filter_map(|block| block.decision.get_record())
+}
+
+fn list_accused(outcome: &RunOutcome) -> BTreeSet<ReplicaId> {
+    let alarms = list_decisions(outcome).flat_map(|record| &record.input.alarms);
+    alarms.map(|&(Alarm::SlowLeader(leader) | Alarm::Equivocation(leader))| leader).collect()
+}
+
+/// Asserts that member 0 was replaced in time to keep the median normal, and nobody else accused.
+fn assert_leader_is_replaced(outcome: &RunOutcome) {
+    let median_ms = outcome.summary.phases[0].p50_ms.unwrap();
+    assert_ne!(outcome.statuses[1].leader, 0, "median of {median_ms} ms");
+    assert!(median_ms < 60.0, "median of {median_ms} ms");
+    assert!(list_accused(outcome).is_subset(&[0].into()), "{:?}", list_accused(outcome));
+}
+
+/// Returns the proposal in `transit` if the attack has started and member 0 sends it as its own.
+fn get_own_proposal(transit: &Transit) -> Option<(Vote, Arc<Cut>)> {
+    let (vote, cut) = get_vote(&transit.message)?;
+    let is_own = transit.from == 0 && transit.time >= ATTACK_START && vote.view == 0;
+    Some((vote, cut.filter(|cut| is_own && cut.proposer == 0)?))
+}
+
+/// Member 0 proposes each epoch that it leads in one burst. `get_tip_age` maps whether a slot is
+/// the first void one to the age of its tips.
+fn run_bursts(policy: Policy, get_tip_age: impl Fn(bool) -> Micros) -> RunOutcome {
+    let plan = create_attack_plan(7, policy, &[0]);
+    let control = run_checked(&plan);
+    let configuration = &list_decisions(&control).next_back().unwrap().decision.configuration;
+    // The decision block and the closing cut precede it.
+    let void_slot = configuration.block_count - configuration.overlap + 2;
+    let mut tip_history = BTreeMap::from([(0, vec![Tip::default(); 7])]);
+    let mut bursts = BTreeMap::<Epoch, Vec<PeerMessage>>::new();
+    let mut first_slots = Vec::new();
+    let outcome = run_scripted(&plan, |transit| {
+        if let PeerMessage::Batch(batch) = &transit.message {
+            let mut tips = tip_history.values().next_back().unwrap().clone();
+            let tip = &mut tips[usize::from(batch.id.lane)];
+            *tip = batch.id.get_tip().max(*tip);
+            tip_history.insert(transit.time, tips);
+        }
+        if let Some((vote, _)) = get_own_proposal(transit).filter(|(vote, _)| vote.slot == 1)
+            && !bursts.contains_key(&vote.epoch)
+        {
+            let create_proposal = |slot| {
+                let time = transit.time.saturating_sub(get_tip_age(slot == void_slot));
+                let tips = tip_history.range(..=time).next_back().unwrap().1.clone();
+                let cut = Arc::new(Cut { proposer: 0, tips, closes_epoch: true });
+                let vote = Vote { slot, digest: cut.compute_digest(), ..vote };
+                let proposal =
+                    Proposal { vote: transit.keys.create_keyring(0).sign_value(vote), cut };
+                PeerMessage::Consensus { epoch: vote.epoch, message: Message::Proposal(proposal) }
+            };
+            let burst: Vec<_> = (1..=void_slot).map(create_proposal).collect();
+            for to in 1..7 {
+                transit
+                    .injections
+                    .extend(burst[1..].iter().map(|message| (0, to, message.clone())));
+                // Slot 1 comes last, so that the void slot commits before the epoch ends.
+                first_slots.push((transit.time + 40 * MILLISECOND, (0, to, burst[0].clone())));
+            }
+            bursts.insert(vote.epoch, burst);
+        }
+        let due = first_slots.extract_if(.., |(send_time, _)| *send_time <= transit.time);
+        transit.injections.extend(due.map(|(_, injection)| injection));
+        let PeerMessage::Consensus { epoch, message } = &transit.message else { return };
+        let Some(burst) = bursts.get(epoch).filter(|_| transit.from == 0) else { return };
+        // Member 0's replica has to learn these cuts to reach the next epoch.
+        if let Message::Fetch { slot, .. } = message {
+            let proposal = burst.get(*slot as usize - 1).cloned();
+            transit.injections.extend(proposal.map(|proposal| (transit.to, 0, proposal)));
+        }
+        transit.delay = None;
+    });
+    assert!(!bursts.is_empty(), "member 0 led no epoch after ATTACK_START");
+    outcome
+}
+
+#[test]
+fn leader_that_covers_the_lanes_only_in_void_slots_is_replaced() {
+    for policy in [Policy::Learned, PBFT, Policy::Fixed(ProtocolKind::Prime)] {
+        let get_tip_age = |is_void| if is_void { 30 * MILLISECOND } else { Micros::MAX };
+        assert_leader_is_replaced(&run_bursts(policy, get_tip_age));
+    }
+}
+
+#[test]
+fn leader_that_ends_epochs_early_with_stale_tips_is_replaced() {
+    for policy in [Policy::Learned, PBFT] {
+        let outcome = run_bursts(policy, |_| 300 * MILLISECOND);
+        assert_leader_is_replaced(&outcome);
+        assert_eq!(list_accused(&outcome), [0].into());
+    }
+}
+
+/// Runs PBFT at n = 10 with members 0 to 2 withholding their votes. `get_delay` takes each of
+/// member 0's proposals and its receiver.
+fn run_delays(get_delay: impl Fn(&Vote, &Cut, ReplicaId) -> Micros) -> RunOutcome {
+    run_scripted(&create_attack_plan(10, PBFT, &[0, 1, 2]), |transit| {
+        if let Some((vote, cut)) = get_own_proposal(transit) {
+            transit.delay = Some(get_delay(&vote, &cut, transit.to));
+        }
+        let is_consensus = matches!(transit.message, PeerMessage::Consensus { .. });
+        transit.drop_if(is_consensus && matches!(transit.from, 1 | 2));
+    })
+}
+
+#[test]
+fn leader_that_withholds_one_slot_in_ten_is_replaced() {
+    let outcome = run_delays(|vote, _, _| if vote.slot % 10 == 1 { 250 * MILLISECOND } else { 0 });
+    assert_leader_is_replaced(&outcome);
+}
+
+#[test]
+fn leader_that_withholds_each_closing_cut_is_replaced() {
+    let outcome = run_delays(|_, cut, _| if cut.closes_epoch { 300 * MILLISECOND } else { 0 });
+    assert_leader_is_replaced(&outcome);
+}
+
+/// Three timely voters are too few to trigger a fetch by their count, and four late ones are too
+/// few for an alarm.
+#[test]
+fn leader_gains_little_by_serving_a_minority() {
+    let outcome = run_delays(|_, _, to| if matches!(to, 3..=5) { 0 } else { 300 * MILLISECOND });
+    let median_ms = outcome.summary.phases[0].p50_ms.unwrap();
+    assert!(median_ms < 130.0, "median of {median_ms} ms");
+}
+
+fn is_proposal_of(transit: &Transit, members: &[ReplicaId]) -> bool {
+    let PeerMessage::Consensus { message, .. } = &transit.message else { return false };
+    transit.time >= ATTACK_START
+        && members.contains(&transit.from)
+        && matches!(message, Message::Proposal(_) | Message::Block(_) | Message::NewView(_))
+}
+
+#[test]
+fn members_that_skip_their_proposals_are_barred_and_no_others() {
+    for policy in [HOTSTUFF2, Policy::Rotate] {
+        let byzantine = [1, 4, 7];
+        let plan = create_attack_plan(10, policy, &byzantine);
+        let outcome =
+            run_scripted(&plan, |transit| transit.drop_if(is_proposal_of(transit, &byzantine)));
+        assert!(list_accused(&outcome).is_subset(&byzantine.into()), "{policy}");
+        assert!(outcome.summary.phases[0].longest_gap_ms < 1_000.0, "{policy}");
+        let configuration = &list_decisions(&outcome).next_back().unwrap().decision.configuration;
+        let leaders = &configuration.leader_order[..configuration.trusted_count.into()];
+        assert!(policy != HOTSTUFF2 || !leaders.iter().any(|leader| byzantine.contains(leader)));
+    }
+}
+
+/// Two late voters delay each certificate of a Byzantine leader, and so its successor's proposal.
+#[test]
+fn rotating_leader_cannot_make_its_successor_look_slow() {
+    let byzantine = [1, 4, 7];
+    let outcome = run_scripted(&create_attack_plan(10, HOTSTUFF2, &byzantine), |transit| {
+        if is_proposal_of(transit, &byzantine) && matches!(transit.to, 2 | 3) {
+            transit.delay = Some(130 * MILLISECOND);
+        }
+        let is_vote = matches!(get_vote(&transit.message), Some((_, None)));
+        transit.drop_if(is_vote && byzantine.contains(&transit.from));
+    });
+    assert!(list_accused(&outcome).is_subset(&byzantine.into()), "{:?}", list_accused(&outcome));
+}
+
+#[test]
+fn ten_silent_leaders_in_a_row_stall_31_replicas_for_under_three_seconds() {
+    let mut plan = create_attack_plan(31, PBFT, &[]);
+    plan.noise.tick_us = 2 * MILLISECOND;
+    plan.scenario.phases[0].rate = Rate::Constant(20.0);
+    plan.scenario.phases[0].duration_s = 4.0;
+    // Each leader in turn becomes Byzantine as it first tries to propose.
+    let mut byzantine = Vec::new();
+    let outcome = run_scripted(&plan, |transit| {
+        if byzantine.len() < 10
+            && !byzantine.contains(&transit.from)
+            && is_proposal_of(transit, &[transit.from])
+        {
+            byzantine.push(transit.from);
+        }
+        transit.drop_if(is_proposal_of(transit, &byzantine));
+    });
+    assert_eq!(byzantine.len(), 10);
+    let gap_ms = outcome.summary.phases[0].longest_gap_ms;
+    assert!((2_000.0..3_000.0).contains(&gap_ms), "gap of {gap_ms} ms");
+}
