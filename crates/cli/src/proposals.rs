@@ -8,9 +8,10 @@ use clap::{Args, Subcommand};
 use serde::{Deserialize, Serialize};
 use wulan_node::get_unix_time;
 use wulan_types::{
-    AccountId, Approval, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Digest, Ed25519,
-    Genesis, Micros, Operation, ProtocolKind, ProtocolRules, ReferenceLimits, ReplicaId, SECOND,
-    Signable, SignatureCheck, SignatureScheme, get_quorum,
+    AccountId, Approval, BASE_RULES_VERSION, ConsortiumAction, ConsortiumProposal,
+    ConsortiumRequest, Digest, Ed25519, Genesis, Micros, Operation, ProtocolKind, ProtocolRules,
+    ReferenceLimits, ReplicaId, RulesVersion, SECOND, Signable, SignatureCheck, SignatureScheme,
+    get_quorum,
 };
 
 use crate::admin::{find_admin_bank, submit_admin_operation};
@@ -62,6 +63,14 @@ pub enum ProposeCommand {
         /// Never run these protocols
         #[arg(long, value_name = "PROTOCOL,...", value_delimiter = ',')]
         bar: Vec<ProtocolKind>,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Activate a rules version, as soon as a quorum of replicas supports it
+    Rules {
+        /// Replicas that lack this version stop. The active version withdraws a waiting proposal
+        #[arg(long, value_parser = clap::value_parser!(u16).range(i64::from(BASE_RULES_VERSION)..))]
+        version: RulesVersion,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -161,6 +170,9 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
             let limits = ReferenceLimits { window_us: Micros::from(window_hours) * HOUR, capacity };
             limits.validate_ranges().map_err(anyhow::Error::msg)?;
             (ConsortiumAction::SetReferenceLimits { bank, limits }, Some(bank), proposal)
+        }
+        ProposeCommand::Rules { version, proposal } => {
+            (ConsortiumAction::ActivateRules { version }, None, proposal)
         }
         ProposeCommand::Protocols { pin, bar, proposal } => {
             let rules = ProtocolRules { pinned: pin, barred: bar };

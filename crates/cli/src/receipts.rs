@@ -174,6 +174,7 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
             limits.capacity,
             limits.window_us as f64 / 3.6e9
         ),
+        ConsortiumAction::ActivateRules { version } => format!("activate rules version {version}"),
         ConsortiumAction::SetProtocolRules(rules) => {
             let pinned = rules.pinned.map_or("none".into(), |protocol| protocol.to_string());
             let barred: Vec<_> = rules.barred.iter().map(ToString::to_string).collect();

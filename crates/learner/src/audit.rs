@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use wulan_types::{
     BlockHeader, Committee, DecisionRecord, Epoch, Genesis, Height, ProtocolKind, ReplicaId,
+    Report, Signed,
 };
 
 use crate::{Learner, describe_reasons};
@@ -32,6 +33,21 @@ pub struct AuditError {
     pub epoch: Epoch,
     pub height: Height,
     pub finding: AuditFinding,
+}
+
+/// Checks that the reports of one decision are validly signed, by members in ascending order.
+pub fn verify_reports(
+    committee: &Committee,
+    reports: &[Signed<Report>],
+) -> Result<(), AuditFinding> {
+    let mut previous_signer = None;
+    for report in reports {
+        if previous_signer >= Some(report.signer) || !committee.verify_signed(report) {
+            return Err(AuditFinding::InvalidReport { signer: report.signer });
+        }
+        previous_signer = Some(report.signer);
+    }
+    Ok(())
 }
 
 /// Checks the protocol and the decision of each block. The caller verifies the block certificates.
@@ -110,13 +126,7 @@ impl Auditor {
         if record.input.epoch != self.epoch {
             return Err(AuditFinding::UnexpectedEpoch { expected: self.epoch });
         }
-        let mut previous_signer = None;
-        for report in &record.input.reports {
-            if previous_signer >= Some(report.signer) || !self.committee.verify_signed(report) {
-                return Err(AuditFinding::InvalidReport { signer: report.signer });
-            }
-            previous_signer = Some(report.signer);
-        }
+        verify_reports(&self.committee, &record.input.reports)?;
         let decision = self.learner.decide(&record.input);
         if decision != record.decision {
             return Err(AuditFinding::WrongDecision {

@@ -1,10 +1,11 @@
 //! Presents one decision to an operator.
 
 use wulan_types::{
-    CandidateScore, DecisionInput, DecisionRecord, EpochConfiguration, LeaderFailure, Micros,
-    Reason, ReplicaId, SECOND,
+    CandidateScore, Decision, DecisionInput, DecisionRecord, EpochConfiguration, Genesis,
+    LeaderFailure, Micros, Reason, ReplicaId, SECOND, version_1,
 };
 
+use crate::Learner;
 use crate::arm::Arm;
 use crate::statistics::compute_median;
 
@@ -19,10 +20,54 @@ fn format_members(members: impl IntoIterator<Item = ReplicaId>) -> String {
 
 /// Returns the decision, its reason, each candidate's score and the inputs, as lines of text.
 pub fn explain_decision(record: &DecisionRecord) -> String {
+    describe_record(record, &describe_reasons(&record.decision.reasons))
+}
+
+/// Like [`explain_decision`]. The fields that version 1 lacks take their values from `genesis`.
+pub fn explain_version_1_decision(genesis: &Genesis, record: &version_1::DecisionRecord) -> String {
+    let version_1::DecisionRecord { input, decision } = record.clone();
+    let old = decision.configuration;
+    let configuration = EpochConfiguration {
+        epoch: old.epoch,
+        rules_version: 1,
+        protocol: old.protocol,
+        leader_order: old.leader_order,
+        trusted_count: old.trusted_count,
+        max_duration_us: old.max_duration_us,
+        block_interval_us: old.block_interval_us,
+        batch_interval_us: old.batch_interval_us,
+        tip_mode: old.tip_mode,
+        fast_path_wait_us: old.fast_path_wait_us,
+        view_timeout_us: old.view_timeout_us,
+        delayed_lanes: old.delayed_lanes,
+        ..Learner::new(genesis).get_configuration().clone()
+    };
+    let input = DecisionInput {
+        epoch: input.epoch,
+        reports: input.reports,
+        duration_us: input.duration_us,
+        request_count: input.request_count,
+        lane_batch_counts: input.lane_batch_counts,
+        proposal_counts: input.proposal_counts,
+        alarms: input.alarms,
+        barred_leaders: input.barred_leaders,
+        protocol_rules: input.protocol_rules,
+        ..DecisionInput::default()
+    };
+    let scores = decision.scores.iter().map(|score| {
+        let version_1::CandidateScore { protocol, tip_mode, waits_for_fast_path, .. } = *score;
+        let arm = Arm { protocol, tip_mode, waits_for_fast_path };
+        arm.create_score(score.leader, score.predicted_us, score.score_us)
+    });
+    let converted = Decision { configuration, reasons: Vec::new(), scores: scores.collect() };
+    describe_record(&DecisionRecord { input, decision: converted }, &decision.reason)
+}
+
+fn describe_record(record: &DecisionRecord, reason: &str) -> String {
     let (input, configuration) = (&record.input, &record.decision.configuration);
     let mut lines = vec![
         format!("Decided in epoch {}, for epoch {}", input.epoch, configuration.epoch),
-        format!("  reason          {}", describe_reasons(&record.decision.reasons)),
+        format!("  reason          {reason}"),
     ];
     lines.extend(describe_configuration(configuration));
     lines.extend(describe_scores(record));
@@ -58,6 +103,7 @@ fn describe_reason(reason: &Reason) -> String {
             format!("leader {nominee} saves the worst bank {}", format_duration(*gain_us))
         }
         Reason::ProtocolExcluded(protocol) => format!("the consortium's rules exclude {protocol}"),
+        Reason::RulesActivated(version) => format!("rules version {version} is activated"),
         Reason::NoReportQuorum => "fewer than a quorum of reports".into(),
         Reason::FixedPolicy => "fixed policy".into(),
         Reason::Rotation => "next in the rotation".into(),

@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Decision, DecisionInput, Digest, EpochConfiguration, Genesis, Reason, ReplicaId, Report,
+    BlockHeader, Decision, DecisionInput, Digest, EpochConfiguration, Genesis,
+    NEWEST_RULES_VERSION, ProtocolRules, Reason, ReplicaId, Report, Signable, Tip, version_1,
 };
 
 use crate::arm::Arm;
@@ -57,6 +58,28 @@ impl Learner {
         }
     }
 
+    /// Creates the state for the first epoch after the last version 1 block, which has `header`.
+    pub fn create_after_version_1(
+        genesis: &Genesis,
+        header: Option<&BlockHeader>,
+        protocol_rules: &ProtocolRules,
+    ) -> Self {
+        let mut learner = Self::new(genesis);
+        let cluster_id = learner.cluster_id;
+        let EpochConfiguration { leader_order, trusted_count, .. } = learner.configuration;
+        learner.configuration = learner.tuning.create_configuration(
+            header.map_or(0, |header| header.epoch) + version_1::EPOCH_GAP,
+            learner.policy.get_initial_arm().apply_rules(protocol_rules),
+            leader_order,
+            trusted_count,
+        );
+        learner.configuration.version_1_tip = Some(Tip {
+            position: header.map_or(0, |header| header.height),
+            digest: header.map_or(cluster_id, |header| header.compute_digest(&cluster_id)),
+        });
+        learner
+    }
+
     /// Returns the newest decided configuration.
     pub fn get_configuration(&self) -> &EpochConfiguration {
         &self.configuration
@@ -102,12 +125,23 @@ impl Learner {
             has_failures,
         });
         let (leader_order, trusted_count) = ranking.draw_leader_order(choice.leader, &mut random);
+        let EpochConfiguration { rules_version, version_1_tip, .. } = self.configuration;
         self.configuration = self.tuning.create_configuration(
             input.epoch.saturating_add(1),
             choice.arm.apply_rules(&input.protocol_rules),
             leader_order,
             trusted_count,
         );
+        self.configuration.version_1_tip = version_1_tip;
+        self.configuration.rules_version = rules_version.max(input.rules_version);
+        if input.rules_version > rules_version {
+            reasons.push(Reason::RulesActivated(input.rules_version));
+        }
+        // The one rule of the version with which a test cluster rehearses an activation.
+        if rules_version > NEWEST_RULES_VERSION {
+            self.configuration.max_duration_us *= 2;
+            self.configuration.block_count *= 2;
+        }
         if let Some(slow_leader) = choice.slow_leader {
             self.standings.bar_leader(slow_leader, input.epoch);
         }

@@ -18,8 +18,8 @@ mod standings;
 mod statistics;
 mod tuning;
 
-pub use audit::{AuditError, AuditFinding, Auditor};
-pub use explain::{describe_reasons, explain_decision};
+pub use audit::{AuditError, AuditFinding, Auditor, verify_reports};
+pub use explain::{describe_reasons, explain_decision, explain_version_1_decision};
 pub use learner::Learner;
 pub use model::predict_latency;
 pub use monitor::{EpochProgress, Monitor, MonitorOutput};

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use wulan_types::{
     AccountId, Digest, Entry, EntryPosition, Genesis, Height, Micros, Outcome, Parameters,
     ProtocolRules, PublicKey, Reference, ReferenceLimits, ReferenceStatus, ReferencedTransfer,
-    Refusal, Rejection, ReplicaId, Request, RequestId,
+    Refusal, Rejection, ReplicaId, Request, RequestId, RulesVersion,
 };
 
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
@@ -26,6 +26,8 @@ pub struct BlockExecution {
     pub net_positions: Vec<i128>,
     /// The rules after this block.
     pub protocol_rules: ProtocolRules,
+    /// The rules version that the newest proposal names, or zero.
+    pub approved_rules_version: RulesVersion,
 }
 
 /// What an entry replica does with a request.
@@ -117,6 +119,7 @@ impl Ledger {
             refusals,
             net_positions: totals.banks.iter().map(|bank| bank.net_position).collect(),
             protocol_rules: totals.protocol_rules.clone(),
+            approved_rules_version: totals.approved_rules_version,
         }
     }
 
@@ -246,6 +249,11 @@ impl Ledger {
     /// Returns whether `account` exists.
     pub fn has_account(&self, account: AccountId) -> bool {
         self.state.accounts.find_account(account).is_some()
+    }
+
+    /// Returns the rules version that the newest proposal names, or zero.
+    pub fn get_approved_rules_version(&self) -> RulesVersion {
+        self.state.totals.approved_rules_version
     }
 
     /// Returns the bank of an enrolled terminal or an admin key.

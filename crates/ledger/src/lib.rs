@@ -14,6 +14,7 @@ mod references;
 mod registry;
 mod snapshot;
 mod state;
+mod version_1;
 
 pub use ledger::{Admission, BlockExecution, Ledger};
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};

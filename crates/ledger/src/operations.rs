@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use wulan_types::{
-    AccountId, BankAction, ConsortiumAction, ConsortiumRequest, Enrolment, EntryPosition,
-    Operation, Outcome, ProtocolKind, ProtocolRules, PublicKey, ReferenceStatus,
+    AccountId, BASE_RULES_VERSION, BankAction, ConsortiumAction, ConsortiumRequest, Enrolment,
+    EntryPosition, Operation, Outcome, ProtocolKind, ProtocolRules, PublicKey, ReferenceStatus,
     ReferencedTransfer, Rejection, ReplicaId, Signable, get_quorum,
 };
 
@@ -208,6 +208,10 @@ impl State {
             ConsortiumAction::SetProtocolRules(ref rules) => {
                 self.totals.protocol_rules = normalize_rules(rules)?;
             }
+            ConsortiumAction::ActivateRules { version } => {
+                require_condition(version >= BASE_RULES_VERSION, Rejection::InvalidArgument)?;
+                self.totals.approved_rules_version = version;
+            }
             ConsortiumAction::SetReferenceLimits { bank, limits } => {
                 require_condition(limits.validate_ranges().is_ok(), Rejection::InvalidArgument)?;
                 let table =
@@ -220,7 +224,7 @@ impl State {
     }
 }
 
-fn normalize_rules(rules: &ProtocolRules) -> Result<ProtocolRules, Rejection> {
+pub(crate) fn normalize_rules(rules: &ProtocolRules) -> Result<ProtocolRules, Rejection> {
     let barred: Vec<_> =
         ProtocolKind::ALL.into_iter().filter(|protocol| rules.barred.contains(protocol)).collect();
     let has_protocol = barred.len() < ProtocolKind::ALL.len()

@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     Chunk, DecodeError, Digest, Genesis, MAX_CHUNK_BYTES, Micros, PublicKey, ReferenceLimits,
-    ReplicaId, encode_into,
+    ReplicaId, RulesVersion, encode_into,
 };
 
 use crate::Ledger;
@@ -34,6 +34,7 @@ enum Item {
     Execution(Execution),
     End(Totals),
     ReferenceLimits(ReplicaId, ReferenceLimits),
+    ApprovedRulesVersion(RulesVersion),
 }
 
 /// The ledger at one height. It shares unchanged pages with the live ledger.
@@ -90,6 +91,7 @@ impl LedgerSnapshot {
             .chain(
                 (0..).zip(&self.references).map(|(bank, row)| Item::ReferenceLimits(bank, row.0)),
             )
+            .chain([Item::ApprovedRulesVersion(self.totals.approved_rules_version)])
             .chain([Item::End(self.totals.clone())])
     }
 }
@@ -168,6 +170,7 @@ impl Ledger {
             }
             Item::Execution(execution) => self.duplicates.insert_execution(execution),
             Item::ReferenceLimits(bank, limits) => self.get_reference_table(bank)?.limits = limits,
+            Item::ApprovedRulesVersion(version) => state.totals.approved_rules_version = version,
             Item::End(totals) => {
                 let (bank_count, expected_count) = (totals.banks.len(), state.totals.banks.len());
                 if bank_count != expected_count {
@@ -175,7 +178,8 @@ impl Ledger {
                         "the ledger snapshot has {bank_count} banks, expected {expected_count}"
                     )));
                 }
-                state.totals = totals;
+                let approved_rules_version = state.totals.approved_rules_version;
+                state.totals = Totals { approved_rules_version, ..totals };
             }
         }
         Ok(())

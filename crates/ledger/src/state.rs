@@ -1,7 +1,9 @@
 //! The tables that operations change, and their undo log.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Digest, Genesis, Micros, ProtocolRules, PublicKey, ReferenceLimits, ReplicaId};
+use wulan_types::{
+    Digest, Genesis, Micros, ProtocolRules, PublicKey, ReferenceLimits, ReplicaId, RulesVersion,
+};
 
 use crate::accounts::{Account, Accounts};
 use crate::references::ReferenceTable;
@@ -38,6 +40,9 @@ pub(crate) struct Totals {
     pub supply: u64,
     pub banks: Vec<BankTotals>,
     pub protocol_rules: ProtocolRules,
+    /// Zero before the first proposal. It is a snapshot item of its own, which version 1 lacks.
+    #[borsh(skip)]
+    pub approved_rules_version: RulesVersion,
 }
 
 pub(crate) enum Undo {
@@ -82,6 +87,7 @@ impl State {
                 supply,
                 banks: vec![BankTotals::default(); genesis.members.len()],
                 protocol_rules: ProtocolRules::default(),
+                approved_rules_version: 0,
             },
             accounts: Accounts::from_genesis(genesis),
             keys,

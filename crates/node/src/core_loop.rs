@@ -66,6 +66,9 @@ impl Outputs {
                     self.recorder.record_block(certified.block.clone(), get_unix_time());
                 }
                 Action::Run(job) => self.jobs.submit_job(job),
+                Action::Stop(reason) => {
+                    crate::process::stop_process("the replica cannot continue", reason)
+                }
             }
         }
         if !messages.is_empty() {

@@ -41,6 +41,10 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
 fn describe_problem(problem: Problem, status: &NodeStatus) -> String {
     let replica = &status.replica;
     match problem {
+        Problem::Upgrading => format!(
+            "it upgrades from rules version 1: {}",
+            replica.upgrade_progress.as_deref().unwrap_or_default()
+        ),
         Problem::Starting => "it waits for a quorum of members, and for its first block".into(),
         Problem::Rejoining => "its disk was old, empty or damaged, so it may not vote yet".into(),
         Problem::CatchingUp => "it fetches the blocks that it missed".into(),

@@ -32,6 +32,7 @@ pub(crate) struct MemberState {
     pub offence_count: u32,
     pub first_voting_epoch: Epoch,
     pub rejoin_nonce: Digest,
+    pub advertised_rules_version: wulan_types::RulesVersion,
     /// Reports verified since the previous decision.
     pub report_count: u8,
     /// Whether the lane has carried an invalid signature since the previous decision.
@@ -63,8 +64,8 @@ pub(crate) struct ChainState {
     /// The next decision's input, as far as it is known.
     pub input: DecisionInput,
     pub complaints: Complaints,
-    decided_at: Micros,
-    snapshot_at: Micros,
+    pub decided_at: Micros,
+    pub snapshot_at: Micros,
 }
 
 fn create_empty_input(replica_count: usize) -> DecisionInput {

@@ -1,7 +1,10 @@
 //! Local settings. None of them affects agreement.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use wulan_mempool::MempoolConfig;
+use wulan_types::{NEWEST_RULES_VERSION, ReplicaId, RulesVersion};
 
 /// The `[replica]` table of a replica's configuration.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -17,7 +20,21 @@ pub struct ReplicaConfig {
     pub served_bytes_per_s: u64,
     /// Bytes a second at which missed history is fetched in the background.
     pub history_fill_bytes_per_s: u64,
+    /// Members whose logs the upgrade from rules version 1 does not wait for. It is empty because
+    /// each one counts as a fault. Set it when the upgrade asks for it. See `journal/upgrades.md`.
+    pub upgrade_absent_members: BTreeSet<ReplicaId>,
+    /// Also supports the version after the newest, which only doubles the length of epochs, so that
+    /// a test cluster can rehearse an activation. It is off because a later release gives that
+    /// number other rules. See `journal/upgrades.md`.
+    pub rehearses_next_rules: bool,
     pub mempool: MempoolConfig,
+}
+
+impl ReplicaConfig {
+    /// Returns the newest rules version that the replica executes.
+    pub fn get_supported_rules_version(&self) -> RulesVersion {
+        NEWEST_RULES_VERSION + RulesVersion::from(self.rehearses_next_rules)
+    }
 }
 
 impl Default for ReplicaConfig {
@@ -28,6 +45,8 @@ impl Default for ReplicaConfig {
             max_pending_requests: 400_000,
             served_bytes_per_s: 50_000_000,
             history_fill_bytes_per_s: 20_000_000,
+            upgrade_absent_members: BTreeSet::new(),
+            rehearses_next_rules: false,
             mempool: MempoolConfig::default(),
         }
     }

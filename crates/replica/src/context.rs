@@ -19,6 +19,8 @@ pub(crate) struct Context {
     pub environment: Environment,
     pub peers: Peers,
     pub actions: Vec<Action>,
+    /// Once this is set, the replica sends and writes nothing more.
+    pub stop_reason: Option<String>,
     appended_count: u64,
     synced_count: u64,
     /// Messages with the record count that must be durable before they leave.
@@ -40,6 +42,7 @@ impl Context {
             },
             peers: Peers::new(replica_count),
             actions: Vec::new(),
+            stop_reason: None,
             appended_count: 0,
             synced_count: 0,
             held_messages: Vec::new(),
@@ -102,6 +105,10 @@ impl Context {
 
     pub fn send_refusal(&mut self, connection: ConnectionId, digest: Digest, reason: Refusal) {
         self.send_reply(connection, ServerMessage::Refusal { digest, reason });
+    }
+
+    pub fn stop_replica(&mut self, reason: String) {
+        self.stop_reason.get_or_insert(reason);
     }
 
     pub fn run_task(&mut self, task: Task) {

@@ -31,6 +31,9 @@ impl ChainState {
             Control::Report(report) if report.signer == lane => {
                 self.apply_report(committee, report)
             }
+            &Control::SupportedRules(version) => {
+                self.members[usize::from(lane)].advertised_rules_version = version
+            }
             Control::Report(_) | Control::TerminalTime(_) => {}
             Control::Complaint { epoch, leader } => self.apply_complaint(lane, *epoch, *leader),
             Control::Evidence(evidence) => {

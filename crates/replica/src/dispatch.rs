@@ -9,6 +9,7 @@ use crate::job::TaskResult;
 use crate::ledger_time::MAX_CLOCK_STEP;
 use crate::membership::HANDSHAKE_INTERVAL;
 use crate::replica::PEER_DEMAND_INTERVAL;
+use crate::snapshots::LoadError;
 use crate::{Action, Event, HandshakeAnswer, PeerMessage, Replica, TransferResponse};
 
 /// How often a request of one peer's declined forwards is verified.
@@ -110,15 +111,19 @@ impl Replica {
                     nonce,
                     batch: self.mempool.get_newest_header(from),
                     vote: self.epochs.get_newest_vote(from),
+                    has_version_1_history: self.upgrade.is_some()
+                        || self.executor.state.configuration.version_1_tip.is_some(),
                 };
                 context.send_to_peer(from, PeerMessage::HandshakeAnswer(Box::new(answer)));
             }
             PeerMessage::HandshakeAnswer(answer) => {
                 let state = &self.executor.state;
                 if self.membership.handle_answer(context, &self.epochs, state, from, &answer) {
-                    context.peers.reset_silence(now);
-                    context.send_message(Recipients::AllPeers, PeerMessage::Resume);
-                    self.mempool.set_producing(now, self.membership.is_admitted());
+                    let weak_quorum = context.get_committee().get_weak_quorum();
+                    if self.membership.version_1_answer_count >= weak_quorum {
+                        self.begin_upgrade();
+                    }
+                    self.resume_after_start();
                 }
             }
             PeerMessage::Progress(progress) => {
@@ -127,6 +132,17 @@ impl Replica {
             }
             // Nothing may reach the disk before the handshake has judged it.
             _ if self.membership.is_starting() => {}
+            PeerMessage::Upgrade(status) => self.handle_upgrade_status(from, &status),
+            PeerMessage::HeaderSignature(signature) => match &mut self.upgrade {
+                Some(upgrade) => upgrade.add_signature(from, signature),
+                None => self.certifier.add_signature(from, signature),
+            },
+            // Until the upgrade ends, the lanes and the epochs do not exist.
+            _ if self.upgrade.is_some()
+                && !matches!(
+                    message,
+                    PeerMessage::TransferRequest { .. } | PeerMessage::TransferResponse { .. }
+                ) => {}
             PeerMessage::Batch(batch) => self.mempool.handle_batch(now, from, batch),
             PeerMessage::Mempool(MempoolMessage::Forward { sequence_number, requests }) => {
                 self.handle_forward(from, sequence_number, requests)
@@ -134,9 +150,6 @@ impl Replica {
             PeerMessage::Mempool(message) => self.mempool.handle_message(now, from, message),
             PeerMessage::Consensus { epoch, message } => {
                 self.epochs.handle_message(context, &mut self.mempool, from, epoch, message)
-            }
-            PeerMessage::HeaderSignature(signature) => {
-                self.certifier.add_signature(from, signature)
             }
             PeerMessage::SnapshotSignature(signature) => {
                 self.snapshots.add_signature(context, from, signature)
@@ -196,6 +209,15 @@ impl Replica {
         }
     }
 
+    /// Begins to take part, once the handshake and any upgrade have ended.
+    pub(crate) fn resume_after_start(&mut self) {
+        if self.upgrade.is_none() {
+            self.context.peers.reset_silence(self.context.now);
+            self.context.send_message(Recipients::AllPeers, PeerMessage::Resume);
+            self.mempool.set_producing(self.context.now, self.membership.is_admitted());
+        }
+    }
+
     fn is_new_request(&self, request: &Request) -> bool {
         matches!(self.executor.ledger.check_admission(request), Admission::New)
     }
@@ -218,7 +240,11 @@ impl Replica {
 
     fn handle_transfer_response(&mut self, from: ReplicaId, id: u64, response: TransferResponse) {
         let context = &mut self.context;
-        if self.downloader.has_request(from, id) {
+        if let Some(upgrade) =
+            self.upgrade.as_mut().filter(|own| own.downloader.has_request(from, id))
+        {
+            upgrade.downloader.handle_response(context, from, id, response, |_| false);
+        } else if self.downloader.has_request(from, id) {
             self.downloader
                 .handle_response(context, from, id, response, |id| self.mempool.holds_batch(id));
         } else if self.history_fill.downloader.has_request(from, id) {
@@ -236,7 +262,7 @@ impl Replica {
     }
 
     fn handle_connected(&mut self, peer: ReplicaId) {
-        if self.membership.is_starting() {
+        if self.membership.is_starting() || self.upgrade.is_some() {
             return;
         }
         self.mempool.handle_connected(self.context.now, peer);
@@ -266,8 +292,12 @@ impl Replica {
             }
             TaskResult::SnapshotInstalled(certificate, executor) => {
                 self.snapshot_fetch.finish_fetch();
-                if let Some(executor) = executor {
-                    self.install_snapshot(certificate, *executor);
+                match executor {
+                    Ok(executor) => self.install_snapshot(certificate, *executor),
+                    Err(LoadError::Unsupported(version)) => {
+                        _ = context.require_rules_version(version)
+                    }
+                    Err(LoadError::Damaged) => {}
                 }
             }
             TaskResult::MissingHeights(heights) => {

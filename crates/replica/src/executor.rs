@@ -132,6 +132,7 @@ impl Executor {
                 state.apply_control(committee, parameters, batch.id.lane, control)
             });
         }
+        state.input.rules_version = state.select_rules_version(execution.approved_rules_version);
         let (decision, ends_epoch) = state.finish_block(&cut, execution.protocol_rules);
 
         let batch_ids: Vec<_> = batches.iter().map(|batch| batch.id).collect();

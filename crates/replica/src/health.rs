@@ -40,6 +40,8 @@ pub enum MemberHealth {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Problem {
+    /// The state is still of rules version 1.
+    Upgrading,
     Starting,
     Rejoining,
     CatchingUp,
@@ -180,6 +182,7 @@ impl Replica {
         let next_time = state.ledger_time.saturating_add(jump.map_or(0, |jump| jump.size_us));
         let clock_error = self.context.environment.get_unix_time(now).abs_diff(next_time);
         find_first_condition([
+            (self.upgrade.is_some(), Problem::Upgrading),
             (standing == Standing::Starting, Problem::Starting),
             (standing == Standing::Rejoining, Problem::Rejoining),
             (standing == Standing::CatchingUp, Problem::CatchingUp),

@@ -85,6 +85,8 @@ pub enum Action {
     Certified(Arc<CertifiedBlock>),
     /// Work for a background thread.
     Run(Job),
+    /// The replica cannot continue, for this reason. The driver ends the process.
+    Stop(String),
 }
 
 /// A replica as its driver sees it. `now` is monotonic.

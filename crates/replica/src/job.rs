@@ -5,13 +5,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Chunk, Digest, Genesis, Height, Keyring, ReplicaId, ServerMessage, SnapshotCertificate,
-    SnapshotManifest, Store,
+    Chunk, Digest, Genesis, Height, Keyring, ReplicaId, RulesVersion, ServerMessage,
+    SnapshotCertificate, SnapshotManifest, Store,
 };
 
 use crate::executor::Executor;
 use crate::queries::Read;
-use crate::snapshots::{SnapshotDraft, load_snapshot};
+use crate::snapshots::{LoadError, SnapshotDraft, load_snapshot};
 use crate::transfer::{DownloadedBlock, read_response, store_block};
 use crate::{ConnectionId, TransferRequest, TransferResponse};
 
@@ -27,37 +27,20 @@ pub(crate) enum Task {
     WriteSnapshot(Box<SnapshotDraft>),
     CommitSnapshot(Arc<SnapshotCertificate>),
     StoreChunk { peer: ReplicaId, height: Height, index: u32, digest: Digest, chunk: Vec<u8> },
-    InstallSnapshot(Arc<SnapshotCertificate>, Arc<Genesis>),
+    InstallSnapshot(Arc<SnapshotCertificate>, Arc<Genesis>, RulesVersion),
     FindMissingHeights,
     FillHistory(Box<DownloadedBlock>),
 }
 
 pub(crate) enum TaskResult {
-    Read {
-        connection: ConnectionId,
-        message: ServerMessage,
-    },
-    Served {
-        peer: ReplicaId,
-        id: u64,
-        response: TransferResponse,
-        byte_count: usize,
-    },
+    Read { connection: ConnectionId, message: ServerMessage },
+    Served { peer: ReplicaId, id: u64, response: TransferResponse, byte_count: usize },
     SnapshotWritten(SnapshotManifest),
     SnapshotCommitted(Arc<SnapshotCertificate>),
-    ChunkStored {
-        peer: ReplicaId,
-        height: Height,
-        index: u32,
-        is_valid: bool,
-    },
-    /// The executor is `None` if a chunk could not be read back.
-    SnapshotInstalled(Arc<SnapshotCertificate>, Option<Box<Executor>>),
+    ChunkStored { peer: ReplicaId, height: Height, index: u32, is_valid: bool },
+    SnapshotInstalled(Arc<SnapshotCertificate>, Result<Box<Executor>, LoadError>),
     MissingHeights(Option<RangeInclusive<Height>>),
-    HistoryFilled {
-        peer: ReplicaId,
-        is_valid: bool,
-    },
+    HistoryFilled { peer: ReplicaId, is_valid: bool },
 }
 
 impl Job {
@@ -98,9 +81,10 @@ impl Job {
                 }
                 TaskResult::ChunkStored { peer, height, index, is_valid }
             }
-            Task::InstallSnapshot(certificate, genesis) => {
-                let executor = load_snapshot(store, &genesis, &certificate.manifest).map(Box::new);
-                if executor.is_some() {
+            Task::InstallSnapshot(certificate, genesis, supported_version) => {
+                let executor =
+                    load_snapshot(store, &genesis, &certificate, supported_version).map(Box::new);
+                if executor.is_ok() {
                     store.commit_snapshot(&certificate)?;
                 }
                 TaskResult::SnapshotInstalled(certificate, executor)

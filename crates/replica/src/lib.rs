@@ -27,10 +27,12 @@ mod queries;
 mod rate_limit;
 mod recovery;
 mod replica;
+mod rules_version;
 mod slots;
 mod snapshots;
 mod status;
 mod transfer;
+mod upgrade;
 
 #[cfg(test)]
 mod certifier_tests;

@@ -23,6 +23,8 @@ pub(crate) struct Membership {
     nonce: Digest,
     /// The peers that have answered, until the handshake ends.
     answered_peers: Option<BTreeSet<ReplicaId>>,
+    /// How many of them know the cluster to have begun under rules version 1.
+    pub version_1_answer_count: usize,
     is_rejoining: bool,
     /// The newest position that this replica knows it has signed.
     pub signed_position: u64,
@@ -35,6 +37,7 @@ impl Membership {
         Self {
             nonce,
             answered_peers: Some(BTreeSet::new()),
+            version_1_answer_count: 0,
             is_rejoining: false,
             signed_position: 0,
             send_at: 0,
@@ -89,6 +92,7 @@ impl Membership {
         if !answered_peers.insert(from) {
             return false;
         }
+        self.version_1_answer_count += usize::from(answer.has_version_1_history);
         let (committee, own_id) = (context.get_committee(), context.keyring.own_id);
         let is_complete =
             answered_peers.len() >= committee.get_size() - committee.get_fault_bound() - 1;

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
     Batch, BatchHeader, BatchId, BlockCertificate, BlockDecision, BlockHeader, Cut, DecodeError,
-    Digest, Epoch, Height, Micros, Outcome, Rejoin, Signature, Signed, SnapshotCertificate, Vote,
-    decode, get_leading_variant,
+    Digest, Epoch, Height, Micros, Outcome, Rejoin, Signature, Signed, SnapshotCertificate, Tip,
+    Vote, decode, get_leading_variant,
 };
 
 use crate::Standing;
@@ -49,6 +49,7 @@ pub enum PeerMessage {
     },
     /// Consecutive blocks, oldest first.
     Ancestry(Vec<(BlockHeader, Cut)>),
+    Upgrade(UpgradeStatus),
 }
 
 /// The order in which a link sends messages.
@@ -104,6 +105,33 @@ pub struct HandshakeAnswer {
     pub nonce: Digest,
     pub batch: Option<Signed<BatchHeader>>,
     pub vote: Option<Signed<Vote>>,
+    pub has_version_1_history: bool,
+}
+
+/// How far the sender is in the upgrade from rules version 1.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum UpgradeStatus {
+    /// `log` is `None` if the disk is empty or damaged. `proposal` names the last version 1 block.
+    Proposing { log: Option<Box<Version1Log>>, proposal: Option<Tip> },
+    /// The receiver is asked to sign `uncertified`, which ends at `boundary`.
+    Accepted { boundary: Tip, uncertified: Vec<BlockHeader> },
+}
+
+impl UpgradeStatus {
+    pub(crate) fn count_headers(&self) -> usize {
+        match self {
+            Self::Proposing { log, .. } => log.as_ref().map_or(0, |log| log.uncertified.len()),
+            Self::Accepted { uncertified, .. } => uncertified.len(),
+        }
+    }
+}
+
+/// The end of a log of rules version 1.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Version1Log {
+    /// The newest certificate, and the headers of all later blocks.
+    pub certificate: Option<BlockCertificate>,
+    pub uncertified: Vec<BlockHeader>,
 }
 
 /// A request for stored data. It gets exactly one response.

@@ -16,6 +16,7 @@ pub(crate) struct Peer {
     pub handshake_limit: IntervalLimit,
     pub sample_limit: IntervalLimit,
     pub resume_limit: IntervalLimit,
+    pub upgrade_limit: IntervalLimit,
     pub rejoin_limit: IntervalLimit,
     pub ancestry_limit: IntervalLimit,
     pub ancestry_answer_limit: IntervalLimit,

@@ -9,9 +9,9 @@ use crate::executor::{ExecutedBlock, Executor};
 use crate::{Action, Replica};
 
 /// The most blocks executed in one turn, so that a backlog does not starve other events.
-const BLOCKS_PER_TURN: usize = 8;
+pub(crate) const BLOCKS_PER_TURN: usize = 8;
 /// Downloads can outrun the disk, so they pause while this many records are not durable.
-const MAX_UNSYNCED_RECORDS: u64 = 1_024;
+pub(crate) const MAX_UNSYNCED_RECORDS: u64 = 1_024;
 /// Uncertified blocks and their batches stay in memory, so execution pauses at this many.
 const MAX_UNCERTIFIED_BLOCKS: u64 = 256;
 
@@ -87,6 +87,9 @@ impl Replica {
 
     /// Executes the committed cut of the next slot, unless a batch is missing.
     pub(crate) fn execute_cut(&mut self, cut: Arc<Cut>) -> Option<ExecutedBlock> {
+        if self.context.stop_reason.is_some() {
+            return None;
+        }
         if !self.executor.retain_speculation(&cut) {
             let batches = self.mempool.collect_batches(
                 self.context.now,
@@ -128,6 +131,8 @@ impl Replica {
             &self.executor.state,
         );
         self.certifier.add_block(now, executed, record_count);
+        let newest_configuration = self.executor.state.learner.get_configuration();
+        self.context.require_rules_version(newest_configuration.rules_version);
     }
 
     fn count_uncertified_blocks(&self) -> u64 {
@@ -236,7 +241,7 @@ impl Replica {
         certificate: Arc<SnapshotCertificate>,
         executor: Executor,
     ) {
-        self.snapshots.handle_committed(certificate);
+        self.snapshots.handle_committed(certificate.clone());
         if executor.state.height <= self.executor.state.height {
             return;
         }
@@ -247,5 +252,6 @@ impl Replica {
         self.mempool.set_configuration(&executor.state.configuration);
         self.executor = executor;
         self.follow_state();
+        self.skip_upgrade_to(&certificate.block);
     }
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use wulan_types::{Block, Micros, Record, SnapshotCertificate, Store};
 
 use crate::executor::Executor;
-use crate::snapshots::load_snapshot;
+use crate::snapshots::{LoadError, load_snapshot};
+use crate::upgrade::Upgrade;
 use crate::{Action, Replica, Setup};
 
 /// A replica that is replaying its log. It sends and writes nothing.
@@ -18,14 +19,24 @@ pub struct Recovery {
 impl Recovery {
     /// Starts from `snapshot`, or from the genesis if there is none or its chunks are damaged.
     pub fn new(setup: Setup, snapshot: Option<SnapshotCertificate>, store: &dyn Store) -> Self {
-        let loaded = snapshot
-            .as_ref()
-            .and_then(|snapshot| load_snapshot(store, &setup.genesis, &snapshot.manifest));
-        let is_damaged = snapshot.is_some() && loaded.is_none();
+        let supported_version = setup.config.get_supported_rules_version();
+        let (loaded, error) = match (snapshot.as_ref())
+            .map(|snapshot| load_snapshot(store, &setup.genesis, snapshot, supported_version))
+            .transpose()
+        {
+            Ok(loaded) => (loaded, None),
+            Err(error) => (None, Some(error)),
+        };
+        let is_damaged = error.is_some();
         let executor = loaded.unwrap_or_else(|| {
             Executor::from_genesis(&setup.genesis, setup.keyring.committee.cluster_id)
         });
         let mut replica = Replica::new(setup, executor);
+        if let Some(LoadError::Unsupported(version)) = error {
+            replica.context.require_rules_version(version);
+        } else if replica.executor.state.is_version_1() {
+            replica.upgrade = Some(Upgrade::new(snapshot.as_ref().map(|own| own.block.clone())));
+        }
         replica.snapshots.committed = snapshot.filter(|_| !is_damaged).map(Arc::new);
         Self { replica, is_damaged }
     }
@@ -42,6 +53,7 @@ impl Recovery {
                 let member = replica.executor.state.members.get(usize::from(batch.id.lane));
                 // After a gap, the batches of all later blocks would pile up in memory.
                 if !self.is_damaged
+                    && replica.upgrade.is_none()
                     && member.is_some_and(|member| batch.id.position > member.executed.position)
                 {
                     replica.mempool.restore_batch(batch);
@@ -50,9 +62,17 @@ impl Recovery {
             Record::Block(block)
                 if block.header.height > replica.executor.state.height && !self.is_damaged =>
             {
-                self.is_damaged = self.replay_block(&block).is_none();
+                self.is_damaged = if block.decision.is_version_1() {
+                    !replica.restore_version_1_block(block)
+                } else {
+                    self.replay_block(&block).is_none()
+                };
             }
             Record::Block(_) => {}
+            Record::Certificate(certificate) if replica.upgrade.is_some() => {
+                replica.apply_version_1_block(certificate)
+            }
+            Record::Version1Tip(boundary) => replica.restore_boundary(boundary),
             Record::Certificate(certificate) => {
                 replica.certifier.add_certificate(certificate);
                 replica.certify_blocks(true);
@@ -64,7 +84,7 @@ impl Recovery {
 
     fn replay_block(&mut self, block: &Block) -> Option<()> {
         let replica = &mut self.replica;
-        if block.header.height != replica.executor.state.height + 1 {
+        if replica.upgrade.is_some() || block.header.height != replica.executor.state.height + 1 {
             return None;
         }
         let executed = replica.execute_cut(Arc::new(block.cut.clone()))?;
@@ -84,7 +104,7 @@ impl Recovery {
         replica.context.now = now;
         replica.certifier.certified_at = now;
         replica.membership.signed_position = replica.mempool.get_own_tip().position;
-        if is_damaged || self.is_damaged {
+        if (is_damaged || self.is_damaged) && replica.context.stop_reason.is_none() {
             replica
                 .membership
                 .begin_rejoin(&mut replica.context, "the log or the snapshot is damaged");

@@ -10,6 +10,7 @@ use wulan_types::{
 };
 
 use crate::certifier::Certifier;
+use crate::chain::ChainState;
 use crate::context::Context;
 use crate::epochs::Epochs;
 use crate::executor::Executor;
@@ -19,7 +20,8 @@ use crate::membership::Membership;
 use crate::rate_limit::IntervalLimit;
 use crate::snapshots::Snapshots;
 use crate::transfer::{Downloader, HistoryFill, SnapshotFetch, TransferServer};
-use crate::{Action, Core, Event, Hooks, PeerMessage, ReplicaStatus, Setup};
+use crate::upgrade::Upgrade;
+use crate::{Action, Core, Event, Hooks, PeerMessage, ReplicaConfig, ReplicaStatus, Setup};
 
 /// The longest interval between `Progress` messages. In its second half, one joins any other
 /// broadcast, which saves a packet to every peer.
@@ -53,6 +55,9 @@ pub struct Replica {
     pub(crate) snapshot_fetch: SnapshotFetch,
     pub(crate) history_fill: HistoryFill,
     pub(crate) transfer_server: TransferServer,
+    /// Present while the state is of rules version 1.
+    pub(crate) upgrade: Option<Upgrade>,
+    pub(crate) advertisement_limit: IntervalLimit,
     /// Own batches that are not certified yet.
     pub(crate) sealed_batches: VecDeque<SealedBatch>,
     /// Batches with the record count at which they are durable.
@@ -66,18 +71,21 @@ pub struct Replica {
     pub(crate) view_change_count: u64,
 }
 
+fn create_mempool(keyring: &Keyring, config: &ReplicaConfig, state: &ChainState) -> Mempool {
+    let mut mempool =
+        Mempool::new(keyring.clone(), config.mempool.clone(), &state.get_lane_progress());
+    mempool.set_configuration(&state.configuration);
+    mempool
+}
+
 impl Replica {
     pub(crate) fn new(setup: Setup, executor: Executor) -> Self {
         let state = &executor.state;
-        let mut mempool = Mempool::new(
-            setup.keyring.clone(),
-            setup.config.mempool.clone(),
-            &state.get_lane_progress(),
-        );
-        mempool.set_configuration(&state.configuration);
         Self {
             membership: Membership::new(setup.nonce),
-            mempool,
+            mempool: create_mempool(&setup.keyring, &setup.config, state),
+            upgrade: None,
+            advertisement_limit: IntervalLimit::default(),
             epochs: Epochs::new(state),
             certifier: Certifier::new(state.height, 0),
             gateway: Gateway::default(),
@@ -99,6 +107,13 @@ impl Replica {
             context: Context::new(setup),
             executor,
         }
+    }
+
+    /// Forgets every batch, and starts the lanes at the executed state.
+    pub(crate) fn reset_mempool(&mut self) {
+        let context = &self.context;
+        self.mempool = create_mempool(&context.keyring, &context.config, &self.executor.state);
+        self.mempool.set_environment(&context.environment);
     }
 
     /// Installs the lab's hooks.
@@ -197,6 +212,8 @@ impl Replica {
         if self.is_behind || !self.epochs.is_voting() {
             return;
         }
+        self.advertise_rules_version();
+        let state = &self.executor.state;
         let (_, leader, started_at, executed_slot) = self.epochs.get_newest_progress();
         let backlog_request_count = self.mempool.get_backlog_request_count();
         let progress = EpochProgress {
@@ -240,6 +257,7 @@ impl Replica {
     pub(crate) fn is_serving(&self) -> bool {
         let state = &self.executor.state;
         self.membership.is_admitted()
+            && self.upgrade.is_none()
             && !self.is_behind
             && state.ledger_time > 0
             && state.get_member(self.context.keyring.own_id).closed_until <= state.ledger_time
@@ -255,6 +273,9 @@ impl Core for Replica {
         self.context.now = now;
         self.membership.send_requests(&mut self.context, &self.executor.state);
         if !self.membership.is_starting() {
+            self.advance_upgrade();
+        }
+        if !self.membership.is_starting() && self.upgrade.is_none() {
             if now >= self.monitored_at + MONITOR_INTERVAL {
                 self.run_periodic_work();
             }
@@ -265,7 +286,8 @@ impl Core for Replica {
             self.route_outputs();
         }
         self.send_progress();
-        std::mem::take(&mut self.context.actions)
+        let actions = std::mem::take(&mut self.context.actions);
+        self.context.stop_reason.clone().map_or(actions, |reason| vec![Action::Stop(reason)])
     }
 
     fn get_deadline(&self) -> Micros {

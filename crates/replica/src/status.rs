@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use wulan_types::{Epoch, Height, LinkMeasurement, Micros, ProtocolKind, ReplicaId, TipMode, View};
+use wulan_types::{
+    Epoch, Height, LinkMeasurement, Micros, ProtocolKind, ReplicaId, RulesVersion, TipMode, View,
+};
 
 use crate::{MemberHealth, PendingJump, Problem, Progress, Replica};
 
@@ -21,7 +23,7 @@ use crate::{MemberHealth, PendingJump, Problem, Progress, Replica};
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
-    /// It waits for its peers' answers to the start-up handshake.
+    /// It waits for its peers' answers to the start-up handshake, or upgrades its state.
     #[default]
     Starting,
     /// Its disk is intact, and it fetches the blocks that it missed.
@@ -45,6 +47,8 @@ pub struct MemberStatus {
     pub is_lane_closed: bool,
     /// Ordered proofs that it signed conflicting statements.
     pub offence_count: u32,
+    /// The newest rules version that it has advertised in its lane.
+    pub supported_rules_version: RulesVersion,
 }
 
 /// A replica's state.
@@ -64,6 +68,12 @@ pub struct ReplicaStatus {
     pub view: View,
     pub leader: ReplicaId,
     pub tip_mode: TipMode,
+    /// The version of the next block.
+    pub rules_version: RulesVersion,
+    /// An approved version that is not active yet.
+    pub pending_rules_version: Option<RulesVersion>,
+    /// What the upgrade from rules version 1 waits for.
+    pub upgrade_progress: Option<String>,
     pub executed_height: Height,
     pub certified_height: Height,
     pub snapshot_height: Height,
@@ -81,7 +91,7 @@ impl Replica {
     pub(crate) fn get_standing(&self) -> Standing {
         let state = &self.executor.state;
         let first_voting_epoch = self.membership.get_first_voting_epoch(&self.context, state);
-        if self.membership.is_starting() {
+        if self.membership.is_starting() || self.upgrade.is_some() {
             Standing::Starting
         } else if first_voting_epoch > state.configuration.epoch {
             Standing::Rejoining
@@ -131,6 +141,7 @@ impl Replica {
                 lane_position: member.executed.position,
                 is_lane_closed: member.closed_until > state.ledger_time,
                 offence_count: member.offence_count,
+                supported_rules_version: member.get_supported_rules_version(),
             }
         });
         ReplicaStatus {
@@ -145,6 +156,10 @@ impl Replica {
             view,
             leader,
             tip_mode: configuration.tip_mode,
+            rules_version: state.configuration.rules_version,
+            pending_rules_version: Some(self.executor.ledger.get_approved_rules_version())
+                .filter(|&version| version > state.configuration.rules_version),
+            upgrade_progress: self.upgrade.as_ref().map(|own| own.describe_progress(context)),
             executed_height: state.height,
             certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),

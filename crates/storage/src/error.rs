@@ -18,7 +18,9 @@ pub enum StorageError {
     Locked(PathBuf),
     #[error("{path} belongs to cluster {found}, expected cluster {expected}")]
     WrongCluster { path: PathBuf, found: Digest, expected: Digest },
-    #[error("{path} has format version {found}, but this program reads version {FORMAT_VERSION}")]
+    #[error(
+        "{path} has format version {found}, but this program reads versions up to {FORMAT_VERSION}"
+    )]
     UnsupportedVersion { path: PathBuf, found: u32 },
     #[error(
         "{0} is missing or damaged; start the replica with an empty data directory to restore its state from its peers"

@@ -36,6 +36,7 @@ pub(crate) enum FrameKind {
     /// Empty. Ends a segment whose successor already exists.
     Seal,
     Chunk,
+    Version1Tip,
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -202,6 +203,7 @@ pub(crate) fn encode_record(
             (FrameKind::Consensus, encode(&(epoch, payload)).into())
         }
         Record::Standing { is_rejoining } => (FrameKind::Standing, encode(is_rejoining).into()),
+        Record::Version1Tip(tip) => (FrameKind::Version1Tip, encode(tip).into()),
     }
 }
 
@@ -222,6 +224,7 @@ pub(crate) fn decode_record(kind: FrameKind, payload: &[u8]) -> io::Result<Optio
             Record::Consensus { epoch, payload }
         }
         FrameKind::Standing => Record::Standing { is_rejoining: borsh::from_slice(payload)? },
+        FrameKind::Version1Tip => Record::Version1Tip(borsh::from_slice(payload)?),
         FrameKind::SyncPoint | FrameKind::Seal | FrameKind::Chunk => return Ok(None),
     }))
 }

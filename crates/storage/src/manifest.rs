@@ -15,8 +15,8 @@ use crate::error::PathContext;
 use crate::files::{allow_missing, replace_file};
 use crate::layout::{BucketId, SegmentId};
 
-/// The version of the disk format that this program reads and writes.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of the disk format that this program writes. It also reads the earlier ones.
+pub const FORMAT_VERSION: u32 = 2;
 
 const MAGIC: [u8; 8] = *b"WULANLOG";
 const PAGE_BYTES: usize = 4096;
@@ -67,20 +67,30 @@ impl Manifest {
             manifest.save_file(root)?;
             return Ok(manifest);
         }
-        let manifest = Self::load_file(root)?;
+        let (manifest, version) = Self::load_with_version(root)?;
         if manifest.cluster_id != cluster_id {
             let found = manifest.cluster_id;
             return Err(StorageError::WrongCluster { path, found, expected: cluster_id });
+        }
+        // From here on an older program refuses the directory, whose log it would misread.
+        if version < FORMAT_VERSION {
+            manifest.save_file(root)?;
         }
         Ok(manifest)
     }
 
     pub fn load_file(root: &Path) -> Result<Self, StorageError> {
+        Self::load_with_version(root).map(|(manifest, _)| manifest)
+    }
+
+    fn load_with_version(root: &Path) -> Result<(Self, u32), StorageError> {
         let path = get_manifest_path(root);
         let bytes = allow_missing(std::fs::read(&path)).with_path(&path)?.unwrap_or_default();
         let (first, second) = bytes.split_at(bytes.len() / 2);
         match parse_copy(first).or_else(|| parse_copy(second)) {
-            Some((FORMAT_VERSION, mut body)) => Ok(Self::deserialize(&mut body).with_path(&path)?),
+            Some((version @ 1..=FORMAT_VERSION, mut body)) => {
+                Ok((Self::deserialize(&mut body).with_path(&path)?, version))
+            }
             Some((found, _)) => Err(StorageError::UnsupportedVersion { path, found }),
             None => Err(StorageError::InvalidManifest(path)),
         }

@@ -114,6 +114,11 @@ pub enum ConsortiumAction {
         bank: ReplicaId,
         limits: ReferenceLimits,
     },
+    /// Activates `version` at the first epoch boundary at which a quorum supports it. It replaces
+    /// an earlier proposal that still waits. The active version never decreases.
+    ActivateRules {
+        version: crate::RulesVersion,
+    },
 }
 
 /// The consortium's limits on the learner's choice.

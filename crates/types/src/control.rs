@@ -22,6 +22,8 @@ pub enum Control {
     Rejoin(Signed<Rejoin>),
     /// The creation time of a terminal's request or query, which confirms a jump of the clocks.
     TerminalTime(Micros),
+    /// The newest rules version that the lane's owner can execute.
+    SupportedRules(crate::RulesVersion),
 }
 
 /// Restarts the signer's lane after it has lost its disk.

@@ -158,6 +158,8 @@ pub struct DecisionInput {
     /// Members that must not lead: proven liars, and members that may not vote yet.
     pub barred_leaders: Vec<ReplicaId>,
     pub protocol_rules: ProtocolRules,
+    /// The version of the next epoch, if it is higher than that of this one.
+    pub rules_version: RulesVersion,
 }
 
 /// The learner's estimate for one configuration.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{CandidateScore, Micros, ProtocolKind, ReplicaId};
+use crate::{CandidateScore, Micros, ProtocolKind, ReplicaId, RulesVersion};
 
 /// How the log shows that a leader failed.
 #[derive(
@@ -66,4 +66,5 @@ pub enum Reason {
         candidate: CandidateScore,
         baseline: CandidateScore,
     },
+    RulesActivated(RulesVersion),
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::{
     AccountId, Batch, BatchId, Block, BlockCertificate, Chunk, Digest, EntryPosition, Epoch,
-    Height, Micros, Page, ReplicaId, RequestId, SnapshotCertificate, SnapshotManifest,
+    Height, Micros, Page, ReplicaId, RequestId, SnapshotCertificate, SnapshotManifest, Tip,
 };
 
 /// An entry of the write-ahead log. Records become durable in order, and may repeat.
@@ -29,6 +29,8 @@ pub enum Record {
     Standing {
         is_rejoining: bool,
     },
+    /// The last block of rules version 1, which the replica has accepted. Higher ones are void.
+    Version1Tip(Tip),
 }
 
 impl Record {
@@ -44,6 +46,7 @@ impl Record {
             Self::Certificate(certificate) => certificate.header.height > snapshot.height,
             Self::Consensus { epoch, .. } => *epoch >= snapshot.next_epoch,
             Self::Standing { .. } => true,
+            Self::Version1Tip(tip) => tip.position >= snapshot.height,
         }
     }
 }

@@ -11,6 +11,10 @@ use crate::{
 /// The release that executes version 1 blocks and replays their decisions.
 pub const RELEASE: &str = "0.1.0";
 
+/// The first version 2 epoch exceeds the epoch of the last version 1 block by this much. A replica
+/// ran at most 512 blocks ahead of its certificates, so no version 1 vote has such an epoch.
+pub const EPOCH_GAP: Epoch = 1_000;
+
 /// See [`crate::EpochConfiguration`].
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct EpochConfiguration {

@@ -1,9 +1,9 @@
 //! `explain`: the decision that chose an epoch's configuration.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
-use wulan_learner::explain_decision;
-use wulan_types::Epoch;
+use wulan_learner::{describe_reasons, explain_decision, explain_version_1_decision};
+use wulan_types::{BlockDecision, Epoch, version_1};
 
 use super::{AuditArguments, verify_block};
 use crate::output::{Exit, Printer};
@@ -17,7 +17,7 @@ pub struct ExplainArguments {
 }
 
 pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit> {
-    let (_, committee, mut reader) = arguments.source.open_history()?;
+    let (genesis, committee, mut reader) = arguments.source.open_history()?;
     reader.seek_height(reader.get_last_height());
     let newest = reader.next().context("the history holds no block yet")??;
     let newest_epoch = newest.block.header.epoch;
@@ -25,6 +25,18 @@ pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit
     let deciding_epoch = epoch
         .checked_sub(1)
         .context("epoch 0 has no decision: the genesis fixes its configuration")?;
+    reader.seek_first(|header| header.epoch >= deciding_epoch);
+    if let Some(first) =
+        reader.next().transpose()?.filter(|first| first.block.header.epoch == epoch)
+    {
+        reader.seek_height(first.block.header.height.saturating_sub(1).max(1));
+        let parent_epoch = reader.next().transpose()?.map(|parent| parent.block.header.epoch);
+        if parent_epoch.is_some_and(|parent_epoch| parent_epoch + version_1::EPOCH_GAP == epoch) {
+            bail!(
+                "epoch {epoch} has no decision: it is the first after the upgrade from rules version 1"
+            );
+        }
+    }
     reader.seek_first(|header| header.epoch >= deciding_epoch);
     let stored = reader.find(
         |stored| !matches!(stored, Ok(stored) if stored.block.header.decision_digest.is_none()),
@@ -37,12 +49,21 @@ pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit
         printer.print_error(&error);
         return Ok(Exit::Invalid);
     }
-    let record = stored.block.decision.get_record().context("the block holds no decision")?;
+    let mut result = serde_json::to_value(&stored.block.decision)?;
+    let explanation = match &stored.block.decision {
+        BlockDecision::Version1(record) => explain_version_1_decision(&genesis, record),
+        BlockDecision::Present(record) => {
+            result["decision"]["reason"] = describe_reasons(&record.decision.reasons).into();
+            explain_decision(record)
+        }
+        BlockDecision::Version1Absent | BlockDecision::Absent => {
+            bail!("the block holds no decision")
+        }
+    };
     let text = format!(
-        "{}\nRecorded in block {}, whose certificate is verified.",
-        explain_decision(record),
+        "{explanation}\nRecorded in block {}, whose certificate is verified.",
         stored.block.header.height
     );
-    printer.print_result(record, &text);
+    printer.print_result(&result, &text);
     Ok(Exit::Success)
 }

@@ -70,6 +70,7 @@ struct AuditTotals {
     batch_count: u64,
     snapshot_count: u64,
     decision_count: u64,
+    version_1_decision_count: u64,
     last_height: Height,
     /// Decisions after this height cannot be replayed.
     first_missing_height: Option<Height>,
@@ -169,6 +170,7 @@ impl Audit {
         totals.entry_count += u64::from(header.entry_count);
         totals.batch_count += stored.block.batches.len() as u64;
         totals.decision_count = self.decisions.get_decision_count();
+        totals.version_1_decision_count = self.decisions.get_version_1_decision_count();
         totals.last_height = height;
         Ok(())
     }
@@ -197,6 +199,20 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
             "incomplete",
             Exit::Unknown,
             format!("block {height} is pruned, damaged or not yet stored, so later decisions were not replayed"),
+        ),
+        (Ok(()), None) if let Some(version) = audit.decisions.get_unsupported_version() => (
+            "incomplete",
+            Exit::Unknown,
+            format!("the decisions under rules version {version} were not replayed; they need a newer release"),
+        ),
+        (Ok(()), None) if totals.version_1_decision_count > 0 => (
+            "passed",
+            Exit::Success,
+            format!(
+                "the stored data matches its certificates, and every decision since the upgrade follows from its signed inputs; the {} decisions of rules version 1 have validly signed inputs, and wulan {} replays them on a copy of the data from before the upgrade",
+                totals.version_1_decision_count,
+                wulan_types::version_1::RELEASE
+            ),
         ),
         (Ok(()), None) => (
             "passed",

@@ -300,6 +300,7 @@ impl World<'_> {
                 let block = self.invariants.check_block(&certified.block)?;
                 self.machines[index].history.push((self.queue.now, block));
             }
+            Action::Stop(reason) => return Err(format!("stops: {reason}")),
             Action::Run(job) => {
                 self.machines[index].cpu.charge_background(JOB_COST);
                 let delay = self.draw_duration(self.plan.noise.mean_job_us);

@@ -18,6 +18,7 @@ pub struct Model {
     caps: BTreeMap<ReplicaId, Option<u64>>,
     proposals: Vec<ConsortiumProposal>,
     rules: ProtocolRules,
+    approved_rules_version: RulesVersion,
     pub executions: BTreeMap<RequestId, (Digest, Height)>,
     time: Micros,
     reference_limits: Vec<ReferenceLimits>,
@@ -75,7 +76,8 @@ impl Model {
             }
         }
         let (net_positions, protocol_rules) = (self.net_positions.clone(), self.rules.clone());
-        BlockExecution { entries, refusals, net_positions, protocol_rules }
+        let approved_rules_version = self.approved_rules_version;
+        BlockExecution { entries, refusals, net_positions, protocol_rules, approved_rules_version }
     }
 
     fn execute_request(
@@ -257,6 +259,10 @@ impl Model {
             ConsortiumAction::SetReferenceLimits { bank, limits } => {
                 find_rejection(&[(limits.window_us < SECOND, InvalidArgument)])?;
                 *self.reference_limits.get_mut(usize::from(bank)).ok_or(InvalidArgument)? = limits;
+            }
+            ConsortiumAction::ActivateRules { version } => {
+                find_rejection(&[(version < 2, InvalidArgument)])?;
+                self.approved_rules_version = version;
             }
             ConsortiumAction::SetProtocolRules(rules) => {
                 let is_barred = rules.pinned.is_some_and(|pinned| rules.barred.contains(&pinned));

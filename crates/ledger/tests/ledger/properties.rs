@@ -78,6 +78,7 @@ impl Generator<'_> {
     }
 
     fn draw_consortium_request(&mut self, account: AccountId, amount: u64) -> Operation {
+        let version = self.draw_item(&[1, 2, 3]);
         let rules = ProtocolRules {
             pinned: self.draw_item(&[None, Some(ProtocolKind::Pbft)]),
             barred: vec![self.draw_item(&ProtocolKind::ALL[..2])],
@@ -93,6 +94,7 @@ impl Generator<'_> {
             ConsortiumAction::Withdraw { account, amount },
             ConsortiumAction::SetDebitCap { bank: account.bank, cap },
             ConsortiumAction::SetProtocolRules(rules),
+            ConsortiumAction::ActivateRules { version },
         ]);
         let expires_at = self.draw_item(&[START_TIME + 60 * SECOND, Micros::MAX]);
         let keys = [0, 1, 2, 3].map(|bank| match self.random.random_bool(0.7) {

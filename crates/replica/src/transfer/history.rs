@@ -4,7 +4,9 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use wulan_types::{Block, Entry, Height, Micros, ReplicaId, SECOND, Store};
+use wulan_types::{
+    Batch, Block, BlockCertificate, Entry, Height, Micros, ReplicaId, SECOND, Store,
+};
 
 use super::{DownloadedBlock, Downloader, MAX_ITEM_COUNT, get_digest_prefix};
 use crate::TransferResponse;
@@ -99,12 +101,19 @@ impl HistoryFill {
     }
 }
 
-/// Rebuilds a block's entries from its batches and stores it. Returns false if the outline's
-/// results do not match the header.
+/// Stores a downloaded block. Returns false if its results do not match its header.
 pub(crate) fn store_block(store: &dyn Store, downloaded: DownloadedBlock) -> io::Result<bool> {
+    let Some((block, certificate, batches)) = rebuild_block(downloaded) else { return Ok(false) };
+    store.fill_history(Arc::new(block), certificate, batches).map(|()| true)
+}
+
+/// Rebuilds a block's entries from its batches and its outline's results, and verifies them.
+pub(crate) fn rebuild_block(
+    downloaded: DownloadedBlock,
+) -> Option<(Block, BlockCertificate, Vec<Arc<Batch>>)> {
     let batches: Vec<_> = downloaded.list_batches().cloned().collect();
     let outline = downloaded.outline;
-    let Some(results) = outline.results else { return Ok(false) };
+    let results = outline.results?;
     // The entries are a subsequence of the requests.
     let mut requests = batches.iter().flat_map(|batch| &batch.requests);
     let entries = results.outcomes.into_iter().map_while(|(prefix, outcome)| {
@@ -124,9 +133,5 @@ pub(crate) fn store_block(store: &dyn Store, downloaded: DownloadedBlock) -> io:
         net_positions: outline.net_positions,
         decision: results.decision,
     };
-    let is_valid = block.verify_contents();
-    if is_valid {
-        store.fill_history(Arc::new(block), outline.certificate, batches)?;
-    }
-    Ok(is_valid)
+    block.verify_contents().then_some((block, outline.certificate, batches))
 }

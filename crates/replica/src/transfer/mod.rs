@@ -9,7 +9,7 @@ mod snapshot;
 
 pub(crate) use ancestry::Ancestry;
 pub(crate) use download::{DownloadedBlock, Downloader};
-pub(crate) use history::{HistoryFill, store_block};
+pub(crate) use history::{HistoryFill, rebuild_block, store_block};
 pub(crate) use server::{TransferServer, read_response};
 pub(crate) use snapshot::SnapshotFetch;
 

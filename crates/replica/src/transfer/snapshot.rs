@@ -110,6 +110,7 @@ impl SnapshotFetch {
             context.run_task(Task::InstallSnapshot(
                 fetch.certificate.clone(),
                 context.genesis.clone(),
+                context.config.get_supported_rules_version(),
             ));
         }
     }

@@ -12,6 +12,8 @@ use crate::harness::{
     Harness, copy_directory, create_config, find_files, read_heights, wait_until,
 };
 
+const RELEASED_VERSIONS: [u32; 1] = [1];
+
 fn get_sample_path(version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/version-{version}"))
 }
@@ -22,7 +24,7 @@ fn create_sample_config() -> StorageConfig {
 
 /// Heights 254 and 255 are archived and pruned, 500 to 510 are filled, and 511 to 523 are in the log.
 #[test]
-#[ignore = "writes the sample of the current version; run it after raising FORMAT_VERSION"]
+#[ignore = "writes the sample of the current version; run it before the release of a new FORMAT_VERSION"]
 fn generate_sample() {
     let (directory, chain) = (get_sample_path(FORMAT_VERSION), Chain::new(0));
     assert!(!directory.exists(), "{directory:?} exists, and a released sample must not change");
@@ -49,7 +51,7 @@ fn generate_sample() {
 
 #[test]
 fn opens_the_sample_of_every_version() {
-    for version in 1..=FORMAT_VERSION {
+    for version in RELEASED_VERSIONS {
         let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
         copy_directory(&get_sample_path(version), directory.path());
         let heights = read_heights(directory.path(), Some(&directory.path().join("archive")));
@@ -59,6 +61,12 @@ fn opens_the_sample_of_every_version() {
         assert_eq!(
             (harness.recovered.snapshot_height, harness.recovered.is_damaged),
             (Some(520), false)
+        );
+        let manifest = fs::read(directory.path().join("manifest")).unwrap();
+        assert_eq!(
+            manifest[8..12],
+            FORMAT_VERSION.to_le_bytes(),
+            "an older program must refuse it"
         );
         assert_eq!(harness.recovered.records[0], Record::Standing { is_rejoining: true });
         assert_eq!(harness.recovered.records[1..], chain.create_records(521..=523));

@@ -1,0 +1,187 @@
+"""Kill four replicas of release 0.1.0 under load, and upgrade or save what they stored.
+
+With --new, the script upgrades the cluster with real processes and checks the result.
+With --sample, it writes the archive that crates/cli/tests/upgrade reads.
+"""
+
+import argparse
+import csv
+import json
+import random
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+BANKS = [f"bank-{index}" for index in range(4)]
+ACCOUNT_COUNT = 10
+BALANCE = 1_000_000
+
+
+class Cluster:
+    """Runs commands and replicas in one directory."""
+
+    def __init__(self, binary: Path, directory: Path, cleanup: ExitStack) -> None:
+        self.binary = binary.resolve()
+        self.directory = directory
+        self.cleanup = cleanup
+
+    def run_command(self, arguments: str, expected_code: int | None = 0) -> Any:
+        command = [str(self.binary), *arguments.split(), "--json"]
+        result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
+        if expected_code not in (None, result.returncode):
+            raise RuntimeError(f"{arguments}: exit code {result.returncode}: {result}")
+        return json.loads(result.stdout.splitlines()[-1]) if result.stdout else result.stderr
+
+    def send_request(self, arguments: str, key: str, expected_code: int = 0) -> Any:
+        return self.run_command(f"{arguments} --genesis genesis.json --key {key}", expected_code)
+
+    def start_process(self, arguments: str, log_name: str) -> subprocess.Popen[bytes]:
+        log = self.cleanup.enter_context((self.directory / f"{log_name}.txt").open("a"))
+        command = [str(self.binary), *arguments.split()]
+        process = subprocess.Popen(command, cwd=self.directory, stdout=log, stderr=log)
+        self.cleanup.callback(kill_processes, process)
+        return process
+
+    def start_replicas(self) -> list[subprocess.Popen[bytes]]:
+        replicas = [self.start_process(f"start --home {bank}", bank) for bank in BANKS]
+        for bank in BANKS:
+            self.run_command(f"status --home {bank} --wait 60")
+        return replicas
+
+    def apply_proposal(self, name: str, arguments: str) -> None:
+        genesis = "--genesis genesis.json"
+        self.run_command(f"admin propose {arguments} --output {name}.json {genesis}")
+        for bank in BANKS[:3]:
+            output = f"--output {bank}/{name}.json"
+            self.send_request(f"admin approve {name}.json {output}", f"{bank}/admin.key")
+        approvals = " ".join(f"{bank}/{name}.json" for bank in BANKS[:3])
+        self.send_request(f"admin submit {name}.json {approvals}", "bank-0/admin.key")
+        for path in self.directory.rglob(f"{name}.json"):
+            path.unlink()
+
+
+def kill_processes(*processes: subprocess.Popen[bytes]) -> None:
+    for process in processes:
+        process.kill()
+    for process in processes:
+        process.wait()
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 60
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError("the condition is false after 60 s")
+        time.sleep(0.02)
+
+
+def allocate_address() -> str:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return f"127.0.0.1:{server.getsockname()[1]}"
+
+
+def create_homes(cluster: Cluster) -> None:
+    """Banks 1 and 2 prune and archive their history, and the others keep it."""
+    for bank in BANKS:
+        addresses = f"--peer-address {allocate_address()} --client-address {allocate_address()}"
+        cluster.run_command(f"keygen --home {bank} --name {bank} {addresses}")
+    members = " ".join(f"{bank}/member.json" for bank in BANKS)
+    cluster.run_command(f"genesis --name sample {members}")
+    genesis_path = cluster.directory / "genesis.json"
+    genesis = json.loads(genesis_path.read_text())
+    genesis["parameters"].update(snapshot_interval_us=600_000, epoch_duration_us=200_000)
+    for member in genesis["members"]:
+        member["accounts"] = [{"first_number": 0, "count": ACCOUNT_COUNT, "balance": BALANCE}]
+    genesis_path.write_text(json.dumps(genesis))
+    for bank in BANKS:
+        operator = f"--operator-address {allocate_address()}"
+        cluster.run_command(f"init --home {bank} --genesis genesis.json {operator}")
+        settings = "[storage]\nsegment_bytes = 65536\n"
+        if bank in BANKS[1:3]:
+            settings += 'retention_bytes = 1\narchive_directory = "archive"\n'
+            (cluster.directory / bank / "archive").mkdir()
+        config_path = cluster.directory / bank / "config.toml"
+        config_path.write_text(config_path.read_text().replace("[storage]\n", settings))
+
+
+def run_every_operation(cluster: Cluster) -> None:
+    admin_key = "bank-0/admin.key"
+    for name in ("terminal", "revoked"):
+        (public_key,) = cluster.run_command(f"keygen --terminal {name}.key").values()
+        cluster.send_request(f"admin enrol {public_key}", admin_key)
+    cluster.send_request(f"admin revoke {public_key}", admin_key)
+    cluster.send_request("admin open-account 0-100", admin_key)
+    cluster.send_request("admin freeze 0-9", admin_key)
+    cluster.apply_proposal("issue", "issue --account 0-100 --amount 5000")
+    cluster.apply_proposal("withdraw", "withdraw --account 0-100 --amount 700")
+    cluster.apply_proposal("cap", "debit-cap --bank 1 --cap 10")
+    cluster.apply_proposal("protocols", "protocols --pin pbft")
+    payment = "transfer --from 0-100 --to 1-1 --amount 300 --remittance invoice"
+    cluster.send_request(f"{payment} --receipt receipt.json", "terminal.key")
+    cluster.send_request("transfer --from 0-9 --to 1-1 --amount 1", "terminal.key", 3)
+    cluster.send_request("balance 0-100", "terminal.key")
+
+
+def kill_under_load(cluster: Cluster, row_count: int) -> None:
+    """Bank 3 stops early. Bank 0 stops last, so its log may end above the others."""
+    replicas = cluster.start_replicas()
+    kill_processes(replicas[3])
+    run_every_operation(cluster)
+    wait_until(lambda: all(any((cluster.directory / bank).rglob("*.archive")) for bank in BANKS[1:3]))
+    rows = [
+        (f"0-{random.randrange(9)}", f"{random.randint(1, 3)}-{random.randrange(9)}", index + 1)
+        for index in range(row_count)
+    ]
+    with (cluster.directory / "payments.csv").open("w") as file:
+        csv.writer(file).writerows([("from", "to", "amount"), *rows])
+    arguments = "transfer --file payments.csv --genesis genesis.json --key terminal.key"
+    payer = cluster.start_process(arguments, "payer")
+    journal = cluster.directory / "payments.csv.journal"
+    wait_until(journal.exists)
+    time.sleep(random.uniform(0.01, 0.04))
+    kill_processes(replicas[1], replicas[2])
+    kill_processes(replicas[0], payer)
+
+
+def check_upgrade(old: Cluster, new: Cluster) -> None:
+    started_at = time.monotonic()
+    replicas = new.start_replicas()
+    print(f"all four replicas are ready after {time.monotonic() - started_at:.1f} s")
+    new.run_command("verify-receipt receipt.json --genesis genesis.json")
+    new.send_request("transfer --from 0-100 --to 2-2 --amount 4000", "terminal.key")
+    new.send_request("transfer --from 0-100 --to 2-2 --amount 1", "terminal.key", 3)
+    for bank in BANKS:
+        wait_until(lambda bank=bank: new.run_command(f"audit --home {bank}", None)["status"] == "passed")
+    print(new.run_command("audit --home bank-1")["message"])
+    kill_processes(*replicas)
+    print("release 0.1.0:", old.run_command("start --home bank-0", 1))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old", type=Path, help="the binary of release 0.1.0")
+    parser.add_argument("--new", type=Path, help="the binary to upgrade to")
+    parser.add_argument("--sample", type=Path, help="the .tar.xz file to write")
+    parser.add_argument("--row-count", type=int, default=600)
+    arguments = parser.parse_args()
+    with ExitStack() as cleanup:
+        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        old = Cluster(arguments.old, directory, cleanup)
+        create_homes(old)
+        kill_under_load(old, arguments.row_count)
+        if arguments.sample:
+            excluded = [f"--exclude={pattern}" for pattern in ("*.txt", "payments.*", "recycled/*")]
+            owner = ["--owner=0", "--group=0", "--numeric-owner"]
+            command = ["tar", "-cJf", arguments.sample, *excluded, *owner, "-C", directory, "."]
+            subprocess.run(command, check=True)
+        if arguments.new:
+            check_upgrade(old, Cluster(arguments.new, directory, cleanup))
+
+
+if __name__ == "__main__":
+    main()
