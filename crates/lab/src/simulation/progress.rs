@@ -162,7 +162,7 @@ impl World<'_> {
         let correct: Vec<_> =
             correct.filter(|machine| machine.process.is_some()).map(|machine| machine.id).collect();
         check.check_decisions(&self.invariants, &correct)?;
-        let banks = check.check_requests(self.queue.now, &correct, &self.terminals.records)?;
+        let probes = check.check_requests(self.queue.now, &correct, &self.terminals.records)?;
         self.slowest_settlement = check.slowest_settlement;
         if let Some(finished_at) = check.finished_at {
             let lagging =
@@ -175,7 +175,7 @@ impl World<'_> {
                 ),
             }
         }
-        banks.into_iter().try_for_each(|bank| self.submit_transfer(bank))
+        probes.into_iter().try_for_each(|probe| self.submit_transfer(probe.bank, probe.replica))
     }
 
     fn start_probing(&mut self, statuses: &[ReplicaStatus]) -> Verdict {

@@ -11,13 +11,16 @@ use crate::records::{Answer, RequestRecord};
 
 /// A bank is served well once this many of its requests in a row met [`Bounds::latency`].
 const FAST_REQUEST_COUNT: u32 = 3;
+/// A terminal that chooses its replica may first wait this long for a Byzantine one: the SDK's
+/// longest timeout with its jitter.
+const FAILOVER_TIMEOUT: Micros = 5 * SECOND;
 
 /// The limits on a request's time from its creation to its receipt.
 #[derive(Debug, Clone, Copy)]
 pub struct Bounds {
-    /// Holds for every request. Each Byzantine leader may cost one timeout.
+    /// Holds for every request to the bank's own replica. Each Byzantine leader may cost a timeout.
     pub settlement: Micros,
-    /// What a correct leader achieves. A bank may go without it for twice `settlement`.
+    /// What a correct leader achieves. A bank goes without it for at most as long as one request may take.
     pub latency: Micros,
 }
 
@@ -39,8 +42,16 @@ impl Bounds {
     }
 }
 
+/// A transfer that a bank must submit.
+#[derive(Clone, Copy)]
+pub(super) struct Probe {
+    pub bank: ReplicaId,
+    /// `None` lets the terminal choose.
+    pub replica: Option<ReplicaId>,
+}
+
 struct OpenRequest {
-    bank: ReplicaId,
+    probe: Probe,
     record_index: usize,
     /// A request that expires or is refused is created again, and keeps this time.
     due_at: Micros,
@@ -49,6 +60,7 @@ struct OpenRequest {
 #[derive(Clone, Copy)]
 struct BankState {
     next_request_at: Micros,
+    request_count: u32,
     fast_request_count: u32,
     served_well_at: Micros,
 }
@@ -76,6 +88,7 @@ impl StabilityCheck {
         let request_interval = (100 * MILLISECOND).max(bank_count * 10 * MILLISECOND);
         let create_bank = |bank| BankState {
             next_request_at: now + request_interval * bank / bank_count,
+            request_count: 0,
             fast_request_count: 0,
             served_well_at: now,
         };
@@ -93,26 +106,28 @@ impl StabilityCheck {
         }
     }
 
-    /// Checks the requests of the `correct` banks. Returns the banks that must now submit one
-    /// request each, in this order and as the next elements of `records`.
+    /// Checks the requests of the `correct` banks. Returns those to submit now, which must become
+    /// the next elements of `records`.
     pub fn check_requests(
         &mut self,
         now: Micros,
         correct: &[ReplicaId],
         records: &[RequestRecord],
-    ) -> Result<Vec<ReplicaId>, String> {
+    ) -> Result<Vec<Probe>, String> {
         let Bounds { settlement, latency } = self.bounds;
+        let slow_limit = settlement + FAILOVER_TIMEOUT;
         let mut due_requests = Vec::new();
         for request in std::mem::take(&mut self.open_requests) {
-            let (bank, record) = (request.bank, &records[request.record_index]);
+            let (bank, record) = (request.probe.bank, &records[request.record_index]);
             if !correct.contains(&bank) {
                 continue;
             }
             let is_executed = record.answer.is_executed();
             let elapsed = if is_executed { record.answered_at } else { now } - request.due_at;
+            let limit = settlement + request.probe.replica.map_or(FAILOVER_TIMEOUT, |_| 0);
             require!(
-                elapsed <= settlement,
-                "a request of bank {bank} did not settle within {settlement} µs on a stable network"
+                elapsed <= limit,
+                "a request of bank {bank} did not settle within {limit} µs on a stable network"
             );
             if is_executed {
                 self.slowest_settlement = self.slowest_settlement.max(elapsed);
@@ -122,7 +137,7 @@ impl StabilityCheck {
             } else if record.answer == Answer::Unanswered && record.answered_at == record.sent_at {
                 self.open_requests.push(request);
             } else {
-                due_requests.push((bank, request.due_at));
+                due_requests.push((request.probe, request.due_at));
             }
         }
         let is_served_well = |state: &BankState| state.fast_request_count >= FAST_REQUEST_COUNT;
@@ -135,25 +150,26 @@ impl StabilityCheck {
                 state.served_well_at = now;
             }
             require!(
-                now <= state.served_well_at + 2 * settlement,
-                "the latency of bank {bank} stayed above {latency} µs for {} µs on a stable network",
-                2 * settlement
+                now <= state.served_well_at + slow_limit,
+                "the latency of bank {bank} stayed above {latency} µs for {slow_limit} µs on a stable network"
             );
             if state.next_request_at <= now {
                 state.next_request_at += self.request_interval;
-                due_requests.push((bank, now));
+                state.request_count += 1;
+                let replica = state.request_count.is_multiple_of(2).then_some(bank);
+                due_requests.push((Probe { bank, replica }, now));
             }
         }
         let requests = due_requests.iter().zip(records.len()..);
-        self.open_requests.extend(requests.map(|(&(bank, due_at), record_index)| OpenRequest {
-            bank,
+        self.open_requests.extend(requests.map(|(&(probe, due_at), record_index)| OpenRequest {
+            probe,
             record_index,
             due_at,
         }));
         if self.is_draining && self.open_requests.is_empty() {
             self.finished_at.get_or_insert(now);
         }
-        Ok(due_requests.into_iter().map(|(bank, _)| bank).collect())
+        Ok(due_requests.into_iter().map(|(probe, _)| probe).collect())
     }
 
     /// Checks that the new decisions exclude none of the `correct` members from leading.

@@ -161,11 +161,11 @@ impl World<'_> {
     }
 
     /// Submits a transfer from the first terminal of `bank` to the next bank.
-    pub fn submit_transfer(&mut self, bank: ReplicaId) -> Verdict {
+    pub fn submit_transfer(&mut self, bank: ReplicaId, replica: Option<ReplicaId>) -> Verdict {
         let banks = [bank, (bank + 1) % self.plan.scenario.replicas as ReplicaId];
         let [from, to] = banks.map(|bank| AccountId { bank, number: 0 });
         let terminal = self.terminals.workload.get_terminals(bank).start;
-        self.submit_operation(terminal, Operation::Transfer { from, to, amount: 1 }, None)
+        self.submit_operation(terminal, Operation::Transfer { from, to, amount: 1 }, replica)
     }
 
     /// Submits a request that is checked, but not counted as offered.
