@@ -50,8 +50,13 @@ pub fn run_node(home_directory: &Path, wrap: impl FnOnce(Replica) -> Box<dyn Cor
     let keyring = home.create_keyring();
     let file_limit = raise_file_limit();
     let cluster_id = keyring.committee.cluster_id;
-    let recovery = Storage::open(&home.data_directory, cluster_id, home.config.storage.clone())
-        .with_context(|| format!("cannot open {}", home.data_directory.display()))?;
+    let recovery = Storage::open(
+        &home.data_directory,
+        cluster_id,
+        home.replica_id,
+        home.config.storage.clone(),
+    )
+    .with_context(|| format!("cannot open {}", home.data_directory.display()))?;
     let node = Node::new(home, keyring, recovery.get_store(), file_limit)?;
     let _runtime_guard = node.runtime.enter();
     let replies = node.start_servers()?;

@@ -89,7 +89,9 @@ impl Job {
                 }
                 TaskResult::SnapshotInstalled(certificate, executor)
             }
-            Task::FindMissingHeights => TaskResult::MissingHeights(store.find_missing_heights()),
+            Task::FindMissingHeights => {
+                TaskResult::MissingHeights(store.find_missing_heights(Height::MAX))
+            }
             Task::FillHistory(block) => TaskResult::HistoryFilled {
                 peer: block.source,
                 is_valid: store_block(store, *block)?,

@@ -224,7 +224,7 @@ fn main() -> Result<()> {
         direct_io: !arguments.buffered,
         ..StorageConfig::default()
     };
-    let recovery = Storage::open(directory.path(), CLUSTER_ID, config.clone())?;
+    let recovery = Storage::open(directory.path(), CLUSTER_ID, 0, config.clone())?;
     let (store, (sender, syncs)) = (recovery.get_store(), crossbeam_channel::unbounded());
     let log =
         recovery.start_log(Box::new(move |count| drop(sender.send((count, Instant::now())))))?;
@@ -246,7 +246,8 @@ fn main() -> Result<()> {
     drop(store);
 
     let started_at = Instant::now();
-    let summary = Storage::open(directory.path(), CLUSTER_ID, config)?.replay_records(&mut drop)?;
+    let summary =
+        Storage::open(directory.path(), CLUSTER_ID, 0, config)?.replay_records(&mut drop)?;
     println!("recovery: {:.2?} for {summary:?}", started_at.elapsed());
     Ok(())
 }

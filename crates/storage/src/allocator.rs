@@ -92,14 +92,15 @@ impl Allocator {
         let metadata = fs::metadata(&path).with_path(&path)?;
         // Overwriting a file with another link would destroy a backup.
         let is_reusable = metadata.len() >= self.segment_bytes && metadata.nlink() == 1;
-        if !is_reusable
-            || self.recycled_paths.lock().len() as u64 * self.segment_bytes >= MAX_RECYCLED_BYTES
-        {
+        let is_needed =
+            (self.recycled_paths.lock().len() as u64) * self.segment_bytes < MAX_RECYCLED_BYTES;
+        let recycled_path = self.layout.get_recycled_directory().join(segment.to_string());
+        // Even a rename can fail on a full disk.
+        let move_file =
+            || create_parents(&recycled_path).and_then(|()| fs::rename(&path, &recycled_path));
+        if !is_reusable || !is_needed || move_file().is_err() {
             return fs::remove_file(&path).with_path(&path);
         }
-        let recycled_path = self.layout.get_recycled_directory().join(segment.to_string());
-        create_parents(&recycled_path)?;
-        fs::rename(&path, &recycled_path).with_path(&path)?;
         sync_parent(&path)?;
         self.recycled_paths.lock().push(recycled_path);
         Ok(())

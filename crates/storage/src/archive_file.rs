@@ -2,25 +2,30 @@
 //!
 //! They depend on nothing in the data directory, so an archive outlives a wiped disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use wulan_types::{BlockCertificate, Height};
+use bytes::Bytes;
+use wulan_types::{Batch, BatchId, Block, BlockCertificate, Height, encode};
 
 use crate::error::{PathContext, create_data_error};
-use crate::files::{allow_missing, list_numbered_entries};
-use crate::frame::{FrameKind, Marker, decode_batch, read_frame, read_header};
+use crate::files::{
+    SYNC_INTERVAL_BYTES, allow_missing, commit_file, create_directory, create_temporary_file,
+    list_numbered_entries, replace_file,
+};
+use crate::frame::{FrameGroup, FrameKind, Marker, decode_batch, read_frame, read_header};
 use crate::full_block::FullBlock;
 use crate::layout::{BucketId, get_bucket, get_sharded_path};
 use crate::segment_scan::find_frames;
 
 /// Ends with the version of the archive format.
-pub(crate) const MARKER: Marker = *b"WULANAR1";
+const MARKER: Marker = *b"WULANAR1";
 const EXTENSION: &str = "archive";
 
-pub(crate) fn get_archive_path(archive_directory: &Path, bucket: BucketId) -> PathBuf {
+fn get_archive_path(archive_directory: &Path, bucket: BucketId) -> PathBuf {
     get_sharded_path(archive_directory, bucket, EXTENSION)
 }
 
@@ -122,16 +127,92 @@ impl ArchiveFile {
         Ok(())
     }
 
-    /// Returns `None` if the file lacks `height`.
-    pub fn read_block(&self, height: Height) -> io::Result<Option<FullBlock>> {
-        let read_frames = |(offsets, certificate): &(BlockOffsets, BlockCertificate)| {
-            let read_payload = |offset, kind| read_frame(&self.file, MARKER, offset, kind);
-            let block = borsh::from_slice(&read_payload(offsets.block, FrameKind::Block)?)?;
-            let batches = offsets.batches.iter();
-            let batches =
-                batches.map(|&offset| decode_batch(read_payload(offset, FrameKind::Batch)?));
-            FullBlock::new(block, certificate.clone(), batches.collect::<io::Result<_>>()?)
-        };
-        self.blocks.get(&height).map(read_frames).transpose().with_path(&self.path)
+    pub fn has_height(&self, height: Height) -> bool {
+        self.blocks.contains_key(&height)
     }
+
+    fn read_payload(&self, offset: u64, kind: FrameKind) -> io::Result<Bytes> {
+        read_frame(&self.file, MARKER, offset, kind).with_path(&self.path)
+    }
+
+    fn read_batch_frame(&self, offset: u64) -> io::Result<Arc<Batch>> {
+        decode_batch(self.read_payload(offset, FrameKind::Batch)?).with_path(&self.path)
+    }
+
+    /// Returns `None` if the file lacks `height`, as do the other reads.
+    pub fn read_block(&self, height: Height) -> io::Result<Option<(Arc<Block>, BlockCertificate)>> {
+        let Some((offsets, certificate)) = self.blocks.get(&height) else { return Ok(None) };
+        let block = borsh::from_slice(&self.read_payload(offsets.block, FrameKind::Block)?);
+        Ok(Some((block.with_path(&self.path)?, certificate.clone())))
+    }
+
+    pub fn read_batch(&self, height: Height, id: &BatchId) -> io::Result<Option<Arc<Batch>>> {
+        let Some((block, _)) = self.read_block(height)? else { return Ok(None) };
+        let mut batches = block.batches.iter().zip(&self.blocks[&height].0.batches);
+        let offset = batches.find_map(|(stored_id, &offset)| (stored_id == id).then_some(offset));
+        offset.map(|offset| self.read_batch_frame(offset)).transpose()
+    }
+
+    pub fn read_full_block(&self, height: Height) -> io::Result<Option<FullBlock>> {
+        let Some((block, certificate)) = self.read_block(height)? else { return Ok(None) };
+        let offsets = self.blocks[&height].0.batches.iter();
+        let batches =
+            offsets.map(|&offset| self.read_batch_frame(offset)).collect::<io::Result<_>>()?;
+        FullBlock::new(block, certificate, batches).map(Some).with_path(&self.path)
+    }
+
+    /// Keeps the bytes of this file beside it, since its damaged blocks may have no other copy.
+    pub fn save_damaged_copy(&self) -> io::Result<()> {
+        let bytes = fs::read(&self.path).with_path(&self.path)?;
+        let extension = format!("{:08x}.damaged", crc32fast::hash(&bytes));
+        replace_file(&self.path.with_extension(extension), &bytes)
+    }
+}
+
+/// An archive file under its temporary name. Dropping it deletes it, which matters on a full disk.
+pub(crate) struct WrittenFile {
+    pub heights: BTreeSet<Height>,
+    temporary_path: PathBuf,
+    path: PathBuf,
+}
+
+impl WrittenFile {
+    /// Durably replaces the bucket's file, and returns its heights.
+    pub fn commit_file(mut self) -> io::Result<BTreeSet<Height>> {
+        commit_file(&self.temporary_path, &self.path)?;
+        Ok(std::mem::take(&mut self.heights))
+    }
+}
+
+impl Drop for WrittenFile {
+    fn drop(&mut self) {
+        fs::remove_file(&self.temporary_path).ok();
+    }
+}
+
+/// Writes `blocks`, which are in order of height. It never creates `archive_directory`.
+pub(crate) fn write_archive_file(
+    archive_directory: &Path,
+    bucket: BucketId,
+    blocks: impl Iterator<Item = FullBlock>,
+) -> io::Result<WrittenFile> {
+    let path = get_archive_path(archive_directory, bucket);
+    path.parent().map_or(Ok(()), create_directory)?;
+    let (file, temporary_path) = create_temporary_file(&path)?;
+    let mut written = WrittenFile { heights: BTreeSet::new(), temporary_path, path };
+    let (mut group, mut synced_length) = (FrameGroup::new(MARKER, 0), 0);
+    for block in blocks {
+        for batch in &block.batches {
+            group.push_frame(FrameKind::Batch, batch.get_bytes().clone())?;
+        }
+        group.push_frame(FrameKind::Block, encode(&block.block))?;
+        group.push_frame(FrameKind::Certificate, encode(&block.certificate))?;
+        group.write_frames(&file).with_path(&written.temporary_path)?;
+        if group.end_offset - synced_length >= SYNC_INTERVAL_BYTES {
+            file.sync_data().with_path(&written.temporary_path)?;
+            synced_length = group.end_offset;
+        }
+        written.heights.insert(block.get_height());
+    }
+    Ok(written)
 }

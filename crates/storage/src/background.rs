@@ -1,4 +1,4 @@
-//! The threads that keep indexing, allocation and pruning off the log thread.
+//! The threads that keep indexing, allocation, archiving, pruning and the scrub off the log thread.
 
 use std::io;
 use std::sync::Arc;
@@ -7,7 +7,8 @@ use std::thread::{self, JoinHandle, Thread};
 use std::time::Duration;
 
 use crate::Storage;
-use crate::log::Command;
+use crate::log_queue::Command;
+use crate::manifest::Manifest;
 
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,17 +21,20 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    /// `run_step` returns the time until its next call.
+    /// `run_step` returns the time until its next call. A failure is logged as `failure_message`.
     fn start_thread(
         name: &str,
-        storage: &Arc<Storage>,
-        run_step: fn(&Storage) -> Duration,
+        failure_message: &'static str,
+        mut run_step: impl FnMut() -> io::Result<Duration> + Send + 'static,
     ) -> io::Result<Self> {
         let is_stopping = Arc::new(AtomicBool::new(false));
-        let (storage, stop_flag) = (storage.clone(), is_stopping.clone());
+        let stop_flag = is_stopping.clone();
         let handle = thread::Builder::new().name(name.into()).spawn(move || {
             while !stop_flag.load(Relaxed) {
-                thread::park_timeout(run_step(&storage));
+                thread::park_timeout(run_step().unwrap_or_else(|error| {
+                    tracing::error!(%error, "{failure_message}");
+                    RETRY_INTERVAL
+                }));
             }
         })?;
         Ok(Self { is_stopping, thread: handle.thread().clone(), handle: Some(handle) })
@@ -53,49 +57,69 @@ impl Drop for Worker {
 
 pub(crate) struct Workers {
     pub allocator: Worker,
-    _indexer: Worker,
-    _pruner: Option<Worker>,
+    _others: Vec<Worker>,
 }
 
 impl Workers {
     pub fn start_threads(storage: &Arc<Storage>) -> io::Result<Self> {
-        let start_pruner = |_| Worker::start_thread("wulan-prune", storage, run_pruner_step);
-        Ok(Self {
-            allocator: Worker::start_thread("wulan-allocate", storage, run_allocator_step)?,
-            _indexer: Worker::start_thread("wulan-index", storage, run_indexer_step)?,
-            _pruner: storage.config.retention_bytes.map(start_pruner).transpose()?,
-        })
-    }
-}
-
-fn run_allocator_step(storage: &Storage) -> Duration {
-    // The log thread retries a spare that it cannot do without, and reports that failure.
-    let result = storage.check_free_space().and_then(|()| storage.allocator.prepare_spare());
-    get_interval(result.map(|()| false), "cannot prepare the next segment")
-}
-
-fn run_indexer_step(storage: &Storage) -> Duration {
-    if let Err(error) = storage.index_new_blocks() {
-        storage.send_command(Command::Fail(error)).ok();
-        return RETRY_INTERVAL;
-    }
-    get_interval(
-        storage.refresh_live_bytes().and_then(|()| storage.build_next_key_file()),
-        "cannot write a key file",
-    )
-}
-
-fn run_pruner_step(storage: &Storage) -> Duration {
-    get_interval(storage.prune_oldest(), "cannot archive or prune; the history is kept")
-}
-
-fn get_interval(has_more_work: io::Result<bool>, failure_message: &str) -> Duration {
-    match has_more_work {
-        Ok(true) => Duration::ZERO,
-        Ok(false) => STEP_INTERVAL,
-        Err(error) => {
-            tracing::error!(%error, "{failure_message}");
-            RETRY_INTERVAL
+        // Each step returns whether more work waits.
+        let start_worker = |name, failure_message, run_step: fn(&Storage) -> io::Result<bool>| {
+            let storage = storage.clone();
+            Worker::start_thread(name, failure_message, move || {
+                Ok(if run_step(&storage)? { Duration::ZERO } else { STEP_INTERVAL })
+            })
+        };
+        let allocator =
+            start_worker("wulan-allocate", "cannot prepare the next segment", run_allocator_step)?;
+        let mut others =
+            vec![start_worker("wulan-index", "cannot write an index", run_indexer_step)?];
+        if storage.config.retention_bytes.is_some() {
+            let run_step = |storage: &Storage| storage.pruner.prune_oldest();
+            others.push(start_worker(
+                "wulan-prune",
+                "cannot prune; the history is kept",
+                run_step,
+            )?);
         }
+        if storage.archive.is_some() {
+            others.push(start_worker(
+                "wulan-archive",
+                "cannot update the archive",
+                run_archiver_step,
+            )?);
+        }
+        if storage.config.scrub_bytes_per_s > 0 {
+            let mut scrubber = storage.create_scrubber();
+            others.push(Worker::start_thread("wulan-scrub", "cannot scrub", move || {
+                scrubber.run_step()
+            })?);
+        }
+        Ok(Self { allocator, _others: others })
     }
+}
+
+fn run_allocator_step(storage: &Storage) -> io::Result<bool> {
+    storage.usage.measure_free_space()?;
+    if storage.usage.is_disk_full() {
+        storage.allocator.delete_recycled_segments()?;
+    }
+    // The log thread retries a spare that it cannot do without, and reports that failure.
+    storage.allocator.prepare_spare().map(|()| false)
+}
+
+fn run_indexer_step(storage: &Storage) -> io::Result<bool> {
+    if let Err(error) = storage.key_index.index_new_blocks() {
+        storage.log_queue.send_command(Command::Fail(error)).ok();
+        return Ok(false);
+    }
+    let measure_segments =
+        |manifest: &Manifest| storage.usage.measure_live_bytes(manifest.get_replay_segment());
+    storage.manifest.try_read(measure_segments).transpose()?;
+    storage.key_index.build_next_key_file()
+}
+
+fn run_archiver_step(storage: &Storage) -> io::Result<bool> {
+    // Without a retention nothing is pruned, so nothing needs a second copy.
+    let is_copying = storage.config.retention_bytes.is_some();
+    storage.archive.as_ref().map_or(Ok(false), |archive| archive.run_step(is_copying))
 }

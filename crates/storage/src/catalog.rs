@@ -116,6 +116,8 @@ pub(crate) struct Coverage {
     pub oldest_height: Height,
     pub newest_height: Height,
     pub missing: RangeInclusiveSet<Height>,
+    /// The missing heights that were stored once. Parts of their blocks may still be on the disk.
+    pub damaged: RangeInclusiveSet<Height>,
 }
 
 impl Coverage {
@@ -135,6 +137,11 @@ impl Coverage {
     pub fn find_run_end(&self, height: Height) -> Height {
         let later = height..=self.newest_height;
         self.missing.overlapping(&later).next().map_or(self.newest_height, |gap| gap.start() - 1)
+    }
+
+    fn remove_missing(&mut self, heights: RangeInclusive<Height>) {
+        self.missing.remove(heights.clone());
+        self.damaged.remove(heights);
     }
 
     fn extend_to(&mut self, height: Height) {
@@ -167,8 +174,9 @@ impl Catalog {
             oldest_height: manifest.oldest_height,
             newest_height: manifest.durable_height,
             missing: manifest.missing_heights.iter().cloned().collect(),
+            damaged: manifest.damaged_heights.iter().cloned().collect(),
         };
-        coverage.missing.remove(0..=manifest.oldest_height - 1);
+        coverage.remove_missing(0..=manifest.oldest_height - 1);
         let state = State {
             coverage,
             unwritten: BTreeMap::new(),
@@ -216,18 +224,19 @@ impl Catalog {
         for CertifiedHeight { height, stored } in heights {
             state.coverage.extend_to(height);
             if let Some(stored) = stored.filter(|_| height >= state.coverage.oldest_height) {
-                state.coverage.missing.remove(height..=height);
+                state.coverage.remove_missing(height..=height);
                 state.unwritten.insert(height, stored);
             }
         }
         self.height_published.notify_all();
     }
 
-    pub fn mark_missing(&self, height: Height) -> bool {
+    pub fn mark_damaged(&self, height: Height) -> bool {
         let coverage = &mut self.state.lock().coverage;
         let was_stored = coverage.contains_height(height);
         if was_stored {
             coverage.missing.insert(height..=height);
+            coverage.damaged.insert(height..=height);
         }
         was_stored
     }
@@ -235,7 +244,7 @@ impl Catalog {
     pub fn prune_below(&self, oldest_height: Height) {
         let coverage = &mut self.state.lock().coverage;
         coverage.oldest_height = oldest_height;
-        coverage.missing.remove(0..=oldest_height - 1);
+        coverage.remove_missing(0..=oldest_height - 1);
     }
 
     /// Returns `None` unless `height` is stored.
@@ -297,4 +306,8 @@ pub(crate) fn clip_ranges(
         .overlapping(0..=last_height)
         .map(|gap| *gap.start()..=last_height.min(*gap.end()))
         .collect()
+}
+
+pub(crate) fn count_heights<'a>(runs: impl IntoIterator<Item = &'a RangeInclusive<Height>>) -> u64 {
+    runs.into_iter().map(|run| run.end() - run.start() + 1).sum()
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use wulan_types::Height;
 
 use crate::StorageError;
 
@@ -16,8 +17,14 @@ pub struct StorageConfig {
     /// It bounds disk use and lets the log reuse its segments, which makes syncs faster
     /// (`journal/storage-write-path.md`). It is off because deleting history is the operator's choice.
     pub retention_bytes: Option<u64>,
-    /// Receives blocks before they are pruned. Set it if audits must reach past the retention.
+    /// An existing directory that receives each block before it is pruned. Set it if audits must reach past the retention.
     pub archive_directory: Option<PathBuf>,
+    /// Lower heights are not expected in the archive, so they are neither reported nor fetched.
+    pub archive_start_height: Height,
+    /// The rate at which the stored history is read back to find damage. 0 turns the scrub off.
+    pub scrub_bytes_per_s: u64,
+    /// The least time between the starts of two passes of the scrub.
+    pub scrub_interval_s: u64,
     /// The size at which the log starts a new segment. Small retentions reduce it.
     pub segment_bytes: u64,
     /// The disk counts as full below this much free space. The default is 4 GiB, or a tenth of the
@@ -32,6 +39,9 @@ impl Default for StorageConfig {
         Self {
             retention_bytes: None,
             archive_directory: None,
+            archive_start_height: 1,
+            scrub_bytes_per_s: 10_000_000,
+            scrub_interval_s: 3_600,
             segment_bytes: 64 * MEBIBYTE,
             reserve_bytes: None,
             direct_io: true,
@@ -40,13 +50,19 @@ impl Default for StorageConfig {
 }
 
 impl StorageConfig {
-    pub(crate) fn validate_limits(&self) -> Result<(), StorageError> {
+    pub(crate) fn validate_values(&self) -> Result<(), StorageError> {
         // Recovery reads a whole segment into memory.
         let valid_range = 4096..=1024 * MEBIBYTE;
         if !valid_range.contains(&self.segment_bytes) {
             return Err(StorageError::InvalidConfig(format!(
                 "segment_bytes is {}, expected a value in {valid_range:?}",
                 self.segment_bytes
+            )));
+        }
+        if let Some(path) = self.archive_directory.as_ref().filter(|path| !path.is_dir()) {
+            return Err(StorageError::InvalidConfig(format!(
+                "archive_directory {} is not an existing directory; mount its volume or create it",
+                path.display()
             )));
         }
         Ok(())

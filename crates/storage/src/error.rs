@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use wulan_types::{Digest, Height};
+use wulan_types::{Digest, Height, ReplicaId};
 
 use crate::FORMAT_VERSION;
 
@@ -18,6 +18,10 @@ pub enum StorageError {
     Locked(PathBuf),
     #[error("{path} belongs to cluster {found}, expected cluster {expected}")]
     WrongCluster { path: PathBuf, found: Digest, expected: Digest },
+    #[error(
+        "{path} belongs to member {found}, expected member {expected}; never start a replica on another member's data"
+    )]
+    WrongMember { path: PathBuf, found: ReplicaId, expected: ReplicaId },
     #[error(
         "{path} has format version {found}, but this program reads versions up to {FORMAT_VERSION}"
     )]

@@ -1,10 +1,16 @@
-//! File system operations with their syncs. Errors name the path.
+//! File system operations with their syncs. Errors name the path, and only the owner has access.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::error::PathContext;
+
+/// Bounds the dirty pages of a long write that a log sync can queue behind.
+pub(crate) const SYNC_INTERVAL_BYTES: u64 = 4 * 1024 * 1024;
+/// The permission bits of the group and of others.
+const SHARED_MODE: u32 = 0o077;
 
 /// Converts `NotFound` to `None`.
 pub(crate) fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -28,21 +34,58 @@ pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
 pub(crate) fn create_parents(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|parent| !parent.is_dir()) else { return Ok(()) };
     create_parents(parent)?;
-    fs::create_dir_all(parent).with_path(parent)?;
-    sync_parent(parent)
+    create_directory(parent)
+}
+
+/// Durably creates `path`, unless it exists. Its parent must exist.
+pub(crate) fn create_directory(path: &Path) -> io::Result<()> {
+    match DirBuilder::new().mode(0o700).create(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        result => result.with_path(path).and_then(|()| sync_parent(path)),
+    }
+}
+
+fn open_private_file(path: &Path, is_truncating: bool) -> io::Result<File> {
+    OpenOptions::new()
+        .write(true)
+        .create(true)
+        .truncate(is_truncating)
+        .mode(0o600)
+        .open(path)
+        .with_path(path)
 }
 
 /// Opens `path` for writing without truncating it, and creates it and its ancestors if needed.
 pub(crate) fn open_for_writing(path: &Path) -> io::Result<File> {
     create_parents(path)?;
-    OpenOptions::new().write(true).create(true).truncate(false).open(path).with_path(path)
+    open_private_file(path, false)
 }
 
-/// Creates an empty file, to be renamed to `path` by [`commit_file`].
+/// Creates an empty file in an existing directory, to be renamed to `path` by [`commit_file`].
 pub(crate) fn create_temporary_file(path: &Path) -> io::Result<(File, PathBuf)> {
-    create_parents(path)?;
     let temporary_path = path.with_extension("tmp");
-    Ok((File::create(&temporary_path).with_path(&temporary_path)?, temporary_path))
+    Ok((open_private_file(&temporary_path, true)?, temporary_path))
+}
+
+/// Takes away the access of the group and of others to `path` and its contents. A failure is
+/// only logged: a volume's root may have another owner, and some file systems have no permissions.
+pub(crate) fn restrict_permissions(path: &Path) {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    for entry in entries.filter(|entry| entry.metadata().is_ok_and(|metadata| is_shared(&metadata)))
+    {
+        // A directory is restricted after its contents, so one that is private needs no visit.
+        restrict_permissions(&entry.path());
+    }
+    if let Some(metadata) = fs::metadata(path).ok().filter(is_shared) {
+        let permissions = Permissions::from_mode(metadata.permissions().mode() & !SHARED_MODE);
+        if let Err(error) = fs::set_permissions(path, permissions) {
+            tracing::warn!(path = %path.display(), %error, "cannot restrict access to the owner");
+        }
+    }
+}
+
+fn is_shared(metadata: &fs::Metadata) -> bool {
+    !metadata.is_symlink() && metadata.permissions().mode() & SHARED_MODE != 0
 }
 
 /// Durably renames `temporary_path` to `path`, after syncing its contents.

@@ -50,6 +50,11 @@ impl FullBlock {
         Self::new(read_block(layout, locations.block, height)?, stored.certificate, batches)
     }
 
+    pub fn estimate_bytes(&self) -> u64 {
+        let batch_bytes: usize = self.batches.iter().map(|batch| batch.get_bytes().len()).sum();
+        (batch_bytes + size_of_val(&self.block.entries[..])) as u64
+    }
+
     pub fn get_height(&self) -> Height {
         self.block.header.height
     }

@@ -213,7 +213,7 @@ impl HistoryReader {
         let is_open = self.archive_file.as_ref().is_some_and(|file| file.get_bucket() == bucket);
         let read_block = |file: &ArchiveFile| {
             Ok(file
-                .read_block(height)?
+                .read_full_block(height)?
                 .map(|block| StoredBlock::new(block, file.get_path().into())))
         };
         if is_open && let Some(block) = self.archive_file.as_ref().map_or(Ok(None), read_block)? {

@@ -15,18 +15,18 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use wulan_types::{AccountId, Block, Height, PageScope, RequestId, encode_into};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Storage;
-use crate::catalog::Coverage;
+use crate::catalog::{Catalog, Coverage};
 use crate::error::{PathContext, create_data_error};
-use crate::files::{create_temporary_file, get_file_length};
+use crate::files::{create_parents, create_temporary_file, get_file_length};
+use crate::history::History;
 use crate::layout::{BUCKET_HEIGHTS, BucketId, Layout, get_bucket, get_bucket_heights};
+use crate::usage::DiskUsage;
 
 const PARTITION_COUNT: usize = 1024;
 const COVERED_BYTES: usize = BUCKET_HEIGHTS as usize / 8;
@@ -59,6 +59,9 @@ struct OpenBucket {
 
 pub(crate) struct KeyIndex {
     layout: Layout,
+    catalog: Arc<Catalog>,
+    history: Arc<History>,
+    usage: Arc<DiskUsage>,
     seed: u64,
     open_buckets: Mutex<BTreeMap<BucketId, OpenBucket>>,
 }
@@ -80,8 +83,20 @@ fn compute_partition_crc(
 }
 
 impl KeyIndex {
-    pub fn new(layout: Layout) -> Self {
-        Self { seed: layout.derive_seed("keys"), layout, open_buckets: Mutex::default() }
+    pub fn new(
+        layout: Layout,
+        catalog: Arc<Catalog>,
+        history: Arc<History>,
+        usage: Arc<DiskUsage>,
+    ) -> Self {
+        Self {
+            seed: layout.derive_seed("keys"),
+            layout,
+            catalog,
+            history,
+            usage,
+            open_buckets: Mutex::default(),
+        }
     }
 
     fn hash_key(&self, bytes: &[u8]) -> Key {
@@ -201,6 +216,40 @@ impl KeyIndex {
         });
         closed_buckets.next_back().map(|(&bucket, _)| bucket)
     }
+
+    /// Writes the slots and caches the keys of the blocks published since the last call.
+    pub fn index_new_blocks(&self) -> io::Result<()> {
+        self.catalog.write_slots()?.iter().for_each(|block| self.add_block(block));
+        Ok(())
+    }
+
+    /// Writes the key file of one closed bucket. Returns whether there was one.
+    pub fn build_next_key_file(&self) -> io::Result<bool> {
+        let Some(bucket) = self.find_closed_bucket(&self.catalog.get_coverage()) else {
+            return Ok(false);
+        };
+        self.index_new_blocks()?;
+        let mut block_keys = self.get_cached_keys(bucket);
+        for height in get_bucket_heights(bucket) {
+            if !block_keys.contains_key(&height)
+                && let Some(block) = self.history.read_block_only(height)
+            {
+                block_keys.insert(height, self.compute_keys(&block));
+            }
+        }
+        let (path, bytes) =
+            (self.layout.get_bucket_path(bucket, "keys"), encode_key_file(bucket, &block_keys));
+        create_parents(&path)?;
+        let (mut file, temporary_path) = create_temporary_file(&path)?;
+        let replaced_bytes = get_file_length(&path)?;
+        file.write_all(&bytes)
+            .and_then(|()| fs::rename(&temporary_path, &path))
+            .with_path(&path)?;
+        self.usage.add_settled_bytes(bytes.len() as u64);
+        self.usage.subtract_settled_bytes(replaced_bytes);
+        self.open_buckets.lock().remove(&bucket);
+        Ok(true)
+    }
 }
 
 impl OpenBucket {
@@ -237,40 +286,4 @@ fn encode_key_file(bucket: BucketId, block_keys: &BTreeMap<Height, Arc<[Key]>>) 
     }
     partitions.iter().for_each(|postings| bytes.extend_from_slice(postings.as_flattened()));
     bytes
-}
-
-impl Storage {
-    /// Writes the slots and caches the keys of the blocks published since the last call.
-    pub(crate) fn index_new_blocks(&self) -> io::Result<()> {
-        self.catalog.write_slots()?.iter().for_each(|block| self.key_index.add_block(block));
-        Ok(())
-    }
-
-    /// Writes the key file of one closed bucket. Returns whether there was one.
-    pub(crate) fn build_next_key_file(&self) -> io::Result<bool> {
-        let index = &self.key_index;
-        let Some(bucket) = index.find_closed_bucket(&self.catalog.get_coverage()) else {
-            return Ok(false);
-        };
-        self.index_new_blocks()?;
-        let mut block_keys = index.get_cached_keys(bucket);
-        for height in get_bucket_heights(bucket) {
-            if !block_keys.contains_key(&height)
-                && let Some(block) = self.read_block_only(height)
-            {
-                block_keys.insert(height, index.compute_keys(&block));
-            }
-        }
-        let (path, bytes) =
-            (self.layout.get_bucket_path(bucket, "keys"), encode_key_file(bucket, &block_keys));
-        let (mut file, temporary_path) = create_temporary_file(&path)?;
-        let replaced_bytes = get_file_length(&path)?;
-        file.write_all(&bytes)
-            .and_then(|()| fs::rename(&temporary_path, &path))
-            .with_path(&path)?;
-        self.settled_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        self.subtract_settled_bytes(replaced_bytes);
-        index.open_buckets.lock().remove(&bucket);
-        Ok(true)
-    }
 }

@@ -2,8 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::Receiver;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -14,6 +13,7 @@ use crate::background::Workers;
 use crate::catalog::CertifiedHeight;
 use crate::frame::{FrameKind, encode_record};
 use crate::layout::{FileId, Location};
+use crate::log_queue::Command;
 use crate::segment_writer::SegmentWriter;
 use crate::tracker::{Checkpoint, Tracker};
 use crate::{Storage, StorageError};
@@ -27,20 +27,9 @@ const SYNC_POINT_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) type SyncCallback = Box<dyn Fn(Result<u64, StorageError>) + Send>;
 
-pub(crate) enum Command {
-    Append(Vec<Record>),
-    /// Writes a stale batch again, unless it has been executed meanwhile.
-    Relocate(Arc<Batch>),
-    /// Syncs all earlier records, then replies.
-    Checkpoint(SnapshotManifest, Sender<Checkpoint>),
-    Fail(io::Error),
-    Stop,
-}
-
 /// The running write-ahead log. Dropping it is the same as [`Log::shut_down`].
 pub struct Log {
     storage: Arc<Storage>,
-    commands: Sender<Command>,
     thread: Option<JoinHandle<()>>,
     _workers: Workers,
 }
@@ -52,9 +41,8 @@ impl Log {
         active: SegmentWriter,
         on_synced: SyncCallback,
     ) -> io::Result<Self> {
-        let (commands, receiver) = mpsc::channel();
-        *storage.log_commands.lock() = Some(commands.clone());
-        storage.active_segment.store(active.segment, Relaxed);
+        let receiver = storage.log_queue.open_channel();
+        storage.usage.set_active_segment(active.segment);
         let workers = Workers::start_threads(&storage)?;
         let writer = LogWriter {
             storage: storage.clone(),
@@ -72,7 +60,7 @@ impl Log {
         let thread = thread::Builder::new()
             .name("wulan-log".into())
             .spawn(move || writer.run_thread(receiver))?;
-        Ok(Self { storage, commands, thread: Some(thread), _workers: workers })
+        Ok(Self { storage, thread: Some(thread), _workers: workers })
     }
 
     /// Queues `records` without blocking. After a failure, which `on_synced` has reported, it drops them.
@@ -82,8 +70,7 @@ impl Log {
                 self.storage.catalog.note_appended(certificate.header.height);
             }
         }
-        self.storage.queued_bytes.fetch_add(estimate_bytes(&records), Relaxed);
-        self.commands.send(Command::Append(records)).ok();
+        self.storage.log_queue.send_command(Command::Append(records)).ok();
     }
 
     /// Syncs all appended records and stops the threads.
@@ -92,7 +79,7 @@ impl Log {
 
 impl Drop for Log {
     fn drop(&mut self) {
-        self.commands.send(Command::Stop).ok();
+        self.storage.log_queue.send_command(Command::Stop).ok();
         if self.thread.take().is_some_and(|thread| thread.join().is_err()) {
             tracing::error!("the log thread panicked");
         }
@@ -100,16 +87,6 @@ impl Drop for Log {
             tracing::warn!(%error, "cannot write the newest slots; recovery rebuilds them");
         }
     }
-}
-
-fn estimate_bytes(records: &[Record]) -> u64 {
-    let estimate_record = |record: &Record| match record {
-        Record::Batch(batch) => batch.get_bytes().len(),
-        Record::Block(block) => size_of_val(&block.entries[..]),
-        Record::Consensus { payload, .. } => payload.len(),
-        Record::Certificate(_) | Record::Standing { .. } | Record::Version1Tip(_) => 0,
-    };
-    records.iter().map(|record| (size_of::<Record>() + estimate_record(record)) as u64).sum()
 }
 
 struct LogWriter {
@@ -169,10 +146,9 @@ impl LogWriter {
     }
 
     fn append_records(&mut self, records: Vec<Record>) -> io::Result<()> {
-        let queued_bytes = estimate_bytes(&records);
-        for record in records {
+        for record in &records {
             let is_lazy = matches!(record, Record::Certificate(_));
-            self.push_record(&record)?;
+            self.push_record(record)?;
             self.written_count += 1;
             self.schedule_sync(if is_lazy { LAZY_SYNC_DELAY } else { Duration::ZERO });
             let group = &self.active.group;
@@ -181,7 +157,7 @@ impl LogWriter {
                 self.sync_group()?;
             }
         }
-        self.storage.queued_bytes.fetch_sub(queued_bytes, Relaxed);
+        self.storage.log_queue.release_records(&records);
         Ok(())
     }
 
@@ -241,14 +217,14 @@ impl LogWriter {
         if self.sync_deadline.take().is_some() {
             self.active.sync_data()?;
             self.needs_sync_point = true;
-            self.storage.record_sync_duration(started_at.elapsed());
+            self.storage.log_queue.record_sync_duration(started_at.elapsed());
             if self.synced_count < self.written_count {
                 self.synced_count = self.written_count;
                 (self.on_synced)(Ok(self.synced_count));
             }
         }
         if let Some(successor) = successor {
-            self.storage.active_segment.store(successor.segment, Relaxed);
+            self.storage.usage.set_active_segment(successor.segment);
             (self.active, self.is_spare_requested) = (successor, false);
             self.repeat_standing()?;
         }

@@ -1,18 +1,21 @@
 //! The one file that says where everything else starts.
 //!
 //! It holds two equal copies of `"WULANLOG" | version: u32 | Manifest | crc: u32`, each padded to
-//! whole pages, so that one bad sector does not lose the directory.
+//! whole pages, so that one bad sector does not lose the directory. The padding is zeros, so a field
+//! that is added at the end reads as 0, `None` or empty from an older file.
 
-use std::io;
+use std::io::{self, Read};
 use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Digest, Height, SnapshotCertificate, encode};
+use parking_lot::Mutex;
+use wulan_types::{Digest, Height, ReplicaId, SnapshotCertificate, encode};
 
 use crate::StorageError;
 use crate::error::PathContext;
-use crate::files::{allow_missing, replace_file};
+use crate::files::{allow_missing, get_file_length, open_for_writing, replace_file};
 use crate::layout::{BucketId, SegmentId};
 
 /// The version of the disk format that this program writes. It also reads the earlier ones.
@@ -41,10 +44,18 @@ pub(crate) struct Manifest {
     /// Each height up to this one is pruned, is in `missing_heights`, or has a durable slot.
     pub durable_height: Height,
     pub missing_heights: Vec<RangeInclusive<Height>>,
-    /// Earlier buckets are archived, or were pruned without an archive.
-    pub first_unarchived_bucket: BucketId,
+    /// Not used any more. It keeps the offsets of the later fields.
+    pub _first_unarchived_bucket: BucketId,
     /// The size of the history files and of the segments before the replay segment.
     pub settled_bytes: u64,
+    /// The member whose votes the log holds. Release 0.1.0 did not record it.
+    pub owner: Option<ReplicaId>,
+    /// The part of `missing_heights` that was stored once.
+    pub damaged_heights: Vec<RangeInclusive<Height>>,
+    /// Heights that their bucket's archive file is known to lack.
+    pub archive_gaps: Vec<RangeInclusive<Height>>,
+    /// Where the scrub continues.
+    pub scrub_height: Height,
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {
@@ -58,53 +69,109 @@ fn parse_copy(copy: &[u8]) -> Option<(u32, &[u8])> {
 }
 
 impl Manifest {
-    /// Reads the manifest of `root`, or creates one if `root` holds no log.
-    pub fn load_or_create(root: &Path, cluster_id: Digest) -> Result<Self, StorageError> {
-        let path = get_manifest_path(root);
-        if !path.try_exists().with_path(&path)? && !root.join("log").exists() {
-            let secret = Digest(rand::random());
-            let manifest = Self { cluster_id, secret, oldest_height: 1, ..Self::default() };
-            manifest.save_file(root)?;
-            return Ok(manifest);
-        }
-        let (manifest, version) = Self::load_with_version(root)?;
-        if manifest.cluster_id != cluster_id {
-            let found = manifest.cluster_id;
-            return Err(StorageError::WrongCluster { path, found, expected: cluster_id });
-        }
-        // From here on an older program refuses the directory, whose log it would misread.
-        if version < FORMAT_VERSION {
-            manifest.save_file(root)?;
-        }
-        Ok(manifest)
-    }
-
     pub fn load_file(root: &Path) -> Result<Self, StorageError> {
-        Self::load_with_version(root).map(|(manifest, _)| manifest)
-    }
-
-    fn load_with_version(root: &Path) -> Result<(Self, u32), StorageError> {
         let path = get_manifest_path(root);
         let bytes = allow_missing(std::fs::read(&path)).with_path(&path)?.unwrap_or_default();
         let (first, second) = bytes.split_at(bytes.len() / 2);
         match parse_copy(first).or_else(|| parse_copy(second)) {
-            Some((version @ 1..=FORMAT_VERSION, mut body)) => {
-                Ok((Self::deserialize(&mut body).with_path(&path)?, version))
+            Some((1..=FORMAT_VERSION, body)) => {
+                Ok(Self::deserialize_reader(&mut body.chain(io::repeat(0))).with_path(&path)?)
             }
             Some((found, _)) => Err(StorageError::UnsupportedVersion { path, found }),
             None => Err(StorageError::InvalidManifest(path)),
         }
     }
 
-    pub fn save_file(&self, root: &Path) -> io::Result<()> {
+    /// Returns one copy, padded to at least `min_length`.
+    fn encode_copy(&self, min_length: usize) -> Vec<u8> {
         let mut copy = encode(&(MAGIC, FORMAT_VERSION, self));
-        copy.resize((copy.len() + 4).next_multiple_of(PAGE_BYTES) - 4, 0);
+        copy.resize((copy.len() + 4).next_multiple_of(PAGE_BYTES).max(min_length) - 4, 0);
         copy.extend(crc32fast::hash(&copy).to_le_bytes());
-        replace_file(&get_manifest_path(root), &copy.repeat(2))
+        copy
+    }
+
+    fn save_file(&self, root: &Path) -> io::Result<()> {
+        let path = get_manifest_path(root);
+        let Err(error) = replace_file(&path, &self.encode_copy(0).repeat(2)) else { return Ok(()) };
+        // Pruning must save the manifest before it frees anything, so a full disk has the copies
+        // overwritten, one at a time. The first is read first, so it changes last.
+        let copy_length = get_file_length(&path)? / 2;
+        let copy = self.encode_copy(copy_length as usize);
+        let is_full =
+            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        if !is_full || copy.len() as u64 != copy_length {
+            return Err(error);
+        }
+        let file = open_for_writing(&path)?;
+        [copy_length, 0].into_iter().try_for_each(|offset| {
+            file.write_all_at(&copy, offset).and_then(|()| file.sync_data()).with_path(&path)
+        })
     }
 
     /// Returns the first segment that recovery needs. Pruning stops before it.
     pub fn get_replay_segment(&self) -> SegmentId {
         self.snapshots.last().map_or(self.first_segment, |snapshot| snapshot.replay_segment)
+    }
+}
+
+/// The manifest of a locked data directory.
+pub(crate) struct ManifestFile {
+    root: PathBuf,
+    /// Held while the file is replaced.
+    manifest: Mutex<Manifest>,
+}
+
+impl ManifestFile {
+    /// Reads the manifest of `root`, or creates one if `root` holds no log.
+    pub fn open(root: &Path, cluster_id: Digest, owner: ReplicaId) -> Result<Self, StorageError> {
+        let path = get_manifest_path(root);
+        let is_new = !path.try_exists().with_path(&path)? && !root.join("log").exists();
+        let mut manifest = if is_new {
+            let secret = Digest(rand::random());
+            Manifest { cluster_id, secret, oldest_height: 1, ..Manifest::default() }
+        } else {
+            Manifest::load_file(root)?
+        };
+        if manifest.cluster_id != cluster_id {
+            let found = manifest.cluster_id;
+            return Err(StorageError::WrongCluster { path, found, expected: cluster_id });
+        }
+        match manifest.owner.replace(owner) {
+            // This also raises the format version, so that 0.1.0 refuses a log that it would misread.
+            None => manifest.save_file(root)?,
+            Some(found) if found != owner => {
+                return Err(StorageError::WrongMember { path, found, expected: owner });
+            }
+            Some(_) => {}
+        }
+        Ok(Self { root: root.into(), manifest: Mutex::new(manifest) })
+    }
+
+    pub fn get_manifest(&self) -> Manifest {
+        self.manifest.lock().clone()
+    }
+
+    /// Calls `read`, unless the manifest is being replaced.
+    pub fn try_read<T>(&self, read: impl FnOnce(&Manifest) -> T) -> Option<T> {
+        self.manifest.try_lock().map(|manifest| read(&manifest))
+    }
+
+    /// Makes a change that may be lost. The next [`Self::save_change`] stores it.
+    pub fn stage_change(&self, change: impl FnOnce(&mut Manifest)) {
+        change(&mut self.manifest.lock());
+    }
+
+    /// Durably makes a change, or none if it fails. No other change runs until `on_saved` returns.
+    pub fn save_change(
+        &self,
+        change: impl FnOnce(&mut Manifest) -> io::Result<()>,
+        on_saved: impl FnOnce(&Manifest) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut manifest = self.manifest.lock();
+        let mut updated = manifest.clone();
+        change(&mut updated)?;
+        updated.save_file(&self.root)?;
+        *manifest = updated;
+        on_saved(&manifest)
     }
 }

@@ -7,8 +7,9 @@ use wulan_types::{
     EntryPosition, Height, MAX_PAGE_ROWS, Micros, Page, PageScope, RequestId, RequestSearch,
 };
 
-use crate::Storage;
 use crate::catalog::Coverage;
+use crate::history::History;
+use crate::key_index::KeyIndex;
 use crate::layout::{get_bucket, get_bucket_heights};
 
 /// A page ends early after this time, once it has made progress.
@@ -20,7 +21,12 @@ fn get_block_start(height: Height) -> EntryPosition {
     EntryPosition { height, index: 0 }
 }
 
-impl Storage {
+pub(crate) struct Queries<'a> {
+    pub history: &'a History,
+    pub key_index: &'a KeyIndex,
+}
+
+impl Queries<'_> {
     /// Returns the lowest stored height whose ledger time satisfies the monotonic `predicate`, or
     /// the height after the newest. `None` if a slot is unreadable.
     fn find_first_height(
@@ -33,9 +39,7 @@ impl Storage {
         while low < high {
             let middle = low + (high - low) / 2;
             match coverage.find_next_stored(middle) {
-                Some(height)
-                    if !predicate(self.read_stored(height, |slot| Ok(slot.ledger_time))?) =>
-                {
+                Some(height) if !predicate(self.history.read_slot(height)?.ledger_time) => {
                     low = height + 1
                 }
                 _ => high = middle,
@@ -45,12 +49,12 @@ impl Storage {
     }
 
     /// `None` stands for [`RequestSearch::NotCovered`].
-    pub(crate) fn search_request(
+    pub fn search_request(
         &self,
         id: &RequestId,
         window: RangeInclusive<Micros>,
     ) -> Option<RequestSearch> {
-        let coverage = self.catalog.get_coverage();
+        let coverage = self.history.get_coverage();
         let first = self.find_first_height(&coverage, |time| time >= *window.start())?;
         let end = self.find_first_height(&coverage, |time| time > *window.end())?;
         // Absence needs an unbroken run from before the window to after it.
@@ -61,7 +65,7 @@ impl Storage {
         for bucket in get_bucket(first)..=get_bucket(end - 1) {
             let candidates = self.key_index.find_candidates(bucket, key, &coverage);
             for height in candidates.into_iter().filter(|height| (first..end).contains(height)) {
-                let Some(block) = self.read_block_only(height) else {
+                let Some(block) = self.history.read_block_only(height) else {
                     is_covered = false;
                     continue;
                 };
@@ -81,13 +85,13 @@ impl Storage {
         is_covered.then_some(RequestSearch::Absent)
     }
 
-    pub(crate) fn collect_page(
+    pub fn collect_page(
         &self,
         scope: PageScope,
         start: EntryPosition,
         row_limit: u32,
     ) -> Option<Page> {
-        let coverage = self.catalog.get_coverage();
+        let coverage = self.history.get_coverage();
         if start == EntryPosition::OLDEST_RETAINED {
             return Some(Page { next: get_block_start(coverage.oldest_height), ..Page::default() });
         }
@@ -113,7 +117,7 @@ impl Storage {
                 if is_overdue(&page) {
                     return Some(page);
                 }
-                let Some(block) = self.read_block_only(height) else {
+                let Some(block) = self.history.read_block_only(height) else {
                     return (page.next != start).then_some(page);
                 };
                 if !page.append_rows(&block, scope, row_limit) {

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::thread;
 
 use bytes::Bytes;
-use wulan_types::{Digest, Record, SnapshotCertificate};
+use wulan_types::{Digest, Record, ReplicaId, SnapshotCertificate};
 
 use crate::error::PathContext;
-use crate::files::{open_for_writing, sync_parent, sync_path};
+use crate::files::{open_for_writing, restrict_permissions, sync_parent, sync_path};
 use crate::frame::{FrameGroup, FrameKind, decode_record};
 use crate::layout::{FileId, Location, SegmentId};
-use crate::manifest::Manifest;
+use crate::manifest::ManifestFile;
 use crate::segment_scan::{ScannedFrame, SegmentScan};
 use crate::tracker::Tracker;
 use crate::{Log, Storage, StorageConfig, StorageError};
@@ -49,13 +49,14 @@ struct Replay {
 }
 
 impl Storage {
-    /// Locks and opens `data_directory`, which exists and may be empty.
+    /// Locks and opens `data_directory`, which exists and may be empty, for the member `owner`.
     pub fn open(
         data_directory: &Path,
         cluster_id: Digest,
+        owner: ReplicaId,
         mut config: StorageConfig,
     ) -> Result<Recovery, StorageError> {
-        config.validate_limits()?;
+        config.validate_values()?;
         config.archive_directory = config.archive_directory.map(std::path::absolute).transpose()?;
         let root = data_directory.canonicalize().with_path(data_directory)?;
         let lock_file = open_for_writing(&root.join("lock"))?;
@@ -63,16 +64,25 @@ impl Storage {
             TryLockError::WouldBlock => StorageError::Locked(root.clone()),
             TryLockError::Error(error) => error.into(),
         })?;
-        let manifest = Manifest::load_or_create(&root, cluster_id)?;
+        let manifest_file = ManifestFile::open(&root, cluster_id, owner)?;
+        let manifest = manifest_file.get_manifest();
         // A process crash may have come between the manifest's rename and its sync.
         sync_path(&root)?;
-        let storage = Arc::new(Storage::new(root, config, manifest.clone(), lock_file)?);
-        storage.delete_pruned_segments(manifest.first_segment)?;
-        let snapshot = storage.select_snapshot()?;
+        config.archive_directory.iter().chain([&root]).for_each(|path| restrict_permissions(path));
+        let storage = Arc::new(Storage::new(root, config, manifest_file, lock_file)?);
+        storage.pruner.delete_pruned_segments(manifest.first_segment)?;
+        let snapshot = storage.snapshots.select_snapshot()?;
+        let replay_segment = manifest.get_replay_segment();
+        let last_segment = storage.layout.find_last_segment(replay_segment)?;
+        storage.usage.set_active_segment(last_segment.unwrap_or(replay_segment));
+        storage.usage.measure_live_bytes(replay_segment)?;
+        if let Err(error) = storage.pruner.free_disk_space() {
+            tracing::error!(%error, "cannot prune; the history is kept");
+        }
         Ok(Recovery {
             replay_segment: snapshot
                 .as_ref()
-                .map_or(manifest.get_replay_segment(), |snapshot| snapshot.replay_segment),
+                .map_or(replay_segment, |snapshot| snapshot.replay_segment),
             is_snapshot_lost: snapshot.is_none() && !manifest.snapshots.is_empty(),
             snapshot: snapshot.map(|snapshot| snapshot.certificate),
             storage,
@@ -174,8 +184,8 @@ impl Recovery {
             replay.summary.record_count += 1;
             visit(record);
         }
-        self.storage.index_new_blocks()?;
-        while self.storage.build_next_key_file()? {}
+        self.storage.key_index.index_new_blocks()?;
+        while self.storage.key_index.build_next_key_file()? {}
         Ok(())
     }
 

@@ -3,18 +3,24 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use wulan_types::Height;
 
-use crate::Storage;
-use crate::catalog::{Coverage, Slot};
+use crate::allocator::Allocator;
+use crate::archive::Archive;
+use crate::catalog::{Catalog, Coverage, Slot};
 use crate::error::PathContext;
 use crate::files::{allow_missing, get_file_length, list_numbered_entries};
+use crate::history::History;
 use crate::layout::{
-    BucketId, SHARD_SIZE, SegmentId, get_bucket, get_bucket_heights, get_shard_path,
+    BucketId, Layout, SHARD_SIZE, SegmentId, get_bucket, get_bucket_heights, get_shard_path,
 };
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, ManifestFile};
+use crate::snapshots::Snapshots;
+use crate::usage::DiskUsage;
 
 /// How far before its block a batch is assumed to lie in the log. Stalls and catch-up put up to the
 /// lanes' windows between them. A block beyond this loses its batch, and counts as damaged.
@@ -22,7 +28,7 @@ const MAX_BATCH_DISTANCE_BYTES: u64 = 8 << 30;
 
 /// Which blocks need which segments. It grows ahead of pruning, so that each slot is read once.
 #[derive(Default)]
-pub(crate) struct SegmentDependents {
+struct SegmentDependents {
     scanned_height: Height,
     /// By segment, the newest height whose first record lies in it.
     newest_heights: BTreeMap<SegmentId, Height>,
@@ -34,49 +40,83 @@ struct PruningPlan {
     oldest_height: Height,
 }
 
-impl Storage {
+/// What pruning reads and changes.
+pub(crate) struct PrunedParts {
+    pub layout: Layout,
+    pub manifest: Arc<ManifestFile>,
+    pub catalog: Arc<Catalog>,
+    pub history: Arc<History>,
+    pub archive: Option<Arc<Archive>>,
+    pub snapshots: Arc<Snapshots>,
+    pub allocator: Arc<Allocator>,
+    pub usage: Arc<DiskUsage>,
+}
+
+pub(crate) struct Pruner {
+    parts: PrunedParts,
+    segment_bytes: u64,
+    dependents: Mutex<SegmentDependents>,
+    is_blocked: AtomicBool,
+}
+
+impl Pruner {
+    pub fn new(parts: PrunedParts, segment_bytes: u64) -> Self {
+        Self {
+            parts,
+            segment_bytes,
+            dependents: Mutex::default(),
+            is_blocked: AtomicBool::new(false),
+        }
+    }
+
+    /// Returns whether the last step failed.
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked.load(Relaxed)
+    }
+
+    /// Prunes until the log has space for a segment and its successor. A start writes before its threads run,
+    /// so on a full disk it would fail before a new `retention_bytes` took effect.
+    pub fn free_disk_space(&self) -> io::Result<()> {
+        while self.parts.usage.measure_free_space()? < 2 * self.segment_bytes
+            && self.prune_oldest()?
+        {
+            self.parts.allocator.delete_recycled_segments()?;
+        }
+        Ok(())
+    }
+
     /// Prunes one segment or one filled bucket if the retention is exceeded. Returns whether it did.
-    pub(crate) fn prune_oldest(&self) -> io::Result<bool> {
-        let is_exceeded = self
-            .config
-            .retention_bytes
-            .is_some_and(|limit| self.get_statistics().stored_bytes > limit);
+    pub fn prune_oldest(&self) -> io::Result<bool> {
+        let result = self.try_prune_oldest();
+        self.is_blocked.store(result.is_err(), Relaxed);
+        result
+    }
+
+    fn try_prune_oldest(&self) -> io::Result<bool> {
+        let PrunedParts { manifest, archive, snapshots, usage, .. } = &self.parts;
         // While recovery depends on the previous snapshot, its segments must stay.
-        if !is_exceeded || !self.damaged_snapshots.lock().is_empty() {
+        if !usage.exceeds_retention() || snapshots.has_damaged_snapshot() {
             return Ok(false);
         }
-        let (previous, coverage) = (self.manifest.lock().clone(), self.catalog.get_coverage());
+        let (previous, coverage) = (manifest.get_manifest(), self.parts.catalog.get_coverage());
         let Some(plan) = self.plan_pruning(&previous, &coverage) else { return Ok(false) };
-        let mut first_unarchived_bucket = previous.first_unarchived_bucket;
-        if let Some(archive_directory) = &self.config.archive_directory
-            && plan.oldest_height > previous.oldest_height
-        {
-            let last_bucket = get_bucket(plan.oldest_height - 1);
-            if *get_bucket_heights(last_bucket).end() > coverage.newest_height {
-                return Ok(false);
-            }
-            for bucket in
-                first_unarchived_bucket.max(get_bucket(previous.oldest_height))..=last_bucket
-            {
-                self.archive_bucket(archive_directory, bucket)?;
-            }
-            first_unarchived_bucket = last_bucket + 1;
+        if let Some(archive) = archive {
+            archive.prepare_pruning(previous.oldest_height..plan.oldest_height)?;
         }
-        let pruned_bytes = self.sum_segment_bytes(previous.first_segment..plan.first_segment)?;
-        {
-            let mut manifest = self.manifest.lock();
-            let updated = Manifest {
-                first_segment: plan.first_segment,
-                oldest_height: plan.oldest_height,
-                first_unarchived_bucket,
-                settled_bytes: self.settled_bytes.load(Relaxed).saturating_sub(pruned_bytes),
-                ..manifest.clone()
-            };
-            updated.save_file(&self.layout.root)?;
-            *manifest = updated;
-            self.subtract_settled_bytes(pruned_bytes);
-        }
-        self.catalog.prune_below(plan.oldest_height);
+        let pruned_bytes = usage.sum_segment_bytes(previous.first_segment..plan.first_segment)?;
+        manifest.save_change(
+            |manifest| {
+                manifest.first_segment = plan.first_segment;
+                manifest.oldest_height = plan.oldest_height;
+                manifest.settled_bytes = usage.get_settled_bytes().saturating_sub(pruned_bytes);
+                Ok(())
+            },
+            |_| {
+                usage.subtract_settled_bytes(pruned_bytes);
+                Ok(())
+            },
+        )?;
+        self.parts.catalog.prune_below(plan.oldest_height);
         self.delete_pruned_segments(plan.first_segment)?;
         self.delete_buckets(get_bucket(previous.oldest_height), get_bucket(plan.oldest_height))?;
         Ok(true)
@@ -91,7 +131,7 @@ impl Storage {
                 });
             heights
                 .take_while(|&height| height <= snapshot_height)
-                .filter_map(|height| Some((height, self.read_stored(height, Ok)?)))
+                .filter_map(|height| Some((height, self.parts.history.read_slot(height)?)))
         };
         let segment = manifest.first_segment;
         if let Some((height, Slot { first_segment: None, .. })) = list_slots(0).next() {
@@ -103,7 +143,7 @@ impl Storage {
             return None;
         }
         let dependents = &mut *self.dependents.lock();
-        let last_segment = segment + 1 + MAX_BATCH_DISTANCE_BYTES / self.config.get_segment_bytes();
+        let last_segment = segment + 1 + MAX_BATCH_DISTANCE_BYTES / self.segment_bytes;
         let slots = list_slots(dependents.scanned_height + 1);
         for (height, slot) in
             slots.take_while(|(_, slot)| slot.block.get_segment() <= Some(last_segment))
@@ -118,11 +158,12 @@ impl Storage {
     }
 
     /// Removes the segment before `first_segment`. Recovery repeats this, in case a crash came first.
-    pub(crate) fn delete_pruned_segments(&self, first_segment: SegmentId) -> io::Result<()> {
+    pub fn delete_pruned_segments(&self, first_segment: SegmentId) -> io::Result<()> {
         let Some(segment) = first_segment.checked_sub(1) else { return Ok(()) };
-        allow_missing(self.allocator.recycle_segment(segment))?;
+        allow_missing(self.parts.allocator.recycle_segment(segment))?;
         if first_segment.is_multiple_of(SHARD_SIZE) {
-            let shard_path = get_shard_path(&self.layout.get_log_directory(), segment / SHARD_SIZE);
+            let shard_path =
+                get_shard_path(&self.parts.layout.get_log_directory(), segment / SHARD_SIZE);
             allow_missing(fs::remove_dir_all(&shard_path)).with_path(&shard_path)?;
         }
         Ok(())
@@ -134,7 +175,7 @@ impl Storage {
             return Ok(());
         }
         for shard in start_bucket / SHARD_SIZE..=end_bucket / SHARD_SIZE {
-            let shard_path = get_shard_path(&self.layout.get_history_directory(), shard);
+            let shard_path = get_shard_path(&self.parts.layout.get_history_directory(), shard);
             for (_, path) in list_numbered_entries(&shard_path)?
                 .iter()
                 .filter(|(bucket, _)| *bucket < end_bucket)
@@ -143,7 +184,7 @@ impl Storage {
                     .extension()
                     .is_some_and(|extension| extension == "keys" || extension == "fill")
                 {
-                    self.subtract_settled_bytes(get_file_length(path)?);
+                    self.parts.usage.subtract_settled_bytes(get_file_length(path)?);
                 }
                 allow_missing(fs::remove_file(path)).with_path(path)?;
             }

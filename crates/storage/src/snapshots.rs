@@ -1,25 +1,56 @@
 //! The choice of a snapshot at start, and the commit that moves the start of recovery.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use wulan_types::{Height, SnapshotCertificate, SnapshotManifest};
 
-use crate::Storage;
-use crate::catalog::{CertifiedHeight, clip_ranges};
+use crate::catalog::{Catalog, CertifiedHeight, clip_ranges};
+use crate::chunks::ChunkStore;
 use crate::frame::{FrameKind, decode_batch};
-use crate::layout::SegmentId;
-use crate::log::Command;
-use crate::manifest::{Manifest, StoredSnapshot};
+use crate::key_index::KeyIndex;
+use crate::layout::{Layout, SegmentId};
+use crate::log_queue::{Command, LogQueue};
+use crate::manifest::{Manifest, ManifestFile, StoredSnapshot};
+use crate::usage::DiskUsage;
 
-impl Storage {
+/// What a commit reads and changes.
+pub(crate) struct CommittedParts {
+    pub layout: Layout,
+    pub manifest: Arc<ManifestFile>,
+    pub catalog: Arc<Catalog>,
+    pub key_index: Arc<KeyIndex>,
+    pub chunks: Arc<ChunkStore>,
+    pub log_queue: Arc<LogQueue>,
+    pub usage: Arc<DiskUsage>,
+}
+
+pub(crate) struct Snapshots {
+    parts: CommittedParts,
+    /// Heights of committed snapshots with invalid chunks, which a new commit may replace.
+    damaged_heights: Mutex<BTreeSet<Height>>,
+    /// Held during a commit.
+    commit_lock: Mutex<()>,
+}
+
+impl Snapshots {
+    pub fn new(parts: CommittedParts) -> Self {
+        Self { parts, damaged_heights: Mutex::default(), commit_lock: Mutex::default() }
+    }
+
+    pub fn has_damaged_snapshot(&self) -> bool {
+        !self.damaged_heights.lock().is_empty()
+    }
+
     /// Returns the newest snapshot that has valid chunks and whose replay segment is not pruned.
-    pub(crate) fn select_snapshot(&self) -> io::Result<Option<StoredSnapshot>> {
-        let manifest = self.manifest.lock();
+    pub fn select_snapshot(&self) -> io::Result<Option<StoredSnapshot>> {
+        let manifest = self.parts.manifest.get_manifest();
         let mut selected = None;
         for snapshot in manifest.snapshots.iter().rev() {
             let height = snapshot.certificate.manifest.height;
-            match self.chunks.index_chunks(&snapshot.certificate.manifest) {
+            match self.parts.chunks.index_chunks(&snapshot.certificate.manifest) {
                 Ok(()) => {
                     selected = (snapshot.replay_segment >= manifest.first_segment)
                         .then(|| snapshot.clone());
@@ -27,7 +58,7 @@ impl Storage {
                 }
                 Err(error) => {
                     tracing::error!(height, %error, "a snapshot is damaged");
-                    self.damaged_snapshots.lock().insert(height);
+                    self.damaged_heights.lock().insert(height);
                 }
             }
         }
@@ -36,49 +67,47 @@ impl Storage {
         Ok(selected)
     }
 
-    pub(crate) fn install_snapshot(&self, certificate: &SnapshotCertificate) -> io::Result<()> {
-        let height = certificate.manifest.height;
-        let mut manifest = self.manifest.lock();
-        let mut updated = manifest.clone();
-        let damaged_snapshots = self.damaged_snapshots.lock().clone();
-        updated
-            .snapshots
-            .retain(|snapshot| !damaged_snapshots.contains(&snapshot.certificate.manifest.height));
-        if updated
-            .snapshots
-            .last()
-            .is_some_and(|current| current.certificate.manifest.height >= height)
+    pub fn commit_snapshot(&self, certificate: &SnapshotCertificate) -> io::Result<()> {
+        let CommittedParts { manifest, catalog, chunks, key_index, usage, .. } = &self.parts;
+        let (_guard, height) = (self.commit_lock.lock(), certificate.manifest.height);
+        let mut valid_snapshots = manifest.get_manifest().snapshots.into_iter();
+        let previous = valid_snapshots.rfind(|snapshot| {
+            !self.damaged_heights.lock().contains(&snapshot.certificate.manifest.height)
+        });
+        if previous.as_ref().is_some_and(|previous| previous.certificate.manifest.height >= height)
         {
             return Ok(());
         }
-        self.chunks.sync_snapshot(&certificate.manifest)?;
-        let replay_segment = self.advance_replay_segment(&certificate.manifest)?;
+        chunks.sync_snapshot(&certificate.manifest)?;
+        let record_snapshot = |manifest: &mut Manifest| {
+            let replay_segment = self.advance_replay_segment(&certificate.manifest)?;
+            catalog.publish_heights([CertifiedHeight { height, stored: None }]);
+            let coverage = catalog.get_coverage();
+            manifest.durable_height = manifest.durable_height.max(height);
+            manifest.missing_heights = clip_ranges(&coverage.missing, manifest.durable_height);
+            manifest.damaged_heights = clip_ranges(&coverage.damaged, manifest.durable_height);
+            key_index.index_new_blocks()?;
+            catalog.sync_slots()?;
 
-        self.catalog.publish_heights([CertifiedHeight { height, stored: None }]);
-        updated.durable_height = updated.durable_height.max(height);
-        updated.missing_heights =
-            clip_ranges(&self.catalog.get_coverage().missing, updated.durable_height);
-        self.index_new_blocks()?;
-        self.catalog.sync_slots()?;
-
-        let old_segment = manifest.get_replay_segment();
-        self.settled_bytes.fetch_add(self.sum_segment_bytes(old_segment..replay_segment)?, Relaxed);
-        self.subtract_settled_bytes(self.sum_segment_bytes(replay_segment..old_segment)?);
-        updated.settled_bytes = self.settled_bytes.load(Relaxed);
-        updated.snapshots.drain(..updated.snapshots.len().saturating_sub(1));
-        updated.snapshots.push(StoredSnapshot { certificate: certificate.clone(), replay_segment });
-        updated.save_file(&self.layout.root)?;
-        *manifest = updated;
-        self.damaged_snapshots.lock().clear();
-        self.chunks.advance_scrub();
-
-        self.measure_live_bytes(&manifest)?;
-        self.delete_snapshots(&manifest, height)
+            let old_segment = manifest.get_replay_segment();
+            usage.add_settled_bytes(usage.sum_segment_bytes(old_segment..replay_segment)?);
+            usage.subtract_settled_bytes(usage.sum_segment_bytes(replay_segment..old_segment)?);
+            manifest.settled_bytes = usage.get_settled_bytes();
+            let snapshot = StoredSnapshot { certificate: certificate.clone(), replay_segment };
+            manifest.snapshots = previous.into_iter().chain([snapshot]).collect();
+            Ok(())
+        };
+        manifest.save_change(record_snapshot, |manifest| {
+            self.damaged_heights.lock().clear();
+            chunks.advance_scrub();
+            usage.measure_live_bytes(manifest.get_replay_segment())?;
+            self.delete_snapshots(manifest, height)
+        })
     }
 
     /// Deletes the snapshots below `height_limit` that `manifest` does not list.
     fn delete_snapshots(&self, manifest: &Manifest, height_limit: Height) -> io::Result<()> {
-        self.chunks.retain_snapshots(|height| {
+        self.parts.chunks.retain_snapshots(|height| {
             let mut committed = manifest.snapshots.iter();
             height >= height_limit
                 || committed.any(|snapshot| snapshot.certificate.manifest.height == height)
@@ -89,13 +118,13 @@ impl Storage {
     fn advance_replay_segment(&self, snapshot: &SnapshotManifest) -> io::Result<SegmentId> {
         let request_checkpoint = || {
             let (reply, replies) = std::sync::mpsc::channel();
-            self.send_command(Command::Checkpoint(snapshot.clone(), reply))?;
+            self.parts.log_queue.send_command(Command::Checkpoint(snapshot.clone(), reply))?;
             replies.recv().map_err(|_| io::Error::other("the log has stopped"))
         };
         for location in request_checkpoint()?.stale_batches {
             // A failure means that an acknowledged batch is lost. The next start reports that as damage.
-            let batch = decode_batch(self.layout.read_payload(location, FrameKind::Batch)?)?;
-            self.send_command(Command::Relocate(batch))?;
+            let batch = decode_batch(self.parts.layout.read_payload(location, FrameKind::Batch)?)?;
+            self.parts.log_queue.send_command(Command::Relocate(batch))?;
         }
         Ok(request_checkpoint()?.replay_segment)
     }

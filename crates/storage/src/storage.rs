@@ -1,17 +1,13 @@
-//! The state that the log thread, the background threads and the jobs share.
+//! Connects the parts of one data directory, and presents them as a [`Store`].
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::Sender;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use wulan_types::{
     Batch, BatchId, Block, BlockCertificate, Chunk, Digest, EntryPosition, Height, Micros, Page,
@@ -20,16 +16,20 @@ use wulan_types::{
 
 use crate::StorageConfig;
 use crate::allocator::Allocator;
-use crate::catalog::{self, Catalog, Slot};
+use crate::archive::Archive;
+use crate::catalog::{Catalog, clip_ranges, count_heights};
 use crate::chunks::{ChunkStore, read_in_parallel};
-use crate::error::PathContext;
-use crate::files::get_file_length;
-use crate::frame::{FrameKind, decode_batch};
+use crate::full_block::FullBlock;
+use crate::history::History;
 use crate::key_index::KeyIndex;
-use crate::layout::{Layout, Location, SegmentId};
-use crate::log::Command;
-use crate::manifest::Manifest;
-use crate::retention::SegmentDependents;
+use crate::layout::Layout;
+use crate::log_queue::LogQueue;
+use crate::manifest::ManifestFile;
+use crate::queries::Queries;
+use crate::retention::{PrunedParts, Pruner};
+use crate::scrub::Scrubber;
+use crate::snapshots::{CommittedParts, Snapshots};
+use crate::usage::DiskUsage;
 
 /// Gauges for metrics and flow control.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,34 +46,40 @@ pub struct StorageStatistics {
     pub oldest_height: Height,
     /// The highest height that queries see.
     pub indexed_height: Height,
-    /// The count of heights that wait for repair from peers.
+    pub history: HistoryHealth,
+}
+
+/// What the stored history lacks.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryHealth {
+    /// The count of heights that the data directory lacks, and that wait for repair.
     pub missing_height_count: u64,
+    /// The part of `missing_height_count` that was stored and is damaged.
+    pub damaged_height_count: u64,
+    /// The count of pruned heights that the archive lacks.
+    pub unarchived_height_count: u64,
+    /// Whether the last attempt to archive or to prune failed.
+    pub is_pruning_blocked: bool,
+    /// The count of passes that the scrub has finished since the start.
+    pub scrub_pass_count: u64,
 }
 
 /// One replica's history and snapshots. It holds the directory's lock until it is dropped.
 pub struct Storage {
     pub(crate) config: StorageConfig,
     pub(crate) layout: Layout,
-    /// Held while the file is replaced.
-    pub(crate) manifest: Mutex<Manifest>,
-    pub(crate) catalog: Catalog,
-    pub(crate) key_index: KeyIndex,
-    pub(crate) allocator: Allocator,
-    /// Held while a fill file is extended.
-    pub(crate) fill_lock: Mutex<()>,
-    /// Heights of committed snapshots with invalid chunks, which a new commit may replace.
-    pub(crate) damaged_snapshots: Mutex<BTreeSet<Height>>,
-    pub(crate) chunks: ChunkStore,
-    pub(crate) log_commands: Mutex<Option<Sender<Command>>>,
-    pub(crate) active_segment: AtomicU64,
-    pub(crate) queued_bytes: AtomicU64,
-    /// The current value of [`Manifest::settled_bytes`].
-    pub(crate) settled_bytes: AtomicU64,
-    /// The size of the segments from the replay segment on.
-    live_bytes: AtomicU64,
-    sync_us: AtomicU64,
-    is_disk_full: AtomicBool,
-    pub(crate) dependents: Mutex<SegmentDependents>,
+    pub(crate) manifest: Arc<ManifestFile>,
+    pub(crate) usage: Arc<DiskUsage>,
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) key_index: Arc<KeyIndex>,
+    pub(crate) allocator: Arc<Allocator>,
+    pub(crate) log_queue: Arc<LogQueue>,
+    pub(crate) snapshots: Arc<Snapshots>,
+    pub(crate) archive: Option<Arc<Archive>>,
+    pub(crate) pruner: Pruner,
+    history: Arc<History>,
+    chunks: Arc<ChunkStore>,
+    scrub_pass_count: Arc<AtomicU64>,
     lock_file: File,
 }
 
@@ -81,129 +87,109 @@ impl Storage {
     pub(crate) fn new(
         root: PathBuf,
         config: StorageConfig,
-        manifest: Manifest,
+        manifest: ManifestFile,
         lock_file: File,
     ) -> io::Result<Self> {
-        let layout = Layout { root, secret: manifest.secret };
-        let storage = Self {
-            catalog: Catalog::new(layout.clone(), &manifest),
-            key_index: KeyIndex::new(layout.clone()),
-            allocator: Allocator::new(layout.clone(), &config)?,
-            fill_lock: Mutex::default(),
-            damaged_snapshots: Mutex::default(),
-            chunks: ChunkStore::new(layout.clone()),
-            log_commands: Mutex::default(),
-            active_segment: AtomicU64::new(0),
-            queued_bytes: AtomicU64::new(0),
-            settled_bytes: AtomicU64::new(manifest.settled_bytes),
-            live_bytes: AtomicU64::new(0),
-            sync_us: AtomicU64::new(0),
-            is_disk_full: AtomicBool::new(false),
-            dependents: Mutex::default(),
-            manifest: Mutex::new(manifest),
+        let (stored, manifest) = (manifest.get_manifest(), Arc::new(manifest));
+        let layout = Layout { root, secret: stored.secret };
+        let usage = Arc::new(DiskUsage::new(layout.clone(), config.clone(), stored.settled_bytes));
+        let catalog = Arc::new(Catalog::new(layout.clone(), &stored));
+        let history = Arc::new(History::new(layout.clone(), catalog.clone(), usage.clone()));
+        let key_index = Arc::new(KeyIndex::new(
+            layout.clone(),
+            catalog.clone(),
+            history.clone(),
+            usage.clone(),
+        ));
+        let allocator = Arc::new(Allocator::new(layout.clone(), &config)?);
+        let (chunks, log_queue) =
+            (Arc::new(ChunkStore::new(layout.clone())), Arc::<LogQueue>::default());
+        let archive = config.archive_directory.clone().map(|directory| {
+            Arc::new(Archive::new(
+                directory,
+                config.archive_start_height,
+                history.clone(),
+                manifest.clone(),
+            ))
+        });
+        let snapshots = Arc::new(Snapshots::new(CommittedParts {
+            layout: layout.clone(),
+            manifest: manifest.clone(),
+            catalog: catalog.clone(),
+            key_index: key_index.clone(),
+            chunks: chunks.clone(),
+            log_queue: log_queue.clone(),
+            usage: usage.clone(),
+        }));
+        let pruned_parts = PrunedParts {
+            layout: layout.clone(),
+            manifest: manifest.clone(),
+            catalog: catalog.clone(),
+            history: history.clone(),
+            archive: archive.clone(),
+            snapshots: snapshots.clone(),
+            allocator: allocator.clone(),
+            usage: usage.clone(),
+        };
+        Ok(Self {
+            pruner: Pruner::new(pruned_parts, config.get_segment_bytes()),
+            scrub_pass_count: Arc::default(),
             config,
             layout,
+            manifest,
+            usage,
+            catalog,
+            key_index,
+            allocator,
+            log_queue,
+            snapshots,
+            archive,
+            history,
+            chunks,
             lock_file,
-        };
-        storage.check_free_space()?;
-        Ok(storage)
+        })
     }
 
     /// Returns the gauges without touching the disk.
     pub fn get_statistics(&self) -> StorageStatistics {
-        let coverage = self.catalog.get_coverage();
+        let (coverage, archive) = (self.catalog.get_coverage(), self.archive.as_deref());
         StorageStatistics {
-            sync_us: self.sync_us.load(Relaxed),
-            is_disk_full: self.is_disk_full.load(Relaxed),
-            stored_bytes: self.settled_bytes.load(Relaxed) + self.live_bytes.load(Relaxed),
+            sync_us: self.log_queue.get_sync_us(),
+            is_disk_full: self.usage.is_disk_full(),
+            stored_bytes: self.usage.get_stored_bytes(),
             queued_bytes: if self.catalog.is_log_stopped() {
                 0
             } else {
-                self.queued_bytes.load(Relaxed)
+                self.log_queue.get_queued_bytes()
             },
             oldest_height: coverage.oldest_height,
             indexed_height: coverage.newest_height,
-            missing_height_count: coverage
-                .missing
-                .iter()
-                .map(|gap| gap.end() - gap.start() + 1)
-                .sum(),
+            history: HistoryHealth {
+                missing_height_count: count_heights(coverage.missing.iter()),
+                damaged_height_count: count_heights(coverage.damaged.iter()),
+                unarchived_height_count: archive
+                    .map_or(0, |archive| archive.count_missing_heights(&coverage)),
+                is_pruning_blocked: self.pruner.is_blocked()
+                    || archive.is_some_and(Archive::has_failed_update),
+                scrub_pass_count: self.scrub_pass_count.load(Relaxed),
+            },
         }
     }
 
-    pub(crate) fn record_sync_duration(&self, duration: Duration) {
-        let (sample, average) = (duration.as_micros() as u64, self.sync_us.load(Relaxed));
-        self.sync_us.store(if average == 0 { sample } else { (7 * average + sample) / 8 }, Relaxed);
+    pub(crate) fn create_scrubber(&self) -> Scrubber {
+        Scrubber::new(
+            &self.config,
+            self.history.clone(),
+            self.archive.clone(),
+            self.manifest.clone(),
+            self.scrub_pass_count.clone(),
+        )
     }
 
-    pub(crate) fn check_free_space(&self) -> io::Result<()> {
-        let status = rustix::fs::statvfs(&self.layout.root).with_path(&self.layout.root)?;
-        let free_bytes = status.f_bavail.saturating_mul(status.f_frsize);
-        let reserve_bytes =
-            self.config.get_reserve_bytes(status.f_blocks.saturating_mul(status.f_frsize));
-        let is_disk_full = free_bytes < reserve_bytes;
-        if self.is_disk_full.swap(is_disk_full, Relaxed) != is_disk_full {
-            tracing::warn!(
-                is_disk_full,
-                free_bytes,
-                reserve_bytes,
-                "free disk space crossed the reserve"
-            );
-        }
-        if is_disk_full { self.allocator.delete_recycled_segments() } else { Ok(()) }
-    }
-
-    pub(crate) fn sum_segment_bytes(
-        &self,
-        segments: impl Iterator<Item = SegmentId>,
-    ) -> io::Result<u64> {
-        segments.map(|segment| get_file_length(&self.layout.get_segment_path(segment))).sum()
-    }
-
-    /// Measures the segments that recovery needs, unless the manifest is being replaced.
-    pub(crate) fn refresh_live_bytes(&self) -> io::Result<()> {
-        self.manifest.try_lock().map_or(Ok(()), |manifest| self.measure_live_bytes(&manifest))
-    }
-
-    pub(crate) fn measure_live_bytes(&self, manifest: &Manifest) -> io::Result<()> {
-        let segments = manifest.get_replay_segment()..=self.active_segment.load(Relaxed);
-        self.live_bytes.store(self.sum_segment_bytes(segments)?, Relaxed);
-        Ok(())
-    }
-
-    pub(crate) fn subtract_settled_bytes(&self, byte_count: u64) {
-        self.settled_bytes.update(Relaxed, Relaxed, |bytes| bytes.saturating_sub(byte_count));
-    }
-
-    pub(crate) fn send_command(&self, command: Command) -> io::Result<()> {
-        let sent =
-            self.log_commands.lock().as_ref().and_then(|commands| commands.send(command).ok());
-        sent.ok_or_else(|| io::Error::other("the log is not running"))
-    }
-
-    /// Reads from the frames of a stored `height`. A failure marks the height for repair.
-    pub(crate) fn read_stored<T>(
-        &self,
-        height: Height,
-        read: impl FnOnce(Slot) -> io::Result<T>,
-    ) -> Option<T> {
-        let result = self.catalog.read_slot(height).and_then(|slot| slot.map(read).transpose());
-        result.unwrap_or_else(|error| {
-            // Exhausted descriptors or memory say nothing about the data, so probe with another open.
-            let is_transient = File::open(&self.layout.root).is_err() || error.kind() == io::ErrorKind::OutOfMemory;
-            if !is_transient && self.catalog.mark_missing(height) {
-                tracing::error!(height, %error, "a stored block is unreadable and waits for repair from peers");
-            }
-            None
-        })
-    }
-
-    pub(crate) fn read_block_only(&self, height: Height) -> Option<Arc<Block>> {
-        self.read_stored(height, |slot| catalog::read_block(&self.layout, slot.block, height))
-    }
-
-    pub(crate) fn read_batch_locations(&self, slot: Slot) -> io::Result<Vec<(BatchId, Location)>> {
-        Ok(catalog::read_certificate(&self.layout, slot.certificate)?.take_locations()?.batches)
+    /// Waits until the queued certificates are visible.
+    fn start_query(&self) -> Queries<'_> {
+        self.catalog.wait_for_height(Height::MAX);
+        Queries { history: &self.history, key_index: &self.key_index }
     }
 }
 
@@ -217,42 +203,33 @@ impl Drop for Storage {
 impl Store for Storage {
     fn read_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)> {
         self.catalog.wait_for_height(height);
-        self.read_stored(height, |slot| {
-            let certificate =
-                catalog::read_certificate(&self.layout, slot.certificate)?.certificate;
-            Ok((catalog::read_block(&self.layout, slot.block, height)?, certificate))
-        })
+        self.history.read_block(height).or_else(|| self.archive.as_ref()?.read_block(height))
     }
 
     fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
         self.catalog.wait_for_height(height);
-        self.read_stored(height, |slot| {
-            let batches = self.read_batch_locations(slot)?;
-            let Some((_, location)) = batches.iter().find(|(stored, _)| stored == id) else {
-                return Ok(None);
-            };
-            self.layout.read_payload(*location, FrameKind::Batch).and_then(decode_batch).map(Some)
-        })?
+        self.history
+            .read_batch(height, id)
+            .or_else(|| self.archive.as_ref()?.read_batch(height, id))
     }
 
     fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch {
-        self.catalog.wait_for_height(Height::MAX);
-        self.search_request(id, window).unwrap_or(RequestSearch::NotCovered)
+        self.start_query().search_request(id, window).unwrap_or(RequestSearch::NotCovered)
     }
 
     fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page> {
-        self.catalog.wait_for_height(Height::MAX);
-        self.collect_page(scope, start, row_limit)
+        self.start_query().collect_page(scope, start, row_limit)
     }
 
-    fn find_missing_heights(&self) -> Option<RangeInclusive<Height>> {
+    fn find_missing_heights(&self, max_height: Height) -> Option<RangeInclusive<Height>> {
         // Repair must not use up the reserve.
-        self.catalog
-            .get_coverage()
-            .missing
-            .last()
-            .filter(|_| !self.is_disk_full.load(Relaxed))
-            .cloned()
+        if self.usage.is_disk_full() {
+            return None;
+        }
+        let coverage = self.catalog.get_coverage();
+        clip_ranges(&coverage.missing, max_height).pop().or_else(|| {
+            clip_ranges(&self.archive.as_ref()?.list_requested_heights(&coverage), max_height).pop()
+        })
     }
 
     fn fill_history(
@@ -261,7 +238,14 @@ impl Store for Storage {
         certificate: BlockCertificate,
         batches: Vec<Arc<Batch>>,
     ) -> io::Result<()> {
-        self.write_filled_block(block, certificate, &batches)
+        let block = FullBlock::new(block, certificate, batches)?;
+        if block.get_height() >= self.catalog.get_coverage().oldest_height {
+            return self.history.fill_block(block);
+        }
+        if let Some(archive) = &self.archive {
+            archive.add_fetched_block(block);
+        }
+        Ok(())
     }
 
     fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
@@ -281,6 +265,6 @@ impl Store for Storage {
     }
 
     fn commit_snapshot(&self, certificate: &SnapshotCertificate) -> io::Result<()> {
-        self.install_snapshot(certificate)
+        self.snapshots.commit_snapshot(certificate)
     }
 }

@@ -85,8 +85,9 @@ pub trait Store: Send + Sync {
     /// pruned or missing block; see [`EntryPosition::OLDEST_RETAINED`].
     fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page>;
 
-    /// Returns the newest run of heights that should be stored but are missing or damaged.
-    fn find_missing_heights(&self) -> Option<RangeInclusive<Height>>;
+    /// Returns the newest run of heights up to `max_height` that should be stored or archived, but
+    /// are missing or damaged.
+    fn find_missing_heights(&self, max_height: Height) -> Option<RangeInclusive<Height>>;
 
     /// Stores a verified block of a missing height.
     fn fill_history(

@@ -199,14 +199,15 @@ impl Store for Disk {
         Some(page)
     }
 
-    fn find_missing_heights(&self) -> Option<RangeInclusive<Height>> {
+    fn find_missing_heights(&self, max_height: Height) -> Option<RangeInclusive<Height>> {
         let contents = self.0.lock();
         let newest_height = contents.history.keys().next_back().copied().unwrap_or(0);
         let top_height = newest_height.max(contents.get_snapshot_height());
         if contents.history.len() as Height == top_height {
             return None;
         }
-        let last = (1..=top_height).rfind(|height| !contents.history.contains_key(height))?;
+        let last = (1..=top_height.min(max_height))
+            .rfind(|height| !contents.history.contains_key(height))?;
         let below = contents.history.range(..last).next_back().map_or(0, |(&height, _)| height);
         Some(below + 1..=last)
     }

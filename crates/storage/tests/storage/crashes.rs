@@ -1,4 +1,4 @@
-//! Writers that are killed or run out of space. They are this test binary, started again.
+//! Writers that are killed or fail to write. They are this test binary, started again.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -7,11 +7,11 @@ use std::process::{Child, Command, Stdio};
 
 use tempfile::tempdir;
 use wulan_storage::StorageConfig;
-use wulan_types::{Height, Record, Store};
+use wulan_types::Height;
 
 use crate::chain::Chain;
 use crate::harness::{
-    Harness, copy_directory, create_config, find_files, read_heights, recover_directory, wait_until,
+    Harness, copy_directory, create_config, find_files, read_heights, recover_directory,
 };
 
 const DIRECTORY_VARIABLE: &str = "WULAN_TEST_DIRECTORY";
@@ -153,36 +153,4 @@ fn recovery_rewrites_the_slots_that_a_power_loss_drops() {
     fs::create_dir(slot_path.parent().unwrap()).unwrap();
     fs::write(slot_path, synced_slots).unwrap();
     Harness::open(directory.path(), &config).assert_stored(&chain, 1..=300);
-}
-
-#[test]
-#[ignore = "needs WULAN_TEST_DIRECTORY on an otherwise empty file system of about 100 MB"]
-fn a_full_disk_is_reported_before_a_write_fails_and_loses_nothing() {
-    let directory = tempfile::tempdir_in(std::env::var_os(DIRECTORY_VARIABLE).unwrap()).unwrap();
-    let (chain, config, filler_path) =
-        (Chain::new(10_000), create_config(1 << 20), directory.path().join("filler"));
-    fs::write(&filler_path, vec![1; 20 << 20]).unwrap();
-    let mut harness = Harness::open(directory.path(), &config);
-    let (mut synced_height, mut first_full_height) = (0, None);
-    while harness
-        .try_append_and_sync(chain.create_records(synced_height + 1..=synced_height + 1))
-        .is_ok()
-    {
-        synced_height += 1;
-        first_full_height = first_full_height.or(harness
-            .store
-            .get_statistics()
-            .is_disk_full
-            .then_some(synced_height));
-        std::thread::sleep(std::time::Duration::from_millis(2));
-    }
-    assert!(first_full_height.unwrap() + 100 < synced_height);
-    fs::remove_file(filler_path).unwrap();
-    wait_until(|| !harness.store.get_statistics().is_disk_full);
-    drop(harness);
-    let mut harness = Harness::open(directory.path(), &config);
-    assert!(!harness.recovered.is_damaged);
-    harness.assert_stored(&chain, 1..=synced_height);
-    harness.append_and_sync(vec![Record::Standing { is_rejoining: false }]);
-    assert_eq!(harness.store.find_missing_heights(), None);
 }

@@ -166,7 +166,7 @@ fn a_deleted_or_truncated_segment_is_damage_at_every_later_start() {
 
         let harness = Harness::open(directory.path(), &config);
         assert!(harness.recovered.is_damaged, "segment {index}, is_deleted {is_deleted}");
-        while let Some(missing_heights) = harness.store.find_missing_heights() {
+        while let Some(missing_heights) = harness.store.find_missing_heights(u64::MAX) {
             harness.fill_blocks(&chain, missing_heights);
         }
         harness.assert_stored(&chain, 1..=30);
@@ -187,7 +187,7 @@ fn the_manifest_survives_the_loss_of_either_copy() {
         flip_byte(&path, offset);
     }
     let open_directory =
-        || Storage::open(directory.path(), CLUSTER_ID, StorageConfig::default()).err();
+        || Storage::open(directory.path(), CLUSTER_ID, 0, StorageConfig::default()).err();
     flip_byte(&path, 50);
     flip_byte(&path, PAGE_BYTES + 50);
     assert!(matches!(open_directory(), Some(StorageError::InvalidManifest(_))));

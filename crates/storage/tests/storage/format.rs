@@ -14,7 +14,7 @@ use crate::harness::{
 
 const RELEASED_VERSIONS: [u32; 1] = [1];
 
-fn get_sample_path(version: u32) -> PathBuf {
+pub fn get_sample_path(version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/version-{version}"))
 }
 
@@ -71,7 +71,7 @@ fn opens_the_sample_of_every_version() {
         assert_eq!(harness.recovered.records[0], Record::Standing { is_rejoining: true });
         assert_eq!(harness.recovered.records[1..], chain.create_records(521..=523));
         assert_eq!(harness.store.read_chunk(520, 0).unwrap(), create_chunks(520)[0]);
-        assert_eq!(harness.store.find_missing_heights(), Some(256..=499));
+        assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(256..=499));
         harness.assert_stored(&chain, 500..=523);
         let search =
             harness.store.find_request(&chain.create_block(505).block.entries[1].id, 0..=u64::MAX);
@@ -85,7 +85,7 @@ fn refuses_a_newer_version() {
     let mut copy = [&b"WULANLOG"[..], &(FORMAT_VERSION + 1).to_le_bytes()].concat();
     copy.extend(crc32fast::hash(&copy).to_le_bytes());
     fs::write(directory.path().join("manifest"), copy.repeat(2)).unwrap();
-    let error = Storage::open(directory.path(), CLUSTER_ID, StorageConfig::default()).err();
+    let error = Storage::open(directory.path(), CLUSTER_ID, 0, StorageConfig::default()).err();
     assert!(
         matches!(error, Some(StorageError::UnsupportedVersion { found, .. }) if found == FORMAT_VERSION + 1)
     );

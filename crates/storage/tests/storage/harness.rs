@@ -3,6 +3,7 @@
 use std::fs;
 use std::io;
 use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
@@ -17,7 +18,13 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn create_config(segment_bytes: u64) -> StorageConfig {
     // Without a reserve, the result does not depend on the free space of the test machine.
-    StorageConfig { segment_bytes, reserve_bytes: Some(0), ..StorageConfig::default() }
+    // Without the scrub, only the test's own reads find damage.
+    StorageConfig {
+        segment_bytes,
+        reserve_bytes: Some(0),
+        scrub_bytes_per_s: 0,
+        ..StorageConfig::default()
+    }
 }
 
 /// What recovery reported.
@@ -32,7 +39,7 @@ fn replay_directory(
     directory: &Path,
     config: &StorageConfig,
 ) -> (wulan_storage::Recovery, Recovered) {
-    let mut recovery = Storage::open(directory, CLUSTER_ID, config.clone()).unwrap();
+    let mut recovery = Storage::open(directory, CLUSTER_ID, 0, config.clone()).unwrap();
     let mut records = Vec::new();
     let is_damaged =
         recovery.replay_records(&mut |record| records.push(record)).unwrap().is_damaged;
@@ -152,9 +159,9 @@ pub fn find_offset(bytes: &[u8], needle: &[u8]) -> Option<usize> {
 }
 
 pub fn flip_byte(path: &Path, offset: usize) {
-    let mut bytes = fs::read(path).unwrap();
-    bytes[offset] ^= 0x10;
-    fs::write(path, bytes).unwrap();
+    let byte = fs::read(path).unwrap()[offset] ^ 0x10;
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[byte], offset as u64).unwrap();
 }
 
 /// Flips one byte of the first occurrence of `needle` in a file with `extension`.

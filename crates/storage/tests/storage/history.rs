@@ -14,18 +14,18 @@ fn a_fetched_snapshot_leaves_a_gap_that_survives_restarts_until_it_is_filled() {
     harness.append_blocks(&chain, 1..=15);
     harness.commit_snapshot(600);
     harness.append_blocks(&chain, 601..=610);
-    assert_eq!(harness.store.find_missing_heights(), Some(16..=600));
+    assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(16..=600));
     harness.fill_blocks(&chain, (300..=600).rev());
     harness.commit_snapshot(610);
     drop(harness);
 
     let harness = Harness::open(directory.path(), &config);
-    assert_eq!(harness.store.find_missing_heights(), Some(16..=299));
-    assert_eq!(harness.store.get_statistics().missing_height_count, 284);
+    assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(16..=299));
+    assert_eq!(harness.store.get_statistics().history.missing_height_count, 284);
     assert_eq!(harness.store.read_block(299), None);
     assert_eq!(read_heights(directory.path(), None), (1..=15).chain(300..=610).collect::<Vec<_>>());
     harness.fill_blocks(&chain, 10..=310);
-    assert_eq!(harness.store.find_missing_heights(), None);
+    assert_eq!(harness.store.find_missing_heights(u64::MAX), None);
     harness.assert_stored(&chain, 1..=610);
 }
 
@@ -53,7 +53,7 @@ fn a_read_finds_damage_below_the_snapshot_and_a_fill_repairs_it() {
     assert_eq!(harness.store.read_batch(5, &batch.id), None);
     assert_eq!((harness.store.read_block(9), harness.store.read_block(12)), (None, None));
     for height in [12, 9, 5] {
-        assert_eq!(harness.store.find_missing_heights(), Some(height..=height));
+        assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(height..=height));
         harness.fill_blocks(&chain, height..=height);
     }
     harness.append_blocks(&chain, 61..=70);
@@ -74,7 +74,7 @@ fn refuses_to_fill_with_the_batches_of_another_block() {
             .fill_history(block.block, block.certificate, chain.create_block(6).batches)
             .is_err()
     );
-    assert_eq!(harness.store.find_missing_heights(), Some(1..=10));
+    assert_eq!(harness.store.find_missing_heights(u64::MAX), Some(1..=10));
 }
 
 #[test]

@@ -54,13 +54,14 @@ fn syncs_a_lone_certificate_and_serves_its_block_at_once() {
         harness.assert_stored(&chain, height..=height);
     }
     assert_eq!(harness.store.read_batch(2, &chain.create_batch(0, 3).id), None);
-    assert_eq!(harness.store.find_missing_heights(), None);
+    assert_eq!(harness.store.find_missing_heights(u64::MAX), None);
 }
 
 #[test]
 fn shutting_down_syncs_the_queue() {
     let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
-    let recovery = Storage::open(directory.path(), CLUSTER_ID, StorageConfig::default()).unwrap();
+    let recovery =
+        Storage::open(directory.path(), CLUSTER_ID, 0, StorageConfig::default()).unwrap();
     let (store, (sender, counts)) = (recovery.get_store(), mpsc::channel());
     let log =
         recovery.start_log(Box::new(move |count| sender.send(count.unwrap()).unwrap())).unwrap();
@@ -95,7 +96,7 @@ fn certifies_a_block_of_the_previous_run_whose_record_repeats() {
 fn refuses_a_locked_directory_another_cluster_and_an_invalid_config() {
     let (directory, config) = (tempdir().unwrap(), StorageConfig::default());
     let open_directory =
-        |cluster_id, config| Storage::open(directory.path(), cluster_id, config).err();
+        |cluster_id, config| Storage::open(directory.path(), cluster_id, 0, config).err();
     let harness = Harness::open(directory.path(), &config);
     assert!(matches!(open_directory(CLUSTER_ID, config.clone()), Some(StorageError::Locked(_))));
     drop(harness);

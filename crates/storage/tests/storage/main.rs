@@ -1,13 +1,17 @@
 //! Tests of the storage through its public interface and its files.
 #![allow(clippy::unwrap_used)]
 
+mod archive;
 mod chain;
 mod crashes;
 mod damage;
 mod format;
+mod full_disk;
 mod harness;
 mod history;
 mod log;
+mod ownership;
 mod queries;
 mod retention;
+mod scrub;
 mod snapshots;

@@ -1,4 +1,4 @@
-//! Pruning, segment reuse and the archive.
+//! Pruning and segment reuse.
 
 use std::fs;
 use std::ops::RangeInclusive;
@@ -8,23 +8,27 @@ use wulan_storage::StorageConfig;
 use wulan_types::{EntryPosition, Height, PageScope, Record, RequestSearch, Store};
 
 use crate::chain::Chain;
-use crate::harness::{Harness, create_config, find_files, read_heights, wait_until};
+use crate::harness::{Harness, create_config, find_files, wait_until};
 
 const RETENTION_BYTES: u64 = 512 * 1024;
 
-fn create_pruning_config() -> StorageConfig {
+pub fn create_pruning_config() -> StorageConfig {
     StorageConfig { retention_bytes: Some(RETENTION_BYTES), ..create_config(64 * 1024) }
 }
 
 /// Appends `heights`, with a snapshot at each multiple of 50.
-fn append_with_snapshots(harness: &mut Harness, chain: &Chain, heights: RangeInclusive<Height>) {
+pub fn append_with_snapshots(
+    harness: &mut Harness,
+    chain: &Chain,
+    heights: RangeInclusive<Height>,
+) {
     for first_height in heights.step_by(50) {
         harness.append_blocks(chain, first_height..=first_height + 49);
         harness.commit_snapshot(first_height + 49);
     }
 }
 
-fn wait_for_pruning(harness: &Harness) -> Height {
+pub fn wait_for_pruning(harness: &Harness) -> Height {
     wait_until(|| harness.store.get_statistics().stored_bytes <= RETENTION_BYTES);
     harness.store.get_statistics().oldest_height
 }
@@ -48,7 +52,10 @@ fn prunes_to_the_retention_and_keeps_an_unexecuted_batch() {
     let (store, oldest_height) = (&harness.store, wait_for_pruning(&harness));
     assert!((1000..1190).contains(&oldest_height), "oldest_height {oldest_height}");
     harness.assert_stored(&chain, oldest_height..=1200);
-    assert_eq!((store.read_block(oldest_height - 1), store.find_missing_heights()), (None, None));
+    assert_eq!(
+        (store.read_block(oldest_height - 1), store.find_missing_heights(u64::MAX)),
+        (None, None)
+    );
     let pruned_id = chain.create_block(10).block.entries[0].id;
     assert_eq!(store.find_request(&pruned_id, 0..=1_195_000), RequestSearch::NotCovered);
     assert_eq!(
@@ -89,64 +96,7 @@ fn a_gap_is_filled_only_as_far_as_the_retention_reaches() {
     harness.commit_snapshot(100_000);
     harness.append_blocks(&chain, 100_001..=100_010);
     harness.fill_blocks(&chain, (99_700..=100_000).rev());
-    wait_until(|| harness.store.find_missing_heights().is_none());
+    wait_until(|| harness.store.find_missing_heights(u64::MAX).is_none());
     wait_for_pruning(&harness);
     harness.assert_stored(&chain, 100_001..=100_010);
-}
-
-#[test]
-fn the_archive_completes_the_history_even_after_a_wipe() {
-    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
-    let config =
-        StorageConfig { archive_directory: Some(archive.path().into()), ..create_pruning_config() };
-    let mut harness = Harness::open(directory.path(), &config);
-    append_with_snapshots(&mut harness, &chain, 1..=800);
-    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=800));
-    assert!(wait_for_pruning(&harness) > 512);
-    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=800));
-
-    let directory = tempdir().unwrap();
-    let mut harness = Harness::open(directory.path(), &config);
-    harness.commit_snapshot(700);
-    append_with_snapshots(&mut harness, &chain, 701..=1300);
-    assert!(wait_for_pruning(&harness) > 1024);
-    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=1300));
-}
-
-#[test]
-fn nothing_is_pruned_while_the_archive_is_unwritable() {
-    let (directory, parent, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
-    let archive_path = parent.path().join("archive");
-    fs::write(&archive_path, "a file, where a directory is expected").unwrap();
-    let config =
-        StorageConfig { archive_directory: Some(archive_path.clone()), ..create_pruning_config() };
-    let mut harness = Harness::open(directory.path(), &config);
-    append_with_snapshots(&mut harness, &chain, 1..=550);
-    drop(harness);
-    // A pruner runs its first step as soon as it starts.
-    let harness = Harness::open(directory.path(), &config);
-    harness.assert_stored(&chain, 1..=550);
-    fs::remove_file(&archive_path).unwrap();
-    assert!(wait_for_pruning(&harness) > 256);
-    assert_eq!(read_heights(directory.path(), Some(&archive_path)), Vec::from_iter(1..=550));
-}
-
-#[test]
-fn a_block_is_archived_with_a_batch_that_lies_many_segments_earlier() {
-    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
-    let config =
-        StorageConfig { archive_directory: Some(archive.path().into()), ..create_pruning_config() };
-    let mut harness = Harness::open(directory.path(), &config);
-    // As after a stall: the batches of many blocks precede the first of those blocks.
-    let (batches, others): (Vec<_>, Vec<_>) = chain
-        .create_records(1..=600)
-        .into_iter()
-        .partition(|record| matches!(record, Record::Batch(_)));
-    harness.append_and_sync(batches);
-    harness.append_and_sync(others);
-    harness.commit_snapshot(600);
-    append_with_snapshots(&mut harness, &chain, 601..=1100);
-    let oldest_height = wait_for_pruning(&harness);
-    harness.assert_stored(&chain, oldest_height..=1100);
-    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=1100));
 }

@@ -1,0 +1,122 @@
+//! Reads the blocks of the data directory, and stores those that replace missing ones.
+//!
+//! A replacement goes to its bucket's `.fill` file, so it neither delays the log nor takes part in
+//! replay. Until a snapshot's manifest says otherwise, a restart regards it as missing again.
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use wulan_types::{Batch, BatchId, Block, BlockCertificate, Height, Record};
+
+use crate::catalog::{self, Catalog, CertifiedHeight, Coverage, Slot};
+use crate::error::PathContext;
+use crate::files::{SYNC_INTERVAL_BYTES, open_for_writing};
+use crate::frame::{BlockLocations, FrameGroup, FrameKind, decode_batch, encode_record};
+use crate::full_block::FullBlock;
+use crate::layout::{FileId, Layout, Location, get_bucket};
+use crate::usage::DiskUsage;
+
+/// Each read returns `None` unless the height is stored. A failed read marks it as damaged.
+pub(crate) struct History {
+    layout: Layout,
+    catalog: Arc<Catalog>,
+    usage: Arc<DiskUsage>,
+    /// Held while a fill file is extended.
+    fill_lock: Mutex<()>,
+}
+
+impl History {
+    pub fn new(layout: Layout, catalog: Arc<Catalog>, usage: Arc<DiskUsage>) -> Self {
+        Self { layout, catalog, usage, fill_lock: Mutex::default() }
+    }
+
+    pub fn get_coverage(&self) -> Coverage {
+        self.catalog.get_coverage()
+    }
+
+    fn read_stored<T>(&self, height: Height, read: impl Fn(Slot) -> io::Result<T>) -> Option<T> {
+        let read_frames =
+            || self.catalog.read_slot(height).and_then(|slot| slot.map(&read).transpose());
+        if let Ok(value) = read_frames() {
+            return value;
+        }
+        // A repair may have replaced the frames since the slot was read.
+        let _guard = self.fill_lock.lock();
+        read_frames().unwrap_or_else(|error| {
+            // Exhausted descriptors or memory say nothing about the data, so probe with another open.
+            let is_transient = File::open(&self.layout.root).is_err()
+                || error.kind() == io::ErrorKind::OutOfMemory;
+            if !is_transient && self.catalog.mark_damaged(height) {
+                tracing::error!(height, %error, "a stored block is damaged and waits for repair");
+            }
+            None
+        })
+    }
+
+    pub fn read_slot(&self, height: Height) -> Option<Slot> {
+        self.read_stored(height, Ok)
+    }
+
+    pub fn read_block_only(&self, height: Height) -> Option<Arc<Block>> {
+        self.read_stored(height, |slot| catalog::read_block(&self.layout, slot.block, height))
+    }
+
+    pub fn read_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)> {
+        self.read_stored(height, |slot| {
+            let stored = catalog::read_certificate(&self.layout, slot.certificate)?;
+            Ok((catalog::read_block(&self.layout, slot.block, height)?, stored.certificate))
+        })
+    }
+
+    pub fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
+        self.read_stored(height, |slot| {
+            let mut stored = catalog::read_certificate(&self.layout, slot.certificate)?;
+            let batches = stored.take_locations()?.batches;
+            let Some((_, location)) = batches.iter().find(|(stored, _)| stored == id) else {
+                return Ok(None);
+            };
+            self.layout.read_payload(*location, FrameKind::Batch).and_then(decode_batch).map(Some)
+        })?
+    }
+
+    pub fn read_full_block(&self, height: Height) -> Option<FullBlock> {
+        self.read_stored(height, |slot| slot.read_full_block(&self.layout, height))
+    }
+
+    /// Stores `full_block` if its height is missing.
+    pub fn fill_block(&self, full_block: FullBlock) -> io::Result<()> {
+        let FullBlock { block, certificate, batches } = full_block;
+        let (height, ledger_time) = (block.header.height, block.header.ledger_time);
+        let _guard = self.fill_lock.lock();
+        if !self.get_coverage().missing.contains(&height) {
+            return Ok(());
+        }
+        let file_id = FileId::Fill(get_bucket(height));
+        let path = self.layout.get_file_path(file_id);
+        let file = open_for_writing(&path)?;
+        let start_offset = file.metadata().with_path(&path)?.len();
+        let mut group = FrameGroup::new(self.layout.get_marker(file_id), start_offset);
+        let mut push_record = |record: Record, locations: Option<&BlockLocations>| {
+            let (kind, payload) = encode_record(&record, locations);
+            io::Result::Ok(Location { file: file_id, offset: group.push_frame(kind, payload)? })
+        };
+        let batches = batches
+            .iter()
+            .map(|batch| Ok((batch.id, push_record(Record::Batch(batch.clone()), None)?)));
+        let batches = batches.collect::<io::Result<_>>()?;
+        let locations =
+            BlockLocations { block: push_record(Record::Block(block.clone()), None)?, batches };
+        let certificate = push_record(Record::Certificate(certificate), Some(&locations))?;
+
+        group.write_frames(&file).with_path(&path)?;
+        if start_offset / SYNC_INTERVAL_BYTES != group.end_offset / SYNC_INTERVAL_BYTES {
+            file.sync_data().with_path(&path)?;
+        }
+        self.usage.add_settled_bytes(group.end_offset - start_offset);
+        let slot = Slot { ledger_time, block: locations.block, certificate, first_segment: None };
+        self.catalog.publish_heights([CertifiedHeight { height, stored: Some((slot, block)) }]);
+        Ok(())
+    }
+}

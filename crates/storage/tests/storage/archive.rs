@@ -1,0 +1,199 @@
+//! The archive: what it holds before pruning, and its gaps.
+
+use std::fs;
+use std::path::Path;
+
+use tempfile::tempdir;
+use wulan_storage::{HistoryHealth, HistoryReader, Storage, StorageConfig, StorageError};
+use wulan_types::{Height, Record, Store};
+
+use crate::chain::{CLUSTER_ID, Chain};
+use crate::harness::{
+    Harness, corrupt_bytes, create_config, find_files, find_offset, flip_byte, read_heights,
+    wait_until,
+};
+use crate::retention::{append_with_snapshots, create_pruning_config, wait_for_pruning};
+
+pub fn create_archiving_config(archive_directory: &Path) -> StorageConfig {
+    StorageConfig { archive_directory: Some(archive_directory.into()), ..create_pruning_config() }
+}
+
+pub fn get_health(harness: &Harness) -> HistoryHealth {
+    harness.store.get_statistics().history
+}
+
+#[test]
+fn the_archive_completes_the_history_even_after_a_wipe() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let config = create_archiving_config(archive.path());
+    let mut harness = Harness::open(directory.path(), &config);
+    append_with_snapshots(&mut harness, &chain, 1..=800);
+    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=800));
+    assert!(wait_for_pruning(&harness) > 512);
+    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=800));
+
+    let directory = tempdir().unwrap();
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.commit_snapshot(700);
+    append_with_snapshots(&mut harness, &chain, 701..=1300);
+    assert!(wait_for_pruning(&harness) > 1024);
+    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=1300));
+}
+
+#[test]
+fn a_missing_archive_directory_is_an_error_and_stops_pruning() {
+    let (directory, parent, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let archive_path = parent.path().join("archive");
+    let config = create_archiving_config(&archive_path);
+    let error = Storage::open(directory.path(), CLUSTER_ID, 0, config.clone()).err();
+    assert!(
+        matches!(error, Some(StorageError::InvalidConfig(message)) if message.contains("archive_directory"))
+    );
+
+    fs::create_dir(&archive_path).unwrap();
+    let mut harness = Harness::open(directory.path(), &config);
+    fs::remove_dir(&archive_path).unwrap();
+    append_with_snapshots(&mut harness, &chain, 1..=550);
+    wait_until(|| get_health(&harness).is_pruning_blocked);
+    assert!(!archive_path.exists());
+    assert_eq!(read_heights(directory.path(), None), Vec::from_iter(1..=550));
+    fs::create_dir(&archive_path).unwrap();
+    assert!(wait_for_pruning(&harness) > 256);
+    wait_until(|| !get_health(&harness).is_pruning_blocked);
+    assert_eq!(read_heights(directory.path(), Some(&archive_path)), Vec::from_iter(1..=550));
+}
+
+#[test]
+fn a_damaged_block_stops_pruning_across_restarts_until_it_is_repaired() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let mut harness = Harness::open(directory.path(), &create_config(64 * 1024));
+    append_with_snapshots(&mut harness, &chain, 1..=550);
+    drop(harness);
+    corrupt_bytes(directory.path(), "log", chain.create_batch(1, 5).get_bytes());
+
+    let config = create_archiving_config(archive.path());
+    for first_height in [551, 601] {
+        let mut harness = Harness::open(directory.path(), &config);
+        wait_until(|| get_health(&harness).is_pruning_blocked);
+        append_with_snapshots(&mut harness, &chain, first_height..=first_height + 49);
+        assert_eq!(get_health(&harness).damaged_height_count, 1);
+        assert_eq!(harness.store.get_statistics().oldest_height, 1);
+    }
+    let harness = Harness::open(directory.path(), &config);
+    assert_eq!(harness.store.find_missing_heights(Height::MAX), Some(5..=5));
+    harness.fill_blocks(&chain, 5..=5);
+    assert!(wait_for_pruning(&harness) > 256);
+    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=650));
+}
+
+#[test]
+fn heights_that_an_outage_skipped_are_reported_and_fetched_into_the_archive() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let config = create_archiving_config(archive.path());
+    let mut harness = Harness::open(directory.path(), &config);
+    append_with_snapshots(&mut harness, &chain, 1..=100);
+    harness.commit_snapshot(600);
+    append_with_snapshots(&mut harness, &chain, 601..=1100);
+    assert!(wait_for_pruning(&harness) > 600);
+    assert_eq!(get_health(&harness).unarchived_height_count, 500);
+    drop(harness);
+
+    let harness = Harness::open(
+        directory.path(),
+        &StorageConfig { archive_start_height: 200, ..config.clone() },
+    );
+    wait_until(|| harness.store.find_missing_heights(Height::MAX) == Some(200..=600));
+    drop(harness);
+
+    let harness = Harness::open(directory.path(), &config);
+    wait_until(|| harness.store.find_missing_heights(Height::MAX) == Some(101..=600));
+    assert_eq!(harness.store.find_missing_heights(300), Some(101..=300));
+    harness.fill_blocks(&chain, (101..=600).rev());
+    assert_eq!(harness.store.find_missing_heights(Height::MAX), None);
+    wait_until(|| get_health(&harness).unarchived_height_count == 0);
+    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=1100));
+    // Peers fill their own gaps with these reads.
+    harness.assert_stored(&chain, 1..=1100);
+}
+
+#[test]
+fn an_archived_copy_is_read_back_before_the_original_is_pruned() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
+    // Without a snapshot nothing is pruned, but complete buckets are archived.
+    harness.append_blocks(&chain, 1..=600);
+    wait_until(|| find_files(archive.path(), "archive").len() == 2);
+    corrupt_bytes(archive.path(), "archive", chain.create_batch(1, 5).get_bytes());
+    fs::remove_file(&find_files(archive.path(), "archive")[1]).unwrap();
+    harness.commit_snapshot(600);
+    assert!(wait_for_pruning(&harness) > 300);
+    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=600));
+}
+
+#[test]
+fn another_clusters_archive_stops_pruning() {
+    let (archive, chain) = (tempdir().unwrap(), Chain::new(200));
+    let (other_directory, directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let config = create_archiving_config(archive.path());
+    let other_blocks =
+        (1..=300).map(|height| crate::chain::create_test_block(height, Vec::new(), Vec::new()));
+    let mut harness = Harness::open(other_directory.path(), &config);
+    harness.append_and_sync(other_blocks.flat_map(|block| block.create_records()).collect());
+    wait_until(|| find_files(archive.path(), "archive").len() == 1);
+    drop(harness);
+
+    let mut harness = Harness::open(directory.path(), &config);
+    append_with_snapshots(&mut harness, &chain, 1..=550);
+    wait_until(|| get_health(&harness).is_pruning_blocked);
+    assert_eq!(read_heights(directory.path(), None), Vec::from_iter(1..=550));
+}
+
+#[test]
+fn a_damaged_frame_header_costs_one_block_and_the_original_file_is_kept() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let config = create_archiving_config(archive.path());
+    let mut harness = Harness::open(directory.path(), &config);
+    append_with_snapshots(&mut harness, &chain, 1..=550);
+    assert!(wait_for_pruning(&harness) > 256);
+    drop(harness);
+    let path = &find_files(archive.path(), "archive")[0];
+    for height in [5, 9] {
+        let offset =
+            find_offset(&fs::read(path).unwrap(), chain.create_batch(0, height).get_bytes());
+        flip_byte(path, offset.unwrap() - 1);
+    }
+    let damaged_bytes = fs::read(path).unwrap();
+    let mut reader = HistoryReader::open(directory.path(), Some(archive.path())).unwrap();
+    assert!(reader.next().unwrap().is_err());
+
+    let harness =
+        Harness::open(directory.path(), &StorageConfig { scrub_bytes_per_s: u64::MAX, ..config });
+    wait_until(|| get_health(&harness).scrub_pass_count == 1);
+    assert_eq!(get_health(&harness).unarchived_height_count, 2);
+    for (height, remaining_count) in [(9, 1), (5, 0)] {
+        assert_eq!(harness.store.find_missing_heights(Height::MAX), Some(height..=height));
+        harness.fill_blocks(&chain, height..=height);
+        wait_until(|| get_health(&harness).unarchived_height_count == remaining_count);
+    }
+    assert_eq!(fs::read(&find_files(archive.path(), "damaged")[0]).unwrap(), damaged_bytes);
+    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=550));
+}
+
+#[test]
+fn a_block_is_archived_with_a_batch_that_lies_many_segments_earlier() {
+    let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
+    let config = create_archiving_config(archive.path());
+    let mut harness = Harness::open(directory.path(), &config);
+    // As after a stall: the batches of many blocks precede the first of those blocks.
+    let (batches, others): (Vec<_>, Vec<_>) = chain
+        .create_records(1..=600)
+        .into_iter()
+        .partition(|record| matches!(record, Record::Batch(_)));
+    harness.append_and_sync(batches);
+    harness.append_and_sync(others);
+    harness.commit_snapshot(600);
+    append_with_snapshots(&mut harness, &chain, 601..=1100);
+    let oldest_height = wait_for_pruning(&harness);
+    harness.assert_stored(&chain, oldest_height..=1100);
+    assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=1100));
+}

@@ -1,0 +1,103 @@
+//! Disks that really fill up. Each test starts itself again on a small file system of its own.
+#![cfg(target_os = "linux")]
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tempfile::tempdir;
+use wulan_storage::StorageConfig;
+use wulan_types::{Record, Store};
+
+use crate::chain::Chain;
+use crate::harness::{Harness, create_config, read_heights, wait_until};
+
+const DISK_VARIABLE: &str = "WULAN_TEST_DISK";
+
+/// In the child, returns an empty tmpfs of 100 MB. In the parent, runs the child and returns `None`.
+/// The mount is in the child's private namespace, so it needs no privileges and ends with it.
+fn enter_small_disk() -> Option<PathBuf> {
+    if let Some(directory) = std::env::var_os(DISK_VARIABLE) {
+        return Some(directory.into());
+    }
+    let mount_point = tempdir().unwrap();
+    let script = format!(
+        r#"mount -t tmpfs -o size=100m tmpfs "${DISK_VARIABLE}" && exec "$0" "$1" --exact"#
+    );
+    let output = Command::new("unshare")
+        .args(["--map-root-user", "--mount", "sh", "-c", &script])
+        .arg(std::env::current_exe().unwrap())
+        .arg(std::thread::current().name().unwrap())
+        .env(DISK_VARIABLE, mount_point.path())
+        .output()
+        .expect("this test needs unshare(1)");
+    let text = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    assert!(
+        text.contains("ok. 1 passed"),
+        "the child, which needs user namespaces, failed:\n{text}"
+    );
+    None
+}
+
+fn fill_disk(directory: &Path) {
+    let mut filler = File::create(directory.join("filler")).unwrap();
+    let error = io::copy(&mut io::repeat(1).take(200 << 20), &mut filler).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::StorageFull);
+}
+
+#[test]
+fn a_new_retention_frees_a_disk_without_one_free_byte() {
+    let Some(directory) = enter_small_disk() else { return };
+    let (chain, archive) = (Chain::new(10_000), tempdir().unwrap());
+    let mut harness = Harness::open(&directory, &create_config(1 << 20));
+    harness.append_blocks(&chain, 1..=400);
+    harness.commit_snapshot(390);
+    drop(harness);
+    fill_disk(&directory);
+
+    let config = StorageConfig {
+        retention_bytes: Some(4 << 20),
+        archive_directory: Some(archive.path().into()),
+        ..create_config(1 << 20)
+    };
+    let mut harness = Harness::open(&directory, &config);
+    assert!(!harness.recovered.is_damaged);
+    harness.append_blocks(&chain, 401..=410);
+    harness.commit_snapshot(410);
+    assert_eq!(read_heights(&directory, Some(archive.path())), Vec::from_iter(1..=410));
+}
+
+#[test]
+fn a_full_disk_is_reported_before_a_write_fails_and_loses_nothing() {
+    let Some(directory) = enter_small_disk() else { return };
+    let (chain, config, filler_path) = (
+        Chain::new(10_000),
+        StorageConfig { reserve_bytes: None, ..create_config(1 << 20) },
+        directory.join("filler"),
+    );
+    fs::write(&filler_path, vec![1; 20 << 20]).unwrap();
+    let mut harness = Harness::open(&directory, &config);
+    let (mut synced_height, mut first_full_height) = (0, None);
+    while harness
+        .try_append_and_sync(chain.create_records(synced_height + 1..=synced_height + 1))
+        .is_ok()
+    {
+        synced_height += 1;
+        first_full_height = first_full_height.or(harness
+            .store
+            .get_statistics()
+            .is_disk_full
+            .then_some(synced_height));
+        std::thread::sleep(std::time::Duration::from_millis(2));
+    }
+    assert!(first_full_height.unwrap() + 100 < synced_height);
+    fs::remove_file(filler_path).unwrap();
+    wait_until(|| !harness.store.get_statistics().is_disk_full);
+    drop(harness);
+    let mut harness = Harness::open(&directory, &config);
+    assert!(!harness.recovered.is_damaged);
+    harness.assert_stored(&chain, 1..=synced_height);
+    harness.append_and_sync(vec![Record::Standing { is_rejoining: false }]);
+    assert_eq!(harness.store.find_missing_heights(u64::MAX), None);
+}
