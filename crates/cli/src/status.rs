@@ -61,6 +61,18 @@ pub async fn wait_for_status(
     }
 }
 
+fn describe_socket_buffers(status: &NodeStatus) -> String {
+    let requested = status.requested_socket_buffer_bytes;
+    match status.socket_buffer_bytes {
+        Some(granted) if granted < requested => format!(
+            "{} of {} KiB for UDP; raise net.core.rmem_max and net.core.wmem_max",
+            granted / 1_024,
+            requested / 1_024
+        ),
+        _ => "as configured".into(),
+    }
+}
+
 fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
     let replica = &status.replica;
     let get_name = |index: usize| status.member_names.get(index).cloned().unwrap_or_default();
@@ -113,6 +125,7 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
             format_milliseconds(status.sync_us),
             if status.is_disk_full { ", FULL" } else { "" }
         ),
+        format!("  buffers    {}", describe_socket_buffers(status)),
         format!("  dashboard  http://{address}/\n"),
         format_table(
             ["Bank", "Name", "Health", "Lag, blocks", "Round trip", "Loss", "Clock"],

@@ -142,14 +142,12 @@ fn start_replica(home_directory: &Path) -> Result<ReplicaProcess> {
     let config = Home::read_config(home_directory)?;
     let log_path = home_directory.join("replica.log");
     let log = File::options().create(true).append(true).open(&log_path)?;
-    let child = Command::new(std::env::current_exe()?)
-        .args(["start", "--home"])
-        .arg(home_directory)
-        .stdout(log.try_clone()?)
-        .stderr(log)
-        .kill_on_drop(true)
-        .spawn()
-        .context("cannot start a replica")?;
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["start", "--home"]).arg(home_directory);
+    command.stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
+    // A replica ignores SIGHUP, so it would outlive a closed terminal.
+    wulan_lab::set_death_signal(&mut command);
+    let child = command.spawn().context("cannot start a replica")?;
     Ok(ReplicaProcess {
         child,
         log_path,

@@ -19,3 +19,4 @@ pub mod workload;
 
 pub use command::{LabCommand, run_lab_command};
 pub use demo::{DemoArguments, run_demo};
+pub use run::set_death_signal;

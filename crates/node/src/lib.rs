@@ -7,16 +7,18 @@
 //! | `verify`, `verify-new`, `verify-suspect` | Signatures of batches and requests, in groups |
 //! | `client` | TLS connections of terminals, receipts, HTTP |
 //! | `job`, `job-read`, `job-long`, `encode` | State transfer, terminals' reads, snapshots, large messages |
-//! | `sampler`, `recorder` | Measurements for the core; metrics and the history file |
+//! | `sampler`, `recorder`, `log` | Measurements for the core; metrics and the history file; standard error |
 
 mod activity;
 mod api;
 mod clock;
 mod config;
 mod core_loop;
+mod cpu;
 pub mod history;
 mod home;
 mod inbox;
+mod logging;
 mod offenders;
 mod operator;
 mod pacing;

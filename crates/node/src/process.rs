@@ -1,14 +1,19 @@
-//! Process-wide setup: logging, limits, signals, threads and fatal errors.
+//! Process-wide setup: limits, signals, threads and fatal errors.
 
+use std::backtrace::Backtrace;
 use std::fmt::Display;
-use std::io::{self, IsTerminal};
+use std::io;
 use std::thread::JoinHandle;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
-use crate::LogFormat;
+use crate::logging::flush_log;
+
+/// File descriptors kept for storage, links and HTTP.
+const RESERVED_FILE_COUNT: usize = 768;
+const MAX_API_CONNECTIONS: usize = 256;
+const MAX_OPERATOR_CONNECTIONS: usize = 64;
 
 /// Raises the soft limit on open files to the hard limit, and returns the limit in force.
 pub fn raise_file_limit() -> u64 {
@@ -19,32 +24,40 @@ pub fn raise_file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
-/// Logs to standard error at the level of `WULAN_LOG`, unless the caller has set a subscriber.
-pub(crate) fn start_logging(format: LogFormat) {
-    let filter = EnvFilter::try_from_env("WULAN_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let builder = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal());
-    let _ = match format {
-        LogFormat::Text => builder.try_init(),
-        LogFormat::Json => builder.json().flatten_event(true).try_init(),
-    };
+/// The most connections of each port. The remaining descriptors are for storage and links, so that
+/// no client can make a write to the log fail.
+#[derive(Clone, Copy)]
+pub(crate) struct ConnectionLimits {
+    pub client: usize,
+    pub api: usize,
+    pub operator: usize,
+}
+
+impl ConnectionLimits {
+    pub fn new(file_limit: u64, max_client_connections: usize) -> Self {
+        let file_limit = usize::try_from(file_limit).unwrap_or(usize::MAX);
+        let spare_count = file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 4);
+        Self {
+            client: max_client_connections.min(spare_count),
+            api: MAX_API_CONNECTIONS.min(file_limit / 8),
+            operator: MAX_OPERATOR_CONNECTIONS.min(file_limit / 16),
+        }
+    }
 }
 
 /// Makes a panic on any thread end the process. A replica that has lost a thread would otherwise
 /// keep answering health checks while it does no work.
 pub(crate) fn install_panic_hook() {
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |information| {
-        print_panic(information);
-        stop_process("a thread panicked", information);
+    // The default hook writes to standard error directly, where it could block.
+    std::panic::set_hook(Box::new(|information| {
+        stop_process("a thread panicked", format!("{information}\n{}", Backtrace::capture()));
     }));
 }
 
 /// Ends the process with exit code 1, without releasing anything that waits for a sync.
 pub(crate) fn stop_process(reason: &str, error: impl Display) -> ! {
     tracing::error!(%error, "stopping: {reason}");
+    flush_log();
     std::process::exit(1)
 }
 
@@ -53,6 +66,17 @@ pub(crate) fn spawn_thread<T: Send + 'static>(
     body: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<JoinHandle<T>> {
     std::thread::Builder::new().name(name.into()).spawn(body)
+}
+
+/// Keeps the process running after SIGHUP, which a closed terminal or a log rotation sends.
+pub(crate) fn ignore_hangups() -> io::Result<()> {
+    let mut hangups = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            tracing::info!("ignoring SIGHUP; a changed config.toml needs a restart");
+        }
+    });
+    Ok(())
 }
 
 /// Handlers for SIGTERM and SIGINT.

@@ -1,7 +1,7 @@
 //! Starts a node's parts, connects them, and stops them on a signal.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -17,19 +17,20 @@ use crate::clock::Clock;
 use crate::core_loop::{CoreLoop, Outputs};
 use crate::history::HistoryWriter;
 use crate::inbox::Inbox;
+use crate::logging::{flush_log, start_logging};
 use crate::operator::serve_operator_port;
 use crate::pacing::CpuPressure;
 use crate::peers::{Decoder, Peers};
-use crate::process::{install_panic_hook, spawn_thread, start_logging, stop_process};
+use crate::process::{
+    ConnectionLimits, ignore_hangups, install_panic_hook, spawn_thread, stop_process,
+};
 use crate::sampler::{ConditionsWatcher, Sampler};
 use crate::status::StatusSource;
 use crate::terminals::{Reply, bind_listener, serve_client_port};
 use crate::verifier::Verifier;
 use crate::workers::{JobQueues, Recorder, start_encoder};
-use crate::{Gateway, Home, TerminationSignals, raise_file_limit};
+use crate::{ClientPortConfig, Gateway, Home, TerminationSignals, raise_file_limit};
 
-/// File descriptors kept for storage, links and HTTP.
-const RESERVED_FILE_COUNT: u64 = 768;
 /// Each element holds the replies of one turn.
 const REPLY_QUEUE_LENGTH: usize = 1_024;
 
@@ -45,10 +46,16 @@ pub fn run_node(home_directory: &Path, wrap: impl FnOnce(Replica) -> Box<dyn Cor
         "data directory {} does not exist; mount its volume, or run `wulan init` to start with an empty one",
         home.data_directory.display()
     );
-    start_logging(home.config.log_format);
+    start_logging(home.config.log_format)?;
     install_panic_hook();
+    let result = run_replica(home, wrap);
+    flush_log();
+    result
+}
+
+fn run_replica(home: Home, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Result<()> {
     let keyring = home.create_keyring();
-    let file_limit = raise_file_limit();
+    let limits = ConnectionLimits::new(raise_file_limit(), home.config.client_port.max_connections);
     let cluster_id = keyring.committee.cluster_id;
     let recovery = Storage::open(
         &home.data_directory,
@@ -57,8 +64,9 @@ pub fn run_node(home_directory: &Path, wrap: impl FnOnce(Replica) -> Box<dyn Cor
         home.config.storage.clone(),
     )
     .with_context(|| format!("cannot open {}", home.data_directory.display()))?;
-    let node = Node::new(home, keyring, recovery.get_store(), file_limit)?;
+    let node = Node::new(home, keyring, recovery.get_store(), limits)?;
     let _runtime_guard = node.runtime.enter();
+    ignore_hangups()?;
     let replies = node.start_servers()?;
     let (replica, log) = node.recover_replica(recovery)?;
     // Until here a signal ends the process at once, which recovery tolerates.
@@ -76,6 +84,7 @@ pub fn run_node(home_directory: &Path, wrap: impl FnOnce(Replica) -> Box<dyn Cor
 struct Node {
     home: Home,
     keyring: Keyring,
+    limits: ConnectionLimits,
     runtime: Runtime,
     clock: Clock,
     inbox: Arc<Inbox>,
@@ -88,7 +97,12 @@ struct Node {
 }
 
 impl Node {
-    fn new(home: Home, keyring: Keyring, storage: Arc<Storage>, file_limit: u64) -> Result<Self> {
+    fn new(
+        home: Home,
+        keyring: Keyring,
+        storage: Arc<Storage>,
+        limits: ConnectionLimits,
+    ) -> Result<Self> {
         let pressure = Arc::<CpuPressure>::default();
         let park_pressure = pressure.clone();
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -107,13 +121,12 @@ impl Node {
         let activity = Activity::new();
         let counters = activity.counters.clone();
         let verifier = Verifier::new(committee, inbox.clone(), pressure.clone(), counters, clock);
-        let spare_file_count = file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 4);
-        let max_connections =
-            home.config.client_port.max_connections.min(spare_file_count as usize);
         let gateway =
-            Gateway::new(max_connections, cluster_id, verifier.clone(), activity.clone(), clock);
+            Gateway::new(limits.client, cluster_id, verifier.clone(), activity.clone(), clock);
         let status = Arc::new(StatusSource {
             publication: None.into(),
+            network: OnceLock::new(),
+            requested_buffer_bytes: home.config.network.socket_buffer_bytes,
             genesis: home.genesis.clone(),
             cluster_id,
             gateway: gateway.clone(),
@@ -126,12 +139,13 @@ impl Node {
             peer_address = %home.config.peer_listen_address,
             client_address = %home.config.client_listen_address,
             operator_address = %home.config.operator_listen_address,
-            max_connections,
+            max_connections = limits.client,
             "starting"
         );
         Ok(Self {
             home,
             keyring,
+            limits,
             runtime,
             clock,
             inbox,
@@ -149,7 +163,8 @@ impl Node {
         let address = self.home.config.operator_listen_address;
         let listener = bind_listener(address)
             .with_context(|| format!("cannot listen on operator_listen_address {address}"))?;
-        tokio::spawn(serve_operator_port(listener, self.status.clone(), self.activity.clone()));
+        let (status, activity) = (self.status.clone(), self.activity.clone());
+        tokio::spawn(serve_operator_port(listener, self.limits.operator, status, activity));
         let (sender, mut receiver) = mpsc::channel::<Vec<Reply>>(REPLY_QUEUE_LENGTH);
         let gateway = self.gateway.clone();
         tokio::spawn(async move {
@@ -170,9 +185,10 @@ impl Node {
         let tls_config =
             wulan_network::tls::create_server_config(&self.home.secrets.transport_seed)?;
         let acceptor = Arc::new(tls_config).into();
-        let limits = config.client_port.clone();
+        let limits =
+            ClientPortConfig { max_connections: self.limits.client, ..config.client_port.clone() };
         tokio::spawn(serve_client_port(listener, acceptor, self.gateway.clone(), limits));
-        start_api(&self.home, self.gateway.clone())
+        start_api(&self.home, self.gateway.clone(), self.limits.api)
     }
 
     fn recover_replica(&self, mut disk: wulan_storage::Recovery) -> Result<(Replica, Log)> {
@@ -211,6 +227,7 @@ impl Node {
             clock: self.clock,
         };
         let peers = Peers::start_network(&self.home, self.keyring.clone(), decoder)?;
+        self.status.network.get_or_init(|| peers.network.clone());
         if let Some(path) = config.link_conditions_file.clone() {
             let mut watcher = ConditionsWatcher::new(path, peers.clone(), self.gateway.clone());
             watcher.apply_changes();

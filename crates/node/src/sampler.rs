@@ -1,7 +1,6 @@
 //! Periodic measurements for the core, and the polling of the link conditions file.
 
-use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,6 +14,7 @@ use wulan_types::Environment;
 use crate::Gateway;
 use crate::activity::Activity;
 use crate::clock::{Clock, get_unix_time};
+use crate::cpu::CpuMeter;
 use crate::inbox::Inbox;
 use crate::pacing::CpuPressure;
 use crate::peers::Peers;
@@ -23,30 +23,6 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The kernel counts CPU time in ticks of 10 ms, so a reading needs several intervals.
 const SAMPLES_PER_CPU_READING: u64 = 4;
 const CONDITIONS_INTERVAL: Duration = Duration::from_millis(20);
-
-/// The machine's cumulative CPU time, in ticks.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-struct CpuTimes {
-    idle: u64,
-    total: u64,
-}
-
-impl CpuTimes {
-    /// Returns `None` on a system without `/proc/stat`, where utilisation then reads as zero.
-    fn read_current() -> Option<Self> {
-        let line = BufReader::new(File::open("/proc/stat").ok()?).lines().next()?.ok()?;
-        // The fields are user, nice, system, idle, iowait, irq, softirq and steal.
-        let fields = line.split_whitespace().skip(1).take(8).map(|field| field.parse().ok());
-        let ticks: Vec<u64> = fields.collect::<Option<_>>()?;
-        Some(Self { idle: ticks.get(3..5)?.iter().sum(), total: ticks.iter().sum() })
-    }
-
-    fn compute_permille_since(self, previous: Self) -> Option<u16> {
-        let total = self.total.checked_sub(previous.total)?;
-        let busy = total.saturating_sub(self.idle.saturating_sub(previous.idle));
-        (busy * 1_000).checked_div(total).map(|permille| permille as u16)
-    }
-}
 
 pub(crate) struct Sampler {
     pub peers: Peers,
@@ -72,15 +48,14 @@ impl Sampler {
 
     /// Samples until the process ends.
     pub fn run_samples(self) {
-        let mut previous_times = CpuTimes::read_current().unwrap_or_default();
+        let mut meter = CpuMeter::new("/");
+        meter.measure_permille(self.clock.get_time());
         let mut cpu_permille = 0;
         for sample_index in 1.. {
             std::thread::sleep(SAMPLE_INTERVAL);
             if sample_index % SAMPLES_PER_CPU_READING == 0
-                && let Some(times) = CpuTimes::read_current()
-                && let Some(permille) = times.compute_permille_since(previous_times)
+                && let Some(permille) = meter.measure_permille(self.clock.get_time())
             {
-                previous_times = times;
                 cpu_permille = (cpu_permille + permille) / 2;
                 self.pressure.set_utilisation(cpu_permille);
             }

@@ -1,7 +1,7 @@
 //! The state of a running node, as `GET /status` returns it.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -11,6 +11,7 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
+use wulan_network::{LinkStatistics, Network};
 use wulan_replica::{Problem, ReplicaStatus};
 use wulan_storage::Storage;
 use wulan_types::{Digest, Genesis, Micros, Policy, SECOND};
@@ -38,6 +39,11 @@ pub struct NodeStatus {
     pub summary: String,
     /// The Unix time by this replica's clock.
     pub time: Micros,
+    /// One for each member.
+    pub links: Vec<LinkStatistics>,
+    /// The size that the kernel granted to the UDP buffers, if the transport has any.
+    pub socket_buffer_bytes: Option<usize>,
+    pub requested_socket_buffer_bytes: usize,
     pub uptime_us: Micros,
     /// The time since the certified height last rose.
     pub stall_us: Micros,
@@ -58,6 +64,9 @@ pub(crate) struct Publication {
 /// Builds [`NodeStatus`] without waiting for the core thread.
 pub(crate) struct StatusSource {
     pub publication: Mutex<Option<Publication>>,
+    /// Set before the first publication.
+    pub network: OnceLock<Network>,
+    pub requested_buffer_bytes: usize,
     pub genesis: Arc<Genesis>,
     pub cluster_id: Digest,
     pub gateway: Arc<Gateway>,
@@ -93,6 +102,7 @@ impl StatusSource {
             replica.fault_margin = replica.fault_margin.min(-1);
         }
         let statistics = self.storage.get_statistics();
+        let network = self.network.get()?;
         let mut status = NodeStatus {
             version: env!("CARGO_PKG_VERSION").into(),
             cluster_name: self.genesis.name.clone(),
@@ -101,6 +111,9 @@ impl StatusSource {
             member_names: self.genesis.members.iter().map(|member| member.name.clone()).collect(),
             summary: String::new(),
             time: get_unix_time(),
+            links: network.get_link_statistics(),
+            socket_buffer_bytes: network.get_socket_buffer_bytes(),
+            requested_socket_buffer_bytes: self.requested_buffer_bytes,
             uptime_us: now,
             stall_us,
             connection_count: self.gateway.get_connection_count(),

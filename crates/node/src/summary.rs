@@ -27,10 +27,18 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
         (None, None) => "ready: it votes, and requests settle".into(),
     };
     let mut names_by_health = BTreeMap::<_, Vec<&str>>::new();
-    for (name, &health) in status.member_names.iter().zip(&replica.member_health) {
-        if health != MemberHealth::Healthy {
-            names_by_health.entry(get_code(health)).or_default().push(name);
-        }
+    let members = status.member_names.iter().zip(&replica.member_health).zip(&status.links);
+    for ((name, &health), link) in members {
+        let cause = match health {
+            MemberHealth::Healthy => continue,
+            MemberHealth::Silent if link.is_address_unresolved => " (its name does not resolve)",
+            MemberHealth::Silent if !link.connected && link.rejected_handshake_count > 0 => {
+                " (a handshake was rejected; check its key and cluster id)"
+            }
+            MemberHealth::BatchesLost => " (the path may drop large packets)",
+            _ => "",
+        };
+        names_by_health.entry(get_code(health) + cause).or_default().push(name);
     }
     for (health, names) in names_by_health {
         text += &format!("; {health}: {}", names.join(", "));
@@ -54,9 +62,9 @@ fn describe_problem(problem: Problem, status: &NodeStatus) -> String {
             "the cluster has stalled, with no block for {}",
             format_duration(status.stall_us)
         ),
-        Problem::BatchesLost => "short messages arrive, but its batches do not reach a quorum; \
-            the path may drop large packets"
-            .into(),
+        Problem::BatchesLost => {
+            "short messages arrive, but its batches do not reach a quorum".into()
+        }
         Problem::LaneStalled => "blocks are certified, but they execute none of its batches".into(),
         Problem::ClockJump => format!(
             "most clocks are {} ahead of ledger time, after a jump or an outage, and no request \

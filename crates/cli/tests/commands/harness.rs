@@ -99,8 +99,12 @@ impl Testnet {
         test_kill_process(Pid::from_raw(self.description.process_ids[bank]).unwrap()).is_ok()
     }
 
+    pub fn signal_supervisor(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process.0), signal).unwrap();
+    }
+
     pub fn stop_cluster(mut self) {
-        kill_process(Pid::from_child(&self.process.0), Signal::TERM).unwrap();
+        self.signal_supervisor(Signal::TERM);
         assert_eq!(self.process.wait_for_exit(), Some(0));
     }
 

@@ -7,6 +7,7 @@ mod harness;
 mod history;
 mod operator;
 mod payments;
+mod process;
 mod recovery;
 mod references;
 mod setup;

@@ -24,7 +24,7 @@ pub(super) struct Child {
 /// Makes the kernel kill the child when the spawning thread ends, even by SIGKILL.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn set_death_signal(command: &mut Command) {
+pub fn set_death_signal(command: &mut Command) {
     use rustix::process::{getpid, getppid, set_parent_process_death_signal};
     let parent = getpid();
     let request_signal = move || {
@@ -35,8 +35,9 @@ fn set_death_signal(command: &mut Command) {
     unsafe { command.pre_exec(request_signal) };
 }
 
+/// Only Linux has a signal for the death of the parent.
 #[cfg(not(target_os = "linux"))]
-fn set_death_signal(_: &mut Command) {}
+pub fn set_death_signal(_: &mut Command) {}
 
 impl Child {
     /// Starts a child whose standard error is appended to `NAME.log` in `log_directory`.

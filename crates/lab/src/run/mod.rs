@@ -38,6 +38,7 @@ use plan::{Plan, get_host_summary_name};
 use timeline::Timeline;
 
 pub use arguments::{HostOptions, ProcessOptions, RunArguments};
+pub use child::set_death_signal;
 pub use merge::{ReportArguments, run_report};
 pub(crate) use plan::count_cores;
 

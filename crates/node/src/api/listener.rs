@@ -1,5 +1,6 @@
 //! HTTP/1.1 connections, bounded in number and in time.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +14,6 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-/// Further connections wait in the listen queue. They fit the node's reserve of file descriptors.
-const MAX_CONNECTIONS: usize = 256;
 /// For a TLS handshake, for a call's headers, and between two calls.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this, a connection ends with its current call. That frees what a slow reader holds.
@@ -24,33 +23,39 @@ const CLOSING_TIMEOUT: Duration = Duration::from_secs(90);
 const MAX_HEADER_BYTES: usize = 64 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// Accepts connections until the runtime stops.
+/// Accepts connections until the runtime stops. Beyond `max_connections` they wait in the listen
+/// queue.
 pub(crate) async fn serve_listener(
     listener: TcpListener,
+    max_connections: usize,
     acceptor: Option<TlsAcceptor>,
     router: Router,
 ) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let permits = Arc::new(Semaphore::new(max_connections));
     while let Ok(permit) = permits.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((socket, address)) => {
-                let connection = serve_socket(socket, acceptor.clone(), router.clone());
-                tokio::spawn(async move {
-                    if let Err(error) = connection.await {
-                        tracing::debug!(%address, %error, "closed an HTTP connection");
-                    }
-                    drop(permit);
-                });
+        let (socket, address) = accept_socket(&listener).await;
+        let connection = serve_socket(socket, acceptor.clone(), router.clone());
+        tokio::spawn(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!(%address, %error, "closed an HTTP connection");
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept an HTTP connection");
-                sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
+            drop(permit);
+        });
     }
 }
 
-async fn serve_socket(
+/// Repeats `accept` until it succeeds.
+pub(crate) async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(connection) => return connection,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        sleep(ACCEPT_RETRY_DELAY).await;
+    }
+}
+
+pub(crate) async fn serve_socket(
     socket: TcpStream,
     acceptor: Option<TlsAcceptor>,
     router: Router,

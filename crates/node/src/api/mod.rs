@@ -18,7 +18,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, version};
 
-pub(crate) use self::listener::serve_listener;
+pub(crate) use self::listener::{accept_socket, serve_listener, serve_socket};
 use crate::terminals::bind_listener;
 use crate::{Gateway, Home, read_private_file};
 
@@ -63,14 +63,19 @@ impl ApiConfig {
 }
 
 /// Starts the API on the current runtime, if the config enables it.
-pub(crate) fn start_api(home: &Home, gateway: Arc<Gateway>) -> Result<()> {
+pub(crate) fn start_api(home: &Home, gateway: Arc<Gateway>, max_connections: usize) -> Result<()> {
     let config = &home.config.api;
     let Some(address) = config.listen_address else { return Ok(()) };
     let acceptor = config.create_acceptor(address)?;
     let listener = bind_listener(address)
         .with_context(|| format!("cannot listen on api.listen_address {address}"))?;
     tracing::info!(%address, has_tls = acceptor.is_some(), "serving the HTTP API");
-    tokio::spawn(serve_listener(listener, acceptor, routes::create_router(home, gateway)));
+    tokio::spawn(serve_listener(
+        listener,
+        max_connections,
+        acceptor,
+        routes::create_router(home, gateway),
+    ));
     Ok(())
 }
 

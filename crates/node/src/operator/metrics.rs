@@ -10,6 +10,7 @@ use wulan_replica::{MemberHealth, MemberStatus, Standing};
 use wulan_types::{Micros, ProtocolKind, SECOND};
 
 use crate::activity::{Activity, Label};
+use crate::logging::get_dropped_line_count;
 use crate::{NodeStatus, get_code};
 
 /// Returns the OpenMetrics text. `status` is `None` during recovery.
@@ -60,6 +61,8 @@ fn register_activity(registry: &mut Registry, activity: &Activity) {
         "Time that the core thread spent in turns",
         busy_seconds,
     );
+    let dropped_lines = ConstCounter::new(get_dropped_line_count());
+    registry.register("dropped_log_lines", "Lines that were not written", dropped_lines);
     registry.register("refusals", "Refusals sent to terminals", counters.refusals.clone());
     registry.register(
         "receipt_latency_seconds",
@@ -71,6 +74,9 @@ fn register_activity(registry: &mut Registry, activity: &Activity) {
 fn register_status(registry: &mut Registry, status: &NodeStatus) {
     let replica = &status.replica;
     let is_voting = replica.standing == Standing::Voting;
+    let requested_bytes = status.requested_socket_buffer_bytes;
+    let buffer_ratio =
+        status.socket_buffer_bytes.map_or(1.0, |bytes| bytes as f64 / requested_bytes as f64);
     let jump_us = replica.pending_jump.map_or(0, |jump| jump.size_us);
     for (name, help, value) in [
         ("voting", "Whether the replica votes", f64::from(is_voting)),
@@ -92,6 +98,7 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ),
         ("sync_seconds", "Recent duration of a log sync", convert_to_seconds(status.sync_us)),
         ("stored_bytes", "Size of the stored history", status.stored_bytes as f64),
+        ("socket_buffer_ratio", "Granted over requested UDP buffer size", buffer_ratio),
         ("disk_full", "Whether a full disk refuses work", f64::from(status.is_disk_full)),
     ] {
         registry.register(name, help, ConstGauge::new(value));
@@ -133,6 +140,12 @@ fn register_members(registry: &mut Registry, status: &NodeStatus) {
     register_gauge("member_clock_offset_seconds", "Clock minus the median clock", &|member| {
         member.clock_offset_us.map_or(f64::NAN, |offset| offset as f64 / SECOND as f64)
     });
+    let sizes = status.links.iter().map(|link| f64::from(link.packet_bytes)).enumerate();
+    registry.register(
+        "member_packet_bytes",
+        "UDP payload that the path carries",
+        create_family("member", sizes),
+    );
     let members = status.replica.member_health.iter().enumerate();
     let values =
         members.clone().map(|(index, &health)| (index, f64::from(health == MemberHealth::Healthy)));

@@ -8,12 +8,13 @@ use std::time::Duration;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use wulan_types::{ClientMessage, Digest, Height, Refusal};
 
 use super::framing::{FrameReader, append_frame};
 use super::{ClientPortConfig, Gateway, Session};
+use crate::api::accept_socket;
 
 const LISTEN_BACKLOG: u32 = 8_192;
 /// For partly received large messages. Connections without an enrolled key have their own.
@@ -24,7 +25,8 @@ const WRITE_CHUNK_BYTES: usize = 48 * 1024;
 /// terminals, and gives a new terminal seconds to show its key before a flood can evict it.
 const ACCEPTS_PER_INTERVAL: u64 = 50;
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(10);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Evicted connections that may still hold their descriptors.
+const MAX_CLOSING_COUNT: usize = 16;
 
 /// Opens a listener that a restarted process can bind again at once.
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -43,27 +45,25 @@ pub(crate) async fn serve_client_port(
     config: ClientPortConfig,
 ) {
     let port = Arc::new(ClientPort::new(gateway, &config));
+    let permits = Arc::new(Semaphore::new(config.max_connections + MAX_CLOSING_COUNT));
     let mut accept_timer = interval(ACCEPT_INTERVAL);
     accept_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     for accept_index in 0u64.. {
         if accept_index.is_multiple_of(ACCEPTS_PER_INTERVAL) {
             accept_timer.tick().await;
         }
-        match listener.accept().await {
-            Ok(_) if port.gateway.is_isolated() => {}
-            Ok((socket, address)) => {
-                let (port, acceptor) = (port.clone(), acceptor.clone());
-                tokio::spawn(async move {
-                    if let Err(error) = port.serve_socket(socket, acceptor).await {
-                        tracing::debug!(%address, %error, "closed a terminal's connection");
-                    }
-                });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a terminal's connection");
-                sleep(ACCEPT_RETRY_DELAY).await;
-            }
+        let Ok(permit) = permits.clone().acquire_owned().await else { return };
+        let (socket, address) = accept_socket(&listener).await;
+        if port.gateway.is_isolated() {
+            continue;
         }
+        let (port, acceptor) = (port.clone(), acceptor.clone());
+        tokio::spawn(async move {
+            if let Err(error) = port.serve_socket(socket, acceptor).await {
+                tracing::debug!(%address, %error, "closed a terminal's connection");
+            }
+            drop(permit);
+        });
     }
 }
 

@@ -17,7 +17,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 fn start_server() -> SocketAddr {
     let listener = bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(serve_listener(listener, None, Router::new().route("/", get("ok"))));
+    tokio::spawn(serve_listener(listener, 256, None, Router::new().route("/", get("ok"))));
     // Short steps keep the clock from jumping to a timeout while bytes are in a socket.
     tokio::spawn(async {
         loop {

@@ -1,0 +1,90 @@
+//! A replica outlives what its surroundings do to the process.
+
+use std::fs::{self, File};
+use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use wulan_node::Home;
+
+use crate::harness::{BINARY, ProcessGroup, Testnet, run_wulan, wait_until};
+
+/// Restarts bank 0 after the shell command `prefix`, and kills bank 3, so that a quorum needs it.
+fn replace_first_replica(
+    directory: &Path,
+    testnet: &Testnet,
+    prefix: &str,
+    log: Stdio,
+) -> ProcessGroup {
+    testnet.send_signal(0, Signal::KILL);
+    wait_until("bank 0 has ended", || !testnet.is_replica_running(0));
+    let mut command = Command::new("bash");
+    command.args(["-c", &format!(r#"{prefix}; exec "$0" start --home bank-0"#), BINARY]);
+    let replica = ProcessGroup::spawn_command(command.current_dir(directory).stderr(log));
+    run_wulan(directory, "status --wait 60", 0);
+    testnet.send_signal(3, Signal::KILL);
+    replica
+}
+
+fn check_service(directory: &Path, mut replica: ProcessGroup) {
+    run_wulan(directory, "transfer --from 0-1 --to 1-1 --amount 1", 0);
+    run_wulan(directory, "status --wait 60", 0);
+    kill_process(Pid::from_child(&replica.0), Signal::TERM).unwrap();
+    assert_eq!(replica.wait_for_exit(), Some(0));
+}
+
+#[test]
+fn a_replica_outlives_a_closed_or_blocked_log() {
+    for is_closed in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let testnet = Testnet::start_cluster(directory.path());
+        let (reader, writer) = std::io::pipe().unwrap();
+        let _reader = (!is_closed).then_some(reader);
+        // Another writer fills the pipe, and then blocks or fails.
+        let _filler = ProcessGroup::spawn_command(
+            Command::new("yes").stdout(writer.try_clone().unwrap()).stderr(Stdio::null()),
+        );
+        let replica = replace_first_replica(directory.path(), &testnet, ":", writer.into());
+        let metrics = testnet.fetch_page("/metrics").1;
+        assert!(!is_closed || !metrics.contains("\nwulan_dropped_log_lines_total 0\n"));
+        check_service(directory.path(), replica);
+    }
+}
+
+#[test]
+fn a_replica_outlives_a_hangup_and_idle_connections_to_every_port() {
+    const FILE_LIMIT: usize = 200;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_cluster(path);
+    let log = File::create(path.join("log")).unwrap();
+    let replica =
+        replace_first_replica(path, &testnet, &format!("ulimit -n {FILE_LIMIT}"), log.into());
+    kill_process(Pid::from_child(&replica.0), Signal::HUP).unwrap();
+    let config = Home::read_config(&path.join("bank-0")).unwrap();
+    let addresses: [SocketAddr; 3] = [
+        config.operator_listen_address,
+        config.client_listen_address,
+        config.api.listen_address.unwrap(),
+    ];
+    let _idle_sockets: Vec<_> = (addresses.iter().cycle().take(3 * FILE_LIMIT))
+        .map(|address| TcpStream::connect(address).unwrap())
+        .collect();
+    assert_eq!(testnet.fetch_page("/live").0, 200);
+    check_service(path, replica);
+    let log = fs::read_to_string(path.join("log")).unwrap();
+    assert!(log.contains("SIGHUP") && !log.contains("Too many open files"), "{log}");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn replicas_end_with_a_testnet_that_is_killed() {
+    let directory = tempfile::tempdir().unwrap();
+    let testnet = Testnet::start_cluster(directory.path());
+    testnet.signal_supervisor(Signal::HUP);
+    wait_until("every operator port is closed", || {
+        let mut addresses = testnet.description.operator_addresses.iter();
+        addresses.all(|address| TcpStream::connect(address).is_err())
+    });
+}
