@@ -11,11 +11,19 @@ groups:
         expr: wulan_ready == 0
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "The replica is behind, its disk is full, or the cluster has stalled."}
-      - alert: WulanClusterStalled
-        expr: wulan_stall_seconds > 10 and wulan_voting == 1
+        annotations: {summary: "Requests do not settle at this replica. `wulan status` names the cause."}
+      - alert: WulanRequestsNotSettling
+        expr: wulan_voting == 1 and wulan_ready == 0 and wulan_disk_full == 0
+        for: 10s
         labels: {severity: page}
-        annotations: {summary: "No block has been certified for {{ $value | humanizeDuration }}."}
+        annotations:
+          summary: >-
+            The replica votes, but requests do not settle:
+            {{ range printf "wulan_problem{instance='%s'}" $labels.instance | query }}{{ .Labels.problem }}{{ end }}.
+      - alert: WulanClockJump
+        expr: wulan_clock_jump_seconds > 0
+        labels: {severity: page}
+        annotations: {summary: "Most clocks are {{ $value | humanizeDuration }} ahead of ledger time. If they are wrong, correct them now."}
       - alert: WulanFaultMarginExhausted
         expr: wulan_fault_margin <= 0
         for: 1m
@@ -33,7 +41,21 @@ groups:
         expr: wulan_member_healthy == 0
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "Member {{ $labels.member }} is silent, lagging or proven to lie."}
+        annotations: {summary: "Member {{ $labels.member }} counts as a fault. `wulan status` names the cause."}
+      - alert: WulanMemberClockSkewed
+        expr: abs(wulan_member_clock_offset_seconds) > 2
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of member {{ $labels.member }} is {{ $value | humanizeDuration }} from the median."}
+      - alert: WulanSocketBuffersTooSmall
+        expr: wulan_socket_buffer_ratio < 1
+        labels: {severity: ticket}
+        annotations: {summary: "The kernel limits the UDP buffers. Install deploy/sysctl.conf and restart."}
+      - alert: WulanLogLinesDropped
+        expr: increase(wulan_dropped_log_lines_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The replica cannot write its log."}
+      # The threshold is a bound of a bucket, so interpolation cannot cross it.
       - alert: WulanHighLatency
         expr: histogram_quantile(0.99, rate(wulan_receipt_latency_seconds_bucket[5m])) > 1
         for: 5m

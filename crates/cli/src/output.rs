@@ -14,7 +14,7 @@ Exit codes:
   1  error; no request was sent
   2  invalid arguments
   3  rejected: final, the request had no effect and never will
-  4  refused: not final, the request may execute until it expires
+  4  refused: not final, the request may still execute; use `wulan lookup`
   5  unknown: not final, use `wulan lookup`
   6  a receipt, an approval or the history failed verification
   7  the command took effect, like 0, but its output could not be written";

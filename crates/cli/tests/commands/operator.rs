@@ -15,11 +15,22 @@ fn readiness_follows_the_cluster_and_liveness_does_not() {
     let get_margin = || run_wulan(directory.path(), "status", 0)["fault_margin"].as_i64().unwrap();
     wait_until("the margin is 1", || get_margin() == 1);
     [2, 3].into_iter().for_each(|bank| testnet.send_signal(bank, Signal::STOP));
-    wait_until("readiness fails", || testnet.fetch_page("/ready").0 == 503);
+    wait_until("readiness fails", || {
+        let (code, reason) = testnet.fetch_page("/ready");
+        code == 503 && reason.contains("(stalled)")
+    });
     wait_until("the margin is -1", || get_margin() == -1);
     assert_eq!(testnet.fetch_page("/live").0, 200);
-    assert!(testnet.fetch_page("/metrics").1.contains("\nwulan_ready 0\n"));
-    expect_error(directory.path(), "status --wait 0.1", "not ready");
+    let metrics = testnet.fetch_page("/metrics").1;
+    for expected in [
+        "ready 0",
+        r#"problem{problem="stalled"} 1"#,
+        r#"member_health{member="3",health="silent"} 1"#,
+    ] {
+        assert!(metrics.contains(&format!("\nwulan_{expected}")), "no {expected} in\n{metrics}");
+    }
+    assert!(testnet.fetch_page("/ready").1.ends_with("; silent: bank-2, bank-3\n"));
+    expect_error(directory.path(), "status --wait 0.1", "not ready (stalled)");
     [2, 3].into_iter().for_each(|bank| testnet.send_signal(bank, Signal::CONT));
     wait_until("readiness returns", || testnet.fetch_page("/ready").0 == 200);
 }
@@ -34,7 +45,9 @@ fn the_alert_rules_name_existing_metrics() {
         .split(|character: char| !character.is_ascii_lowercase() && character != '_');
     let names: Vec<_> = words.filter(|word| word.starts_with("wulan_")).collect();
     assert!(names.len() >= 10);
-    for name in names {
+    assert!(metrics.contains(r#"wulan_receipt_latency_seconds_bucket{le="1.0"}"#), "{metrics}");
+    // A ready replica has no sample of `wulan_problem`.
+    for name in names.into_iter().filter(|&name| name != "wulan_problem") {
         assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");
     }
 }
