@@ -41,6 +41,7 @@ fn write_history(
         let entries = block.iter().map(|(arrival, serial_number)| Entry {
             // Arrivals may share a microsecond, and the serial number keeps their ids apart.
             id: RequestId {
+                nonce: 0,
                 terminal: *keys[arrival.terminal as usize],
                 created_at: *serial_number,
             },

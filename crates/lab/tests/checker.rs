@@ -98,6 +98,7 @@ impl Fixture {
             for (index, (arrival, request)) in (0..).zip(submissions) {
                 let entry = entries[index as usize].clone();
                 let receipt = Receipt {
+                    remittance: None,
                     proof: EntryProof { entry, index, path: tree.create_path(index) },
                     certificate: BlockCertificate { header: header.clone(), signatures: vec![] },
                 };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Digest, Height, Micros};
+use wulan_types::{Digest, Height, Micros, RequestId};
 
 use crate::hash_index::HashIndex;
 
@@ -29,7 +29,19 @@ pub(crate) struct Execution {
     pub created_at: Micros,
     pub height: Height,
     pub fingerprint: Fingerprint,
+    /// A snapshot stores it after the other fields, unless it is zero.
+    #[borsh(skip)]
+    pub nonce: u64,
 }
+
+impl Execution {
+    fn get_key(&self) -> ExecutionKey {
+        (self.key_row, self.created_at, self.nonce)
+    }
+}
+
+/// The terminal's row, the creation time and the nonce.
+type ExecutionKey = (u32, Micros, u64);
 
 #[derive(Clone)]
 struct Page {
@@ -93,18 +105,18 @@ pub(crate) struct DuplicateTable {
 }
 
 impl DuplicateTable {
-    pub fn find_execution(&self, key_row: u32, created_at: Micros) -> Option<&Execution> {
-        let bucket = self.buckets.get(&(created_at >> BUCKET_BITS))?;
-        bucket.find_row(self.hasher.hash_one((key_row, created_at)), |row| {
-            self.log.get_execution(row).filter(|execution| {
-                execution.key_row == key_row && execution.created_at == created_at
-            })
+    /// `key_row` is the row of `id.terminal`.
+    pub fn find_execution(&self, key_row: u32, id: &RequestId) -> Option<&Execution> {
+        let bucket = self.buckets.get(&(id.created_at >> BUCKET_BITS))?;
+        let key: ExecutionKey = (key_row, id.created_at, id.nonce);
+        bucket.find_row(self.hasher.hash_one(key), |row| {
+            self.log.get_execution(row).filter(|execution| execution.get_key() == key)
         })
     }
 
     /// Adds an id that the table lacks.
     pub fn insert_execution(&mut self, execution: Execution) {
-        let hash = self.hasher.hash_one((execution.key_row, execution.created_at));
+        let hash = self.hasher.hash_one(execution.get_key());
         let bucket = self.buckets.entry(execution.created_at >> BUCKET_BITS).or_default();
         bucket.insert_row(hash, self.log.get_next_row());
         self.log.push_execution(execution);
@@ -117,7 +129,7 @@ impl DuplicateTable {
                 return self.log.push_execution(execution);
             }
             if let Some(bucket) = self.buckets.get_mut(&(execution.created_at >> BUCKET_BITS)) {
-                let hash = self.hasher.hash_one((execution.key_row, execution.created_at));
+                let hash = self.hasher.hash_one(execution.get_key());
                 bucket.remove_row(hash, self.log.get_next_row());
             }
         }

@@ -128,9 +128,8 @@ impl Ledger {
         let key_rows =
             self.state.keys.prefetch_rows(requests.iter().map(|request| &request.id.terminal));
         for (request, key_row) in requests.iter().zip(key_rows) {
-            let created_at = request.id.created_at;
             std::hint::black_box(
-                key_row.map(|row| self.duplicates.find_execution(row, created_at)),
+                key_row.map(|row| self.duplicates.find_execution(row, &request.id)),
             );
         }
         let transfers = requests.iter().filter_map(|request| request.operation.get_transfer());
@@ -148,7 +147,7 @@ impl Ledger {
             IdStatus::Conflict => return Ok(Some(Outcome::Rejected(Rejection::Conflict))),
             IdStatus::Executed { .. } => return Ok(None),
         };
-        let created_at = request.id.created_at;
+        let RequestId { created_at, nonce, .. } = request.id;
         let window = self.parameters.get_validity_window(created_at);
         if self.state.totals.ledger_time < *window.start() {
             return Err(Refusal::TooEarly);
@@ -157,7 +156,13 @@ impl Ledger {
             return Ok(Some(Outcome::Rejected(Rejection::Expired)));
         }
         let (height, fingerprint) = (position.height, get_fingerprint(&request.digest));
-        self.duplicates.insert_execution(Execution { key_row, created_at, height, fingerprint });
+        self.duplicates.insert_execution(Execution {
+            key_row,
+            created_at,
+            height,
+            fingerprint,
+            nonce,
+        });
         let result = self.state.apply_operation(authority, &request.operation, position);
         Ok(Some(result.unwrap_or_else(Outcome::Rejected)))
     }
@@ -168,7 +173,7 @@ impl Ledger {
         if request.id.created_at < self.get_horizon() {
             return Err(Refusal::TooOld);
         }
-        match self.duplicates.find_execution(key_row, request.id.created_at) {
+        match self.duplicates.find_execution(key_row, &request.id) {
             // A revoked terminal still gets the receipt of what it paid before.
             Some(execution) if execution.fingerprint == get_fingerprint(&request.digest) => {
                 Ok(IdStatus::Executed { height: execution.height })
@@ -212,7 +217,7 @@ impl Ledger {
     /// Returns the height at which `id` executed, if it was created at [`Self::get_horizon`] or later.
     pub fn find_execution(&self, id: &RequestId) -> Option<Height> {
         let (key_row, _) = self.state.keys.find_row(&id.terminal)?;
-        let execution = self.duplicates.find_execution(key_row, id.created_at)?;
+        let execution = self.duplicates.find_execution(key_row, id)?;
         (id.created_at >= self.get_horizon()).then_some(execution.height)
     }
 

@@ -35,6 +35,7 @@ enum Item {
     End(Totals),
     ReferenceLimits(ReplicaId, ReferenceLimits),
     ApprovedRulesVersion(RulesVersion),
+    ExecutionWithNonce(Execution, u64),
 }
 
 /// The ledger at one height. It shares unchanged pages with the live ledger.
@@ -81,7 +82,10 @@ impl LedgerSnapshot {
         });
         let executions = (self.executions.iterate_executions())
             .filter(|execution| execution.created_at >= self.horizon)
-            .map(|execution| Item::Execution(*execution));
+            .map(|execution| match execution.nonce {
+                0 => Item::Execution(*execution),
+                nonce => Item::ExecutionWithNonce(*execution, nonce),
+            });
         (self.keys.iterate_rows().map(|(key, authority)| Item::Key(key, authority)))
             .chain(self.opened.iterate_rows().map(|(key, ())| Item::OpenedAccount(key)))
             .chain(self.frozen.iterate_rows().map(|(key, is_frozen)| Item::Frozen(key, is_frozen)))
@@ -169,6 +173,9 @@ impl Ledger {
                 }
             }
             Item::Execution(execution) => self.duplicates.insert_execution(execution),
+            Item::ExecutionWithNonce(execution, nonce) => {
+                self.duplicates.insert_execution(Execution { nonce, ..execution });
+            }
             Item::ReferenceLimits(bank, limits) => self.get_reference_table(bank)?.limits = limits,
             Item::ApprovedRulesVersion(version) => state.totals.approved_rules_version = version,
             Item::End(totals) => {

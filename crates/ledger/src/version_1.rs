@@ -41,6 +41,7 @@ impl Ledger {
         let state = &mut self.state;
         let (key_row, authority) = state.keys.find_row(&entry.id.terminal)?;
         self.duplicates.insert_execution(Execution {
+            nonce: 0,
             key_row,
             created_at: entry.id.created_at,
             height,

@@ -53,7 +53,7 @@ struct Arguments {
 }
 
 fn create_request_id(serial: u64) -> RequestId {
-    RequestId { terminal: PublicKey::default(), created_at: serial }
+    RequestId::new(PublicKey::default(), serial)
 }
 
 /// Low account numbers are much more frequent than high ones.

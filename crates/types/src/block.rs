@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchId, BlockDecision, Committee, Cut, Digest, Entry, Epoch, Height, MerkleTree, Micros,
-    ProtocolKind, Signable, SignatureSet, Slot, compute_merkle_root, hash_value,
+    ProtocolKind, Remittance, Signable, SignatureSet, Slot, compute_merkle_root, hash_value,
 };
 
 /// What every replica signs after it has executed and synced a block. It holds nothing that may
@@ -105,7 +105,7 @@ impl CertifiedBlock {
 
     /// Returns the receipt for entry `index`, if it exists.
     pub fn create_receipt(&self, index: u32) -> Option<Receipt> {
-        Some(Receipt { proof: self.create_proof(index)?, certificate: self.certificate.clone() })
+        Some(Receipt::new(self.create_proof(index)?, self.certificate.clone()))
     }
 }
 
@@ -130,12 +130,20 @@ impl EntryProof {
 pub struct Receipt {
     pub proof: EntryProof,
     pub certificate: BlockCertificate,
+    /// The entry's request digest proves it. Only [`crate::BlockReceipts`] carry it on the wire.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remittance: Option<Remittance>,
 }
 
 impl Receipt {
-    /// Verifies the Merkle path and f + 1 signatures. The caller compares the entry with its request.
+    /// Creates a receipt without a remittance.
+    pub fn new(proof: EntryProof, certificate: BlockCertificate) -> Self {
+        Self { proof, certificate, remittance: None }
+    }
+
+    /// Verifies the entry and f + 1 signatures. The caller compares the entry with its request.
     pub fn verify_proof(&self, committee: &Committee) -> bool {
-        self.proof.verify_inclusion(&self.certificate.header)
-            && self.certificate.verify_signatures(committee)
+        self.verify_entry(&committee.cluster_id) && self.certificate.verify_signatures(committee)
     }
 }

@@ -85,7 +85,7 @@ impl ServerMessage {
             (Self::ShortReceipt { height, proof }, Some(certificate))
                 if certificate.header.height == height =>
             {
-                Self::Receipt(Box::new(Receipt { proof, certificate: certificate.clone() }))
+                Self::Receipt(Box::new(Receipt::new(proof, certificate.clone())))
             }
             (message, _) => message,
         }

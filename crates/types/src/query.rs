@@ -4,8 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Digest, Entry, Height, Micros, PublicKey, Receipt, Reference, ReferenceStatus,
-    ReferencedTransfer, ReplicaId, RequestId, Signable, Signature, SignatureCheck, Signed, Signer,
+    AccountId, BlockReceipts, Digest, Entry, Height, Micros, PublicKey, Receipt, Reference,
+    ReferenceStatus, ReferencedTransfer, ReplicaId, RequestId, Signable, Signature, SignatureCheck,
+    Signed, Signer,
 };
 
 /// The most rows in one page.
@@ -53,6 +54,8 @@ pub enum QueryKind {
     Reference { bank: ReplicaId, reference: Reference },
     /// How each transfer relates to the reference table. It needs no history.
     ReferenceStatuses { transfers: Vec<ReferencedTransfer> },
+    /// The receipts and remittances of up to [`MAX_PAGE_ROWS`] of the bank's debits and credits.
+    Receipts { positions: Vec<EntryPosition> },
 }
 
 /// The signed part of a query.
@@ -128,7 +131,7 @@ pub struct Page {
     pub is_complete: bool,
 }
 
-/// The answer to a query. Only `Receipt` and `Absence` can be verified.
+/// The answer to a query. Only `Receipt`, `Receipts` and `Absence` can be verified.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum QueryAnswer {
@@ -150,4 +153,6 @@ pub enum QueryAnswer {
         window_us: Micros,
         statuses: Vec<ReferenceStatus>,
     },
+    /// At least one of the receipts that the query names. Ask again for the others.
+    Receipts(Vec<BlockReceipts>),
 }

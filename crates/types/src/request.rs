@@ -9,17 +9,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::implement_borsh_as_bytes;
 use crate::{
-    BankAction, ConsortiumRequest, DecodeError, Digest, Micros, PublicKey, Reference,
-    ReferencedTransfer, ReplicaId, Signable, Signature, SignatureCheck, Signer, encode_into,
-    hash_bytes, hash_each, hash_remittance,
+    BankAction, ConsortiumRequest, DecodeError, Digest, MAX_REFERENCE_CHARACTERS, Micros,
+    NONCE_BYTES, PublicKey, Reference, ReferencedTransfer, ReplicaId, RequestId, Signable,
+    Signature, SignatureCheck, Signer, encode_into, hash_bytes, hash_each, hash_remittance,
+    hash_value,
 };
 
 /// The largest encoded request.
 pub const MAX_REQUEST_BYTES: usize = 128 * 1024;
-/// The encoded size of a transfer without remittance bytes.
+/// The encoded size of a transfer without a nonce, a reference and remittance bytes.
 pub const TRANSFER_OVERHEAD_BYTES: usize = 162;
+/// The remittance that fits any transfer. A reference adds a length, its text and a digest.
+pub const MAX_REMITTANCE_BYTES: usize = MAX_REQUEST_BYTES
+    - TRANSFER_OVERHEAD_BYTES
+    - NONCE_BYTES
+    - (4 + 4 * MAX_REFERENCE_CHARACTERS + 32);
 
-const REQUEST_VERSION: u8 = 1;
 pub(crate) const SIGNATURE_BYTES: usize = 64;
 const CLUSTER_ID_RANGE: std::ops::Range<usize> = 1..33;
 
@@ -77,47 +82,6 @@ impl TryFrom<String> for AccountId {
 impl From<AccountId> for String {
     fn from(account: AccountId) -> Self {
         account.to_string()
-    }
-}
-
-/// Identifies a request for duplicate detection. Its text form is `KEY:CREATED_AT`.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-pub struct RequestId {
-    pub terminal: PublicKey,
-    /// Microseconds since the Unix epoch.
-    pub created_at: Micros,
-}
-
-impl fmt::Display for RequestId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}:{}", self.terminal, self.created_at)
-    }
-}
-
-impl FromStr for RequestId {
-    type Err = DecodeError;
-
-    fn from_str(text: &str) -> Result<Self, DecodeError> {
-        text.split_once(':')
-            .and_then(|(key, time)| {
-                Some(Self { terminal: key.parse().ok()?, created_at: time.parse().ok()? })
-            })
-            .ok_or_else(|| {
-                DecodeError(format!("request id {text:?} is not of the form KEY:CREATED_AT"))
-            })
     }
 }
 
@@ -206,7 +170,7 @@ impl fmt::Debug for Request {
 }
 
 impl Request {
-    /// Creates and signs a request.
+    /// Creates and signs a request whose id has no nonce.
     pub fn sign(
         signer: &dyn Signer,
         cluster_id: &Digest,
@@ -214,10 +178,23 @@ impl Request {
         operation: Operation,
         remittance: &[u8],
     ) -> Result<Self, DecodeError> {
+        Self::sign_with_nonce(signer, cluster_id, created_at, 0, operation, remittance)
+    }
+
+    /// Creates and signs a request.
+    pub fn sign_with_nonce(
+        signer: &dyn Signer,
+        cluster_id: &Digest,
+        created_at: Micros,
+        nonce: u64,
+        operation: Operation,
+        remittance: &[u8],
+    ) -> Result<Self, DecodeError> {
         operation.check_remittance(remittance)?;
-        let id = RequestId { terminal: signer.get_public_key(), created_at };
-        let mut bytes = Vec::with_capacity(TRANSFER_OVERHEAD_BYTES + remittance.len());
-        encode_into(&mut bytes, &(REQUEST_VERSION, cluster_id, id, &operation, remittance));
+        let id = RequestId { terminal: signer.get_public_key(), created_at, nonce };
+        let mut bytes =
+            Vec::with_capacity(TRANSFER_OVERHEAD_BYTES + NONCE_BYTES + remittance.len());
+        encode_into(&mut bytes, &create_body(cluster_id, &id, &operation, remittance));
         check_size(bytes.len() + SIGNATURE_BYTES)?;
         let remittance_offset = (bytes.len() - remittance.len()) as u32;
         let digest = hash_bytes("request", &bytes);
@@ -249,18 +226,22 @@ impl Request {
     fn parse_fields(bytes: Bytes, digest: Digest) -> Result<Self, DecodeError> {
         let body = get_body(&bytes);
         let mut rest = body;
-        let (version, _, id, operation, remittance_length): (
-            u8,
-            Digest,
-            RequestId,
-            Operation,
-            u32,
-        ) = BorshDeserialize::deserialize(&mut rest)?;
-        if version != REQUEST_VERSION {
+        let (version, _): (u8, Digest) = BorshDeserialize::deserialize(&mut rest)?;
+        let id = if version == 1 {
+            // Stored batches may hold any creation time, so none of its bits is a flag here.
+            let (terminal, created_at): (PublicKey, Micros) =
+                BorshDeserialize::deserialize(&mut rest)?;
+            RequestId::new(terminal, created_at)
+        } else {
+            BorshDeserialize::deserialize(&mut rest)?
+        };
+        if version != get_version(&id) {
             return Err(DecodeError(format!(
-                "request version is {version}, expected {REQUEST_VERSION}"
+                "request version is {version}, expected 1 without a nonce or 2 with one"
             )));
         }
+        let (operation, remittance_length): (Operation, u32) =
+            BorshDeserialize::deserialize(&mut rest)?;
         if rest.len() != remittance_length as usize {
             return Err(DecodeError(format!(
                 "remittance has {} bytes, expected {remittance_length}",
@@ -323,6 +304,30 @@ impl Request {
         }
         true
     }
+}
+
+/// Version 2 has a nonce in its id.
+fn get_version(id: &RequestId) -> u8 {
+    if id.nonce == 0 { 1 } else { 2 }
+}
+
+fn create_body<'a>(
+    cluster_id: &'a Digest,
+    id: &'a RequestId,
+    operation: &'a Operation,
+    remittance: &'a [u8],
+) -> impl BorshSerialize + 'a {
+    (get_version(id), cluster_id, id, operation, remittance)
+}
+
+/// Returns the [`Request::digest`] of the request with these fields.
+pub fn compute_request_digest(
+    cluster_id: &Digest,
+    id: &RequestId,
+    operation: &Operation,
+    remittance: &[u8],
+) -> Digest {
+    hash_value("request", &create_body(cluster_id, id, operation, remittance))
 }
 
 /// Returns the part of an encoded request that its digest covers.

@@ -1,5 +1,6 @@
 //! What a replica needs from its disk: an ordered log, and a store for everything else.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -9,7 +10,8 @@ use bytes::Bytes;
 
 use crate::{
     AccountId, Batch, BatchId, Block, BlockCertificate, Chunk, Digest, EntryPosition, Epoch,
-    Height, Micros, Page, ReplicaId, RequestId, SnapshotCertificate, SnapshotManifest, Tip,
+    Height, Micros, Page, ReplicaId, Request, RequestId, SnapshotCertificate, SnapshotManifest,
+    Tip,
 };
 
 /// An entry of the write-ahead log. Records become durable in order, and may repeat.
@@ -77,6 +79,21 @@ pub trait Store: Send + Sync {
 
     /// Reads one batch that the stored block at `height` executed.
     fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>>;
+
+    /// Reads the requests with `digests` that the stored `block` executed. An element is `None` if
+    /// this replica does not hold that request's bytes; another replica may.
+    fn read_requests(&self, block: &Block, digests: &[Digest]) -> Vec<Option<Request>> {
+        let mut missing: BTreeSet<_> = digests.iter().collect();
+        let (mut found, mut batch_ids) = (BTreeMap::new(), block.batches.iter());
+        while !missing.is_empty()
+            && let Some(id) = batch_ids.next()
+        {
+            let Some(batch) = self.read_batch(block.header.height, id) else { continue };
+            let requests = batch.requests.iter().filter(|request| missing.remove(&request.digest));
+            found.extend(requests.map(|request| (request.digest, request.clone())));
+        }
+        digests.iter().map(|digest| found.get(digest).cloned()).collect()
+    }
 
     /// Finds the execution of `id`, which can only lie in `window` of ledger time.
     fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch;

@@ -37,6 +37,44 @@ fn request_keeps_its_fields_and_its_size_limit() {
 }
 
 #[test]
+fn an_id_with_a_nonce_has_one_encoding_in_each_form() {
+    let cluster = TestCluster::new(4);
+    let (signer, cluster_id) =
+        (cluster.create_signer("terminal", 0, 0), cluster.committee.cluster_id);
+    let plain = sign_transfer(&cluster, 7, b"").unwrap();
+    let request =
+        Request::sign_with_nonce(&*signer, &cluster_id, 7, u64::MAX, plain.operation.clone(), b"")
+            .unwrap();
+    let id = request.id;
+    assert_eq!(request.get_bytes().len(), TRANSFER_OVERHEAD_BYTES + NONCE_BYTES);
+    assert_eq!(Request::decode(request.get_bytes().clone()).as_ref(), Ok(&request));
+    assert_eq!((decode(&encode(&id)), id.to_string().parse()), (Ok(id), Ok(id)));
+    assert_eq!(serde_json::from_value::<RequestId>(serde_json::json!(id)).unwrap(), id);
+    assert_eq!(encode(&plain.id), encode(&(id.terminal, 7u64)));
+
+    let flagged_time = 7u64 | 1 << 63;
+    assert!(decode::<RequestId>(&encode(&(id.terminal, flagged_time, 0u64))).is_err());
+    assert!(format!("{}:{flagged_time}", id.terminal).parse::<RequestId>().is_err());
+    let json = serde_json::json!({"terminal": id.terminal, "created_at": flagged_time});
+    assert!(serde_json::from_value::<RequestId>(json).is_err());
+    assert!(Request::decode([&[2], &plain.get_bytes()[1..]].concat().into()).is_err());
+    let far_future = sign_transfer(&cluster, flagged_time, b"").unwrap();
+    assert_eq!(Request::decode(far_future.get_bytes().clone()), Ok(far_future));
+}
+
+#[test]
+fn the_largest_remittance_fits_the_largest_transfer() {
+    let cluster = TestCluster::new(4);
+    let (signer, account) =
+        (cluster.create_signer("terminal", 0, 0), AccountId { bank: 0, number: 1 });
+    let (reference, remittance) = ("𝄞".repeat(35).parse().ok(), vec![0; MAX_REMITTANCE_BYTES]);
+    let operation = Operation::create_transfer(account, account, 1, reference, &remittance);
+    let request =
+        Request::sign_with_nonce(&*signer, &Digest::default(), 7, 1, operation, &remittance);
+    assert_eq!(request.unwrap().get_bytes().len(), MAX_REQUEST_BYTES);
+}
+
+#[test]
 fn no_byte_of_a_batch_can_change_unnoticed() {
     let cluster = TestCluster::new(4);
     let requests =

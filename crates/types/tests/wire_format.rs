@@ -50,7 +50,7 @@ fn create_vectors() -> Vec<(&'static str, String)> {
         .map(|id| (id, cluster.create_keyring(id).signer.sign_digest(&header_digest)))
         .to_vec();
     let proof = EntryProof { entry: entries[1].clone(), index: 1, path: tree.create_path(1) };
-    let receipt = Receipt { proof, certificate: BlockCertificate { header, signatures } };
+    let receipt = Receipt::new(proof, BlockCertificate { header, signatures });
     assert!(receipt.verify_proof(&cluster.committee));
     let request = sign_request(0);
     let query = SignedQuery::sign(

@@ -245,7 +245,7 @@ impl<'a> LedgerModel<'a> {
             .flat_map_iter(|(&key, terminal)| {
                 terminal.executions.sort_unstable();
                 let repeats = terminal.executions.windows(2).filter(|pair| pair[0] == pair[1]);
-                repeats.map(move |pair| RequestId { terminal: key, created_at: pair[0] })
+                repeats.map(move |pair| RequestId::new(key, pair[0]))
             })
             .collect();
         duplicates.sort_unstable();

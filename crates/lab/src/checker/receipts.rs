@@ -33,7 +33,7 @@ impl<'a> ReceiptChecker<'a> {
             });
             match record {
                 Ok((&(bank, terminal), record)) => {
-                    let id = RequestId { terminal, created_at: record.created_at };
+                    let id = RequestId::new(terminal, record.created_at);
                     self.check_record(id, &record, &mut witness, &mut buffer);
                     counter.count_record(bank, &record);
                 }

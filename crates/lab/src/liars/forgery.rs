@@ -55,7 +55,7 @@ pub(super) fn forge_action(
 
 /// Reverses the outcome, and makes a random part of the proof fit it.
 fn forge_receipt(conspirator: &mut Conspirator, receipt: &mut Receipt) {
-    let Receipt { proof, certificate } = receipt;
+    let Receipt { proof, certificate, .. } = receipt;
     proof.entry.outcome = match proof.entry.outcome {
         Outcome::Balance(balance) => Outcome::Balance(balance ^ 1),
         Outcome::Rejected(_) => Outcome::Settled,

@@ -150,7 +150,8 @@ impl Worker {
             sleep_until(started_at + due).await;
             let client = &clients[terminals.partition_point(|&other| other < terminal)];
             rand::rng().fill_bytes(&mut remittance);
-            let request = client.sign_request(operation, &remittance)?;
+            // Each terminal has its own key, so its history identifies a request without a nonce.
+            let request = client.sign_request_with_nonce(0, operation, &remittance)?;
             let record = RequestRecord::new(terminal, &request, started_at + due, get_unix_time());
             if retry.is_some() {
                 let (client, request, record) = (client.clone(), request.clone(), record.clone());

@@ -187,8 +187,7 @@ impl World<'_> {
         let RequestRecord { terminal: index, created_at, .. } =
             self.terminals.records[record_index];
         let signer = self.terminals.workload.create_signer(&HashScheme, index);
-        let (id, now) =
-            (RequestId { terminal: signer.get_public_key(), created_at }, self.queue.now);
+        let (id, now) = (RequestId::new(signer.get_public_key(), created_at), self.queue.now);
         let terminal = self.terminals.get_terminal(index);
         let ticket =
             terminal.submit_query(now, UNIX_START + now, QueryKind::Lookup { id }, LOOKUP_TIMEOUT);

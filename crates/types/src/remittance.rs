@@ -1,0 +1,114 @@
+//! Receipts that also prove a payment's remittance.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlockCertificate, Digest, EntryPosition, EntryProof, Outcome, Receipt, Request,
+    compute_request_digest,
+};
+
+/// The opaque bytes that travel with a request. In JSON they are a string if they are UTF-8, and
+/// otherwise `{"hex": "…"}`.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(from = "RemittanceJson", into = "RemittanceJson")]
+pub struct Remittance(pub Vec<u8>);
+
+impl Remittance {
+    /// Returns the text, if the bytes are UTF-8.
+    pub fn get_text(&self) -> Option<&str> {
+        str::from_utf8(&self.0).ok()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a remittance: a string, or an object with the field hex")]
+enum RemittanceJson {
+    Text(String),
+    Binary {
+        #[serde(with = "hex")]
+        hex: Vec<u8>,
+    },
+}
+
+impl From<RemittanceJson> for Remittance {
+    fn from(json: RemittanceJson) -> Self {
+        match json {
+            RemittanceJson::Text(text) => Self(text.into_bytes()),
+            RemittanceJson::Binary { hex } => Self(hex),
+        }
+    }
+}
+
+impl From<Remittance> for RemittanceJson {
+    fn from(remittance: Remittance) -> Self {
+        String::from_utf8(remittance.0)
+            .map_or_else(|error| Self::Binary { hex: error.into_bytes() }, Self::Text)
+    }
+}
+
+/// Receipts of one block with their remittances. They share the certificate.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct BlockReceipts {
+    pub certificate: BlockCertificate,
+    pub proofs: Vec<(EntryProof, Remittance)>,
+}
+
+impl BlockReceipts {
+    /// Converts to receipts that each stand alone.
+    pub fn into_receipts(self) -> impl Iterator<Item = Receipt> {
+        self.proofs.into_iter().map(move |(proof, remittance)| Receipt {
+            proof,
+            certificate: self.certificate.clone(),
+            remittance: Some(remittance),
+        })
+    }
+}
+
+impl EntryProof {
+    /// Returns whether the entry's request carried `remittance`.
+    pub fn verify_remittance(&self, cluster_id: &Digest, remittance: &Remittance) -> bool {
+        let entry = &self.entry;
+        compute_request_digest(cluster_id, &entry.id, &entry.operation, &remittance.0)
+            == entry.request_digest
+    }
+}
+
+impl Receipt {
+    /// Returns the position of the entry.
+    pub fn get_position(&self) -> EntryPosition {
+        EntryPosition { height: self.certificate.header.height, index: self.proof.index }
+    }
+
+    /// Returns where the same payment settled before, if this is the receipt of a repeat.
+    pub fn get_first_position(&self) -> Option<EntryPosition> {
+        let Outcome::AlreadySettled { height, index } = self.proof.entry.outcome else {
+            return None;
+        };
+        Some(EntryPosition { height, index })
+    }
+
+    /// Adds the remittance of `request`, if it is a transfer and this is its own receipt.
+    pub fn attach_remittance(&mut self, request: &Request) {
+        let is_own = self.proof.entry.request_digest == request.digest;
+        if is_own && request.operation.get_transfer().is_some() {
+            self.remittance = Some(Remittance(request.get_remittance().to_vec()));
+        }
+    }
+
+    /// Verifies all but the certificate: the Merkle path, and the remittance if there is one.
+    pub fn verify_entry(&self, cluster_id: &Digest) -> bool {
+        self.proof.verify_inclusion(&self.certificate.header)
+            && (self.remittance.as_ref())
+                .is_none_or(|remittance| self.proof.verify_remittance(cluster_id, remittance))
+    }
+
+    /// Returns whether this is the receipt of `request`, or of the settlement that it repeats.
+    pub fn is_result_of(&self, request: &Request) -> bool {
+        let entry = &self.proof.entry;
+        entry.request_digest == request.digest
+            || (entry.outcome == Outcome::Settled
+                && entry.operation.get_reference().is_some()
+                && entry.operation == request.operation)
+    }
+}
