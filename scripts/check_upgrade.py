@@ -132,7 +132,9 @@ def kill_under_load(cluster: Cluster, row_count: int) -> None:
     replicas = cluster.start_replicas()
     kill_processes(replicas[3])
     run_every_operation(cluster)
-    wait_until(lambda: all(any((cluster.directory / bank).rglob("*.archive")) for bank in BANKS[1:3]))
+    wait_until(
+        lambda: all(any((cluster.directory / bank).rglob("*.archive")) for bank in BANKS[1:3])
+    )
     rows = [
         (f"0-{random.randrange(9)}", f"{random.randint(1, 3)}-{random.randrange(9)}", index + 1)
         for index in range(row_count)
@@ -156,7 +158,9 @@ def check_upgrade(old: Cluster, new: Cluster) -> None:
     new.send_request("transfer --from 0-100 --to 2-2 --amount 4000", "terminal.key")
     new.send_request("transfer --from 0-100 --to 2-2 --amount 1", "terminal.key", 3)
     for bank in BANKS:
-        wait_until(lambda bank=bank: new.run_command(f"audit --home {bank}", None)["status"] == "passed")
+        wait_until(
+            lambda bank=bank: new.run_command(f"audit --home {bank}", None)["status"] == "passed"
+        )
     print(new.run_command("audit --home bank-1")["message"])
     kill_processes(*replicas)
     print("release 0.1.0:", old.run_command("start --home bank-0", 1))

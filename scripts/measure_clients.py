@@ -17,7 +17,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "python/tests"))
 
-from local_cluster import run_cluster, wait_until
+from local_cluster import run_cluster
 
 import wulan
 
@@ -77,8 +77,9 @@ def sign_transfers(client, count):
 
 
 def write_payments(path, count):
-    rows = (f"{a},{b},{n},invoice {i}\n" for i, (a, b, n) in enumerate(draw_transfers(count)))
-    path.write_text("from,to,amount,remittance\n" + "".join(rows))
+    transfers = enumerate(draw_transfers(count))
+    rows = (f"{a},{b},{n},{path.name}/{i},invoice {i}\n" for i, (a, b, n) in transfers)
+    path.write_text("from,to,amount,reference,remittance\n" + "".join(rows))
     return path
 
 
@@ -87,25 +88,38 @@ def measure_single_calls(network, client):
     report_latency("Python, one transfer", lambda: pay_in_python(client, [("0-1", "1-1", 1)]))
     report_latency("HTTP, one transfer", lambda: pay_over_http(network, sign_transfers(client, 1)))
     report_latency("wulan transfer", lambda: run_command(network, *transfer))
+    repeat = [*transfer, "--reference", "repeat"]
+    report_latency("wulan transfer, repeated reference", lambda: run_command(network, *repeat))
+    report_latency("wulan lookup --reference", lambda: run_command(network, "lookup", *repeat[-2:]))
 
 
 def measure_files(network):
     for count in [10, BULK_COUNT]:
         arguments = ["transfer", "--file", write_payments(network.directory / str(count), count)]
-        for name in [f"CSV of {count} rows", "  its rerun"]:
-            report_duration(name, lambda arguments=arguments: run_command(network, *arguments))
-    arguments = ["transfer", "--file", write_payments(network.directory / "killed", BULK_COUNT)]
-    journal_path = network.directory / "killed.journal"
-    with subprocess.Popen(network.create_command(*arguments)) as process:
-        wait_until(lambda: journal_path.exists() and journal_path.stat().st_size > 25e6)
-        process.kill()
-    time.sleep(40)
-    report_duration("Rerun 40 s after SIGKILL halfway", lambda: run_command(network, *arguments))
+        for name, command in [
+            (f"CSV of {count} rows, dry run", [*arguments, "--dry-run"]),
+            ("  its run", arguments),
+            ("  its rerun", arguments),
+        ]:
+            report_duration(name, lambda command=command: run_command(network, *command))
+    feed = ["feed", 0, "--all", "--limit", 1_000]
+    report_duration("Feed of all those transfers", lambda: run_command(network, *feed))
+    report_duration("  without receipts", lambda: run_command(network, *feed, "--without-receipts"))
+
+
+def pay_with_references(client, transfers):
+    results = client.submit_requests(
+        client.sign_transfer(*transfer, reference=str(index))
+        for index, transfer in enumerate(transfers)
+    )
+    assert all(result.status is wulan.Status.SETTLED for result in results)
 
 
 def measure_bulk_calls(network, client):
     transfers = draw_transfers(BULK_COUNT)
     report_duration(f"Python, {BULK_COUNT} transfers", lambda: pay_in_python(client, transfers))
+    for name in ["  with references", "  all repeated"]:
+        report_duration(name, lambda: pay_with_references(client, transfers))
     batches = [
         sign_transfers(client, HTTP_BATCH_SIZE) for _ in range(BULK_COUNT // HTTP_BATCH_SIZE)
     ]
@@ -131,8 +145,8 @@ if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory)) as network:
         client = network.create_client()
         measure_single_calls(network, client)
-        measure_bulk_calls(network, client)
         measure_files(network)
+        measure_bulk_calls(network, client)
         for _ in range(history_count // BULK_COUNT):
             pay_in_python(client, draw_transfers(BULK_COUNT))
         measure_reads(network, client)

@@ -1,12 +1,13 @@
 """Pay through the HTTP API without the SDK, as a client in any language would.
 
-Usage: http_terminal.py API_URL CLUSTER_ID KEY_FILE FROM TO AMOUNT
+Usage: http_terminal.py API_URL CLUSTER_ID KEY_FILE FROM TO AMOUNT [REFERENCE [REMITTANCE]]
 
 It prints the result. Trust its receipt only after verifying it, as `wulan verify-receipt` does.
 """
 
 import hashlib
 import json
+import secrets
 import struct
 import sys
 import time
@@ -21,38 +22,64 @@ def encode_account(account: str) -> bytes:
     return struct.pack("<HI", int(bank), int(number))
 
 
+def encode_bytes(data: bytes) -> bytes:
+    return struct.pack("<I", len(data)) + data
+
+
+def compute_hash(tag: bytes, data: bytes) -> bytes:
+    return hashlib.sha256(bytes([len(tag)]) + tag + data).digest()
+
+
 class Signer:
     """Creates the hexadecimal messages of docs/wire-format.md."""
 
     def __init__(self, cluster_id: str, key_path: Path) -> None:
         self.cluster_id = bytes.fromhex(cluster_id)
         self.key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(key_path.read_text()))
-        self.last_created_at = 0
+        self.public_key = self.key.public_key().public_bytes_raw()
 
     def create_id(self) -> bytes:
-        self.last_created_at = max(time.time_ns() // 1_000, self.last_created_at + 1)
-        return self.key.public_key().public_bytes_raw() + struct.pack("<Q", self.last_created_at)
+        """The top bit of the time announces a nonce, which lets processes share the key."""
+        nonce = 1 + secrets.randbelow(2**64 - 1)
+        return self.public_key + struct.pack("<QQ", time.time_ns() // 1_000 | 1 << 63, nonce)
 
     def create_signature(self, tag: bytes, data: bytes) -> bytes:
-        digest = hashlib.sha256(bytes([len(tag)]) + tag + data).digest()
-        return self.key.sign(b"\x05wulan" + digest)
+        return self.key.sign(b"\x05wulan" + compute_hash(tag, data))
 
-    def sign_transfer(self, from_account: str, to_account: str, amount: int) -> str:
-        accounts = encode_account(from_account) + encode_account(to_account)
-        operation = b"\x00" + accounts + struct.pack("<Q", amount)
-        empty_remittance = struct.pack("<I", 0)
-        body = b"\x01" + self.cluster_id + self.create_id() + operation + empty_remittance
+    def sign_transfer(
+        self,
+        from_account: str,
+        to_account: str,
+        amount: int,
+        reference: str | None = None,
+        remittance: str = "",
+    ) -> str:
+        fields = encode_account(from_account) + encode_account(to_account)
+        fields += struct.pack("<Q", amount)
+        if reference is None:
+            operation = b"\x00" + fields
+        else:
+            remittance_digest = compute_hash(b"remittance", remittance.encode())
+            operation = b"\x04" + fields + encode_bytes(reference.encode()) + remittance_digest
+        body = b"\x02" + self.cluster_id + self.create_id() + operation
+        body += encode_bytes(remittance.encode())
         return (body + self.create_signature(b"request", body)).hex()
 
     def sign_query(self, encoded_kind: bytes) -> str:
-        query = self.create_id() + encoded_kind
+        query = self.public_key + struct.pack("<Q", time.time_ns() // 1_000) + encoded_kind
         return (query + self.create_signature(b"query", self.cluster_id + query)).hex()
+
+    def sign_receipts_query(self, positions: list[dict[str, int]]) -> str:
+        """Ask for the receipts and remittances of the rows of a feed at `positions`."""
+        items = [struct.pack("<QI", item["height"], item["index"]) for item in positions]
+        return self.sign_query(b"\x06" + struct.pack("<I", len(items)) + b"".join(items))
 
 
 def run_example() -> None:
-    api_url, cluster_id, key_path, from_account, to_account, amount = sys.argv[1:]
+    api_url, cluster_id, key_path, from_account, to_account, amount, *texts = sys.argv[1:]
     signer = Signer(cluster_id, Path(key_path))
-    body = json.dumps({"request": signer.sign_transfer(from_account, to_account, int(amount))})
+    request = signer.sign_transfer(from_account, to_account, int(amount), *texts)
+    body = json.dumps({"request": request})
     headers = {"Content-Type": "application/json"}
     call = urllib.request.Request(f"{api_url}/v1/requests", body.encode(), headers)
     with urllib.request.urlopen(call) as response:

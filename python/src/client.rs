@@ -4,15 +4,12 @@ use std::time::Duration;
 
 use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
-use tokio::task::JoinSet;
-use wulan_client::{
-    Client, ClientError, ClientOptions, Lookup, SETTLEMENT_WINDOW, Settlement, get_window_weight,
-};
-use wulan_types::{EntryPosition, Operation, QueryKind, ReplicaId};
+use wulan_client::{Client, ClientError, ClientOptions, Lookup, Settlement};
+use wulan_types::{EntryPosition, Operation, QueryAnswer, QueryKind, ReplicaId};
 
 use crate::runtime::ProcessRuntime;
 use crate::values::{Cluster, Key, Receipt, Request};
-use crate::{RefusedError, create_value_error, format_code};
+use crate::{InvalidReceiptError, RefusedError, create_value_error, format_code};
 
 /// The status, the code of a rejection or refusal, and the receipt.
 type RawResult = (&'static str, Option<String>, Option<Receipt>);
@@ -30,39 +27,29 @@ fn convert_settlement(settlement: Settlement) -> RawResult {
     }
 }
 
-fn parse_text<T: std::str::FromStr<Err: ToString>>(text: &str) -> PyResult<T> {
-    text.parse().map_err(create_value_error)
+/// The page as JSON, and a receipt for each row or none.
+type RawPage = (String, Vec<Receipt>);
+
+fn convert_read_error(error: ClientError) -> PyErr {
+    match error {
+        ClientError::Refused(reason) => {
+            RefusedError::new_err((format_code(reason), reason.to_string()))
+        }
+        ClientError::FalseRow(_) => InvalidReceiptError::new_err(error.to_string()),
+        _ => PyTimeoutError::new_err(error.to_string()),
+    }
 }
 
-/// Returns the settlements in the order of `requests`. Once the replicas have left one
-/// unresolved, the unsent rest is reported as unknown, so that a dead cluster costs one timeout.
-async fn settle_requests(client: &Client, requests: Vec<wulan_types::Request>) -> Vec<Settlement> {
-    let mut settlements = vec![Settlement::Unknown; requests.len()];
-    let mut unsent = requests.into_iter().enumerate();
-    let (mut tasks, mut used_window, mut has_timed_out) = (JoinSet::new(), 0, false);
-    loop {
-        while !has_timed_out
-            && used_window < SETTLEMENT_WINDOW
-            && let Some((index, request)) = unsent.next()
-        {
-            let is_expired = client.get_remaining_validity(&request).is_zero();
-            let (client, weight) = (client.clone(), get_window_weight(is_expired));
-            used_window += weight;
-            tasks.spawn(async move { (index, weight, client.settle_request(request).await) });
-        }
-        let Some(completion) = tasks.join_next().await else { return settlements };
-        if let Ok((index, weight, settlement)) = completion {
-            used_window -= weight;
-            has_timed_out |= settlement == Settlement::Unknown;
-            settlements[index] = settlement;
-        }
-    }
+fn parse_text<T: std::str::FromStr<Err: ToString>>(text: &str) -> PyResult<T> {
+    text.parse().map_err(create_value_error)
 }
 
 #[pyclass(frozen, module = "wulan._native")]
 pub struct Terminal {
     client: Client,
     runtime: ProcessRuntime,
+    /// The key's bank, if the genesis lists the key.
+    bank: Option<ReplicaId>,
 }
 
 impl Terminal {
@@ -71,15 +58,24 @@ impl Terminal {
         self.client.sign_request(operation, remittance).map(Request).map_err(create_value_error)
     }
 
-    /// Returns the answer as JSON.
-    fn send_query(&self, python: Python<'_>, kind: QueryKind) -> PyResult<String> {
-        match self.runtime.run_future(python, self.client.send_query(kind))? {
-            Ok(answer) => serde_json::to_string(&answer).map_err(create_value_error),
-            Err(ClientError::Refused(reason)) => {
-                Err(RefusedError::new_err((format_code(reason), reason.to_string())))
-            }
-            Err(error) => Err(PyTimeoutError::new_err(error.to_string())),
-        }
+    fn send_query(&self, python: Python<'_>, kind: QueryKind) -> PyResult<QueryAnswer> {
+        self.runtime.run_future(python, self.client.send_query(kind))?.map_err(convert_read_error)
+    }
+
+    fn read_page(
+        &self,
+        python: Python<'_>,
+        kind: QueryKind,
+        with_receipts: bool,
+    ) -> PyResult<RawPage> {
+        let answer = self.send_query(python, kind)?;
+        let rows = match &answer {
+            QueryAnswer::Page(page) if with_receipts => &page.rows[..],
+            _ => &[],
+        };
+        let receipts = self.runtime.run_future(python, self.client.prove_rows(rows))?;
+        let receipts = receipts.map_err(convert_read_error)?.into_iter().map(Box::new).map(Receipt);
+        Ok((serde_json::to_string(&answer).map_err(create_value_error)?, receipts.collect()))
     }
 }
 
@@ -93,7 +89,8 @@ impl Terminal {
         timeout_s: Option<f64>,
     ) -> PyResult<Self> {
         let genesis = cluster.0.get_genesis();
-        let replica = replica.or_else(|| genesis.find_bank(&key.0.get_public_key())).unwrap_or(0);
+        let bank = genesis.find_bank(&key.0.get_public_key());
+        let replica = replica.or(bank).unwrap_or(0);
         let replica_count = genesis.members.len();
         if usize::from(replica) >= replica_count {
             return Err(create_value_error(ClientError::UnknownReplica { replica, replica_count }));
@@ -102,7 +99,7 @@ impl Terminal {
         let options =
             ClientOptions { timeout: timeout.map_err(create_value_error)?, ..Default::default() };
         let client = Client::new(cluster.0.clone(), key.0.clone(), replica, options);
-        Ok(Self { client, runtime: ProcessRuntime::get_current()? })
+        Ok(Self { client, runtime: ProcessRuntime::get_current()?, bank })
     }
 
     fn sign_transfer(
@@ -111,9 +108,14 @@ impl Terminal {
         to_account: &str,
         amount: u64,
         remittance: &[u8],
+        reference: Option<&str>,
     ) -> PyResult<Request> {
+        let reference = reference.map(parse_text).transpose()?;
         let (from, to) = (parse_text(from_account)?, parse_text(to_account)?);
-        self.sign_operation(Operation::Transfer { from, to, amount }, remittance)
+        self.sign_operation(
+            Operation::create_transfer(from, to, amount, reference, remittance),
+            remittance,
+        )
     }
 
     fn sign_balance(&self, account: &str) -> PyResult<Request> {
@@ -126,8 +128,7 @@ impl Terminal {
         requests: Vec<Bound<'_, Request>>,
     ) -> PyResult<Vec<RawResult>> {
         let requests = requests.iter().map(|request| request.get().0.clone()).collect();
-        let settlements =
-            self.runtime.run_future(python, settle_requests(&self.client, requests))?;
+        let settlements = self.runtime.run_future(python, self.client.settle_requests(requests))?;
         Ok(settlements.into_iter().map(convert_settlement).collect())
     }
 
@@ -142,18 +143,30 @@ impl Terminal {
         }))
     }
 
+    fn look_up_reference(
+        &self,
+        python: Python<'_>,
+        reference: &str,
+        bank: Option<ReplicaId>,
+    ) -> PyResult<Option<Receipt>> {
+        let bank = (bank.or(self.bank)).ok_or_else(|| {
+            create_value_error("the genesis does not list the key; pass its bank")
+        })?;
+        let lookup = self.client.look_up_reference(bank, parse_text(reference)?);
+        Ok(self.runtime.run_future(python, lookup)?.map_err(convert_read_error)?.map(Receipt))
+    }
+
     fn read_statement(
         &self,
         python: Python<'_>,
         account: &str,
         start: (u64, u32),
         row_limit: u32,
-    ) -> PyResult<String> {
+        with_receipts: bool,
+    ) -> PyResult<RawPage> {
         let start = EntryPosition { height: start.0, index: start.1 };
-        self.send_query(
-            python,
-            QueryKind::Statement { account: parse_text(account)?, start, row_limit },
-        )
+        let kind = QueryKind::Statement { account: parse_text(account)?, start, row_limit };
+        self.read_page(python, kind, with_receipts)
     }
 
     fn read_feed(
@@ -162,12 +175,14 @@ impl Terminal {
         bank: ReplicaId,
         start: (u64, u32),
         row_limit: u32,
-    ) -> PyResult<String> {
+        with_receipts: bool,
+    ) -> PyResult<RawPage> {
         let start = EntryPosition { height: start.0, index: start.1 };
-        self.send_query(python, QueryKind::Feed { bank, start, row_limit })
+        self.read_page(python, QueryKind::Feed { bank, start, row_limit }, with_receipts)
     }
 
     fn read_net_positions(&self, python: Python<'_>, height: Option<u64>) -> PyResult<String> {
-        self.send_query(python, QueryKind::NetPositions { height })
+        let answer = self.send_query(python, QueryKind::NetPositions { height })?;
+        serde_json::to_string(&answer).map_err(create_value_error)
     }
 }

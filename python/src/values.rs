@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use wulan_types::{Ed25519, Genesis, Operation, Outcome, SignatureScheme, Signer};
+use wulan_types::{Ed25519, Genesis, Outcome, Reference, SignatureScheme, Signer};
 
 use crate::{InvalidReceiptError, create_value_error, format_code};
 
@@ -30,12 +30,12 @@ impl Cluster {
                 .map_err(|error| InvalidReceiptError::new_err(format!("not a receipt: {error}")))?;
         if !self.0.verify_receipt(&receipt) {
             return Err(InvalidReceiptError::new_err(format!(
-                "the Merkle path or the signatures are invalid for cluster {}",
+                "the Merkle path, the remittance or the signatures are invalid for cluster {}",
                 self.get_id()
             )));
         }
         let digest = receipt.proof.entry.request_digest;
-        if let Some(request) = request.filter(|request| request.0.digest != digest) {
+        if let Some(request) = request.filter(|request| !receipt.is_result_of(&request.0)) {
             return Err(InvalidReceiptError::new_err(format!(
                 "the receipt is for request digest {digest}, expected {}",
                 request.0.digest
@@ -113,10 +113,23 @@ impl Receipt {
 
     #[getter]
     fn get_transfer(&self) -> Option<(String, String, u64)> {
-        let Operation::Transfer { from, to, amount } = self.0.proof.entry.operation else {
-            return None;
-        };
+        let (from, to, amount) = self.0.proof.entry.operation.get_transfer()?;
         Some((from.to_string(), to.to_string(), amount))
+    }
+
+    #[getter]
+    fn get_reference(&self) -> Option<&str> {
+        self.0.proof.entry.operation.get_reference().map(Reference::as_str)
+    }
+
+    #[getter]
+    fn get_remittance(&self) -> Option<&[u8]> {
+        self.0.remittance.as_ref().map(|remittance| &remittance.0[..])
+    }
+
+    #[getter]
+    fn get_first_position(&self) -> Option<(u64, u32)> {
+        self.0.get_first_position().map(|position| (position.height, position.index))
     }
 
     #[getter]

@@ -72,7 +72,7 @@ def run_cluster(directory: Path) -> Iterator[LocalCluster]:
             process.terminate()
 
 
-def create_cluster(directory: Path, **parameters: int) -> None:
+def create_cluster(directory: Path, **parameters: object) -> None:
     """Create a stopped cluster without history, whose genesis has `parameters`."""
     with run_cluster(directory) as cluster:
         genesis = json.loads(cluster.genesis_path.read_text())

@@ -21,9 +21,11 @@ from local_cluster import TEST_TIMEOUT_S, create_cluster, run_cluster
 
 
 class Api:
-    def __init__(self, network):
+    def __init__(self, network, bank=0):
         self.address = network.api_addresses[0]
-        self.signer = http_terminal.Signer(network.cluster.id, network.key_path)
+        self.signer = http_terminal.Signer(
+            network.cluster.id, network.directory / f"bank-{bank}/terminal.key"
+        )
         self.document = yaml.safe_load(self.send_call("GET", "/openapi.yaml")[1])
 
     def send_call(self, method, path, body=None, headers=None):
@@ -93,7 +95,7 @@ def test_a_forged_copy_does_not_hide_a_receipt(api):
 def test_reads_cover_only_the_own_bank(api):
     request = api.signer.sign_transfer("0-3", "1-3", 42)
     receipt = api.send_json("/v1/requests", {"request": request})["receipt"]
-    request_id = bytes.fromhex(request)[33:73]
+    request_id = bytes.fromhex(request)[33:81]
     assert api.send_query(b"\x00" + request_id)["receipt"]["proof"] == receipt["proof"]
     assert api.send_query(b"\x00" + request_id[:32] + struct.pack("<Q", 1))["status"] == "absent"
     # A page that takes too long ends early, and may be empty.
@@ -106,6 +108,47 @@ def test_reads_cover_only_the_own_bank(api):
     foreign = api.send_query(b"\x01" + http_terminal.encode_account("1-3") + bounds)
     assert foreign["code"] == "not_authorized"
     assert int(api.send_query(b"\x03\x00")["positions"][0]) <= -42
+
+
+def test_a_reference_pays_once_and_can_be_looked_up(api, network):
+    def send_transfer(amount):
+        request = api.signer.sign_transfer("0-7", "1-7", amount, "INV-7", "chairs")
+        return api.send_json("/v1/requests", {"request": request})
+
+    lookup = b"\x04" + struct.pack("<H", 0) + http_terminal.encode_bytes(b"INV-7")
+    assert api.send_query(lookup)["status"] == "unused_reference"
+    first, repeat = send_transfer(70), send_transfer(70)
+    assert "first_position" not in first and repeat["status"] == "settled"
+    query = api.signer.sign_receipts_query([repeat["first_position"]])
+    (receipt,) = api.send_json("/v1/queries", {"query": query})["receipts"]
+    assert receipt["proof"] == first["receipt"]["proof"]
+    assert api.send_query(lookup)["receipt"]["proof"] == first["receipt"]["proof"]
+    assert send_transfer(71)["code"] == "reference_conflict"
+    assert network.read_credit("1-7") == 70
+
+
+def test_only_the_two_banks_get_a_remittance(api, network):
+    request = api.signer.sign_transfer("0-8", "2-8", 80, "INV-8", "tables")
+    api.send_json("/v1/requests", {"request": request})
+    payee, stranger = Api(network, 2), Api(network, 3)
+    rows, page = [], {"next": {"height": 0, "index": 0}, "is_complete": False}
+    while not page["is_complete"]:
+        page = payee.send_query(struct.pack("<BHQII", 2, 2, *page["next"].values(), 100))
+        rows += page["rows"]
+    positions = [row["position"] for row in rows]
+    result = payee.send_json("/v1/queries", {"query": payee.signer.sign_receipts_query(positions)})
+    (receipt,) = (network.cluster.verify_receipt(json.dumps(item)) for item in result["receipts"])
+    assert (receipt.reference, receipt.remittance) == ("INV-8", b"tables")
+    lookup = b"\x00" + bytes.fromhex(request)[33:81]
+    assert payee.send_query(lookup)["receipt"]["proof"] == result["receipts"][0]["proof"]
+    body = {"query": stranger.signer.sign_receipts_query(positions)}
+    assert stranger.send_json("/v1/queries", body)["code"] == "not_authorized"
+    # The refusal is the same for a real id, an undecided one and an expired one.
+    for kind in [lookup, lookup[:-8] + b"\x01" * 8, lookup[:33] + struct.pack("<Q", 1)]:
+        assert stranger.send_query(kind)["code"] == "not_authorized"
+    for invalid in [[], positions * 1_001]:
+        body = {"query": payee.signer.sign_receipts_query(invalid)}
+        assert payee.send_json("/v1/queries", body)["code"] == "malformed"
 
 
 def test_invalid_input_submits_nothing(api, network):

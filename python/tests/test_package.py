@@ -7,6 +7,7 @@ import signal
 import threading
 
 import pytest
+from local_cluster import TEST_TIMEOUT_S
 
 import wulan
 from wulan import Status
@@ -102,6 +103,88 @@ def test_a_forked_process_needs_its_own_client(network):
     child.start()
     child.join()
     assert child.exitcode == 0
+
+
+def test_forked_workers_that_share_a_key_pay_every_transfer(network):
+    worker_count, transfer_count = 3, 2_000
+    context = multiprocessing.get_context("fork")
+    barrier, queue = context.Barrier(worker_count), context.Queue()
+    # The workers inherit whatever state signing leaves in this process.
+    network.create_client().sign_transfer("0-9", "1-9", 1)
+
+    def run_worker():
+        client = network.create_client()
+        barrier.wait()
+        requests = [client.sign_transfer("0-9", "1-9", 1) for _ in range(transfer_count)]
+        results = client.submit_requests(requests)
+        queue.put([result.request_id for result in results if result.status is Status.SETTLED])
+
+    workers = [context.Process(target=run_worker) for _ in range(worker_count)]
+    for worker in workers:
+        worker.start()
+    settled_ids = [item for _ in workers for item in queue.get(timeout=TEST_TIMEOUT_S)]
+    for worker in workers:
+        worker.join()
+    # Distinct nonces separate the ids even if two clocks show the same microsecond.
+    assert len({request_id.split(":")[2] for request_id in settled_ids}) == 6_000
+    assert network.read_credit("1-9") == 6_000
+
+
+def test_a_program_that_lost_its_requests_pays_once(network):
+    def run_program(client):
+        return client.submit_requests(
+            client.sign_transfer("0-10", "1-10", 5, "desk", reference=f"R-{n}") for n in range(50)
+        )
+
+    first = run_program(network.create_client())
+    admin = wulan.Client(network.cluster, wulan.read_key(network.directory / "bank-0/admin.key"))
+    for original, repeat in zip(first, run_program(admin), strict=True):
+        assert (repeat.status, original.is_repeat, repeat.is_repeat) == (
+            Status.SETTLED,
+            False,
+            True,
+        )
+        assert repeat.receipt.request_id == original.request_id
+    assert admin.look_up(repeat.request_id).receipt.position == original.receipt.position
+    request = admin.sign_transfer("0-10", "1-10", 5, "desk", reference="R-0")
+    assert network.cluster.verify_receipt(first[0].receipt.to_json(), request).reference == "R-0"
+    changed = admin.sign_transfer("0-10", "1-10", 5, "chair", reference="R-0")
+    assert admin.submit_request(changed).code == "reference_conflict"
+    with pytest.raises(wulan.InvalidReceiptError):
+        network.cluster.verify_receipt(first[0].receipt.to_json(), changed)
+    found = admin.look_up_reference("R-0")
+    assert (found.request_id, found.remittance) == (first[0].request_id, b"desk")
+    assert admin.look_up_reference("R-50") is None
+    assert network.read_credit("1-10") == 250
+
+
+def test_the_payee_gets_each_remittance_with_its_proof(network):
+    payer, payee = network.create_client(2), network.create_client(3)
+    # The large ones exceed one answer.
+    remittances = [b"", "café".encode(), b"\xff\x00", *(bytes([n]) * 130_000 for n in range(20))]
+    requests = [
+        payer.sign_transfer("2-1", "3-1", 1 + n, data, reference=f"P-{n}" if n % 2 else None)
+        for n, data in enumerate(remittances)
+    ]
+    payer.submit_requests(requests)
+    payee.read_balance("3-1")
+    rows, page = [], wulan.Page([], (0, 0), False)
+    while not page.is_complete:
+        page = payee.read_feed(3, page.next)
+        rows += page.rows
+    rows.sort(key=lambda row: row.amount)
+    assert [row.remittance for row in rows] == remittances
+    assert [row.reference for row in rows[:2]] == [None, "P-1"]
+    for row, request in zip(rows, requests, strict=True):
+        assert row.request_id == request.id
+        assert network.cluster.verify_receipt(row.receipt.to_json()).remittance == row.remittance
+    assert payee.look_up(requests[2].id).receipt.remittance == remittances[2]
+    assert network.create_client(1).look_up(requests[2].id).code == "not_authorized"
+    rejected = payer.submit_request(payer.sign_transfer("2-1", "3-1", 2**60, "secret"))
+    assert payee.look_up(rejected.request_id).code == "not_authorized"
+    with pytest.raises(wulan.InvalidReceiptError):
+        network.cluster.verify_receipt(rows[1].receipt.to_json().replace("café", "cafe"))
+    assert payee.read_feed(3, rows[0].position, 1, with_receipts=False).rows[0].receipt is None
 
 
 @pytest.mark.parametrize("amount", [12.5, 12.0, "12", True, 0, -1, 2**64])

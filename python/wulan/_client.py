@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from wulan._native import Cluster, Key, Request, Terminal
+from wulan._native import Cluster, Key, Receipt, Request, Terminal
 from wulan._results import NetPositions, Page, Result, Status, parse_net_positions, parse_page
 
 
@@ -25,15 +25,26 @@ class Client:
         self._terminal = Terminal(cluster, key, replica, timeout_s)
 
     def sign_transfer(
-        self, from_account: str, to_account: str, amount: int, remittance: str | bytes = b""
+        self,
+        from_account: str,
+        to_account: str,
+        amount: int,
+        remittance: str | bytes = b"",
+        *,
+        reference: str | None = None,
     ) -> Request:
-        """Sign a transfer of `amount` minor units. Store the request before submitting it."""
+        """Sign a transfer of `amount` minor units.
+
+        With a `reference`, the same payment settles once, however often and with whichever of the
+        bank's keys it is signed within the reference window. Without one, store the request before
+        submitting it, and never sign the payment again while its result is not final.
+        """
         if isinstance(amount, bool) or not hasattr(amount, "__index__"):
             raise TypeError(f"amount is {amount!r}, expected an int of minor units")
         if not 0 < amount < 2**64:
             raise ValueError(f"amount is {amount}, expected 1 to 2^64 - 1")
         data = remittance.encode() if isinstance(remittance, str) else remittance
-        return self._terminal.sign_transfer(from_account, to_account, amount, data)
+        return self._terminal.sign_transfer(from_account, to_account, amount, data, reference)
 
     def submit_request(self, request: Request) -> Result:
         """Submit `request` and wait for its result. Repeating the call is safe at any age."""
@@ -57,22 +68,43 @@ class Client:
         return self.submit_request(self._terminal.sign_balance(account))
 
     def look_up(self, request_id: str) -> Result:
-        """Find out what became of a request of this bank. A final result is proven."""
+        """Find out what became of this bank's request, or read a credit to this bank."""
         status, code, receipt = self._terminal.look_up(request_id)
         return Result(request_id, Status(status), code, receipt)
 
-    def read_statement(
-        self, account: str, start: tuple[int, int] = (0, 0), row_limit: int = 100
-    ) -> Page:
-        """Read an account's debits and credits, on one replica's word.
+    def look_up_reference(self, reference: str, *, bank: int | None = None) -> Receipt | None:
+        """Find the transfer that this bank settled under `reference` in the reference window.
 
-        Like the other reads of history, it raises RefusedError or TimeoutError.
+        None is one replica's word, and such a transfer may still settle. `bank` is the key's, and
+        is needed if the genesis does not list the key. It raises RefusedError or TimeoutError.
         """
-        return parse_page(self._terminal.read_statement(account, start, row_limit))
+        return self._terminal.look_up_reference(reference, bank)
 
-    def read_feed(self, bank: int, start: tuple[int, int] = (0, 0), row_limit: int = 100) -> Page:
-        """Read the debits and credits of all accounts of `bank`, on one replica's word."""
-        return parse_page(self._terminal.read_feed(bank, start, row_limit))
+    def read_statement(
+        self,
+        account: str,
+        start: tuple[int, int] = (0, 0),
+        row_limit: int = 100,
+        *,
+        with_receipts: bool = True,
+    ) -> Page:
+        """Read an account's debits and credits, each with its remittance and verified receipt.
+
+        That no row is missing is one replica's word. Like the other reads of history, it raises
+        RefusedError or TimeoutError; and InvalidReceiptError for a row that its receipt refutes.
+        """
+        return parse_page(*self._terminal.read_statement(account, start, row_limit, with_receipts))
+
+    def read_feed(
+        self,
+        bank: int,
+        start: tuple[int, int] = (0, 0),
+        row_limit: int = 100,
+        *,
+        with_receipts: bool = True,
+    ) -> Page:
+        """Like `read_statement`, for all accounts of `bank`."""
+        return parse_page(*self._terminal.read_feed(bank, start, row_limit, with_receipts))
 
     def read_net_positions(self, height: int | None = None) -> NetPositions:
         """Read the net positions after block `height` or the newest, on one replica's word."""

@@ -2,6 +2,7 @@ from collections.abc import Sequence
 from typing import TypeAlias, final
 
 _RawResult: TypeAlias = tuple[str, str | None, Receipt | None]
+_RawPage: TypeAlias = tuple[str, list[Receipt]]
 
 class InvalidReceiptError(ValueError):
     """A receipt failed verification."""
@@ -19,7 +20,7 @@ class Cluster:
         """The digest of the genesis."""
 
     def verify_receipt(self, receipt_json: str, request: Request | None = None) -> Receipt:
-        """Verify a receipt offline, and that it belongs to `request` if one is given.
+        """Verify a receipt offline, and that it is the result of `request` if one is given.
 
         Raises InvalidReceiptError. A valid receipt may prove a rejection: check `rejection`.
         """
@@ -41,7 +42,7 @@ class Request:
     def to_bytes(self) -> bytes: ...
     @property
     def id(self) -> str:
-        """KEY:CREATED_AT, as `Client.look_up` takes it."""
+        """KEY:CREATED_AT:NONCE, as `Client.look_up` takes it."""
 
 @final
 class Receipt:
@@ -60,6 +61,16 @@ class Receipt:
         """The debited account, the credited account and the amount, if it is a transfer."""
 
     @property
+    def reference(self) -> str | None: ...
+    @property
+    def remittance(self) -> bytes | None:
+        """The proven remittance, or None if this receipt does not include it."""
+
+    @property
+    def first_position(self) -> tuple[int, int] | None:
+        """If set, this request moved nothing: the same payment had settled at this position."""
+
+    @property
     def balance(self) -> int | None: ...
     @property
     def rejection(self) -> str | None:
@@ -73,11 +84,21 @@ class Terminal:
         cls, cluster: Cluster, key: Key, replica: int | None, timeout_s: float | None
     ) -> Terminal: ...
     def sign_transfer(
-        self, from_account: str, to_account: str, amount: int, remittance: bytes
+        self,
+        from_account: str,
+        to_account: str,
+        amount: int,
+        remittance: bytes,
+        reference: str | None,
     ) -> Request: ...
     def sign_balance(self, account: str) -> Request: ...
     def submit_requests(self, requests: Sequence[Request]) -> list[_RawResult]: ...
     def look_up(self, request_id: str) -> _RawResult: ...
-    def read_statement(self, account: str, start: tuple[int, int], row_limit: int) -> str: ...
-    def read_feed(self, bank: int, start: tuple[int, int], row_limit: int) -> str: ...
+    def look_up_reference(self, reference: str, bank: int | None) -> Receipt | None: ...
+    def read_statement(
+        self, account: str, start: tuple[int, int], row_limit: int, with_receipts: bool
+    ) -> _RawPage: ...
+    def read_feed(
+        self, bank: int, start: tuple[int, int], row_limit: int, with_receipts: bool
+    ) -> _RawPage: ...
     def read_net_positions(self, height: int | None) -> str: ...

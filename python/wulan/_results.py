@@ -3,6 +3,7 @@
 import json
 from dataclasses import dataclass
 from enum import Enum
+from itertools import zip_longest
 from typing import Any
 
 from wulan._native import Receipt
@@ -20,7 +21,7 @@ class Status(str, Enum):
     NEVER_EXECUTED = "never_executed"
     """Final: it expired, or another request used its id."""
     REFUSED = "refused"
-    """Not final: it may have executed, or may later. Only a final status makes it safe to pay again."""
+    """Not final: it may have executed, or may later, so it is not safe to pay again."""
     UNKNOWN = "unknown"
     """Not final: no receipt arrived before the timeout."""
 
@@ -39,6 +40,13 @@ class Result:
         """If false, submit the same request again; signing a new one could pay twice."""
         return self.status not in (Status.REFUSED, Status.UNKNOWN)
 
+    @property
+    def is_repeat(self) -> bool:
+        """Whether an earlier request with the same reference moved the money."""
+        return self.receipt is not None and (
+            self.receipt.request_id != self.request_id or self.receipt.first_position is not None
+        )
+
     def __bool__(self) -> bool:
         raise TypeError("a Result is neither true nor false, because it may be unknown; use status")
 
@@ -53,6 +61,10 @@ class Row:
     from_account: str | None
     to_account: str | None
     amount: int
+    reference: str | None = None
+    remittance: bytes | None = None
+    receipt: Receipt | None = None
+    """Proves all other fields offline. It and `remittance` are None without `with_receipts`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,9 +93,9 @@ def parse_net_positions(text: str) -> NetPositions:
     return NetPositions(answer["height"], positions)
 
 
-def parse_page(answer_json: str) -> Page:
+def parse_page(answer_json: str, receipts: list[Receipt]) -> Page:
     page = json.loads(answer_json)["page"]
-    rows = [_parse_row(row) for row in page["rows"]]
+    rows = [_parse_row(row, receipt) for row, receipt in zip_longest(page["rows"], receipts)]
     return Page(rows, _parse_position(page["next"]), page["is_complete"])
 
 
@@ -91,15 +103,23 @@ def _parse_position(position: dict[str, int]) -> tuple[int, int]:
     return position["height"], position["index"]
 
 
-def _parse_row(row: dict[str, Any]) -> Row:
-    request_id = "{terminal}:{created_at}".format(**row["entry"]["id"])
-    movement = _parse_movement(row["entry"]["operation"])
-    return Row(_parse_position(row["position"]), row["ledger_time"], request_id, *movement)
+def _parse_row(row: dict[str, Any], receipt: Receipt | None) -> Row:
+    id_fields, operation = row["entry"]["id"], row["entry"]["operation"]
+    names = ["terminal", "created_at", "nonce"]
+    return Row(
+        _parse_position(row["position"]),
+        row["ledger_time"],
+        ":".join(str(id_fields[name]) for name in names if name in id_fields),
+        *_parse_movement(operation),
+        reference=operation.get("referenced_transfer", {}).get("reference"),
+        remittance=receipt.remittance if receipt else None,
+        receipt=receipt,
+    )
 
 
 def _parse_movement(operation: dict[str, Any]) -> tuple[str | None, str | None, int]:
     match operation:
-        case {"transfer": transfer}:
+        case {"transfer": transfer} | {"referenced_transfer": transfer}:
             return transfer["from"], transfer["to"], int(transfer["amount"])
         case {"consortium": {"proposal": {"action": {"issue": issue}}}}:
             return None, issue["account"], int(issue["amount"])

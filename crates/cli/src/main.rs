@@ -59,11 +59,11 @@ enum Command {
     Transfer(transfer::TransferArguments),
     /// Read a balance; the answer carries a proof
     Balance(transfer::BalanceArguments),
-    /// Find out whether a request executed; the answer carries a proof
+    /// Find a request, a credit or a reference; the answer carries a proof
     Lookup(queries::LookupArguments),
-    /// List an account's debits and credits; trusts one replica
+    /// List an account's debits and credits, each with its remittance and receipt
     Statement(queries::StatementArguments),
-    /// List all debits and credits of a bank, resumably; trusts one replica
+    /// List all debits and credits of a bank, resumably, each with its remittance and receipt
     Feed(queries::FeedArguments),
     /// Show each bank's net position at a height; trusts one replica
     NetPositions(queries::NetPositionsArguments),

@@ -7,20 +7,27 @@ use clap::Args;
 use serde::Serialize;
 use wulan_client::{ClientError, Lookup};
 use wulan_types::{
-    AccountId, EntryPosition, Height, MAX_PAGE_ROWS, Page, QueryAnswer, QueryKind, Refusal,
-    ReplicaId, RequestId, StatementRow, UNDISCLOSED_POSITION,
+    AccountId, EntryPosition, Height, MAX_PAGE_ROWS, Page, QueryAnswer, QueryKind, Receipt,
+    Reference, Refusal, Remittance, ReplicaId, RequestId, StatementRow, UNDISCLOSED_POSITION,
 };
 
 use crate::output::{Exit, Printer, format_table, format_time};
-use crate::receipts::{RequestResult, Status, describe_operation};
+use crate::receipts::{RequestResult, Status, describe_operation, describe_remittance};
 use crate::terminal::{SubmissionArguments, Terminal, TerminalArguments};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub struct LookupArguments {
-    /// The id that `transfer` printed, of the form KEY:CREATED_AT
-    request_id: RequestId,
+    /// The id that `transfer` printed: of this bank's request, or of a credit to this bank
+    #[arg(required_unless_present = "reference")]
+    request_id: Option<RequestId>,
+    /// Find the transfer that this bank settled under a reference
+    #[arg(long, value_name = "TEXT", conflicts_with = "request_id")]
+    reference: Option<Reference>,
+    /// The index of the key's bank, if the key was enrolled after the genesis
+    #[arg(long, value_name = "INDEX")]
+    bank: Option<ReplicaId>,
     #[command(flatten)]
     submission: SubmissionArguments,
 }
@@ -40,6 +47,9 @@ struct PageArguments {
     /// Keep printing pages as new rows appear
     #[arg(long, conflicts_with = "all")]
     follow: bool,
+    /// Omit each row's remittance and receipt, which is faster and leaves the rows unverified
+    #[arg(long)]
+    without_receipts: bool,
     #[command(flatten)]
     terminal: TerminalArguments,
 }
@@ -82,19 +92,29 @@ fn format_position(position: EntryPosition) -> String {
     format!("{}:{}", position.height, position.index)
 }
 
-fn convert_error(id: Option<RequestId>, error: ClientError) -> RequestResult {
-    match error {
-        ClientError::Refused(reason) => RequestResult::from_refusal(id, reason),
-        error => RequestResult::new(Status::Unknown, id, error),
-    }
+pub async fn run_lookup(arguments: LookupArguments, printer: Printer) -> Result<Exit> {
+    let LookupArguments { request_id, reference, bank, submission } = arguments;
+    submission.check_receipt_path()?;
+    let terminal = submission.terminal.create_terminal(bank)?;
+    let result = match reference {
+        Some(reference) => {
+            let bank = bank.or(terminal.genesis.find_bank(&terminal.public_key));
+            let bank =
+                bank.context("the genesis does not list the key; name its bank with --bank")?;
+            match terminal.client.look_up_reference(bank, reference.clone()).await {
+                Ok(Some(receipt)) => RequestResult::from_receipt(*receipt),
+                Ok(None) => RequestResult::from_unused_reference(reference),
+                Err(error) => RequestResult::from_error(None, error),
+            }
+        }
+        None => look_up_request(&terminal, request_id.context("REQUEST_ID is required")?).await,
+    };
+    Ok(submission.report_result(&result, "", printer))
 }
 
-pub async fn run_lookup(arguments: LookupArguments, printer: Printer) -> Result<Exit> {
-    let LookupArguments { request_id: id, submission } = arguments;
-    submission.check_receipt_path()?;
-    let terminal = submission.terminal.create_terminal(None)?;
-    let result = match terminal.client.look_up(id).await {
-        Ok(Lookup::Executed(receipt)) => RequestResult::from_receipt(*receipt),
+async fn look_up_request(terminal: &Terminal, id: RequestId) -> RequestResult {
+    match terminal.client.look_up(id).await {
+        Ok(Lookup::Executed(receipt)) => RequestResult::from_receipt(*receipt).mark_repeat(id),
         Ok(Lookup::NeverExecuted(absences)) => {
             let message =
                 format!("the request expired; {} replicas signed its absence", absences.len());
@@ -106,9 +126,8 @@ pub async fn run_lookup(arguments: LookupArguments, printer: Printer) -> Result<
             let message = "the request may still execute; repeat the lookup until it is final";
             RequestResult::new(Status::Unknown, Some(id), message)
         }
-        Err(error) => convert_error(Some(id), error),
-    };
-    Ok(submission.report_result(&result, "", printer))
+        Err(error) => RequestResult::from_error(Some(id), error),
+    }
 }
 
 pub async fn run_statement(arguments: StatementArguments, printer: Printer) -> Result<Exit> {
@@ -144,7 +163,9 @@ async fn print_pages(
                     ),
                     _ => String::new(),
                 };
-                return Ok(convert_error(None, error).print_with_advice(&advice, printer));
+                return Ok(
+                    RequestResult::from_error(None, error).print_with_advice(&advice, printer)
+                );
             }
         };
         if start == EntryPosition::OLDEST_RETAINED && page.next != start {
@@ -154,7 +175,21 @@ async fn print_pages(
             continue;
         }
         let is_last = !arguments.follow && (page.is_complete || !arguments.all);
-        let is_output_open = (page.rows.is_empty() && !is_last) || print_page(&page, printer);
+        let proven_rows = if arguments.without_receipts { &[][..] } else { &page.rows };
+        let receipts = match terminal.client.prove_rows(proven_rows).await {
+            Ok(receipts) => receipts,
+            Err(error) => {
+                let advice = format!(
+                    "The receipts of the rows from {} on could not be read. Try another --replica, or --without-receipts.",
+                    format_position(start)
+                );
+                return Ok(
+                    RequestResult::from_error(None, error).print_with_advice(&advice, printer)
+                );
+            }
+        };
+        let is_output_open =
+            (page.rows.is_empty() && !is_last) || print_page(&page, &receipts, printer);
         if is_last || !is_output_open {
             return Ok(Exit::Success);
         }
@@ -165,32 +200,59 @@ async fn print_pages(
     }
 }
 
-fn print_page(page: &Page, printer: Printer) -> bool {
+#[derive(Serialize)]
+struct PrintedRow<'a> {
+    #[serde(flatten)]
+    row: &'a StatementRow,
+    request_id: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<&'a Reference>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    remittance: Option<&'a Remittance>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    receipt: Option<&'a Receipt>,
+}
+
+impl<'a> PrintedRow<'a> {
+    fn new(row: &'a StatementRow, receipt: Option<&'a Receipt>) -> Self {
+        let (request_id, reference) =
+            (row.entry.id.to_string(), row.entry.operation.get_reference());
+        let remittance = receipt.and_then(|receipt| receipt.remittance.as_ref());
+        Self { row, request_id, reference, remittance, receipt }
+    }
+
+    fn format_cells(&self) -> [String; 5] {
+        let remittance = self.remittance.filter(|remittance| !remittance.0.is_empty());
+        [
+            format_position(self.row.position),
+            format_time(self.row.ledger_time),
+            describe_operation(&self.row.entry.operation),
+            self.request_id.clone(),
+            remittance.map(describe_remittance).unwrap_or_default(),
+        ]
+    }
+}
+
+/// `receipts` has one element for each row, or none.
+fn print_page(page: &Page, receipts: &[Receipt], printer: Printer) -> bool {
     #[derive(Serialize)]
     struct PageResult<'a> {
-        rows: &'a [StatementRow],
-        next: &'a str,
+        rows: Vec<PrintedRow<'a>>,
+        next: String,
         is_complete: bool,
     }
-    let rows = page.rows.iter().map(|row| {
-        let operation = describe_operation(&row.entry.operation);
-        [
-            format_position(row.position),
-            format_time(row.ledger_time),
-            operation,
-            row.entry.id.to_string(),
-        ]
-    });
-    let next = format_position(page.next);
-    let text = format!(
-        "{}\n{} Continue with --start {next}",
-        format_table(["Position", "Ledger time", "Operation", "Request"], rows),
-        if page.is_complete { "No newer rows." } else { "More rows may follow." }
-    );
-    printer.print_result(
-        &PageResult { rows: &page.rows, next: &next, is_complete: page.is_complete },
-        &text,
-    )
+    let rows = page.rows.iter().enumerate();
+    let rows: Vec<_> = rows.map(|(index, row)| PrintedRow::new(row, receipts.get(index))).collect();
+    let (next, mut text) = (format_position(page.next), String::new());
+    if !printer.is_json {
+        let headings = ["Position", "Ledger time", "Operation", "Request", "Remittance"];
+        text = format!(
+            "{}\n{} Continue with --start {next}",
+            format_table(headings, rows.iter().map(PrintedRow::format_cells)),
+            if page.is_complete { "No newer rows." } else { "More rows may follow." }
+        );
+    }
+    printer.print_result(&PageResult { rows, next, is_complete: page.is_complete }, &text)
 }
 
 pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printer) -> Result<Exit> {
@@ -211,7 +273,9 @@ pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printe
             }
         }
         Ok(_) => bail!("the replica's answer holds no net positions"),
-        Err(error) => return Ok(convert_error(None, error).print_with_advice("", printer)),
+        Err(error) => {
+            return Ok(RequestResult::from_error(None, error).print_with_advice("", printer));
+        }
     };
     let banks = terminal.genesis.members.iter().zip(&result.positions).enumerate();
     let rows = banks.map(|(bank, (member, position))| {

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use clap::Args;
 use serde::Serialize;
+use wulan_client::ClientError;
 use wulan_types::{
     Absence, BankAction, ConsortiumAction, Ed25519, Enrolment, Operation, Outcome, Receipt,
-    ReferencedTransfer, Refusal, RequestId, Signed,
+    Reference, ReferencedTransfer, Refusal, Remittance, RequestId, Signed,
 };
 
 use crate::files::{GenesisFile, read_json_file};
@@ -16,7 +17,7 @@ use crate::output::{Exit, Printer, format_time};
 
 #[derive(Args)]
 pub struct VerifyReceiptArguments {
-    /// A file that `--receipt` wrote
+    /// A file that `--receipt` wrote, or the `receipt` of a row of `feed --json`
     #[arg(value_name = "RECEIPT_FILE")]
     path: PathBuf,
     #[command(flatten)]
@@ -61,6 +62,13 @@ pub struct RequestResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     balance: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<Reference>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    remittance: Option<Remittance>,
+    /// Whether an earlier request with the same reference moved the money.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_repeat: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Receipt>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub absences: Vec<Signed<Absence>>,
@@ -74,6 +82,9 @@ impl RequestResult {
             request_id: id.map(|id| id.to_string()),
             code: None,
             balance: None,
+            reference: None,
+            remittance: None,
+            is_repeat: false,
             receipt: None,
             absences: Vec::new(),
         }
@@ -81,6 +92,29 @@ impl RequestResult {
 
     pub fn from_refusal(id: Option<RequestId>, reason: Refusal) -> Self {
         Self { code: serde_json::to_value(reason).ok(), ..Self::new(Status::Refused, id, reason) }
+    }
+
+    pub fn from_error(id: Option<RequestId>, error: ClientError) -> Self {
+        match error {
+            ClientError::Refused(reason) => Self::from_refusal(id, reason),
+            ClientError::FalseRow(_) => Self::new(Status::Invalid, id, error),
+            _ => Self::new(Status::Unknown, id, error),
+        }
+    }
+
+    pub fn from_unused_reference(reference: Reference) -> Self {
+        let message = format!(
+            "the replica knows no settled transfer with reference {:?} in the reference window; one may still settle, and `wulan find-payment` searches older history",
+            reference.as_str()
+        );
+        let (code, reference) = (Some("unused_reference".into()), Some(reference));
+        Self { code, reference, ..Self::new(Status::Unknown, None, message) }
+    }
+
+    /// Marks the result as a repeat if its receipt is that of another request than `id`.
+    pub fn mark_repeat(mut self, id: RequestId) -> Self {
+        self.is_repeat |= self.receipt.as_ref().is_some_and(|receipt| receipt.proof.entry.id != id);
+        self
     }
 
     /// `receipt` is verified.
@@ -92,6 +126,7 @@ impl RequestResult {
             Outcome::Settled | Outcome::Applied => {}
             Outcome::AlreadySettled { height, index } => {
                 result.message += &format!(" settled earlier, at height {height}, index {index}");
+                result.is_repeat = true;
             }
             Outcome::Balance(balance) => {
                 result.message += &format!(" is {balance}");
@@ -103,7 +138,8 @@ impl RequestResult {
                 result.code = serde_json::to_value(reason).ok();
             }
         }
-        Self { receipt: Some(receipt), ..result }
+        let reference = entry.operation.get_reference().cloned();
+        Self { reference, remittance: receipt.remittance.clone(), receipt: Some(receipt), ..result }
     }
 
     /// Prints the result, with `advice` after the text form, and returns its exit code.
@@ -113,7 +149,13 @@ impl RequestResult {
         if let Some(id) = &self.request_id {
             text += &format!("  request   {id}\n");
         }
-        if let Some(Receipt { proof, certificate }) = &self.receipt {
+        if self.is_repeat {
+            text += "  repeat    it had settled before, and was not paid again\n";
+        }
+        if let Some(remittance) = self.remittance.as_ref().filter(|data| !data.0.is_empty()) {
+            text += &format!("  remittance {}\n", describe_remittance(remittance));
+        }
+        if let Some(Receipt { proof, certificate, .. }) = &self.receipt {
             let header = &certificate.header;
             text += &format!(
                 "  position  height {}, index {} (epoch {}, {})\n  time      {}\n  proof     {} replica signatures, verified\n",
@@ -127,6 +169,14 @@ impl RequestResult {
         }
         printer.print_result(self, &(text + advice));
         exit
+    }
+}
+
+/// Escapes the payer's text, so that it cannot control the terminal or imitate another line.
+pub fn describe_remittance(remittance: &Remittance) -> String {
+    match remittance.get_text() {
+        Some(text) => format!("{text:?}"),
+        None => format!("hex {}", hex::encode(&remittance.0)),
     }
 }
 
@@ -192,6 +242,9 @@ pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -
             None,
             "the entry is not in the block that the header names",
         )
+    } else if !receipt.verify_entry(&committee.cluster_id) {
+        let message = "the remittance is not that of the entry's request in this cluster";
+        RequestResult::new(Status::Invalid, None, message)
     } else if !receipt.certificate.verify_signatures(&committee) {
         let message = format!(
             "the header lacks {} valid signatures of cluster {}",

@@ -92,11 +92,19 @@ impl SubmissionArguments {
             // An interrupted caller needs the id to find out what happened.
             printer.print_note(&format!("submitting {id}"));
         }
-        let advice = format!(
-            "It may still execute, however much time passes. Sign it again only after this proves that it never will:\n  wulan lookup {id}"
-        );
-        let result = match terminal.client.submit_request(request).await {
-            Resolution::Saved(receipt) => RequestResult::from_receipt(*receipt),
+        let advice = if request.operation.get_reference().is_some() {
+            "It may still settle. Run the same command again: its reference lets it settle only once.".into()
+        } else {
+            format!(
+                "It may still execute, however much time passes. Sign it again only after this proves that it never will:\n  wulan lookup {id}"
+            )
+        };
+        let result = match terminal.client.submit_request(request.clone()).await {
+            Resolution::Saved(mut receipt) => {
+                receipt.attach_remittance(&request);
+                terminal.client.complete_receipt(&mut receipt).await;
+                RequestResult::from_receipt(*receipt).mark_repeat(id)
+            }
             Resolution::Refused(reason) => RequestResult::from_refusal(Some(id), reason),
             Resolution::Unknown => RequestResult::new(
                 Status::Unknown,

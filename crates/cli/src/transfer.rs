@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use clap::Args;
-use wulan_types::{AccountId, Operation};
+use wulan_types::{AccountId, Operation, Reference};
 
 use crate::output::{Exit, Printer};
 use crate::payment_file::{FileArguments, run_file_transfer};
@@ -23,6 +23,10 @@ pub struct TransferArguments {
     /// Text that travels with the payment
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     remittance: String,
+    /// A unique name of up to 35 characters, such as an invoice number. Repeating the command then
+    /// returns the first result instead of paying again
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<Reference>,
     #[command(flatten)]
     submission: SubmissionArguments,
     #[command(flatten)]
@@ -45,14 +49,14 @@ pub fn parse_amount(text: &str) -> Result<u64> {
 }
 
 pub fn run_transfer(arguments: TransferArguments, printer: Printer) -> Result<Exit> {
-    let TransferArguments { from, to, amount, remittance, submission, many } = arguments;
+    let TransferArguments { from, to, amount, remittance, reference, submission, many } = arguments;
     if let Some(path) = &many.file {
         return run_file_transfer(path, &many, &submission.terminal, printer);
     }
     let ((from, to), amount) =
         from.zip(to).zip(amount).context("--from, --to and --amount are required")?;
     let terminal = submission.terminal.create_terminal(Some(from.bank))?;
-    let operation = Operation::Transfer { from, to, amount };
+    let operation = Operation::create_transfer(from, to, amount, reference, remittance.as_bytes());
     run_async(submission.submit_operation(&terminal, operation, remittance.as_bytes(), printer))
 }
 

@@ -14,7 +14,7 @@ use wulan_types::{
 use crate::connection::{Command, Connection};
 use crate::{ClientError, Cluster, Completion, Lookup, Output, Resolution, Terminal, Ticket};
 
-const DEFAULT_QUERY_TIMEOUT: Micros = 10 * SECOND;
+pub(crate) const DEFAULT_QUERY_TIMEOUT: Micros = 10 * SECOND;
 /// The time after its expiry in which a request gets the receipt that says so. A request that is
 /// submitted again after its expiry waits this long too.
 const EXPIRY_MARGIN: Micros = 5 * SECOND;
@@ -112,6 +112,15 @@ fn convert_duration(duration: Duration) -> Micros {
     duration.as_micros().try_into().unwrap_or(Micros::MAX)
 }
 
+/// Draws a nonce from the operating system, because a generator in this process would give the
+/// children of a fork equal values.
+///
+/// # Panics
+/// If the operating system supplies no randomness.
+pub fn create_nonce() -> u64 {
+    getrandom::u64().expect("the operating system supplies randomness").max(1)
+}
+
 impl Client {
     /// Creates a client that prefers `home_replica`. It connects on first use.
     ///
@@ -144,16 +153,33 @@ impl Client {
             .map_err(|reason| ClientError::Connection { replica, address: address.clone(), reason })
     }
 
-    /// Signs a request under a new id. Store it before submitting it if a payment must survive a
-    /// restart of the terminal: the same bytes execute at most once.
+    /// Signs a request under an id that no other request has, whatever processes share the key. The
+    /// same bytes execute at most once; so does a transfer with a reference that is signed anew.
     pub fn sign_request(
         &self,
         operation: Operation,
         remittance: &[u8],
     ) -> Result<Request, ClientError> {
+        self.sign_request_with_nonce(create_nonce(), operation, remittance)
+    }
+
+    /// Like [`Self::sign_request`]. A `nonce` of 0 saves 8 bytes if no other client has the key.
+    pub fn sign_request_with_nonce(
+        &self,
+        nonce: u64,
+        operation: Operation,
+        remittance: &[u8],
+    ) -> Result<Request, ClientError> {
         let created_at = self.0.state.lock().terminal.allocate_creation_time(get_unix_time());
         let cluster_id = &self.0.cluster.get_committee().cluster_id;
-        Ok(Request::sign(&*self.0.signer, cluster_id, created_at, operation, remittance)?)
+        Ok(Request::sign_with_nonce(
+            &*self.0.signer,
+            cluster_id,
+            created_at,
+            nonce,
+            operation,
+            remittance,
+        )?)
     }
 
     /// Submits `request`, and retries the same bytes until it is resolved.
@@ -167,8 +193,16 @@ impl Client {
         self.resolve_request(request, is_member.then_some(replica)).await
     }
 
-    /// Finds out what became of `id`.
+    /// Finds out what became of a request of this bank, or reads a credit to this bank.
     pub async fn look_up(&self, id: RequestId) -> Result<Lookup, ClientError> {
+        let mut lookup = self.look_up_execution(id).await?;
+        if let Lookup::Executed(receipt) = &mut lookup {
+            self.complete_receipt(receipt).await;
+        }
+        Ok(lookup)
+    }
+
+    pub(crate) async fn look_up_execution(&self, id: RequestId) -> Result<Lookup, ClientError> {
         match self.run_query(QueryKind::Lookup { id }).await {
             Completion::Receipt(receipt) => Ok(Lookup::Executed(receipt)),
             Completion::Absent(absences) => Ok(Lookup::NeverExecuted(absences)),

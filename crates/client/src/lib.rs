@@ -7,20 +7,25 @@ mod client;
 mod cluster;
 mod connection;
 mod health;
+mod payments;
 mod settlement;
 mod terminal;
 mod verifier;
 
-pub use client::{Client, ClientOptions, DelayFunction};
+pub use client::{Client, ClientOptions, DelayFunction, create_nonce};
 pub use cluster::Cluster;
-pub use settlement::{SETTLEMENT_WINDOW, Settlement, get_window_weight};
+pub use payments::{FetchedReceipts, ReferenceStatuses};
+pub use settlement::{SETTLEMENT_WINDOW, Settlement};
 pub use terminal::{Completion, ConnectionFailure, Output, Terminal, Ticket};
-use wulan_types::{Absence, DecodeError, GenesisError, Receipt, Refusal, ReplicaId, Signed};
+use wulan_types::{
+    Absence, DecodeError, EntryPosition, GenesisError, Receipt, Refusal, ReplicaId, Signed,
+};
 
 /// How a submission ended.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Resolution {
-    /// The outcome is final. The receipt is verified and names the request's digest.
+    /// The outcome is final. The receipt is verified and names the request's digest. For a repeated
+    /// reference, [`Client::complete_receipt`] turns it into the first settlement's.
     Saved(Box<Receipt>),
     /// Several replicas refused. The same bytes may execute until a lookup proves otherwise.
     Refused(Refusal),
@@ -31,7 +36,7 @@ pub enum Resolution {
 /// What became of a request id.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Lookup {
-    /// The verified receipt of the id's one execution.
+    /// The verified receipt of the id's one execution, completed by [`Client::complete_receipt`].
     Executed(Box<Receipt>),
     /// f + 1 verified statements that the id expired without executing.
     NeverExecuted(Vec<Signed<Absence>>),
@@ -54,4 +59,6 @@ pub enum ClientError {
     Refused(Refusal),
     #[error("too few replicas answered before the timeout")]
     Timeout,
+    #[error("the replica's row at height {}, index {} differs from its receipt", .0.height, .0.index)]
+    FalseRow(EntryPosition),
 }

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use wulan_types::{Receipt, Refusal, Request};
 
 use crate::client::get_unix_time;
 use crate::{Client, ClientError, Lookup, Resolution};
 
-const FIRST_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
+pub(crate) const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+pub(crate) const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// The default time for lookups after the request's expiry.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -19,14 +20,14 @@ pub const SETTLEMENT_WINDOW: usize = 8_192;
 
 /// Returns a request's share of [`SETTLEMENT_WINDOW`]. A lookup may need the replica's disk, which
 /// serves few reads at a time.
-pub fn get_window_weight(is_lookup: bool) -> usize {
+fn get_window_weight(is_lookup: bool) -> usize {
     if is_lookup { 256 } else { 1 }
 }
 
 /// What [`Client::settle_request`] found out.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Settlement {
-    /// Final. The receipt is verified and names the request's digest.
+    /// Final. The receipt is verified, and [`Receipt::is_result_of`] the request.
     Saved(Box<Receipt>),
     /// Final. The request expired, or another one used its id.
     NeverExecuted,
@@ -36,13 +37,62 @@ pub enum Settlement {
     Unknown,
 }
 
+impl Settlement {
+    fn get_receipt_mut(&mut self) -> Option<&mut Receipt> {
+        let Self::Saved(receipt) = self else { return None };
+        Some(receipt)
+    }
+}
+
 impl Client {
     /// Submits `request` and, unlike [`Self::submit_request`], waits out `Busy` and looks the id up
     /// once the request has expired. It is the call for a request stored before a restart.
+    ///
+    /// A transfer's receipt includes the remittance. A repeated reference yields the receipt of the
+    /// first settlement or, if no replica has that any more, its own, which proves the position.
     pub async fn settle_request(&self, request: Request) -> Settlement {
-        let validity = self.get_remaining_validity(&request);
+        let mut settlement = self.resolve_outcome(&request).await;
+        self.replace_repeats(settlement.get_receipt_mut()).await;
+        settlement
+    }
+
+    /// Like [`Self::settle_request`] for each of `requests`, in their order. Once the replicas have
+    /// left one unresolved, the unsent rest is unknown, so that a dead cluster costs one timeout.
+    pub async fn settle_requests(&self, requests: Vec<Request>) -> Vec<Settlement> {
+        let mut settlements = vec![Settlement::Unknown; requests.len()];
+        let mut unsent = requests.into_iter().enumerate();
+        let (mut tasks, mut used_window, mut has_timed_out) = (JoinSet::new(), 0, false);
+        loop {
+            while !has_timed_out
+                && used_window < SETTLEMENT_WINDOW
+                && let Some((index, request)) = unsent.next()
+            {
+                let is_expired = self.get_remaining_validity(&request).is_zero();
+                let (client, weight) = (self.clone(), get_window_weight(is_expired));
+                used_window += weight;
+                tasks.spawn(async move { (index, weight, client.resolve_outcome(&request).await) });
+            }
+            let Some(completion) = tasks.join_next().await else { break };
+            if let Ok((index, weight, settlement)) = completion {
+                used_window -= weight;
+                has_timed_out |= settlement == Settlement::Unknown;
+                settlements[index] = settlement;
+            }
+        }
+        self.replace_repeats(settlements.iter_mut().filter_map(Settlement::get_receipt_mut)).await;
+        settlements
+    }
+
+    /// Like [`Self::settle_request`], but a repeated reference always yields its own receipt.
+    pub async fn resolve_outcome(&self, request: &Request) -> Settlement {
+        let validity = self.get_remaining_validity(request);
         let limit = self.0.options.timeout.unwrap_or(validity.saturating_add(LOOKUP_TIMEOUT));
-        timeout(limit, self.repeat_attempts(&request)).await.unwrap_or(Settlement::Unknown)
+        let mut settlement =
+            timeout(limit, self.repeat_attempts(request)).await.unwrap_or(Settlement::Unknown);
+        if let Some(receipt) = settlement.get_receipt_mut() {
+            receipt.attach_remittance(request);
+        }
+        settlement
     }
 
     /// Returns the time until `request` expires, by this machine's clock. Ledger time may lag it,
@@ -81,7 +131,7 @@ impl Client {
                 Resolution::Refused(reason) => return convert_refusal(reason),
             }
         }
-        match self.look_up(request.id).await {
+        match self.look_up_execution(request.id).await {
             Ok(Lookup::Executed(receipt))
                 if receipt.proof.entry.request_digest == request.digest =>
             {

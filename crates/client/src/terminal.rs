@@ -363,6 +363,11 @@ impl Terminal {
                     statuses,
                 }))
             }
+            (QueryKind::Receipts { positions }, QueryAnswer::Receipts(answer))
+                if cluster.verifier.verify_answer(&answer, positions) =>
+            {
+                Completion::Answer(Box::new(QueryAnswer::Receipts(answer)))
+            }
             (QueryKind::NetPositions { .. }, positions @ QueryAnswer::NetPositions { .. }) => {
                 Completion::Answer(Box::new(positions))
             }

@@ -1,11 +1,11 @@
 //! Receipt verification. A process verifies each (header, signer, signature) once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::RwLock;
 use wulan_types::{
-    BlockCertificate, BlockHeader, Committee, Height, Receipt, ReplicaId, Signable, Signature,
-    SignatureSet,
+    BlockCertificate, BlockHeader, BlockReceipts, Committee, EntryPosition, Height, Receipt,
+    ReplicaId, Signable, Signature, SignatureSet,
 };
 
 const MAX_CACHED_HEADERS: usize = 1_024;
@@ -33,8 +33,28 @@ impl Verifier {
     }
 
     pub(crate) fn verify_receipt(&self, receipt: &Receipt) -> bool {
-        receipt.proof.verify_inclusion(&receipt.certificate.header)
+        receipt.verify_entry(&self.committee.cluster_id)
             && self.verify_certificate(&receipt.certificate)
+    }
+
+    /// Returns whether `answer` holds at least one receipt, and only valid ones at `positions`.
+    pub(crate) fn verify_answer(
+        &self,
+        answer: &[BlockReceipts],
+        positions: &[EntryPosition],
+    ) -> bool {
+        let expected: BTreeSet<_> = positions.iter().collect();
+        let verify_block = |BlockReceipts { certificate, proofs }: &BlockReceipts| {
+            let header = &certificate.header;
+            !proofs.is_empty()
+                && proofs.iter().all(|(proof, remittance)| {
+                    expected.contains(&EntryPosition { height: header.height, index: proof.index })
+                        && proof.verify_inclusion(header)
+                        && proof.verify_remittance(&self.committee.cluster_id, remittance)
+                })
+                && self.verify_certificate(certificate)
+        };
+        !answer.is_empty() && answer.iter().all(verify_block)
     }
 
     fn verify_certificate(&self, certificate: &BlockCertificate) -> bool {

@@ -1,5 +1,7 @@
 //! Reads of history for terminals.
 
+mod receipts;
+
 use std::ops::RangeInclusive;
 
 use wulan_types::{
@@ -9,6 +11,7 @@ use wulan_types::{
     ServerMessage, Store, UNDISCLOSED_POSITION,
 };
 
+use self::receipts::{is_party, plan_receipts, read_receipts};
 use crate::ConnectionId;
 use crate::context::Context;
 use crate::gateway::{Gateway, GatewayInputs};
@@ -44,6 +47,15 @@ pub(crate) enum ReadKind {
     NetPositions {
         height: Height,
         only_bank: Option<ReplicaId>,
+    },
+    Receipts {
+        bank: ReplicaId,
+        positions: Vec<EntryPosition>,
+    },
+    /// A lookup of another bank's request, which `bank` may read only if it is the payee.
+    Credit {
+        bank: ReplicaId,
+        lookup: Box<ReadKind>,
     },
 }
 
@@ -115,6 +127,23 @@ impl Read {
             ReadKind::NetPositions { height, only_bank } => store
                 .read_block(height)
                 .map(|(block, _)| create_answer(create_positions_answer(&block, only_bank))),
+            ReadKind::Receipts { bank, positions } => {
+                Some(read_receipts(store, bank, &positions).map_or_else(
+                    |reason| ServerMessage::Refusal { digest, reason },
+                    |receipts| create_answer(QueryAnswer::Receipts(receipts)),
+                ))
+            }
+            ReadKind::Credit { bank, lookup } => {
+                Some(match (Self { kind: *lookup, ..self }).create_reply(store, keyring) {
+                    ServerMessage::Answer { answer: QueryAnswer::Receipt(receipt), .. }
+                        if is_party(&receipt.proof.entry, bank) =>
+                    {
+                        create_answer(QueryAnswer::Receipt(receipt))
+                    }
+                    refusal @ ServerMessage::Refusal { .. } => refusal,
+                    _ => ServerMessage::Refusal { digest, reason: Refusal::NotAuthorized },
+                })
+            }
         };
         reply.unwrap_or(ServerMessage::Refusal { digest, reason: Refusal::TooOld })
     }
@@ -154,7 +183,10 @@ impl Gateway {
             ReadKind::NetPositions { height, only_bank } => {
                 Some(create_positions_answer(&self.find_recent_block(height)?.block, only_bank))
             }
-            ReadKind::Search { .. } | ReadKind::Page { .. } => None,
+            ReadKind::Search { .. }
+            | ReadKind::Page { .. }
+            | ReadKind::Receipts { .. }
+            | ReadKind::Credit { .. } => None,
         }
     }
 
@@ -188,6 +220,11 @@ impl Gateway {
             {
                 self.plan_lookup(context, inputs, id)
             }
+            // One refusal stands for every case but a credit, so it reveals nothing of the id.
+            QueryKind::Lookup { id } => (self.plan_lookup(context, inputs, id))
+                .map(|lookup| ReadKind::Credit { bank, lookup: Box::new(lookup) })
+                .or(Err(Refusal::NotAuthorized)),
+            QueryKind::Receipts { ref positions } => plan_receipts(inputs, bank, positions),
             QueryKind::Statement { account, start, row_limit } if account.bank == bank => {
                 if !inputs.ledger.has_account(account) {
                     return Err(Refusal::UnknownAccount);
@@ -225,8 +262,7 @@ impl Gateway {
             {
                 return list_reference_statuses(inputs, bank, transfers).map(Plan::Answer);
             }
-            QueryKind::Lookup { .. }
-            | QueryKind::Statement { .. }
+            QueryKind::Statement { .. }
             | QueryKind::Feed { .. }
             | QueryKind::Reference { .. }
             | QueryKind::ReferenceStatuses { .. } => Err(Refusal::NotAuthorized),

@@ -1,80 +1,99 @@
 //! The results file and the summary of a run.
 
 use std::borrow::Cow;
-use std::io::Write;
+use std::collections::HashMap;
+use std::io::{ErrorKind, Write};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Serialize;
-use wulan_types::{EntryPosition, RequestId};
+use wulan_types::{EntryPosition, Outcome, Receipt, Reference, RequestId};
 
-use super::journal::FinalResult;
-use super::matching::Matching;
-use super::payer::Payer;
+use super::sheet::{Sheet, SheetRow, find_columns};
 use super::table::{REQUEST_ID_COLUMN, Table};
 use crate::output::Exit;
 
 /// Makes spreadsheets read the file as UTF-8.
 const BYTE_ORDER_MARK: &str = "\u{feff}";
+const REFERENCE_COLUMN: &str = "wulan_reference";
+const RESULT_COLUMNS: [&str; 7] =
+    ["line", "status", "code", "height", "index", REQUEST_ID_COLUMN, REFERENCE_COLUMN];
+/// The code of a row whose payment settled under the same batch id, but with other unsent cells.
+pub const BATCH_CONFLICT: &str = "batch_conflict";
+/// A spreadsheet may split a cell at any of these, whatever the file's delimiter is.
+const SEPARATORS: [char; 5] = [',', ';', '\t', '|', '\n'];
+const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-enum RowStatus {
+pub enum RowStatus {
     Settled,
     Rejected,
     Refused,
     Unknown,
+    #[default]
     NotSent,
 }
 
+#[derive(Debug, Clone, Default)]
 pub struct RowResult {
-    status: RowStatus,
-    code: String,
-    request_id: Option<RequestId>,
-    position: Option<EntryPosition>,
-    is_from_earlier_run: bool,
+    pub status: RowStatus,
+    pub code: String,
+    pub request_id: Option<RequestId>,
+    pub position: Option<EntryPosition>,
+    pub is_from_earlier_run: bool,
+}
+
+impl RowResult {
+    pub fn from_earlier_settlement(id: RequestId, position: EntryPosition) -> Self {
+        Self {
+            status: RowStatus::Settled,
+            code: String::new(),
+            request_id: Some(id),
+            position: Some(position),
+            is_from_earlier_run: true,
+        }
+    }
+
+    /// `receipt` is that of a request of this run.
+    pub fn from_receipt(receipt: &Receipt) -> Self {
+        let entry = &receipt.proof.entry;
+        let (status, code) = match entry.outcome {
+            Outcome::AlreadySettled { height, index } => {
+                // The id of the first settlement is not known yet.
+                let result =
+                    Self::from_earlier_settlement(entry.id, EntryPosition { height, index });
+                return Self { request_id: None, ..result };
+            }
+            Outcome::Rejected(reason) => (RowStatus::Rejected, format_code(reason)),
+            _ => (RowStatus::Settled, String::new()),
+        };
+        let (request_id, position) = (Some(entry.id), Some(receipt.get_position()));
+        Self { status, code, request_id, position, is_from_earlier_run: false }
+    }
+
+    pub fn is_unsent(&self) -> bool {
+        self.status == RowStatus::NotSent
+    }
 }
 
 /// Returns the stable name of a unit variant.
-fn format_code(variant: impl Serialize) -> String {
+pub fn format_code(variant: impl Serialize) -> String {
     serde_json::json!(variant).as_str().unwrap_or_default().into()
 }
 
-/// Returns the result of each row. The first `earlier_count` attempts are from earlier runs.
-pub fn collect_results(payer: &Payer, matching: &Matching, earlier_count: usize) -> Vec<RowResult> {
-    let create_result = |&index: &Option<usize>| {
-        let attempt = index.map(|index| &payer.attempts[index]);
-        let refusal = index.and_then(|index| payer.refusals.get(&index));
-        let (status, code, position) = match (attempt.map(|attempt| attempt.result), refusal) {
-            (Some(Some(FinalResult::Settled(position))), _) => {
-                (RowStatus::Settled, String::new(), Some(position))
-            }
-            (Some(Some(FinalResult::Rejected(reason, position))), _) => {
-                (RowStatus::Rejected, format_code(reason), Some(position))
-            }
-            (Some(None), Some(reason)) => (RowStatus::Refused, format_code(reason), None),
-            (Some(None), None) => (RowStatus::Unknown, String::new(), None),
-            (Some(Some(FinalResult::NeverExecuted)) | None, _) => {
-                (RowStatus::NotSent, String::new(), None)
-            }
-        };
-        RowResult {
-            status,
-            code,
-            request_id: attempt.map(|attempt| attempt.request.id),
-            position,
-            is_from_earlier_run: index.is_some_and(|index| index < earlier_count),
+/// Inserts an apostrophe wherever a spreadsheet could start a formula.
+pub fn escape_cell(text: &str) -> Cow<'_, str> {
+    let (mut escaped, mut copied_length, mut is_at_start) = (String::new(), 0, true);
+    for (offset, symbol) in text.char_indices() {
+        if is_at_start && FORMULA_PREFIXES.contains(&symbol) {
+            escaped.extend([&text[copied_length..offset], "'"]);
+            copied_length = offset;
         }
-    };
-    matching.row_attempts.iter().map(create_result).collect()
-}
-
-/// Prefixes an apostrophe to text that a spreadsheet would evaluate as a formula.
-fn escape_cell(text: &str) -> Cow<'_, str> {
-    if text.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']) {
-        return format!("'{text}").into();
+        let is_padding = symbol.is_whitespace() || symbol == '"';
+        is_at_start = SEPARATORS.contains(&symbol) || (is_at_start && is_padding);
     }
-    text.into()
+    if escaped.is_empty() { text.into() } else { (escaped + &text[copied_length..]).into() }
 }
 
 /// Atomically replaces `path` with the table's cells, followed by each row's result.
@@ -86,34 +105,78 @@ pub fn write_results(path: &Path, table: &Table, results: &[RowResult]) -> Resul
         .delimiter(table.delimiter)
         .quote_style(csv::QuoteStyle::Always)
         .from_writer(file);
-    let mut write_row = |cells: &csv::StringRecord, result: [&str; 6]| {
+    let mut write_row = |cells: &csv::StringRecord, result: [&str; 7]| {
         for index in 0..table.header.len() {
             writer.write_field(&*escape_cell(cells.get(index).unwrap_or_default()))?;
         }
         writer.write_record(result)
     };
-    write_row(&table.header, ["line", "status", "code", "height", "index", REQUEST_ID_COLUMN])?;
+    write_row(&table.header, RESULT_COLUMNS)?;
     for (row, result) in table.rows.iter().zip(results) {
         let position = result.position;
         let cells = [
-            row.line.to_string(),
+            row.source.line.to_string(),
             format_code(result.status),
             result.code.clone(),
             position.map(|position| position.height.to_string()).unwrap_or_default(),
             position.map(|position| position.index.to_string()).unwrap_or_default(),
             result.request_id.map(|id| id.to_string()).unwrap_or_default(),
+            escape_cell(row.reference.as_str()).into(),
         ];
-        write_row(&row.cells, cells.each_ref().map(String::as_str))?;
+        write_row(&row.source.cells, cells.each_ref().map(String::as_str))?;
     }
-    writer.into_inner()?.persist(path)?;
+    let file = writer.into_inner()?;
+    file.as_file().sync_data()?;
+    file.persist(path)?;
     Ok(())
+}
+
+/// Where the previous results say that each reference settled. They outlast the reference window.
+#[derive(Default)]
+pub struct PreviousResults {
+    /// By escaped reference.
+    positions: HashMap<String, EntryPosition>,
+    /// Whether release 0.1.0 wrote them.
+    pub lacks_references: bool,
+}
+
+impl PreviousResults {
+    /// The results are empty if `path` does not exist.
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let bytes = match std::fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
+            result => result?,
+        };
+        let sheet = Sheet::parse_bytes(&bytes, &RESULT_COLUMNS[..6])?;
+        // The input's columns come first, and may have the same names.
+        let columns = RESULT_COLUMNS.map(|name| find_columns(&sheet.header, name).pop());
+        let [_, Some(status), Some(code), Some(height), Some(index), _, Some(reference)] = columns
+        else {
+            return Ok(Self { lacks_references: true, ..Self::default() });
+        };
+        let is_paid = |row: &&SheetRow| {
+            row.get_cell(status) == "settled" || row.get_cell(code) == BATCH_CONFLICT
+        };
+        let parse_row = |row: &SheetRow| {
+            let (height, index) = (row.get_cell(height).parse().ok())
+                .zip(row.get_cell(index).parse().ok())
+                .with_context(|| format!("line {}: height or index is not a number", row.line))?;
+            Ok((row.get_cell(reference).into(), EntryPosition { height, index }))
+        };
+        let positions = sheet.rows.iter().filter(is_paid).map(parse_row).collect::<Result<_>>()?;
+        Ok(Self { positions, lacks_references: false })
+    }
+
+    pub fn find_position(&self, reference: &Reference) -> Option<EntryPosition> {
+        self.positions.get(&*escape_cell(reference.as_str())).copied()
+    }
 }
 
 /// The number of rows with each status.
 #[derive(Serialize)]
 pub struct RowCounts {
     pub settled: usize,
-    /// The part of `settled` whose requests an earlier run signed.
+    /// The part of `settled` that another run paid.
     pub settled_earlier: usize,
     pub rejected: usize,
     pub refused: usize,

@@ -58,6 +58,59 @@ fn each_result_has_its_exit_code() {
 }
 
 #[test]
+fn a_repeated_transfer_with_a_reference_pays_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_cluster(path);
+    let command = "transfer --from 0-1 --to 1-1 --amount 7 --reference INV-1";
+    assert_eq!(run_wulan(path, "lookup --reference INV-1", 5)["code"], "unused_reference");
+    (1..4).for_each(|bank| testnet.send_signal(bank, Signal::STOP));
+    run_wulan(path, &format!("{command} --timeout 0.3"), 5);
+    (1..4).for_each(|bank| testnet.send_signal(bank, Signal::CONT));
+    let first = run_wulan(path, command, 0);
+    let repeat = run_wulan(path, &format!("{command} --key bank-0/admin.key"), 0);
+    assert_eq!(repeat["is_repeat"], true);
+    for result in [repeat, run_wulan(path, "lookup --reference INV-1", 0)] {
+        assert_eq!(result["receipt"]["proof"], first["receipt"]["proof"]);
+    }
+    let conflict = run_wulan(path, &format!("{command} --remittance other"), 3);
+    assert_eq!(conflict["code"], "reference_conflict");
+    assert_eq!(run_wulan(path, "balance 0-1", 0)["balance"], 99_999_993);
+}
+
+#[test]
+fn the_payee_can_prove_a_reference_and_a_remittance_offline() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_cluster(path);
+    let command = "transfer --from 0-1 --to 1-1 --amount 7 --reference INV-1 --remittance chairs";
+    let lookup = format!("lookup {}", run_wulan(path, command, 0)["request_id"].as_str().unwrap());
+    let run_payee =
+        |command: &str| run_wulan(path, &format!("{command} --key bank-1/terminal.key"), 0);
+    run_payee("balance 1-1");
+    let (row, credit) = (run_payee("feed 1")["rows"][0].take(), run_payee(&lookup));
+    assert_eq!(
+        run_wulan(path, &format!("{lookup} --key bank-2/terminal.key"), 4)["code"],
+        "not_authorized"
+    );
+    assert!(run_payee("feed 1 --without-receipts")["rows"][0].get("receipt").is_none());
+    testnet.stop_cluster();
+
+    let verify_text = |text: String, expected_code| {
+        fs::write(path.join("receipt.json"), text).unwrap();
+        run_wulan(path, "verify-receipt receipt.json", expected_code)
+    };
+    for result in [row, credit] {
+        let text = result["receipt"].to_string();
+        for result in [result, verify_text(text.clone(), 0)] {
+            assert_eq!([&result["reference"], &result["remittance"]], ["INV-1", "chairs"]);
+        }
+        verify_text(text.replace("chairs", "tables"), 6);
+        verify_text(text.replace("INV-1", "INV-2"), 6);
+    }
+}
+
+#[test]
 fn history_is_paged_and_survives_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();

@@ -63,6 +63,11 @@ impl Submission {
         }
     }
 
+    fn needs_payloads(&self) -> bool {
+        matches!(&self.message, ClientMessage::Query(signed)
+            if matches!(signed.query.kind, QueryKind::Receipts { .. }))
+    }
+
     /// Returns the completion that the refusals and absences so far justify.
     pub(super) fn find_completion(&self, now: Micros, cluster: &Cluster) -> Option<Completion> {
         let committee = cluster.get_committee();
@@ -88,6 +93,9 @@ impl Submission {
             !is_waiting
                 && (refusals.len() >= committee.get_weak_quorum()
                     || cluster.health.is_overloaded(now))
+        } else if reason == Refusal::TooOld && self.needs_payloads() {
+            // Any replica that has not been asked may hold them.
+            false
         } else {
             // After one absence, further replicas may complete the proof.
             absences.is_empty() && count_reason(&reason) >= committee.get_weak_quorum()

@@ -31,5 +31,5 @@ pub fn create_receipt(cluster: &TestCluster, request: &Request) -> Box<Receipt> 
         .map(|id| (id, cluster.create_keyring(id).sign_value(header.clone()).signature))
         .collect();
     let proof = EntryProof { entry, index: 0, path: Vec::new() };
-    Box::new(Receipt { proof, certificate: BlockCertificate { header, signatures } })
+    Box::new(Receipt::new(proof, BlockCertificate { header, signatures }))
 }

@@ -9,7 +9,8 @@ info:
     verify a receipt.
 
     Only a verified receipt is final. After `refused`, `unknown` or a lost connection, the request
-    may still execute: send the same bytes again, to any replica, or look its id up.
+    may still execute: send the same bytes again, to any replica, or look its id up. A transfer with
+    a reference may also be signed anew, and settles once.
 
     Amounts are decimal strings of minor units. Times are microseconds since the Unix epoch.
 security: []
@@ -26,7 +27,7 @@ paths:
     post:
       operationId: submitRequest
       summary: Submit a transfer, a balance read or an administrative action
-      description: Idempotent. The same bytes execute at most once.
+      description: Idempotent. The same bytes execute at most once, and a reference settles at most once.
       parameters: [{$ref: "#/components/parameters/Timeout"}]
       requestBody:
         required: true
@@ -72,8 +73,10 @@ paths:
   /v1/queries:
     post:
       operationId: submitQuery
-      summary: Read a request's receipt, a statement, a bank's feed or the net positions
-      description: A terminal reads only its own bank's requests and accounts.
+      summary: Read a request, a reference, a statement, a feed, remittances or the net positions
+      description: |
+        A terminal reads only its own bank's requests, accounts and credits. To receive payments,
+        send a `feed` query, then a `receipts` query with the positions of its rows.
       parameters: [{$ref: "#/components/parameters/Timeout"}]
       requestBody:
         required: true
@@ -152,14 +155,24 @@ components:
         - $ref: "#/components/schemas/Rejected"
         - $ref: "#/components/schemas/Absent"
         - $ref: "#/components/schemas/Page"
+        - $ref: "#/components/schemas/Receipts"
+        - $ref: "#/components/schemas/UnusedReference"
+        - $ref: "#/components/schemas/ReferenceStatuses"
         - $ref: "#/components/schemas/NetPositions"
         - $ref: "#/components/schemas/Refused"
         - $ref: "#/components/schemas/Unknown"
     Settled:
-      description: Final. The request took effect.
+      description: Final. The request took effect, or the same payment had settled under its reference.
       type: object
       required: [status, receipt]
-      properties: {status: {const: settled}, receipt: {$ref: "#/components/schemas/Receipt"}}
+      properties:
+        status: {const: settled}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        first_position:
+          $ref: "#/components/schemas/Position"
+          description: >-
+            Present if the request repeats a reference and moved nothing. `receipt` proves that the
+            payment settled at this position, and a `receipts` query returns that entry's receipt.
     Rejected:
       description: Final. The request had no effect and never will.
       type: object
@@ -213,6 +226,35 @@ components:
               entry: {$ref: "#/components/schemas/Entry"}
         next: {$ref: "#/components/schemas/Position", description: The `start` of the next page.}
         is_complete: {type: boolean, description: Whether the page reaches the newest block.}
+    Receipts:
+      description: >-
+        At least one of the receipts asked for, each with `remittance`. Ask again for the others.
+        The refusal `too_old` means that this replica holds none of them: ask another.
+      type: object
+      required: [status, receipts]
+      properties:
+        status: {const: receipts}
+        receipts: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Receipt"}}
+    UnusedReference:
+      description: This replica's word that no transfer holds the reference after block `height`. Not final.
+      type: object
+      required: [status, height]
+      properties: {status: {const: unused_reference}, height: {$ref: "#/components/schemas/Integer"}}
+    ReferenceStatuses:
+      description: This replica's word on each transfer of the query, after block `height`.
+      type: object
+      required: [status, height, window_us, statuses]
+      properties:
+        status: {const: reference_statuses}
+        height: {$ref: "#/components/schemas/Integer"}
+        window_us: {$ref: "#/components/schemas/Integer"}
+        statuses:
+          type: array
+          items:
+            oneOf:
+              - const: unused
+              - {type: object, required: [settled], properties: {settled: {$ref: "#/components/schemas/Position"}}}
+              - {type: object, required: [conflict], properties: {conflict: {$ref: "#/components/schemas/Position"}}}
     NetPositions:
       type: object
       required: [status, height, positions]
@@ -232,11 +274,15 @@ components:
     RequestId:
       type: object
       required: [terminal, created_at]
-      properties: {terminal: {$ref: "#/components/schemas/Key"}, created_at: {$ref: "#/components/schemas/Integer"}}
+      properties:
+        terminal: {$ref: "#/components/schemas/Key"}
+        created_at: {$ref: "#/components/schemas/Integer"}
+        nonce: {type: string, pattern: "^[1-9][0-9]*$", description: An unsigned 64-bit number. A request of version 1 has none.}
     Rejection:
       enum: [insufficient_funds, unknown_account, not_authorized, account_frozen, invalid_amount,
              same_account, debit_cap_exceeded, conflict, expired, already_exists,
-             insufficient_approvals, invalid_argument, proposal_expired, limit_reached, proof_required]
+             insufficient_approvals, invalid_argument, proposal_expired, limit_reached, proof_required,
+             reference_conflict, reference_table_full]
     Operation:
       type: object
       minProperties: 1
@@ -249,6 +295,15 @@ components:
             from: {$ref: "#/components/schemas/Account"}
             to: {$ref: "#/components/schemas/Account"}
             amount: {$ref: "#/components/schemas/Amount"}
+        referenced_transfer:
+          type: object
+          required: [from, to, amount, reference, remittance_digest]
+          properties:
+            from: {$ref: "#/components/schemas/Account"}
+            to: {$ref: "#/components/schemas/Account"}
+            amount: {$ref: "#/components/schemas/Amount"}
+            reference: {type: string, minLength: 1, maxLength: 35}
+            remittance_digest: {$ref: "#/components/schemas/Digest"}
         balance: {type: object, required: [account], properties: {account: {$ref: "#/components/schemas/Account"}}}
         bank: {type: object, description: "A `BankAction` of the wire format, keyed by its name."}
         consortium: {type: object, description: "A `proposal` and its `approvals`, as in the wire format."}
@@ -257,6 +312,7 @@ components:
         - enum: [settled, applied]
         - {type: object, required: [balance], properties: {balance: {$ref: "#/components/schemas/Amount"}}}
         - {type: object, required: [rejected], properties: {rejected: {$ref: "#/components/schemas/Rejection"}}}
+        - {type: object, required: [already_settled], properties: {already_settled: {$ref: "#/components/schemas/Position"}}}
     Entry:
       type: object
       required: [id, request_digest, operation, outcome]
@@ -287,6 +343,11 @@ components:
       type: object
       required: [proof, certificate]
       properties:
+        remittance:
+          description: The request's remittance, as text if it is UTF-8. `request_digest` proves it.
+          oneOf:
+            - type: string
+            - {type: object, required: [hex], properties: {hex: {type: string, pattern: "^[0-9a-f]+$"}}}
         proof:
           type: object
           required: [entry, index, path]

@@ -2,23 +2,51 @@
 
 use serde::Serialize;
 use wulan_types::{
-    Absence, Height, Micros, Outcome, Page, QueryAnswer, Receipt, ReferenceStatus, Refusal,
-    Rejection, ServerMessage, Signed,
+    Absence, BlockReceipts, EntryPosition, Height, Micros, Outcome, Page, QueryAnswer, Receipt,
+    ReferenceStatus, Refusal, Rejection, ServerMessage, Signed,
 };
 
 /// The reply to one request or query.
 #[derive(Serialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
 pub(super) enum ApiResult {
-    Settled { receipt: Box<Receipt> },
-    Rejected { code: Rejection, message: String, receipt: Box<Receipt> },
-    Refused { code: Refusal, message: String },
-    Unknown { message: &'static str },
-    Absent { absence: Signed<Absence> },
+    Settled {
+        receipt: Box<Receipt>,
+        /// Where the same payment settled before, if the request repeats its reference.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        first_position: Option<EntryPosition>,
+    },
+    Rejected {
+        code: Rejection,
+        message: String,
+        receipt: Box<Receipt>,
+    },
+    Refused {
+        code: Refusal,
+        message: String,
+    },
+    Unknown {
+        message: &'static str,
+    },
+    Absent {
+        absence: Signed<Absence>,
+    },
     Page(Page),
-    NetPositions { height: Height, positions: Vec<String> },
-    UnusedReference { height: Height },
-    ReferenceStatuses { height: Height, window_us: Micros, statuses: Vec<ReferenceStatus> },
+    NetPositions {
+        height: Height,
+        positions: Vec<String>,
+    },
+    UnusedReference {
+        height: Height,
+    },
+    ReferenceStatuses {
+        height: Height,
+        window_us: Micros,
+        statuses: Vec<ReferenceStatus>,
+    },
+    Receipts {
+        receipts: Vec<Receipt>,
+    },
 }
 
 impl ApiResult {
@@ -42,7 +70,9 @@ impl ApiResult {
             Outcome::Settled
             | Outcome::AlreadySettled { .. }
             | Outcome::Balance(_)
-            | Outcome::Applied => Self::Settled { receipt },
+            | Outcome::Applied => {
+                Self::Settled { first_position: receipt.get_first_position(), receipt }
+            }
         }
     }
 
@@ -54,6 +84,9 @@ impl ApiResult {
             QueryAnswer::ReferenceStatuses { height, window_us, statuses } => {
                 Self::ReferenceStatuses { height, window_us, statuses }
             }
+            QueryAnswer::Receipts(blocks) => Self::Receipts {
+                receipts: blocks.into_iter().flat_map(BlockReceipts::into_receipts).collect(),
+            },
             QueryAnswer::Page(page) => Self::Page(page),
             QueryAnswer::NetPositions { height, positions } => Self::NetPositions {
                 height,

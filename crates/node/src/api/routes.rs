@@ -18,7 +18,9 @@ use serde_json::{Value, json};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::block_in_place;
 use tokio::time::timeout;
-use wulan_types::{ClientMessage, DecodeError, Request, decode};
+use wulan_types::{
+    ClientMessage, DecodeError, MAX_PAGE_ROWS, QueryKind, Request, SignedQuery, decode,
+};
 
 use super::results::ApiResult;
 use crate::{Gateway, Home, get_unix_time};
@@ -33,6 +35,8 @@ const MEMORY_BUDGET_BYTES: usize = 256 * 1024 * 1024;
 /// The JSON of a receipt with 11 signatures, and of a full page.
 const RECEIPT_BYTES: usize = 4 * 1024;
 const PAGE_BYTES: usize = 512 * 1024;
+/// The JSON of an answer's remittances, whose escapes may take six bytes for one.
+const REMITTANCE_BYTES: usize = 7 * 1024 * 1024;
 
 #[derive(Clone)]
 struct Api {
@@ -135,8 +139,14 @@ async fn submit_batch(State(api): State<Api>, http: HttpRequest) -> Result<Respo
 
 async fn submit_query(State(api): State<Api>, http: HttpRequest) -> Result<Response, ApiError> {
     let (mut call, body) = Call::read_input::<QueryBody>(api, http).await?;
-    let query = decode_field("query", &body.query, |bytes| decode(&bytes))?;
-    let results = call.exchange_messages(vec![ClientMessage::Query(query)], PAGE_BYTES).await?;
+    let query: SignedQuery = decode_field("query", &body.query, |bytes| decode(&bytes))?;
+    let reply_bytes = match &query.query.kind {
+        QueryKind::Receipts { positions } => {
+            positions.len().min(MAX_PAGE_ROWS as usize) * RECEIPT_BYTES + REMITTANCE_BYTES
+        }
+        _ => PAGE_BYTES,
+    };
+    let results = call.exchange_messages(vec![ClientMessage::Query(query)], reply_bytes).await?;
     Ok(call.create_response(&results.first()))
 }
 

@@ -1,0 +1,171 @@
+//! Reads of settled payments: by reference, and with their remittances.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
+use wulan_types::{
+    BlockReceipts, EntryPosition, MAX_PAGE_ROWS, MAX_STATUS_TRANSFERS, Outcome, QueryAnswer,
+    QueryKind, Receipt, Reference, ReferenceStatus, ReferencedTransfer, Refusal, ReplicaId,
+    StatementRow,
+};
+
+use crate::client::DEFAULT_QUERY_TIMEOUT;
+use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
+use crate::{Client, ClientError};
+
+/// The queries of one call that are in flight. Receipts need the replica's disk; statuses do not.
+const RECEIPT_CONCURRENCY: usize = 4;
+const STATUS_CONCURRENCY: usize = 64;
+
+/// What [`Client::fetch_receipts`] obtained.
+#[derive(Debug, Default)]
+pub struct FetchedReceipts {
+    /// Verified, each with its remittance.
+    pub receipts: BTreeMap<EntryPosition, Receipt>,
+    /// Why some are missing.
+    pub error: Option<ClientError>,
+}
+
+/// What [`Client::read_reference_statuses`] obtained.
+#[derive(Debug)]
+pub struct ReferenceStatuses {
+    /// How long the bank's references last.
+    pub window: Duration,
+    /// One for each transfer.
+    pub statuses: Vec<ReferenceStatus>,
+}
+
+impl Client {
+    /// Like [`Self::send_query`], but waits out the refusals that pass by themselves.
+    pub async fn repeat_query(&self, kind: QueryKind) -> Result<QueryAnswer, ClientError> {
+        let timeout =
+            self.0.options.timeout.unwrap_or(Duration::from_micros(DEFAULT_QUERY_TIMEOUT));
+        let (started_at, mut backoff) = (Instant::now(), FIRST_BACKOFF);
+        loop {
+            match self.send_query(kind.clone()).await {
+                Err(ClientError::Refused(
+                    Refusal::Busy | Refusal::NotReady | Refusal::Undecided,
+                )) if started_at.elapsed() < timeout => {}
+                result => return result,
+            }
+            sleep(backoff).await;
+            backoff = (2 * backoff).min(MAX_BACKOFF);
+        }
+    }
+
+    /// Finds the transfer that this client's `bank` settled under `reference` within the reference
+    /// window. `None` is one replica's word, and such a transfer may still settle.
+    pub async fn look_up_reference(
+        &self,
+        bank: ReplicaId,
+        reference: Reference,
+    ) -> Result<Option<Box<Receipt>>, ClientError> {
+        let answer = self.repeat_query(QueryKind::Reference { bank, reference }).await?;
+        let QueryAnswer::Receipt(mut receipt) = answer else { return Ok(None) };
+        self.complete_receipt(&mut receipt).await;
+        Ok(Some(receipt))
+    }
+
+    /// Reads how each of `transfers` relates to the reference table, on one replica's word.
+    pub async fn read_reference_statuses(
+        &self,
+        transfers: impl Iterator<Item = ReferencedTransfer>,
+    ) -> Result<ReferenceStatuses, ClientError> {
+        let mut answers = (stream::iter(transfers).chunks(MAX_STATUS_TRANSFERS))
+            .map(|transfers| self.repeat_query(QueryKind::ReferenceStatuses { transfers }))
+            .buffered(STATUS_CONCURRENCY);
+        let mut result = ReferenceStatuses { window: Duration::MAX, statuses: Vec::new() };
+        while let Some(answer) = answers.try_next().await? {
+            let QueryAnswer::ReferenceStatuses { window_us, statuses, .. } = answer else {
+                return Err(ClientError::Timeout);
+            };
+            result.window = result.window.min(Duration::from_micros(window_us));
+            result.statuses.extend(statuses);
+        }
+        Ok(result)
+    }
+
+    /// Returns the receipt of each of a page's `rows`, with its remittance. That proves every row,
+    /// but not that the page omits none.
+    pub async fn prove_rows(&self, rows: &[StatementRow]) -> Result<Vec<Receipt>, ClientError> {
+        let mut fetched = self.fetch_receipts(rows.iter().map(|row| row.position)).await;
+        if let Some(error) = fetched.error {
+            return Err(error);
+        }
+        let take_receipt = |row: &StatementRow| {
+            (fetched.receipts.remove(&row.position))
+                .filter(|receipt| receipt.proof.entry == row.entry)
+                .filter(|receipt| receipt.certificate.header.ledger_time == row.ledger_time)
+                .ok_or(ClientError::FalseRow(row.position))
+        };
+        rows.iter().map(take_receipt).collect()
+    }
+
+    /// Fetches the receipts of this bank's debits and credits at `positions`, from whichever
+    /// replicas hold their requests.
+    pub async fn fetch_receipts(
+        &self,
+        positions: impl IntoIterator<Item = EntryPosition>,
+    ) -> FetchedReceipts {
+        let positions = stream::iter(BTreeSet::from_iter(positions));
+        let mut chunks = (positions.chunks(MAX_PAGE_ROWS as usize))
+            .map(|chunk| self.fetch_chunk(chunk))
+            .buffer_unordered(RECEIPT_CONCURRENCY);
+        let mut fetched = FetchedReceipts::default();
+        while let Some(chunk) = chunks.next().await {
+            fetched.receipts.extend(chunk.receipts);
+            fetched.error = chunk.error.or(fetched.error);
+            if matches!(fetched.error, Some(ClientError::Timeout)) {
+                break;
+            }
+        }
+        fetched
+    }
+
+    /// Every valid answer holds a receipt that was missing, so the loop ends.
+    async fn fetch_chunk(&self, mut positions: Vec<EntryPosition>) -> FetchedReceipts {
+        let mut receipts = BTreeMap::new();
+        while !positions.is_empty() {
+            match self.repeat_query(QueryKind::Receipts { positions: positions.clone() }).await {
+                Ok(QueryAnswer::Receipts(answer)) => {
+                    let answer = answer.into_iter().flat_map(BlockReceipts::into_receipts);
+                    receipts.extend(answer.map(|receipt| (receipt.get_position(), receipt)));
+                }
+                result => {
+                    let error = Some(result.err().unwrap_or(ClientError::Timeout));
+                    return FetchedReceipts { receipts, error };
+                }
+            }
+            positions.retain(|position| !receipts.contains_key(position));
+        }
+        FetchedReceipts { receipts, error: None }
+    }
+
+    /// Replaces a repeat's receipt with that of the first settlement, and adds a settled transfer's
+    /// remittance. If no replica supplies them, `receipt` stays as it is: a proof of the outcome.
+    pub async fn complete_receipt(&self, receipt: &mut Receipt) {
+        let lacks_remittance =
+            receipt.proof.entry.outcome == Outcome::Settled && receipt.remittance.is_none();
+        let own_position = lacks_remittance.then(|| receipt.get_position());
+        let position = receipt.get_first_position().or(own_position);
+        if let Some((_, complete)) = self.fetch_receipts(position).await.receipts.pop_first() {
+            *receipt = complete;
+        }
+    }
+
+    /// Replaces the receipts of repeats with those of their first settlements, where available.
+    pub(crate) async fn replace_repeats(&self, receipts: impl IntoIterator<Item = &mut Receipt>) {
+        let repeats: Vec<_> = (receipts.into_iter())
+            .filter_map(|receipt| Some((receipt.get_first_position()?, receipt)))
+            .collect();
+        let positions: Vec<_> = repeats.iter().map(|(position, _)| *position).collect();
+        let fetched = self.fetch_receipts(positions).await;
+        for (position, receipt) in repeats {
+            if let Some(first) = fetched.receipts.get(&position) {
+                receipt.clone_from(first);
+            }
+        }
+    }
+}
