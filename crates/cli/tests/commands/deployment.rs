@@ -55,7 +55,7 @@ fn four_banks_follow_the_deployment_page() {
         "settled: revoke terminal",
         "refused: the key is not enrolled",
         "exit code 4",
-        "passed: every decision follows",
+        "passed: the stored data matches its certificates, and every decision follows",
     ] {
         let (_, rest) = remaining_output
             .split_once(expected)
