@@ -137,6 +137,8 @@ impl SimulateArguments {
         ] {
             println!("slowest {name}: {:.2} s, with seed {seed}", convert_to_seconds(duration));
         }
+        let (event_count, seed) = sweep.largest_run;
+        println!("largest run: {event_count} events, with seed {seed}");
         let verdict = if sweep.failures.is_empty() { "passed" } else { "failed" };
         println!(
             "seeds={} failed={} elapsed_s={elapsed_s:.1} check={verdict}",

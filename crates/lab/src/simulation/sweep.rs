@@ -20,6 +20,8 @@ pub struct Sweep {
     pub slowest_recovery: (Micros, u64),
     /// The same for a request on the stable network.
     pub slowest_settlement: (Micros, u64),
+    /// The most events in one run, with its seed.
+    pub largest_run: (u64, u64),
 }
 
 /// Runs the plan of each seed, and starts no further one after `failure_limit` failures.
@@ -36,6 +38,7 @@ pub fn run_sweep(
             let outcome = run_plan(&create_plan(seed), false);
             let mut sweep = sweep.lock();
             sweep.run_count += 1;
+            sweep.largest_run = sweep.largest_run.max((outcome.coverage.counts["events"], seed));
             sweep.coverage.merge_coverage(&outcome.coverage);
             if outcome.summary.check.passed {
                 sweep.slowest_recovery = sweep.slowest_recovery.max((outcome.recovery_time, seed));
