@@ -156,8 +156,13 @@ impl Lane {
                 && missing.need == Some(Need::Vouched)
                 && missing.acks.get_count() < context.weak_quorum
             {
-                // No correct replica need hold it any more.
-                (missing.need, missing.fetch_at) = (None, Micros::MAX);
+                // No correct replica need hold it any more, but an owner that has acked it still may.
+                missing.need = missing.acks.contains(self.owner).then_some(Need::Announced);
+                // The next need must start a new fetch.
+                missing.attempt_count = 0;
+                if missing.need.is_none() {
+                    missing.fetch_at = Micros::MAX;
+                }
             }
             !(had_ack && missing.is_unreferenced())
         });
