@@ -46,6 +46,8 @@ impl Links {
             filters: vec![BTreeMap::new(); replica_count * replica_count],
         };
         links.start_phase(scenario, 0);
+        // A cap may be below the idle traffic, and the start-up would then never end.
+        links.bytes_per_us = None;
         links
     }
 

@@ -72,6 +72,7 @@ impl World<'_> {
 
     fn start_phases(&mut self) {
         (self.stage, self.started_at) = (Stage::Phases, self.queue.now);
+        self.links.start_phase(&self.plan.scenario, 0);
         for (index, interval) in self.plan.scenario.list_phase_intervals().into_iter().enumerate() {
             self.queue.schedule_after(interval.end, WorldEvent::StartPhase(index + 1));
         }
