@@ -183,7 +183,7 @@ components:
         message: {type: string}
         receipt: {$ref: "#/components/schemas/Receipt"}
     Refused:
-      description: Not final. The same bytes may have executed, or may until they expire.
+      description: Not final. The same bytes may have executed, or may later, whatever a clock says.
       type: object
       required: [status, code, message]
       properties:
