@@ -89,6 +89,15 @@ impl EmulatedPath {
         self.isolated = conditions.isolated;
     }
 
+    /// Returns whether the path at most delays packets.
+    pub fn admits_every_packet(&self) -> bool {
+        let PeerConditions { loss_ppm, max_packet_bytes, .. } = self.conditions;
+        !self.isolated
+            && self.bandwidth_mbit.is_none()
+            && loss_ppm == 0
+            && max_packet_bytes.is_none()
+    }
+
     /// Returns when a packet of `bytes` leaves the bottleneck, or `None` if it is lost.
     pub fn admit_packet(
         &mut self,

@@ -80,6 +80,31 @@ impl<'a> PacketOutput<'a> {
         write(self.buffer);
     }
 
+    /// Sends the packets of `burst`, without a copy if they can leave as they are.
+    pub fn push_burst(&mut self, burst: Burst) {
+        let packets = burst.packets.chunks(burst.segment_bytes);
+        if (2..=self.sockets.get_max_segment_count()).contains(&packets.len())
+            && self.line.path.admits_every_packet()
+        {
+            self.flush_burst();
+            let due_at = self.get_due_time();
+            return self.line.bursts.submit_burst(
+                self.now,
+                due_at,
+                burst,
+                create_sender(self.sockets),
+            );
+        }
+        for packet in packets {
+            self.push_packet(burst.route, packet.len(), |buffer| buffer.extend_from_slice(packet));
+        }
+    }
+
+    fn get_due_time(&mut self) -> Micros {
+        let delay = *self.delay.get_or_insert_with(|| self.line.path.sample_delay());
+        self.departure.saturating_add(delay)
+    }
+
     fn can_append(&self, route: Route, length: usize) -> bool {
         self.route == Some(route)
             && length <= self.segment_bytes
@@ -91,8 +116,7 @@ impl<'a> PacketOutput<'a> {
     /// Ends the current segmented send.
     pub fn flush_burst(&mut self) {
         let Some(route) = self.route.take() else { return };
-        let delay = *self.delay.get_or_insert_with(|| self.line.path.sample_delay());
-        let due_at = self.departure.saturating_add(delay);
+        let due_at = self.get_due_time();
         let burst = Burst { route, packets: self.buffer, segment_bytes: self.segment_bytes };
         self.line.bursts.submit_burst(self.now, due_at, burst, create_sender(self.sockets));
         self.buffer.clear();

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Instant;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use quinn_proto::crypto::rustls::HandshakeData;
 use quinn_proto::{
     Connection, ConnectionError, ConnectionEvent, ConnectionHandle, Endpoint, EndpointEvent, Event,
@@ -11,7 +11,7 @@ use quinn_proto::{
 use rustls::pki_types::CertificateDer;
 
 use super::admission::HandshakeLimiter;
-use super::burst::{MAX_BURST_BYTES, Route};
+use super::burst::{Burst, MAX_BURST_BYTES, Route};
 use super::output::PacketOutput;
 use crate::network::Context;
 use crate::{Micros, tls};
@@ -157,10 +157,8 @@ impl Session {
         let max_count = self.get_max_burst_length();
         while let Some(transmit) = self.connection.poll_transmit(instant, max_count, buffer) {
             let segment_bytes = transmit.segment_size.unwrap_or(transmit.size);
-            for packet in buffer[..transmit.size].chunks(segment_bytes) {
-                let write = |burst: &mut Vec<u8>| burst.put_slice(packet);
-                output.push_packet(Route::from(&transmit), packet.len(), write);
-            }
+            let (route, packets) = (Route::from(&transmit), &buffer[..transmit.size]);
+            output.push_burst(Burst { route, packets, segment_bytes });
             // This is an MTU probe. If it began a segmented send that the interface refuses, the
             // next packet would be lost too, and quinn-udp might stop using segmentation.
             if segment_bytes > self.connection.current_mtu().into() {

@@ -39,12 +39,11 @@ impl ReceiveBatch {
         self.count >= RECEIVE_BATCH_SIZE.min(quinn_udp::BATCH_SIZE)
     }
 
-    pub fn list_packets(&mut self) -> impl Iterator<Item = (&RecvMeta, &mut [u8])> {
+    /// Returns the filled buffers. In each, all packets but the last have the length `stride`.
+    pub fn list_buffers(&mut self) -> impl Iterator<Item = (&RecvMeta, &mut [u8])> {
         let buffers = self.storage.chunks_mut(RECEIVE_BUFFER_BYTES);
-        self.metadata[..self.count].iter().zip(buffers).flat_map(|(metadata, buffer)| {
-            let packets = buffer[..metadata.len].chunks_mut(metadata.stride.max(1));
-            packets.map(move |packet| (metadata, packet))
-        })
+        let filled = self.metadata[..self.count].iter().zip(buffers);
+        filled.map(|(metadata, buffer)| (metadata, &mut buffer[..metadata.len]))
     }
 }
 

@@ -241,16 +241,26 @@ impl Worker {
 
     fn handle_packets(&mut self, batch: &mut ReceiveBatch) {
         let (mut polling, peers, sockets, _) = self.begin_iteration(self.context.get_time());
-        for (metadata, packet) in batch.list_packets() {
-            if let Some(sender) = exported_keys::parse_sender(packet) {
-                if let Some(peer) = peers.find_peer(sender) {
-                    peer.handle_protected_packet(&polling, packet);
+        for (metadata, buffer) in batch.list_buffers() {
+            let is_protected = |packet| exported_keys::parse_sender(packet).is_some();
+            let stride = metadata.stride.max(1);
+            // quinn must own its packets. One copy of the buffer spares two allocations for each.
+            let has_quic_packet = !buffer.chunks(stride).all(is_protected);
+            let mut copy = if has_quic_packet { BytesMut::from(&*buffer) } else { BytesMut::new() };
+            for packet in buffer.chunks_mut(stride) {
+                let owned = has_quic_packet.then(|| copy.split_to(packet.len()));
+                if let Some(sender) = exported_keys::parse_sender(packet) {
+                    if let Some(peer) = peers.find_peer(sender) {
+                        peer.handle_protected_packet(&polling, packet);
+                    }
+                } else if let Some(owned) = owned
+                    && let Some(reply) =
+                        handle_quic_packet(&mut polling, peers, sockets, metadata, owned)
+                {
+                    let (route, packets) =
+                        (Route::from(&reply), &polling.quic_buffer[..reply.size]);
+                    sockets.send_burst(Burst { route, packets, segment_bytes: reply.size });
                 }
-            } else if let Some(reply) =
-                handle_quic_packet(&mut polling, peers, sockets, metadata, packet)
-            {
-                let (route, packets) = (Route::from(&reply), &polling.quic_buffer[..reply.size]);
-                sockets.send_burst(Burst { route, packets, segment_bytes: reply.size });
             }
         }
     }
@@ -262,12 +272,11 @@ fn handle_quic_packet(
     peers: &mut PeerTable,
     sockets: &Sockets,
     metadata: &RecvMeta,
-    packet: &[u8],
+    packet: BytesMut,
 ) -> Option<Transmit> {
     polling.quic_buffer.clear();
-    let (instant, packet) = (polling.instant, BytesMut::from(packet));
     match polling.router.endpoint.handle(
-        instant,
+        polling.instant,
         metadata.addr,
         metadata.dst_ip,
         None,
