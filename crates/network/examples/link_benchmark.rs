@@ -4,6 +4,7 @@
 //! message counts from when it was due. `docs/links.md` shows the commands.
 
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -35,6 +36,9 @@ struct Arguments {
     rate: f64,
     #[arg(long, default_value_t = 10_000)]
     batch_interval_us: u64,
+    /// Each batch is longer or shorter by a uniformly random share of up to this.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..100))]
+    batch_spread_percent: u8,
     #[arg(long, default_value_t = 2_500)]
     vote_interval_us: u64,
     #[arg(long, default_value_t = 2)]
@@ -70,8 +74,11 @@ struct Arguments {
 }
 
 impl Arguments {
-    fn get_batch_bytes(&self) -> usize {
-        (self.rate * self.batch_interval_us as f64 / f64::from(self.replicas - 1)) as usize
+    fn get_batch_lengths(&self) -> RangeInclusive<usize> {
+        let mean =
+            (self.rate * self.batch_interval_us as f64 / f64::from(self.replicas - 1)) as usize;
+        let spread = mean * usize::from(self.batch_spread_percent) / 100;
+        mean - spread..=mean + spread
     }
 
     fn get_address(&self, index: u16) -> Result<SocketAddr> {
@@ -137,19 +144,21 @@ impl Receiver for Recorder {
 }
 
 fn send_traffic(arguments: &Arguments, network: &Network, start: u64, end: u64) {
-    let mut filler = vec![0; arguments.get_batch_bytes()];
+    let batch_lengths = arguments.get_batch_lengths();
+    let mut filler = vec![0; *batch_lengths.end()];
     rand::fill(&mut filler[..]);
     let mut streams = [
-        (Priority::Control, arguments.vote_interval_us, VOTE_BYTES),
-        (Priority::Batch, arguments.batch_interval_us, filler.len()),
+        (Priority::Control, arguments.vote_interval_us, VOTE_BYTES..=VOTE_BYTES),
+        (Priority::Batch, arguments.batch_interval_us, batch_lengths),
     ]
     .map(|stream| (start + rand::random_range(0..stream.1), stream));
     while let Some(now) = streams.iter().map(|stream| stream.0).min().filter(|due| *due < end) {
         sleep_until(now);
         let mut messages = Vec::new();
-        for (due_at, (priority, interval, length)) in &mut streams {
+        for (due_at, (priority, interval, lengths)) in &mut streams {
             while *due_at <= get_unix_time_us().min(end) {
-                let message = [&due_at.to_le_bytes(), &filler[8..*length]].concat().into();
+                let length = rand::random_range(lengths.clone());
+                let message = [&due_at.to_le_bytes(), &filler[8..length]].concat().into();
                 let recipients = (0..arguments.replicas).collect();
                 messages.push(Outgoing { recipients, priority: *priority, message });
                 *due_at += *interval;
@@ -232,7 +241,7 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     tracing_subscriber::fmt::init();
     anyhow::ensure!(
-        arguments.replicas > 1 && arguments.get_batch_bytes() > VOTE_BYTES,
+        arguments.replicas > 1 && *arguments.get_batch_lengths().start() > VOTE_BYTES,
         "expected 2 or more replicas and batches of more than {VOTE_BYTES} bytes"
     );
     let start = arguments.start_time.map_or_else(get_unix_time_us, |s| s * 1_000_000) + CONNECT_US;
