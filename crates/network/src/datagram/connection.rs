@@ -14,6 +14,8 @@ const NUMBER_BYTES: usize = size_of::<u64>();
 /// QUIC detects a fall of the path MTU only from the loss of its own packets. So the `udp`
 /// transport sends QUIC datagrams for this long after each retransmission.
 const BLACK_HOLE_TEST_DURATION: Micros = SECOND;
+/// A packet size is logged once it has lasted this long, because heavy loss lowers it briefly.
+const LOG_DELAY: Micros = 5 * SECOND;
 
 /// Why a connection must be closed.
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +41,8 @@ pub struct Connection {
     keys: Option<ExportedKeys>,
     /// The path MTU at the last iteration.
     packet_bytes: u16,
+    resized_at: Micros,
+    logged_packet_bytes: u16,
     violation: Option<LinkError>,
 }
 
@@ -57,7 +61,16 @@ impl Connection {
         });
         tracing::debug!(peer = peer_index, round_trip, "link connected");
         let link = Link::new(now, link_config, round_trip);
-        Self { peer_index, session, link, keys, packet_bytes: 0, violation: None }
+        Self {
+            peer_index,
+            session,
+            link,
+            keys,
+            packet_bytes: 0,
+            resized_at: now,
+            logged_packet_bytes: options.packet_bytes,
+            violation: None,
+        }
     }
 
     pub fn get_handle(&self) -> ConnectionHandle {
@@ -108,7 +121,7 @@ impl Connection {
         }
         self.link.check_timeout(polling.now)?;
         self.session.process_events(polling.instant, polling.router)?;
-        self.update_packet_size();
+        self.update_packet_size(polling.now);
         Ok(())
     }
 
@@ -137,18 +150,17 @@ impl Connection {
         router.remove_session(&self.session);
     }
 
-    fn update_packet_size(&mut self) {
+    fn update_packet_size(&mut self, now: Micros) {
         let packet_bytes = self.session.connection.current_mtu();
-        if packet_bytes == self.packet_bytes {
-            return;
+        if std::mem::replace(&mut self.packet_bytes, packet_bytes) != packet_bytes {
+            tracing::debug!(peer = self.peer_index, packet_bytes, "packet size changed");
+            self.resized_at = now;
+            let datagram_bytes = self.session.connection.datagrams().max_size().unwrap_or(0);
+            self.link.set_packet_capacity(datagram_bytes.saturating_sub(NUMBER_BYTES));
+        } else if packet_bytes != self.logged_packet_bytes && now - self.resized_at >= LOG_DELAY {
+            self.logged_packet_bytes = packet_bytes;
+            tracing::info!(peer = self.peer_index, packet_bytes, "discovered the path MTU");
         }
-        if packet_bytes < self.packet_bytes {
-            let (peer, lost_packet_bytes) = (self.peer_index, self.packet_bytes);
-            tracing::info!(peer, lost_packet_bytes, "large packets are lost, probing the path MTU");
-        }
-        self.packet_bytes = packet_bytes;
-        let datagram_bytes = self.session.connection.datagrams().max_size().unwrap_or(0);
-        self.link.set_packet_capacity(datagram_bytes.saturating_sub(NUMBER_BYTES));
     }
 
     fn handle_frames(&mut self, polling: &PollContext, number: u64, frames: &[u8]) {

@@ -17,11 +17,8 @@ use crate::{NetworkConfig, NetworkError, NetworkOptions, tls};
 const CONNECTION_ID_BYTES: usize = 8;
 /// A search for the path MTU ends within `packet_bytes` divided by this, after about eight sizes.
 const MTU_PRECISION_DIVISOR: u16 = 256;
-/// A search that has ended below `packet_bytes` is repeated at this interval.
+/// The search is repeated at this interval, to find a rise of the path MTU.
 const MTU_SEARCH_INTERVAL: Duration = Duration::from_secs(10);
-/// The wait from a suspected black hole to the next search. It is short because congestion can
-/// raise that suspicion, and small packets add to the congestion.
-const BLACK_HOLE_COOLDOWN: Duration = Duration::from_millis(20);
 /// More than a link at 1 Gbit/s sends before it stalls.
 pub const MAX_UNACKNOWLEDGED_PACKETS: u64 = 1 << 17;
 
@@ -69,12 +66,15 @@ fn create_transport_config(options: &NetworkOptions) -> Arc<TransportConfig> {
     ack_frequency
         .ack_eliciting_threshold(VarInt::from_u32(256))
         .reordering_threshold(VarInt::from_u32(0));
+    // Loss can pass for a black hole, so a path must return to `packet_bytes` in one round trip.
+    // The search begins at the midpoint of its bounds. `Session` drops the larger probes.
+    let search_bound = options.packet_bytes.saturating_add(options.packet_bytes - MIN_PACKET_BYTES);
     let mut discovery = MtuDiscoveryConfig::default();
     discovery
-        .upper_bound(options.packet_bytes)
+        .upper_bound(search_bound)
         .minimum_change(options.packet_bytes / MTU_PRECISION_DIVISOR)
         .interval(MTU_SEARCH_INTERVAL)
-        .black_hole_cooldown(BLACK_HOLE_COOLDOWN);
+        .black_hole_cooldown(Duration::ZERO);
     let mut transport = TransportConfig::default();
     transport
         .max_concurrent_bidi_streams(VarInt::from_u32(0))

@@ -34,11 +34,17 @@ pub struct Router {
     pub endpoint: Endpoint,
     pub limiter: HandshakeLimiter,
     peer_indexes: HashMap<ConnectionHandle, u16>,
+    max_packet_bytes: u16,
 }
 
 impl Router {
-    pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, limiter: HandshakeLimiter::default(), peer_indexes: HashMap::new() }
+    pub fn new(endpoint: Endpoint, max_packet_bytes: u16) -> Self {
+        Self {
+            endpoint,
+            limiter: HandshakeLimiter::default(),
+            peer_indexes: HashMap::new(),
+            max_packet_bytes,
+        }
     }
 
     pub fn get_peer_index(&self, handle: ConnectionHandle) -> Option<u16> {
@@ -56,6 +62,7 @@ impl Router {
             handle,
             connection,
             started_at: now,
+            max_packet_bytes: self.max_packet_bytes,
             is_complete: false,
             has_input: true,
             queued_count: 0,
@@ -74,6 +81,7 @@ pub struct Session {
     pub handle: ConnectionHandle,
     pub connection: Connection,
     pub started_at: Micros,
+    max_packet_bytes: u16,
     is_complete: bool,
     /// Whether the connection may have new events or packets to send.
     has_input: bool,
@@ -158,7 +166,9 @@ impl Session {
         while let Some(transmit) = self.connection.poll_transmit(instant, max_count, buffer) {
             let segment_bytes = transmit.segment_size.unwrap_or(transmit.size);
             let (route, packets) = (Route::from(&transmit), &buffer[..transmit.size]);
-            output.push_burst(Burst { route, packets, segment_bytes });
+            if segment_bytes <= self.max_packet_bytes.into() {
+                output.push_burst(Burst { route, packets, segment_bytes });
+            }
             // This is an MTU probe. If it began a segmented send that the interface refuses, the
             // next packet would be lost too, and quinn-udp might stop using segmentation.
             if segment_bytes > self.connection.current_mtu().into() {

@@ -79,16 +79,16 @@ impl Worker {
                 slots.push(PeerSlot { index, peer, line: DelayLine::new(index) });
             }
         }
+        let config = &context.config;
+        let endpoint =
+            endpoint::create_endpoint(config, thread_index, sockets.supports_mtu_discovery())?;
+        let buffer_bytes = sockets.get_buffer_bytes();
         Ok(Self {
-            router: Router::new(endpoint::create_endpoint(
-                &context.config,
-                thread_index,
-                sockets.supports_mtu_discovery(),
-            )?),
+            router: Router::new(endpoint, config.options.packet_bytes),
             coalescing: CoalescingPolicy::new(
-                &context.config.options,
-                context.config.peers.len() - 1,
-                sockets.get_buffer_bytes(),
+                &config.options,
+                config.peers.len() - 1,
+                buffer_bytes,
             ),
             context,
             mailbox,

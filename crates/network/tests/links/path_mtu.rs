@@ -17,10 +17,9 @@ fn limit_paths(replicas: &[Replica], max_packet_bytes: u16) {
     replicas.iter().for_each(|replica| replica.network.set_link_conditions(conditions.clone()));
 }
 
-/// Waits until the packets from `replica` to `peer` are at most 1% below `limit`.
 #[track_caller]
-fn wait_for_packet_size(replica: &Replica, peer: u16, limit: u16) {
-    wait_until(|| (limit - limit / 100..=limit).contains(&replica.get_link(peer).packet_bytes));
+fn wait_for_packet_size(replica: &Replica, peer: u16, expected: u16) {
+    wait_until(|| replica.get_link(peer).packet_bytes == expected);
 }
 
 fn check_fall(transports: [Transport; 2], packet_bytes: u16, lengths: &[usize]) {
@@ -36,6 +35,19 @@ fn check_fall(transports: [Transport; 2], packet_bytes: u16, lengths: &[usize]) 
         let expected = (0..3).flat_map(|_| label_messages(from, &messages));
         replicas[usize::from(to)].expect_messages(expected);
         wait_until(|| sender.get_link(to).packet_bytes <= SMALLEST_PAYLOAD_BYTES);
+    }
+}
+
+#[test]
+fn the_first_probe_has_the_configured_size() {
+    for packet_bytes in [1_472, 8_900, 32_000] {
+        let options = NetworkOptions { packet_bytes, ..Default::default() };
+        let configs = create_configs(2, &options);
+        let sender = Replica::start(&configs[0]);
+        sender.set_conditions(20_000, 0);
+        let _receiver = Replica::start(&configs[1]);
+        wait_until(|| sender.get_link(1).packet_bytes > 1_200);
+        assert_eq!(sender.get_link(1).packet_bytes, packet_bytes);
     }
 }
 
