@@ -55,7 +55,7 @@ struct Arguments {
     loss_percent: f64,
     #[arg(long)]
     bandwidth_mbit: Option<u32>,
-    /// Emulated limit on the UDP payload.
+    /// Emulated limit on the UDP payload. It begins after the warm-up, to measure a fall.
     #[arg(long)]
     max_packet_bytes: Option<u16>,
     /// A line of the `[network]` table, such as `packet_bytes=9000`. Repeatable.
@@ -94,12 +94,16 @@ impl Arguments {
         (host, self.first_port + index).to_socket_addrs()?.next().context("host has no address")
     }
 
-    fn create_conditions(&self, round_trip_ms: u64) -> LinkConditions {
+    fn create_conditions(
+        &self,
+        round_trip_ms: u64,
+        max_packet_bytes: Option<u16>,
+    ) -> LinkConditions {
         let peer = PeerConditions {
             delay_us: round_trip_ms * 500,
             jitter_us: round_trip_ms * 25,
             loss_ppm: (self.loss_percent * 10_000.0) as u32,
-            max_packet_bytes: self.max_packet_bytes,
+            max_packet_bytes,
         };
         let peers = vec![peer; self.replicas.into()];
         LinkConditions { peers, bandwidth_mbit: self.bandwidth_mbit, isolated: false }
@@ -248,17 +252,17 @@ fn main() -> Result<()> {
     let window_start = start + arguments.warm_up_seconds * 1_000_000;
     let end = window_start + arguments.seconds * 1_000_000;
     let (networks, recorders) = start_replicas(&arguments, window_start..end)?;
-    let set_round_trip = |round_trip_ms| {
-        let conditions = arguments.create_conditions(round_trip_ms);
+    let set_path = |round_trip_ms, max_packet_bytes| {
+        let conditions = arguments.create_conditions(round_trip_ms, max_packet_bytes);
         networks.iter().for_each(|network| network.set_link_conditions(conditions.clone()));
     };
-    set_round_trip(arguments.warm_up_round_trip_ms.unwrap_or(arguments.round_trip_ms));
+    set_path(arguments.warm_up_round_trip_ms.unwrap_or(arguments.round_trip_ms), None);
     let (before, after) = thread::scope(|scope| {
         for network in &networks {
             scope.spawn(|| send_traffic(&arguments, network, start, end));
         }
         sleep_until(window_start);
-        set_round_trip(arguments.round_trip_ms);
+        set_path(arguments.round_trip_ms, arguments.max_packet_bytes);
         let before = read_counters(&networks);
         sleep_until(end);
         (before, read_counters(&networks))
