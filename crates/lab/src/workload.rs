@@ -14,6 +14,7 @@ use wulan_types::{
 };
 
 use crate::scenario::Scenario;
+use crate::workload_references::ReferenceSource;
 
 /// Index of a terminal among those of all banks, in the order of the genesis.
 pub type TerminalIndex = u32;
@@ -48,6 +49,8 @@ pub struct Arrival {
     pub due: Micros,
     pub terminal: TerminalIndex,
     pub operation: Operation,
+    /// The bytes that a transfer with a reference commits to. Otherwise the sender chooses them.
+    pub remittance: Option<Vec<u8>>,
     pub retry: Option<Retry>,
 }
 
@@ -153,6 +156,11 @@ impl Workload {
             rate_share: terminals.len() as f64 / f64::from(self.scenario.terminals),
             terminals,
             rng: ChaCha8Rng::from_seed(seed.0),
+            references: ReferenceSource::new(
+                self.scenario.workload,
+                self.get_remittance_length(),
+                ChaCha8Rng::from_seed(hash_value("references", &seed).0),
+            ),
             phase_intervals: self.scenario.list_phase_intervals(),
             phase_index: 0,
             elapsed_s: 0.0,
@@ -197,6 +205,7 @@ pub struct Arrivals {
     terminals: Vec<TerminalIndex>,
     rate_share: f64,
     rng: ChaCha8Rng,
+    references: ReferenceSource,
     phase_intervals: Vec<Range<Micros>>,
     phase_index: usize,
     /// Since the start of the current phase.
@@ -235,6 +244,8 @@ impl Iterator for Arrivals {
         let bank = self.workload.get_bank(terminal);
         let operation = self.workload.draw_operation(&mut self.rng, bank);
         let retry = self.workload.draw_retry(&mut self.rng, bank);
-        Some(Arrival { due, terminal, operation, retry })
+        let (replacement, remittance) = self.references.draw_replacement(&operation).unzip();
+        let operation = replacement.unwrap_or(operation);
+        Some(Arrival { due, terminal, operation, remittance, retry })
     }
 }

@@ -43,7 +43,10 @@ struct History {
 impl Fixture {
     /// Each block holds the requests of the 100 ms before it.
     fn new() -> Self {
-        let scenario = Scenario::parse_toml(SCENARIO).expect("the scenario is valid");
+        Self::from_scenario(Scenario::parse_toml(SCENARIO).expect("the scenario is valid"))
+    }
+
+    fn from_scenario(scenario: Scenario) -> Self {
         let workload = Workload::new(&scenario);
         let genesis = workload.create_genesis(&HashScheme, Policy::Rotate);
         let cluster_id = genesis.compute_cluster_id();
@@ -51,7 +54,8 @@ impl Fixture {
         for arrival in workload.create_arrivals((0..scenario.terminals).collect()) {
             let signer = workload.create_signer(&HashScheme, arrival.terminal);
             let (created_at, operation) = (STARTED_AT + arrival.due, arrival.operation.clone());
-            let request = Request::sign(&*signer, &cluster_id, created_at, operation, &[]);
+            let remittance = arrival.remittance.as_deref().unwrap_or_default();
+            let request = Request::sign(&*signer, &cluster_id, created_at, operation, remittance);
             order[(arrival.due / BLOCK_INTERVAL) as usize]
                 .push((arrival, request.expect("the request is small")));
         }
@@ -421,4 +425,33 @@ fn host_summary_gives_up_precision_to_fit_its_limit() {
     assert!(bytes.len() < full_size && check.passed);
     assert_eq!((check.header_prefix_bits, check.order_stride_blocks), (32, 2));
     assert!(host.encode_within(100).is_err());
+}
+
+#[test]
+fn a_wrong_outcome_of_a_reused_reference_is_reported() {
+    let mut scenario = Scenario::parse_toml(SCENARIO).expect("the scenario is valid");
+    (scenario.workload.reference_fraction, scenario.workload.reference_reuse_fraction) = (0.5, 0.5);
+    let fixture = Fixture::from_scenario(scenario);
+    assert!(fixture.check_on_one_host(&fixture.create_history()).check.passed);
+    let alterations: [fn(Outcome) -> Option<Outcome>; 3] = [
+        |outcome| matches!(outcome, Outcome::AlreadySettled { .. }).then_some(Outcome::Settled),
+        |outcome| match outcome {
+            Outcome::AlreadySettled { height, index } => {
+                Some(Outcome::AlreadySettled { height, index: index + 1 })
+            }
+            _ => None,
+        },
+        |outcome| {
+            (outcome == Outcome::Rejected(Rejection::ReferenceConflict)).then_some(Outcome::Settled)
+        },
+    ];
+    for alter_outcome in alterations {
+        let history = fixture.execute_order(&fixture.order, |_, entries| {
+            for entry in entries {
+                entry.outcome = alter_outcome(entry.outcome).unwrap_or(entry.outcome);
+            }
+        });
+        let violations = fixture.check_on_one_host(&history).check.violations;
+        assert!(violations.iter().any(|text| text.contains("WrongOutcome")), "{violations:?}");
+    }
 }

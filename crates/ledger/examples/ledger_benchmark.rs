@@ -1,6 +1,8 @@
 //! Times execution, snapshots and restores at 250,000 requests a second of ledger time.
 //!
-//! `cargo run --release -p wulan-ledger --example ledger_benchmark -- [ACCOUNT_COUNT]`
+//! `cargo run --release -p wulan-ledger --example ledger_benchmark -- [ACCOUNT_COUNT [REFERENCE_COUNT]]`
+//!
+//! With `REFERENCE_COUNT`, the tables start with that many, and every tenth transfer adds one.
 
 use std::time::{Duration, Instant};
 
@@ -16,6 +18,7 @@ const BLOCK_COUNT: u64 = 6_000;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let account_count: u32 = std::env::args().nth(1).map_or(Ok(1_000_000), |text| text.parse())?;
+    let reference_count: u32 = std::env::args().nth(2).map_or(Ok(0), |text| text.parse())?;
     let accounts_per_bank = account_count / u32::from(BANK_COUNT);
     let members = (0..BANK_COUNT)
         .map(|bank| {
@@ -25,6 +28,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let genesis = Genesis { name: "benchmark".into(), parameters: Parameters::default(), members };
     let cluster = TestCluster::from_genesis(genesis, std::sync::Arc::new(HashScheme));
     let mut ledger = Ledger::from_genesis(&cluster.genesis);
+    ledger.add_synthetic_references(reference_count);
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let mut block_times = Vec::new();
     let mut snapshot = ledger.create_snapshot();
@@ -39,7 +43,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             });
             let terminal = random.random_range(0..TERMINALS_PER_BANK);
             let signer = cluster.create_signer("terminal", from.bank, terminal);
-            let operation = Operation::Transfer { from, to, amount: 1 };
+            let has_reference = reference_count > 0 && index % 10 == 0;
+            let reference =
+                has_reference.then(|| format!("{height}-{index}").parse()).transpose()?;
+            let operation = Operation::create_transfer(from, to, 1, reference, &[]);
             let cluster_id = &cluster.committee.cluster_id;
             requests.push(Request::sign(
                 &*signer,

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 use wulan_replica::{Event, Job, PeerMessage};
@@ -59,7 +60,12 @@ impl JobQueues {
 
 fn run_jobs(jobs: &Receiver<Job>, storage: &Storage, inbox: &Inbox) {
     for job in jobs {
-        match job.run(storage) {
+        let (is_long, started_at) = (job.is_long(), Instant::now());
+        let result = job.run(storage);
+        if is_long {
+            tracing::debug!(duration_ms = started_at.elapsed().as_millis(), "ran a snapshot job");
+        }
+        match result {
             Ok(result) => inbox.push_completions([Event::JobFinished(result)]),
             // The log may already be shut down, and the next start repeats the job.
             Err(_) if inbox.is_closed() => return,

@@ -29,7 +29,10 @@ impl Recovery {
         };
         let is_damaged = error.is_some();
         let executor = loaded.unwrap_or_else(|| {
-            Executor::from_genesis(&setup.genesis, setup.keyring.committee.cluster_id)
+            let mut executor =
+                Executor::from_genesis(&setup.genesis, setup.keyring.committee.cluster_id);
+            executor.ledger.add_synthetic_references(setup.config.synthetic_reference_count);
+            executor
         });
         let mut replica = Replica::new(setup, executor);
         if let Some(LoadError::Unsupported(version)) = error {

@@ -141,17 +141,19 @@ impl Worker {
         let earliest_due_at = if self.shared.is_resumed { get_unix_time() } else { 0 };
         let arrivals = workload.create_arrivals(terminals.clone());
         let arrivals = arrivals.filter(|arrival| started_at + arrival.due >= earliest_due_at);
-        let mut remittance = vec![0; workload.get_remittance_length()];
+        let mut random_bytes = vec![0; workload.get_remittance_length()];
         let mut submissions = JoinSet::new();
-        for (index, Arrival { due, terminal, operation, retry }) in arrivals.enumerate() {
+        for (index, Arrival { due, terminal, operation, remittance, retry }) in arrivals.enumerate()
+        {
             if index % REQUESTS_PER_YIELD == 0 {
                 tokio::task::yield_now().await;
             }
             sleep_until(started_at + due).await;
             let client = &clients[terminals.partition_point(|&other| other < terminal)];
-            rand::rng().fill_bytes(&mut remittance);
+            rand::rng().fill_bytes(&mut random_bytes);
+            let remittance = remittance.as_ref().unwrap_or(&random_bytes);
             // Each terminal has its own key, so its history identifies a request without a nonce.
-            let request = client.sign_request_with_nonce(0, operation, &remittance)?;
+            let request = client.sign_request_with_nonce(0, operation, remittance)?;
             let record = RequestRecord::new(terminal, &request, started_at + due, get_unix_time());
             if retry.is_some() {
                 let (client, request, record) = (client.clone(), request.clone(), record.clone());

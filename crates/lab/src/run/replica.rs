@@ -302,7 +302,10 @@ impl Supervisor {
         self.meter.sample_process(self.get_process_id());
         let data_directory = self.get_data_directory();
         if let Some(usage) = self.meter.get_usage() {
-            let block_count: u64 = list_tree(&data_directory).map(|(_, file)| file.blocks()).sum();
+            // By inode, since snapshots share chunks through hard links.
+            let block_counts: BTreeMap<_, _> =
+                list_tree(&data_directory).map(|(_, file)| (file.ino(), file.blocks())).collect();
+            let block_count: u64 = block_counts.values().sum();
             usage.peak_disk_bytes = usage.peak_disk_bytes.max(block_count * DISK_BLOCK_BYTES);
         }
     }

@@ -44,6 +44,10 @@ pub struct WorkloadMix {
     pub retry_fraction: f64,
     pub read_fraction: f64,
     pub overdraft_fraction: f64,
+    /// The share of the transfers that carry a reference.
+    pub reference_fraction: f64,
+    /// The share of those that take a recent reference of their bank.
+    pub reference_reuse_fraction: f64,
 }
 
 /// An interval with one arrival rate or ramp, and one set of links.

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use wulan_mempool::VerificationPolicy;
 use wulan_replica::ReplicaConfig;
 use wulan_types::{
-    MILLISECOND, Micros, Parameters, Policy, ProtocolKind, ReplicaId, SECOND,
+    MILLISECOND, Micros, Parameters, Policy, ProtocolKind, ReferenceLimits, ReplicaId, SECOND,
     TRANSFER_OVERHEAD_BYTES, VoteKind, get_fault_bound,
 };
 
@@ -94,6 +94,9 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
     let stable_duration_us = is_stable.then(|| drawer.add_stable_phase(&mut scenario));
     drawer.duration = scenario.get_duration();
     let mut parameters = drawer.draw_parameters();
+    // Two seeds in three have references that expire, and one of them fills its tables.
+    parameters.references = [None, Some(2), Some(100)][(seed % 3) as usize]
+        .map(|capacity| ReferenceLimits { window_us: SECOND, capacity });
     parameters.policy = options.policy.unwrap_or(parameters.policy);
     let twins =
         if has_adversary { Vec::new() } else { drawer.add_faulty_replicas(options.has_all_liars) };
@@ -155,6 +158,8 @@ impl Drawer {
                 retry_fraction: 0.15,
                 read_fraction: 0.2,
                 overdraft_fraction: 0.05,
+                reference_fraction: 0.5,
+                reference_reuse_fraction: 0.4,
             },
             sites: [("near".into(), near), ("far".into(), far)].into(),
             phases,

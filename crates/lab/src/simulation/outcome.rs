@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use wulan_replica::ReplicaStatus;
-use wulan_types::{Block, Control, Epoch, Micros, ProtocolKind, Slot};
+use wulan_types::{Block, Control, Epoch, Micros, Outcome, ProtocolKind, Rejection, Slot};
 
 use super::invariants::FirstProposal;
 use super::plan::Plan;
@@ -170,6 +170,12 @@ impl World<'_> {
             .map(|machine| machine.count_view_changes_and_rollbacks(self.queue.now));
         let (view_change_counts, rollback_counts): (Vec<_>, Vec<_>) = totals.unzip();
         let jumps = self.machines.iter().flat_map(|machine| machine.history.windows(2));
+        let count_outcomes = |predicate: fn(Outcome) -> bool| {
+            blocks()
+                .flat_map(|block| &block.entries)
+                .filter(|entry| predicate(entry.outcome))
+                .count()
+        };
         let counts = [
             ("events", self.event_count as usize),
             ("forwards", self.counts.forward_count),
@@ -203,6 +209,22 @@ impl World<'_> {
             (
                 "snapshot_jumps",
                 jumps.filter(|pair| pair[1].1.header.height > pair[0].1.header.height + 1).count(),
+            ),
+            (
+                "repeated_payments",
+                count_outcomes(|outcome| matches!(outcome, Outcome::AlreadySettled { .. })),
+            ),
+            (
+                "reference_conflicts",
+                count_outcomes(|outcome| {
+                    outcome == Outcome::Rejected(Rejection::ReferenceConflict)
+                }),
+            ),
+            (
+                "full_reference_tables",
+                count_outcomes(|outcome| {
+                    outcome == Outcome::Rejected(Rejection::ReferenceTableFull)
+                }),
             ),
             ("proven_absences", self.terminals.absent_ids.len()),
         ];

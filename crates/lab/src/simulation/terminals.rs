@@ -32,7 +32,6 @@ pub(super) struct Terminals {
     pub absent_ids: Vec<RequestId>,
     cluster: Arc<Cluster>,
     arrivals: Arrivals,
-    remittance: Vec<u8>,
     /// Created on first use.
     terminals: Vec<Option<Box<Terminal>>>,
     pending: BTreeMap<(TerminalIndex, Ticket), Pending>,
@@ -49,7 +48,6 @@ impl Terminals {
             cluster: Cluster::with_scheme(keys.genesis.clone(), Arc::new(HashScheme))
                 .expect("a workload creates a valid genesis"),
             arrivals: workload.create_arrivals(indexes.clone().collect()),
-            remittance: vec![0; workload.get_remittance_length()],
             terminals: indexes.map(|_| None).collect(),
             pending: BTreeMap::new(),
             repeats: BTreeMap::new(),
@@ -89,7 +87,7 @@ impl World<'_> {
         let now = self.queue.now;
         match event {
             TerminalEvent::Arrive { arrival, is_last } => {
-                let request = self.sign_request(index, arrival.operation);
+                let request = self.sign_request(index, arrival.operation, arrival.remittance);
                 if let Some(retry) = arrival.retry {
                     let record_index = self.terminals.records.len();
                     self.terminals.repeats.insert(record_index, request.clone());
@@ -130,11 +128,16 @@ impl World<'_> {
         self.flush_terminal(index)
     }
 
-    fn sign_request(&mut self, index: TerminalIndex, operation: Operation) -> Request {
-        let remittance = std::mem::take(&mut self.terminals.remittance);
+    fn sign_request(
+        &mut self,
+        index: TerminalIndex,
+        operation: Operation,
+        remittance: Option<Vec<u8>>,
+    ) -> Request {
+        let remittance =
+            remittance.unwrap_or_else(|| vec![0; self.terminals.workload.get_remittance_length()]);
         let terminal = self.terminals.get_terminal(index);
         let request = terminal.sign_request(UNIX_START + self.queue.now, operation, &remittance);
-        self.terminals.remittance = remittance;
         request.expect("a valid scenario has a valid request size")
     }
 
@@ -175,7 +178,7 @@ impl World<'_> {
         operation: Operation,
         replica: Option<ReplicaId>,
     ) -> Verdict {
-        let (now, request) = (self.queue.now, self.sign_request(index, operation));
+        let (now, request) = (self.queue.now, self.sign_request(index, operation, None));
         let record =
             RequestRecord { is_retry: true, ..RequestRecord::new(index, &request, now, now) };
         self.submit_request(record, request, replica);

@@ -1,6 +1,7 @@
 //! One bank's reference table: a log of settled references, and a local hash index of it.
 
 mod log;
+mod synthetic;
 
 use wulan_types::{
     DecodeError, EntryPosition, Micros, Reference, ReferenceLimits, ReferenceStatus,

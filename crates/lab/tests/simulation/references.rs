@@ -1,0 +1,33 @@
+//! References across every kind of recovery. The checker's model judges each outcome.
+
+use wulan_lab::scenario::FaultKind;
+use wulan_lab::simulation::DisruptionKind;
+use wulan_ledger::REFERENCE_PAGE_LENGTH;
+use wulan_types::{MILLISECOND, Outcome, Policy, SECOND};
+
+use crate::support::*;
+
+/// Replica 3 fetches a snapshot, and must then agree with replicas 1 and 2, since 0 is down. Each
+/// table fills a page during the run.
+#[test]
+fn fetched_and_restarted_replicas_hold_the_earlier_references() {
+    let mut plan = create_plan(4, Policy::Rotate, 5 * SECOND);
+    plan.parameters.snapshot_interval_us = 300 * MILLISECOND;
+    plan.config.synthetic_reference_count = 4 * (REFERENCE_PAGE_LENGTH as u32 - 3);
+    plan.scenario.workload.reference_fraction = 1.0;
+    plan.scenario.workload.reference_reuse_fraction = 0.8;
+    add_disruption(&mut plan, SECOND..2 * SECOND, create_fault(FaultKind::Wipe, &[3]));
+    let power_loss = DisruptionKind::PowerLoss { replicas: vec![0, 1, 2] };
+    add_disruption(&mut plan, 3 * SECOND..3 * SECOND + 1, power_loss);
+    add_disruption(&mut plan, 4 * SECOND..5 * SECOND, create_fault(FaultKind::Crash, &[0]));
+    let outcome = run_checked(&plan);
+    assert!(outcome.coverage.counts["snapshot_jumps"] > 0);
+    assert!(outcome.coverage.counts["reference_conflicts"] > 0);
+    let start_time = outcome.chain.last().unwrap().header.ledger_time - 4 * SECOND;
+    let is_early = |height| outcome.chain[height as usize - 1].header.ledger_time < start_time;
+    let late_blocks =
+        outcome.chain.iter().filter(|block| block.header.ledger_time > start_time + 3 * SECOND);
+    assert!(late_blocks.flat_map(|block| &block.entries).any(
+        |entry| matches!(entry.outcome, Outcome::AlreadySettled { height, .. } if is_early(height))
+    ));
+}
