@@ -129,7 +129,8 @@ impl Home {
         Ok(config)
     }
 
-    pub(crate) fn create_keyring(&self) -> Keyring {
+    /// Returns the replica's signer, with the committee of its genesis.
+    pub fn create_keyring(&self) -> Keyring {
         Keyring {
             committee: Arc::new(self.genesis.create_committee(Arc::new(Ed25519))),
             own_id: self.replica_id,

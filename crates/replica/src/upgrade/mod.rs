@@ -19,6 +19,7 @@ use wulan_types::{
 use crate::certifier::{Certifier, SignatureCollector};
 use crate::chain::ChainState;
 use crate::context::Context;
+use crate::health::HealthMonitor;
 use crate::pipeline::{BLOCKS_PER_TURN, MAX_UNSYNCED_RECORDS};
 use crate::rate_limit::IntervalLimit;
 use crate::transfer::{Downloader, rebuild_block};
@@ -279,6 +280,8 @@ impl Replica {
 
     fn end_upgrade(&mut self) {
         self.upgrade = None;
+        // The restart of the lanes is no sign that they advance.
+        self.health = HealthMonitor::new(self.executor.state.members.len());
         self.reset_mempool();
         if !self.membership.is_starting() {
             tracing::info!(height = self.executor.state.height, "upgraded from rules version 1");

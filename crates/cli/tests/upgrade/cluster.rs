@@ -1,0 +1,255 @@
+//! Runs replicas on the sample's data directories, in one thread and in virtual time.
+//!
+//! The clock continues from the sample's ledger time, so its requests are valid whatever the date.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
+
+use tempfile::{TempDir, tempdir};
+use wulan_node::Home;
+use wulan_replica::{Action, Core, Event, Recovery, Replica, ReplicaStatus, Setup};
+use wulan_storage::{HistoryReader, Log, Storage};
+use wulan_types::*;
+
+pub const BANKS: [ReplicaId; 4] = [0, 1, 2, 3];
+const STEP: Micros = 5 * MILLISECOND;
+const RETRY_INTERVAL: Micros = 10 * STEP;
+const TIMEOUT: Micros = 20 * SECOND;
+
+struct Process {
+    replica: Replica,
+    keyring: Keyring,
+    log: Log,
+    storage: Arc<Storage>,
+    synced_counts: Receiver<u64>,
+    appended_count: u64,
+    synced_count: u64,
+}
+
+pub struct Cluster {
+    directory: TempDir,
+    processes: BTreeMap<ReplicaId, Process>,
+    now: Micros,
+    clock_offset_us: Micros,
+    pub absent_members: Vec<ReplicaId>,
+    /// A replica crashes instead of appending more records than this in one run.
+    pub record_limit: u64,
+    receipts: BTreeMap<Digest, Receipt>,
+}
+
+impl Cluster {
+    pub fn extract_sample() -> Self {
+        let directory = tempdir().unwrap();
+        let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/version-1.tar.xz");
+        let status = Command::new("tar").args(["-xJf", sample]).current_dir(&directory).status();
+        assert!(status.unwrap().success());
+        let mut cluster = Self {
+            directory,
+            processes: BTreeMap::new(),
+            now: 0,
+            clock_offset_us: 0,
+            absent_members: Vec::new(),
+            record_limit: u64::MAX,
+            receipts: BTreeMap::new(),
+        };
+        cluster.clock_offset_us =
+            cluster.read_history(0).last().unwrap().header.ledger_time + SECOND;
+        cluster
+    }
+
+    pub fn get_path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    fn get_home_path(&self, bank: ReplicaId) -> PathBuf {
+        self.get_path().join(format!("bank-{bank}"))
+    }
+
+    pub fn open_home(&self, bank: ReplicaId) -> Home {
+        Home::open(&self.get_home_path(bank)).unwrap()
+    }
+
+    pub fn open_disk(&self, bank: ReplicaId) -> wulan_storage::Recovery {
+        let home = self.open_home(bank);
+        let cluster_id = home.genesis.compute_cluster_id();
+        Storage::open(&home.data_directory, cluster_id, bank, home.config.storage).unwrap()
+    }
+
+    /// Returns the certified blocks in the data directory and the archive.
+    pub fn read_history(&self, bank: ReplicaId) -> Vec<Arc<Block>> {
+        let home = self.open_home(bank);
+        let archive = home.config.storage.archive_directory;
+        let reader = HistoryReader::open(&home.data_directory, archive.as_deref()).unwrap();
+        let mut blocks: Vec<_> = reader.map(|stored| stored.unwrap().block).collect();
+        blocks.dedup();
+        blocks
+    }
+
+    pub fn start_replicas(&mut self, banks: &[ReplicaId]) {
+        for &bank in banks {
+            self.processes.remove(&bank);
+            let (home, mut disk) = (self.open_home(bank), self.open_disk(bank));
+            let (keyring, storage) = (home.create_keyring(), disk.get_store());
+            let mut config = home.config.replica;
+            config.upgrade_absent_members.extend(&self.absent_members);
+            let nonce = Digest(rand::random());
+            let setup = Setup { genesis: home.genesis, keyring: keyring.clone(), config, nonce };
+            let mut recovery = Recovery::new(setup, disk.get_snapshot(), &*storage);
+            let summary =
+                disk.replay_records(&mut |record| recovery.replay_record(record)).unwrap();
+            assert!(!summary.is_damaged);
+            let (sender, synced_counts) = channel();
+            let log =
+                disk.start_log(Box::new(move |count| _ = sender.send(count.unwrap()))).unwrap();
+            let replica = recovery.finish(self.now, false);
+            let process = Process {
+                replica,
+                keyring,
+                log,
+                storage,
+                synced_counts,
+                appended_count: 0,
+                synced_count: 0,
+            };
+            self.processes.insert(bank, process);
+            for peer in BANKS {
+                self.pass_event(peer, Event::Connected(bank));
+            }
+        }
+    }
+
+    pub fn stop_replicas(&mut self) {
+        self.processes.clear();
+    }
+
+    pub fn get_status(&self, bank: ReplicaId) -> Option<ReplicaStatus> {
+        Some(self.processes.get(&bank)?.replica.get_status(self.now))
+    }
+
+    pub fn holds_history_up_to(&self, bank: ReplicaId, height: Height) -> bool {
+        let storage = &self.processes[&bank].storage;
+        self.get_status(bank).unwrap().certified_height > height
+            && storage.find_missing_heights(height).is_none()
+    }
+
+    pub fn get_unix_time(&self) -> Micros {
+        self.clock_offset_us + self.now
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.now + TIMEOUT;
+        while !condition(self) {
+            assert!(self.now < deadline, "timeout: {:#?}", BANKS.map(|bank| self.get_status(bank)));
+            self.run_step();
+        }
+    }
+
+    #[track_caller]
+    pub fn run_until_ready(&mut self, banks: &[ReplicaId]) {
+        self.run_until(|cluster| {
+            banks.iter().all(|&bank| cluster.get_status(bank).is_some_and(|status| status.is_ready))
+        });
+    }
+
+    /// Returns the verified receipt of each request.
+    pub fn submit_requests(&mut self, bank: ReplicaId, requests: &[Request]) -> Vec<Receipt> {
+        self.receipts.clear();
+        self.run_until(|cluster| {
+            let is_send_due = cluster.now.is_multiple_of(RETRY_INTERVAL);
+            for request in requests.iter().filter(|_| is_send_due) {
+                if !cluster.receipts.contains_key(&request.digest) {
+                    cluster.pass_event(
+                        bank,
+                        Event::Request { connection: 0, request: request.clone() },
+                    );
+                }
+            }
+            cluster.receipts.len() == requests.len()
+        });
+        let committee = &self.processes[&bank].keyring.committee;
+        assert!(self.receipts.values().all(|receipt| receipt.verify_proof(committee)));
+        requests.iter().map(|request| self.receipts[&request.digest].clone()).collect()
+    }
+
+    fn pass_event(&mut self, bank: ReplicaId, event: Event) {
+        if let Some(process) = self.processes.get_mut(&bank) {
+            process.replica.handle_event(self.now, event);
+        }
+    }
+
+    /// Gives each replica one turn, and waits until its records are durable.
+    fn run_step(&mut self) {
+        self.now += STEP;
+        let measure_link = |bank| LinkMeasurement {
+            is_connected: self.processes.contains_key(&bank),
+            round_trip_us: STEP,
+            loss_ppm: 0,
+        };
+        let environment = Environment {
+            links: BANKS.map(measure_link).into(),
+            clock_offset_us: self.clock_offset_us as i64,
+            ..Environment::default()
+        };
+        for bank in BANKS {
+            self.pass_event(bank, Event::Environment(environment.clone()));
+            let Some(process) = self.processes.get_mut(&bank) else { continue };
+            for action in process.replica.poll(self.now) {
+                self.perform_action(bank, action);
+            }
+        }
+        for process in self.processes.values_mut() {
+            while process.synced_count < process.appended_count {
+                process.synced_count = process.synced_counts.recv().unwrap();
+            }
+            let record_count = process.synced_count;
+            process.replica.handle_event(self.now, Event::Synced { record_count });
+        }
+    }
+
+    fn perform_action(&mut self, bank: ReplicaId, action: Action) {
+        let Some(process) = self.processes.get_mut(&bank) else { return };
+        match action {
+            Action::Send { to, message } => {
+                for peer in to.list_ids(&process.keyring) {
+                    self.pass_event(peer, Event::Peer { from: bank, message: message.clone() });
+                }
+            }
+            Action::Append(_) if process.appended_count >= self.record_limit => {
+                self.processes.remove(&bank);
+            }
+            Action::Append(record) => {
+                process.appended_count += 1;
+                process.log.append(vec![record]);
+            }
+            Action::VerifyBatch(batch) => {
+                self.pass_event(bank, Event::BatchVerified { id: batch.id, is_valid: true })
+            }
+            Action::VerifyForward { from, requests } => {
+                self.pass_event(bank, Event::ForwardVerified { from, requests })
+            }
+            Action::Reply { message: ServerMessage::Receipt(receipt), .. } => {
+                self.receipts.insert(receipt.proof.entry.request_digest, *receipt);
+            }
+            Action::Reply {
+                message: ServerMessage::Refusal { reason: Refusal::Busy, .. }, ..
+            } => {}
+            Action::Reply { message, .. } => panic!("replica {bank} replied {message:?}"),
+            Action::Receipts { block, recipients } => {
+                let receipts =
+                    recipients.iter().map(|&(_, index)| block.create_receipt(index).unwrap());
+                self.receipts
+                    .extend(receipts.map(|receipt| (receipt.proof.entry.request_digest, receipt)));
+            }
+            Action::Certified(_) => {}
+            Action::Run(job) => {
+                let result = job.run(&*process.storage).unwrap();
+                self.pass_event(bank, Event::JobFinished(result));
+            }
+            Action::Stop(reason) => panic!("replica {bank} stopped: {reason}"),
+        }
+    }
+}
