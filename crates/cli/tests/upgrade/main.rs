@@ -7,6 +7,7 @@
 //! | 0 | 257 | 261 | 263 | complete |
 //! | 1 and 2 | 257 | 261 | 261 | pruned and archived |
 //! | 3 | none | 6 | 6 | complete |
+#![allow(clippy::unwrap_used)]
 
 mod checks;
 mod cluster;

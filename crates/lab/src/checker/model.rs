@@ -144,6 +144,7 @@ impl<'a> LedgerModel<'a> {
                     self.get_balance(account)?;
                     self.change_balance(account, i128::from(amount));
                 }
+                ConsortiumAction::ActivateRules { .. } => {}
                 ConsortiumAction::SetReferenceLimits { bank, limits } => {
                     self.references.get_mut(usize::from(bank))?.limits = limits;
                 }
