@@ -114,6 +114,7 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
         noise: drawer.draw_noise(),
         skips_startup: drawer.rng.random_bool(0.2),
         skips_suspension: drawer.rng.random_bool(0.5),
+        next_rules: Vec::new(),
         disruptions: drawer.disruptions,
         adversary,
         stable_duration_us,

@@ -32,6 +32,7 @@ const FLOOD_RATE: FloodRate = FloodRate { interval: 20 * MILLISECOND, message_co
 
 #[derive(Default)]
 pub(super) struct DriverCounts {
+    pub stops: Vec<(ReplicaId, String)>,
     pub forward_count: usize,
     pub suspension_count: usize,
     pub adversary_proposal_count: usize,
@@ -45,10 +46,15 @@ impl World<'_> {
     pub fn start_process(&mut self, index: MachineIndex) {
         self.trace_event(index, format_args!("starts"));
         let machine = &mut self.machines[index];
+        let is_startup = matches!(self.stage, super::progress::Stage::Startup);
+        let time = if is_startup { 0 } else { self.queue.now - self.started_at };
+        let mut config = self.plan.config.clone();
+        config.rehearses_next_rules |= (self.plan.next_rules.iter())
+            .any(|(id, interval)| *id == machine.id && interval.contains(&time));
         let setup = Setup {
             genesis: self.keys.genesis.clone(),
             keyring: self.keys.create_keyring(machine.id),
-            config: self.plan.config.clone(),
+            config,
             nonce: Digest(self.rng.random()),
         };
         let snapshot = machine.disk.lock_contents().snapshot.clone();
@@ -300,7 +306,11 @@ impl World<'_> {
                 let block = self.invariants.check_block(&certified.block)?;
                 self.machines[index].history.push((self.queue.now, block));
             }
-            Action::Stop(reason) => return Err(format!("stops: {reason}")),
+            Action::Stop(reason) => {
+                require!(!self.plan.next_rules.is_empty(), "stops: {reason}");
+                self.counts.stops.push((self.machines[index].id, reason));
+                self.kill_process(index, false);
+            }
             Action::Run(job) => {
                 self.machines[index].cpu.charge_background(JOB_COST);
                 let delay = self.draw_duration(self.plan.noise.mean_job_us);

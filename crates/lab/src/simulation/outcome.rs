@@ -54,6 +54,8 @@ pub struct RunOutcome {
     pub slowest_settlement: Micros,
     /// The last status of each replica that runs at the end.
     pub statuses: Vec<ReplicaStatus>,
+    /// The replicas that stopped by themselves, each with its reason.
+    pub stops: Vec<(wulan_types::ReplicaId, String)>,
     pub chain: Vec<Arc<Block>>,
     pub proposals: BTreeMap<(Epoch, Slot), FirstProposal>,
 }
@@ -91,6 +93,7 @@ fn run_world(mut world: World) -> RunOutcome {
         started_at: world.started_at,
         recovery_time: world.recovery_time.unwrap_or(world.get_recovery_time()),
         slowest_settlement: world.slowest_settlement,
+        stops: world.counts.stops.clone(),
         statuses: world
             .machines
             .iter()

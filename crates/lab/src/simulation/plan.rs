@@ -37,6 +37,9 @@ pub struct Plan {
     pub skips_startup: bool,
     /// Keeps a link open after an invalid signature, so that more invalid messages reach a replica.
     pub skips_suspension: bool,
+    /// A process of such a replica that starts within its interval supports the next rules version.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub next_rules: Vec<(ReplicaId, std::ops::Range<Micros>)>,
 }
 
 /// The random imperfections of the machines. The last three end with the last phase.
@@ -228,6 +231,7 @@ impl Plan {
             twins: Vec::new(),
             skips_startup: false,
             skips_suspension: false,
+            next_rules: Vec::new(),
             scenario,
         }
     }
