@@ -1,6 +1,7 @@
 //! What the node has done recently, for metrics and the dashboard.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -8,20 +9,18 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::Histogram;
 use serde::Serialize;
-use wulan_types::{
-    Block, Decision, Entry, Epoch, Micros, ProtocolKind, Refusal, ReplicaId, SECOND, TipMode,
-};
+use wulan_types::{Block, BlockHeader, Entry, Micros, ProtocolKind, Refusal, SECOND};
 
+use crate::switches::SwitchLog;
 use crate::{get_code, get_unix_time};
 
 const MAX_SAMPLES: usize = 300;
-const MAX_SWITCHES: usize = 200;
 const MAX_LATENCY: Micros = 60 * SECOND;
 /// A quantile is interpolated within its bucket, so an alert's threshold must be one of these.
 const LATENCY_BUCKETS_S: [f64; 14] =
     [0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 2.0, 5.0, 10.0, 30.0];
-/// Older blocks come from recovery or catch-up, and do not show the cluster's current throughput.
-const MAX_LIVE_BLOCK_AGE: Micros = 10 * SECOND;
+/// An older block comes from catch-up, and counts at its ledger time instead of its arrival.
+const MAX_LIVE_BLOCK_AGE: Micros = 2 * SECOND;
 
 pub(crate) type Label = [(&'static str, String); 1];
 
@@ -51,84 +50,77 @@ impl Counters {
 }
 
 /// About one second of activity.
-#[derive(Clone, Serialize)]
-pub(crate) struct Sample {
+#[derive(Clone, Default, Serialize)]
+struct Sample {
     /// The Unix time of its end.
     time: Micros,
     executed_per_s: u64,
     /// From a request's creation time to its receipt, for this replica's terminals.
     p50_us: Option<Micros>,
     p99_us: Option<Micros>,
+    /// That of its newest block.
+    protocol: Option<ProtocolKind>,
+    #[serde(skip)]
+    started_at: Micros,
+    #[serde(skip)]
+    executed_count: u64,
 }
 
-/// A decision that changed the protocol or the tip mode, or the first one that this process saw.
-#[derive(Clone, Serialize)]
-pub(crate) struct Switch {
-    time: Micros,
-    epoch: Epoch,
-    protocol: ProtocolKind,
-    tip_mode: TipMode,
-    leader: Option<ReplicaId>,
-    reason: String,
+impl Sample {
+    fn update_rate(&mut self) {
+        let duration = self.time.abs_diff(self.started_at).max(1);
+        self.executed_per_s = (self.executed_count * SECOND).div_ceil(duration);
+    }
 }
 
 /// Oldest first.
-#[derive(Clone, Default, Serialize)]
+#[derive(Serialize)]
 pub(crate) struct Timeline {
     samples: VecDeque<Sample>,
-    switches: VecDeque<Switch>,
-    newest_decision: Option<DescribedDecision>,
-}
-
-#[derive(Clone, Serialize)]
-struct DescribedDecision {
     #[serde(flatten)]
-    decision: Decision,
-    reason: String,
+    switches: SwitchLog,
 }
 
-struct Interval {
-    started_at: Micros,
-    executed_count: u64,
+struct Samples {
+    finished: VecDeque<Sample>,
+    current: Sample,
     latencies: hdrhistogram::Histogram<u32>,
 }
 
 pub(crate) struct Activity {
     pub counters: Arc<Counters>,
     pub receipt_latency: Histogram,
-    interval: Mutex<Interval>,
-    timeline: Mutex<Timeline>,
-}
-
-fn push_bounded<T>(queue: &mut VecDeque<T>, element: T, limit: usize) {
-    if queue.len() == limit {
-        queue.pop_front();
-    }
-    queue.push_back(element);
+    started_at: Micros,
+    samples: Mutex<Samples>,
+    switches: Mutex<SwitchLog>,
 }
 
 impl Activity {
     pub fn new() -> Arc<Self> {
         let latencies =
             hdrhistogram::Histogram::new_with_max(MAX_LATENCY, 2).expect("the bounds are valid");
+        let started_at = get_unix_time();
+        let current = Sample { started_at, ..Sample::default() };
         Arc::new(Self {
             counters: Arc::default(),
             receipt_latency: Histogram::new(LATENCY_BUCKETS_S),
-            interval: Mutex::new(Interval {
-                started_at: get_unix_time(),
-                executed_count: 0,
-                latencies,
-            }),
-            timeline: Mutex::default(),
+            started_at,
+            samples: Mutex::new(Samples { finished: VecDeque::new(), current, latencies }),
+            switches: Mutex::default(),
         })
+    }
+
+    /// Loads the switches of earlier runs from `path`, and stores later ones there.
+    pub fn open_switch_log(&self, path: PathBuf) {
+        *self.switches.lock() = SwitchLog::open(path);
     }
 
     pub fn record_receipts<'a>(&self, entries: impl Iterator<Item = &'a Entry>) {
         let now = get_unix_time();
-        let mut interval = self.interval.lock();
+        let mut samples = self.samples.lock();
         for entry in entries {
             let latency = now.saturating_sub(entry.id.created_at);
-            interval.latencies.saturating_record(latency);
+            samples.latencies.saturating_record(latency);
             self.receipt_latency.observe(latency as f64 / SECOND as f64);
         }
     }
@@ -136,59 +128,55 @@ impl Activity {
     pub fn record_block(&self, block: &Block, certified_at: Micros) {
         let header = &block.header;
         self.counters.executed_requests.inc_by(header.entry_count.into());
-        if certified_at.saturating_sub(header.ledger_time) < MAX_LIVE_BLOCK_AGE {
-            self.interval.lock().executed_count += u64::from(header.entry_count);
-        }
-        let Some(decision) = block.decision.get_record().map(|record| &record.decision) else {
-            return;
-        };
-        let configuration = &decision.configuration;
-        let switch = Switch {
-            time: header.ledger_time,
-            epoch: configuration.epoch,
-            protocol: configuration.protocol,
-            tip_mode: configuration.tip_mode,
-            leader: configuration.leader_order.first().copied(),
-            reason: wulan_learner::describe_reasons(&decision.reasons),
-        };
-        if switch.protocol != header.protocol {
+        self.count_block(header, certified_at);
+        let Some(record) = block.decision.get_record() else { return };
+        let (decision, configuration) = (&record.decision, &record.decision.configuration);
+        if configuration.protocol != header.protocol {
             self.counters.protocol_switches.inc();
-            tracing::info!(epoch = switch.epoch, protocol = %switch.protocol, reason = switch.reason, "switching protocol");
+            let reason = wulan_learner::describe_reasons(&decision.reasons);
+            tracing::info!(epoch = configuration.epoch, protocol = %configuration.protocol, reason, "switching protocol");
         }
-        let mut timeline = self.timeline.lock();
-        timeline.newest_decision =
-            Some(DescribedDecision { decision: decision.clone(), reason: switch.reason.clone() });
-        let get_choice = |switch: &Switch| (switch.protocol, switch.tip_mode);
-        if timeline.switches.back().map(get_choice) != Some(get_choice(&switch)) {
-            push_bounded(&mut timeline.switches, switch, MAX_SWITCHES);
+        self.switches.lock().record_decision(header, decision);
+    }
+
+    fn count_block(&self, header: &BlockHeader, certified_at: Micros) {
+        let time = header.ledger_time;
+        let Samples { finished, current, .. } = &mut *self.samples.lock();
+        let is_live =
+            time >= self.started_at && certified_at.saturating_sub(time) < MAX_LIVE_BLOCK_AGE;
+        let mut samples = std::iter::once(current).chain(finished.iter_mut().rev());
+        if let Some(sample) = samples.find(|sample| is_live || sample.started_at <= time) {
+            sample.executed_count += u64::from(header.entry_count);
+            sample.protocol = Some(header.protocol);
+            sample.update_rate();
         }
     }
 
-    /// Ends the current interval if it has lasted a second.
+    /// Ends the current sample if it has lasted a second.
     pub fn take_sample(&self) {
         let now = get_unix_time();
-        let mut interval = self.interval.lock();
-        let duration = now.abs_diff(interval.started_at);
-        if duration < SECOND {
+        let Samples { finished, current, latencies } = &mut *self.samples.lock();
+        if now.abs_diff(current.started_at) < SECOND {
             return;
         }
-        let latencies = &interval.latencies;
         let get_quantile =
             |quantile| (!latencies.is_empty()).then(|| latencies.value_at_quantile(quantile));
-        let sample = Sample {
+        let mut sample = Sample {
             time: now,
-            executed_per_s: (interval.executed_count * SECOND).div_ceil(duration),
             p50_us: get_quantile(0.5),
             p99_us: get_quantile(0.99),
+            ..std::mem::replace(current, Sample { started_at: now, ..Sample::default() })
         };
-        interval.started_at = now;
-        interval.executed_count = 0;
-        interval.latencies.reset();
-        drop(interval);
-        push_bounded(&mut self.timeline.lock().samples, sample, MAX_SAMPLES);
+        sample.update_rate();
+        latencies.reset();
+        // After the clock has stepped back, the samples would be out of order.
+        finished.retain(|earlier| earlier.time < now);
+        finished.push_back(sample);
+        finished.drain(..finished.len().saturating_sub(MAX_SAMPLES));
     }
 
     pub fn get_timeline(&self) -> Timeline {
-        self.timeline.lock().clone()
+        let samples = self.samples.lock().finished.clone();
+        Timeline { samples, switches: self.switches.lock().clone() }
     }
 }

@@ -28,6 +28,7 @@ mod run;
 mod sampler;
 mod status;
 mod summary;
+mod switches;
 mod terminals;
 #[cfg(test)]
 mod tests;

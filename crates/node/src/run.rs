@@ -119,6 +119,7 @@ impl Node {
         let cluster_id = committee.cluster_id;
         let inbox = Arc::new(Inbox::new(committee.get_size()));
         let activity = Activity::new();
+        activity.open_switch_log(home.data_directory.join("switches.json"));
         let counters = activity.counters.clone();
         let verifier = Verifier::new(committee, inbox.clone(), pressure.clone(), counters, clock);
         let gateway =

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
 
 use rustix::process::Signal;
 
@@ -80,31 +79,4 @@ fn audit_and_explain_read_every_decision() {
     expect_error(path, "explain 1000000", "not yet made");
     damage_first_segment(&path.join("bank-0/data/log"));
     assert_eq!(run_wulan(path, "audit", 6)["status"], "invalid");
-}
-
-/// Needs `chromium` on the path, or its location in `CHROMIUM`.
-#[test]
-#[ignore = "needs Chromium"]
-fn the_dashboard_renders_in_a_browser() {
-    let directory = tempfile::tempdir().unwrap();
-    let testnet = Testnet::start_cluster(directory.path());
-    wait_until("the timeline has a sample and a decision", || {
-        let (_, timeline) = testnet.fetch_page("/timeline");
-        timeline.contains("executed_per_s") && timeline.contains("reason")
-    });
-    let output = Command::new(std::env::var_os("CHROMIUM").unwrap_or("chromium".into()))
-        .args(["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"])
-        .args(["--disable-background-networking", "--disable-component-update"])
-        .args(rustix::process::geteuid().is_root().then_some("--no-sandbox"))
-        .arg(format!("--user-data-dir={}", directory.path().join("browser").display()))
-        .args(["--virtual-time-budget=900", "--dump-dom"])
-        .arg(format!("http://{}/", testnet.description.operator_addresses[0]))
-        .output()
-        .unwrap();
-    let page = String::from_utf8_lossy(&output.stdout);
-    for expected in
-        ["Wulan · bank-0", "Further faults tolerated", "bank-3", "<path", "class=\"protocol\""]
-    {
-        assert!(page.contains(expected), "no {expected:?} in\n{page}");
-    }
 }

@@ -4,12 +4,15 @@
 const SECOND = 1e6;
 const REFRESH_INTERVAL_MS = 1000;
 const FETCH_TIMEOUT_MS = 3000;
-const PLOT = { left: 52, right: 606, top: 8, bottom: 166 };
+const PLOT = { left: 56, top: 8, bottom: 166 };
+const TIME_LABEL_WIDTH = 190;
 const PROTOCOL_COLOURS = {
   pbft: "#2563c9", zyzzyva: "#b8500f", sbft: "#137a44",
   cheapbft: "#7a45b5", prime: "#b52d68", hotstuff2: "#0d7580",
 };
-const HEALTH_CLASSES = { healthy: "good", lagging: "warning", silent: "bad", equivocated: "bad" };
+const HEALTH_CLASSES = {
+  healthy: "good", starting: "warning", rejoining: "warning", catching_up: "warning", lagging: "warning",
+};
 
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -21,12 +24,32 @@ const createElement = (tag, attributes, ...children) =>
   fillElement(document.createElement(tag), attributes, children);
 const createShape = (tag, attributes, ...children) =>
   fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
-const replaceContent = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+
+// Changes only the nodes that differ, so that selected text stays selected.
+function patchChildren(parent, children) {
+  children.forEach((child, index) => {
+    const node = parent.childNodes[index];
+    if (node?.nodeName !== child.nodeName) {
+      node ? node.replaceWith(child) : parent.append(child);
+    } else if (node instanceof Text) {
+      if (node.data !== child.data) node.data = child.data;
+    } else {
+      for (const name of node.getAttributeNames()) if (!child.hasAttribute(name)) node.removeAttribute(name);
+      for (const { name, value } of child.attributes) node.setAttribute(name, value);
+      patchChildren(node, [...child.childNodes]);
+    }
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+const replaceContent = (id, ...children) =>
+  patchChildren(document.getElementById(id), [...createElement("div", {}, ...children).childNodes]);
 
 const formatNumber = (value) => value.toLocaleString("en-US", { maximumFractionDigits: 2 });
+const formatOffset = (value) => value.toLocaleString("en-US", { maximumFractionDigits: 1, signDisplay: "exceptZero" });
 const formatDuration = (micros) =>
   micros == null ? "–" : `${(micros / 1000).toFixed(micros < 10000 ? 1 : 0)} ms`;
-const formatTime = (micros) => new Date(micros / 1000).toLocaleTimeString("en-GB");
+const formatTime = (micros) => `${new Date(micros / 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 const createProtocolLabel = (protocol) =>
   createElement("span", { class: "protocol", style: `background:${PROTOCOL_COLOURS[protocol]}` }, protocol);
 
@@ -36,8 +59,8 @@ function renderTable(id, columns, rows, emptyText) {
     return replaceContent(id, createElement("caption", { class: "empty" }, emptyText));
   }
   const headings = columns.map(([heading, name]) => createElement("th", { class: name }, heading));
-  const createRow = (row, index) => createElement("tr", {}, ...columns.map(([, name, getContent]) =>
-    createElement("td", { class: name }, ...[getContent(row, index)].flat())));
+  const createRow = (row, index) => createElement("tr", {}, ...columns.map(([heading, name, getContent]) =>
+    createElement("td", { class: name, "data-heading": heading }, ...[getContent(row, index)].flat())));
   replaceContent(id, createElement("tr", {}, ...headings), ...rows.map(createRow));
 }
 
@@ -48,36 +71,42 @@ function chooseAxisStep(maximum) {
   return [1, 2, 5, 10].map((factor) => factor * power).find((step) => step >= least);
 }
 
-function createProtocolBands(switches, getX, endTime) {
-  return switches.flatMap((entry, index) => {
-    const x = Math.max(getX(entry.time), PLOT.left);
-    const width = Math.min(getX(switches[index + 1]?.time ?? endTime), PLOT.right) - x;
-    if (width <= 0) return [];
-    const band = createShape("rect",
-      { x, width, y: PLOT.bottom + 5, height: 16, fill: PROTOCOL_COLOURS[entry.protocol] },
-      createShape("title", {}, `Epoch ${entry.epoch}, ${entry.protocol}: ${entry.reason}`));
-    const label = createShape("text", { x: x + 4, y: PLOT.bottom + 17, class: "band-label" }, entry.protocol);
-    return width > 64 ? [band, label] : [band];
+// One band for each run of samples with the same protocol. A sample without a block has none.
+function createProtocolBands(samples, getX) {
+  const runs = [];
+  samples.forEach(({ time, protocol }, index) => {
+    if (runs.at(-1)?.protocol === protocol) runs.at(-1).end = time;
+    else runs.push({ protocol, start: samples[index - 1]?.time ?? time, end: time });
+  });
+  return runs.filter((run) => run.protocol).flatMap(({ protocol, start, end }) => {
+    const [x, width] = [getX(start), getX(end) - getX(start)];
+    const band = createShape("rect", { x, width, y: PLOT.bottom + 5, height: 16, fill: PROTOCOL_COLOURS[protocol] },
+      createShape("title", {}, protocol));
+    const label = createShape("text", { x: x + 4, y: PLOT.bottom + 17, class: "band-label" }, protocol);
+    return width > 70 ? [band, label] : [band];
   });
 }
 
-// Each series is [class, function from a sample to its value or null].
-function renderChart(id, { samples, switches }, seriesList) {
-  if (samples.length === 0) return;
+// Each series is [class, function from a sample to its value or null]. Units are CSS pixels.
+function renderChart(id, samples, seriesList) {
+  if (samples.length === 0) return replaceContent(id);
+  const right = document.getElementById(id).clientWidth - 2;
   const endTime = samples.at(-1).time;
   const span = Math.max(endTime - samples[0].time, 30 * SECOND);
   const step = chooseAxisStep(Math.max(...seriesList.flatMap(([, getValue]) => samples.map(getValue))));
-  const getX = (time) => PLOT.right - ((endTime - time) / span) * (PLOT.right - PLOT.left);
+  const getX = (time) => right - ((endTime - time) / span) * (right - PLOT.left);
   const getY = (value) => PLOT.bottom - (value / (4 * step)) * (PLOT.bottom - PLOT.top);
-  const axes = [0, 1, 2, 3, 4].flatMap((tick) => {
-    const [y, time] = [getY(tick * step), endTime - (span * tick) / 4];
-    const anchor = tick === 0 ? "end" : "middle";
+  const valueAxis = [0, 1, 2, 3, 4].flatMap((tick) => {
+    const y = getY(tick * step);
     return [
-      createShape("line", { x1: PLOT.left, x2: PLOT.right, y1: y, y2: y }),
+      createShape("line", { x1: PLOT.left, x2: right, y1: y, y2: y }),
       createShape("text", { x: PLOT.left - 6, y: y + 4, "text-anchor": "end" }, formatNumber(tick * step)),
-      createShape("text", { x: getX(time), y: PLOT.bottom + 38, "text-anchor": anchor }, formatTime(time)),
     ];
   });
+  const isWide = right - PLOT.left > 2 * TIME_LABEL_WIDTH;
+  const startLabel = isWide ? formatTime(endTime - span) : `−${Math.round(span / SECOND)} s`;
+  const timeAxis = [[PLOT.left, "start", startLabel], [right, "end", formatTime(endTime)]].map(
+    ([x, anchor, text]) => createShape("text", { x, y: PLOT.bottom + 38, "text-anchor": anchor }, text));
   const lines = seriesList.map(([name, getValue]) => {
     const commands = samples.map((sample, index) => {
       if (getValue(sample) == null) return "";
@@ -86,12 +115,13 @@ function renderChart(id, { samples, switches }, seriesList) {
     });
     return createShape("path", { class: name, d: commands.join("") });
   });
-  replaceContent(id, ...axes, ...createProtocolBands(switches, getX, endTime), ...lines);
+  replaceContent(id, ...valueAxis, ...timeAxis, ...lines, ...createProtocolBands(samples, getX));
 }
 
 function renderTiles(status, sample) {
   const faultBound = Math.floor((status.members.length - 1) / 3);
   const margin = status.fault_margin;
+  const faultCount = status.member_health.filter((health) => health !== "healthy").length;
   const marginClass = margin === faultBound ? "good" : margin > 0 ? "warning" : "bad";
   const tiles = [
     ["Throughput", `${formatNumber(sample?.executed_per_s ?? 0)}/s`,
@@ -100,7 +130,7 @@ function renderTiles(status, sample) {
     ["Protocol", status.protocol, `epoch ${status.epoch}, led by ${status.member_names[status.leader]}`],
     ["Certified height", formatNumber(status.certified_height), `${status.view_change_count} view changes`],
     ["Further faults tolerated", String(Math.max(margin, 0)),
-      `${faultBound - margin} of ${status.members.length} members faulty, limit ${faultBound}`, marginClass],
+      `${faultCount} of ${status.members.length} members faulty, limit ${faultBound}`, marginClass],
   ];
   replaceContent("tiles", ...tiles.map(([label, value, detail, name]) => createElement("section", {},
     createElement("small", {}, label), createElement("strong", { class: name ?? "" }, value),
@@ -117,12 +147,13 @@ function renderMembers(status) {
     ["#", "number", (_, index) => index],
     ["Bank", "wrap", (_, index) => [status.member_names[index], createElement("small", {}, describeRole(index))]],
     ["Health", "", (_, index) =>
-      createElement("span", { class: HEALTH_CLASSES[status.member_health[index]] }, status.member_health[index])],
+      createElement("span", { class: HEALTH_CLASSES[status.member_health[index]] ?? "bad" }, status.member_health[index])],
     ["Blocks behind", "number wrap", (member) => formatNumber(Math.max(status.certified_height - member.certified_height, 0))],
     ["Round trip", "number", ({ link }) => link.is_connected
       ? [formatDuration(link.round_trip_us), createElement("meter", { value: link.round_trip_us, max: longestRoundTrip })]
       : "no link"],
     ["Loss", "number", ({ link }) => `${(link.loss_ppm / 1e4).toFixed(1)}%`],
+    ["Clock", "number", ({ clock_offset_us: offset }) => offset == null ? "–" : `${formatOffset(offset / SECOND)} s`],
     ["Evidence", "wrap", describeEvidence],
   ], status.members, "");
 }
@@ -133,11 +164,11 @@ function renderDecisions(status, { switches, newest_decision: decision }) {
     ["Tips", "", (row) => row.tip_mode],
   ];
   renderTable("switches", [
-    ["Time", "", (entry) => formatTime(entry.time)],
+    ["Time", "wrap", (entry) => formatTime(entry.time)],
     ["Epoch", "number", (entry) => entry.epoch],
     ...choiceColumns,
     ["Reason", "reason", (entry) => entry.reason],
-  ], switches.slice(-12).reverse(), "No decision since this process started");
+  ], switches.slice(-12).reverse(), "No switch so far");
   replaceContent("decision-reason", decision ? `epoch ${decision.configuration.epoch}: ${decision.reason}` : "");
   const scores = (decision?.scores ?? []).toSorted((left, right) => left.score_us - right.score_us);
   renderTable("scores", [
@@ -149,19 +180,19 @@ function renderDecisions(status, { switches, newest_decision: decision }) {
 }
 
 function renderState(text, name) {
-  replaceContent("state", createElement("span", { class: name }, `● ${text}`));
+  document.getElementById("state").className = name;
+  replaceContent("state", text);
 }
 
 function renderPage(status, timeline) {
   document.title = `${status.member_names[status.replica_id]} · Wulan`;
   replaceContent("title", `Wulan · ${status.member_names[status.replica_id]}`);
   replaceContent("identity", `cluster ${status.cluster_name} (${status.cluster_id.slice(0, 12)}), policy ${status.policy}`);
-  if (status.is_disk_full) renderState("Disk full", "bad");
-  else if (status.is_ready) renderState("Ready", "good");
-  else renderState(`Not ready: ${status.standing}, newest block ${formatDuration(status.stall_us)} ago`, "bad");
+  const isHealthy = status.member_health.every((health) => health === "healthy") && !status.pending_jump;
+  renderState(status.summary, !status.is_ready ? "bad" : isHealthy ? "good" : "warning");
   renderTiles(status, timeline.samples.at(-1));
-  renderChart("throughput", timeline, [["primary", (sample) => sample.executed_per_s]]);
-  renderChart("latency", timeline, [
+  renderChart("throughput", timeline.samples, [["primary", (sample) => sample.executed_per_s]]);
+  renderChart("latency", timeline.samples, [
     ["warning", (sample) => sample.p99_us && sample.p99_us / 1000],
     ["primary", (sample) => sample.p50_us && sample.p50_us / 1000],
   ]);
@@ -175,14 +206,31 @@ async function fetchJson(path) {
   return response.json();
 }
 
+// When the figures on the page arrived, by the browser's clock, and why no newer ones have.
+let receivedAtMs = null;
+let failure = null;
+
+function renderStaleness() {
+  const ageMs = Date.now() - receivedAtMs;
+  const isStale = failure != null || (receivedAtMs != null && ageMs > FETCH_TIMEOUT_MS);
+  document.body.classList.toggle("stale", isStale);
+  if (!isStale) return;
+  const cause = `the replica gives no status (${failure ?? "no answer"})`;
+  const age = `${Math.floor(ageMs / 1000)} s old, from ${formatTime(receivedAtMs * 1000)}`;
+  renderState(receivedAtMs == null ? `No data: ${cause}` : `Stale: the figures below are ${age}; ${cause}`, "bad");
+}
+
 async function refreshPage() {
   try {
     renderPage(...(await Promise.all([fetchJson("status"), fetchJson("timeline")])));
+    [receivedAtMs, failure] = [Date.now(), null];
   } catch (error) {
-    renderState(`No data: ${error.message}`, "bad");
+    failure = error.message.trim();
   }
+  renderStaleness();
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
+setInterval(renderStaleness, REFRESH_INTERVAL_MS);
 replaceContent("legend", ...Object.keys(PROTOCOL_COLOURS).map(createProtocolLabel));
 refreshPage();

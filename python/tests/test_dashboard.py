@@ -1,0 +1,133 @@
+"""The dashboard in a real browser. Needs `chromium` on the path, or its location in `CHROMIUM`."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import urllib.request
+
+import pytest
+from local_cluster import TEST_TIMEOUT_S, wait_until
+from playwright.sync_api import expect, sync_playwright
+
+CHROMIUM_PATH = os.environ.get("CHROMIUM") or shutil.which("chromium")
+TIME_PATTERN = r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d UTC"
+
+pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="needs Chromium")
+expect.set_options(timeout=TEST_TIMEOUT_S * 1000)
+
+
+class RunningTestnet:
+    """A running `wulan testnet`, with bank 0's operator port."""
+
+    def __init__(self, directory, description):
+        self.directory = directory
+        self.process_ids = description["process_ids"]
+        self.url = f"http://{description['operator_addresses'][0]}/"
+
+    def send_signal(self, signal_number, *banks):
+        for bank in banks:
+            os.kill(self.process_ids[bank], signal_number)
+
+    def fetch_json(self, path):
+        try:
+            with urllib.request.urlopen(self.url + path, timeout=TEST_TIMEOUT_S) as response:
+                return json.load(response)
+        except OSError:
+            return {}
+
+    def read_balance(self):
+        command = [os.environ["WULAN_BINARY"], "balance", "1-1", "--genesis", "genesis.json"]
+        command += ["--key", "bank-1/terminal.key"]
+        subprocess.run(command, cwd=self.directory, check=True, capture_output=True)
+
+
+@pytest.fixture
+def testnet(request, tmp_path):
+    command = [os.environ["WULAN_BINARY"], "testnet", "--json", "--directory", tmp_path]
+    command += ["--policy", getattr(request, "param", "rotate")]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            yield RunningTestnet(tmp_path, json.loads(process.stdout.readline()))
+        finally:
+            process.terminate()
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=CHROMIUM_PATH, args=["--disable-quic"])
+
+
+@pytest.fixture
+def page(browser, testnet):
+    page = browser.new_page()
+    errors = []
+    page.on("pageerror", lambda error: errors.append(error))
+    page.goto(testnet.url)
+    expect(page.get_by_role("status")).to_have_text("ready: it votes, and requests settle")
+    yield page
+    page.close()
+    assert errors == []
+
+
+def test_a_stall_names_its_duration_and_the_members_that_are_down(testnet, page):
+    testnet.send_signal(signal.SIGKILL, 2, 3)
+    expect(page.get_by_role("status")).to_have_text(
+        re.compile(r"cluster has stalled, with no block for \d+ s; silent: bank-2, bank-3$")
+    )
+    expect(page.locator("#members .bad")).to_have_text(["silent", "silent"])
+
+
+def test_figures_are_marked_stale_while_the_replica_is_stopped(testnet, page):
+    testnet.send_signal(signal.SIGSTOP, 0)
+    try:
+        stale_pattern = rf"^Stale: the figures below are ([4-9]|\d\d+) s old, from {TIME_PATTERN}"
+        expect(page.get_by_role("status")).to_have_text(re.compile(stale_pattern))
+        expect(page.locator("main")).to_have_css("filter", "grayscale(1)")
+    finally:
+        testnet.send_signal(signal.SIGCONT, 0)
+    expect(page.get_by_role("status")).to_contain_text("requests settle")
+    expect(page.locator("main")).to_have_css("filter", "none")
+
+
+def test_a_phone_shows_every_value_and_a_refresh_keeps_the_selection(page):
+    page.set_viewport_size({"width": 390, "height": 800})
+    expect(page.locator("#switches td").first).to_have_text(re.compile(TIME_PATTERN))
+    page.locator("#members td.wrap").first.evaluate(
+        "({firstChild: text}) => getSelection().setBaseAndExtent(text, 0, text, text.length)"
+    )
+    time_label = page.locator("#throughput text", has_text="UTC").last
+    expect(time_label).not_to_have_text(time_label.text_content())
+    assert page.evaluate("getSelection().toString()") == "bank-0"
+    boxes = page.evaluate(
+        "[...document.querySelectorAll('td, svg text')]"
+        ".map((element) => element.getBoundingClientRect().toJSON())"
+    )
+    assert [
+        box for box in boxes if box["left"] < 0 or box["right"] > 390 or box["height"] < 12
+    ] == []
+
+
+@pytest.mark.parametrize("testnet", ["rotate", "fixed:pbft"], indirect=True)
+def test_a_restart_keeps_the_switches_and_adds_neither_switches_nor_throughput(testnet):
+    wait_until(lambda: testnet.fetch_json("status")["epoch"] >= 3)
+    switches = testnet.fetch_json("timeline")["switches"]
+    testnet.send_signal(signal.SIGKILL, 0)
+    wait_until(lambda: not testnet.fetch_json("status"))
+    testnet.read_balance()
+    command = [os.environ["WULAN_BINARY"], "start", "--home", testnet.directory / "bank-0"]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as replica:
+        try:
+            wait_until(lambda: testnet.fetch_json("status").get("is_ready"))
+            sample_count = len(testnet.fetch_json("timeline")["samples"])
+            wait_until(lambda: len(testnet.fetch_json("timeline")["samples"]) > sample_count)
+            wait_until(lambda: testnet.fetch_json("timeline")["newest_decision"])
+            timeline, status = testnet.fetch_json("timeline"), testnet.fetch_json("status")
+        finally:
+            replica.terminate()
+    assert {sample["executed_per_s"] for sample in timeline["samples"]} == {0}
+    assert timeline["switches"][: len(switches)] == switches
+    assert bool(switches) == bool(timeline["switches"]) == (status["policy"] == "rotate")
