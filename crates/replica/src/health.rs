@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use wulan_types::{Height, Micros, ReplicaId, SECOND, TipMode};
 
+use crate::ledger_time::MAX_CLOCK_STEP;
 use crate::{Progress, Replica, Standing};
 
 /// Blocks, and every lane, normally advance ten times a second.
@@ -72,11 +73,18 @@ struct MemberProgress {
     height_raised_at: Micros,
 }
 
-pub(crate) struct HealthMonitor(Vec<MemberProgress>);
+pub(crate) struct HealthMonitor {
+    members: Vec<MemberProgress>,
+    /// Unix time minus monotonic time, when the own clock last agreed with ledger time.
+    agreed_clock_offset_us: Option<i64>,
+}
 
 impl HealthMonitor {
     pub fn new(replica_count: usize) -> Self {
-        Self(vec![MemberProgress::default(); replica_count])
+        Self {
+            members: vec![MemberProgress::default(); replica_count],
+            agreed_clock_offset_us: None,
+        }
     }
 }
 
@@ -84,6 +92,9 @@ impl Replica {
     /// Samples the progress of every member.
     pub(crate) fn observe_members(&mut self) {
         let now = self.context.now;
+        if self.context.get_unix_time().abs_diff(self.executor.state.ledger_time) < STALL_TIMEOUT {
+            self.health.agreed_clock_offset_us = Some(self.context.environment.clock_offset_us);
+        }
         let certified_tips = self.mempool.get_proposal_tips(now, TipMode::Certified);
         let committee = self.context.get_committee();
         let is_active = |id| {
@@ -96,7 +107,7 @@ impl Replica {
         for (index, id) in committee.get_ids().enumerate() {
             let position = self.executor.state.get_member(id).executed.position;
             let height = self.get_claim(id).certified_height;
-            let member = &mut self.health.0[index];
+            let member = &mut self.health.members[index];
             let previous_position = member.lane_position.replace(position);
             if previous_position != Some(position) {
                 member.has_lane_advanced = previous_position.is_some();
@@ -148,7 +159,7 @@ impl Replica {
         id: ReplicaId,
         clock_offset_us: Option<i64>,
     ) -> MemberHealth {
-        let (claim, member) = (self.get_claim(id), &self.health.0[usize::from(id)]);
+        let (claim, member) = (self.get_claim(id), &self.health.members[usize::from(id)]);
         let certified_at = self.certifier.certified_at;
         let lag_blocks = self.certifier.certified_height.saturating_sub(claim.certified_height);
         let is_lagging = lag_blocks > MAX_LAG_BLOCKS
@@ -174,11 +185,15 @@ impl Replica {
     /// Returns the first cause for which a request that arrives now would not settle.
     pub(crate) fn find_problem(&self, now: Micros) -> Option<Problem> {
         let (state, own_id) = (&self.executor.state, self.context.keyring.own_id);
-        let (standing, lane) = (self.get_standing(), &self.health.0[usize::from(own_id)]);
+        let (standing, lane) = (self.get_standing(), &self.health.members[usize::from(own_id)]);
         let jump = state.clocks.find_pending_jump(state.ledger_time);
-        // After the hold, the first request confirms a true jump. Readiness must let it in.
-        let is_jump_blocking =
-            jump.is_some_and(|jump| !jump.is_hold_complete || self.gateway.get_pending_count() > 0);
+        let has_clock_stepped = self.health.agreed_clock_offset_us.is_some_and(|offset| {
+            offset.abs_diff(self.context.environment.clock_offset_us) > MAX_CLOCK_STEP
+        });
+        // After an outage and its hold, the first request confirms the jump. Readiness must let it in.
+        let is_jump_blocking = jump.is_some_and(|jump| {
+            !jump.is_hold_complete || has_clock_stepped || self.gateway.get_pending_count() > 0
+        });
         let next_time = state.ledger_time.saturating_add(jump.map_or(0, |jump| jump.size_us));
         let clock_error = self.context.environment.get_unix_time(now).abs_diff(next_time);
         find_first_condition([

@@ -1,6 +1,6 @@
 //! What the status says while requests do not settle, or would not after one more fault.
 
-use wulan_lab::scenario::FaultKind;
+use wulan_lab::scenario::{FaultKind, Rate};
 use wulan_lab::simulation::{DisruptionKind, Plan, Traffic, Transit, run_scripted_plan};
 use wulan_replica::MemberHealth::{self, *};
 use wulan_replica::{PeerMessage, Problem, ReplicaStatus};
@@ -20,7 +20,7 @@ fn create_faulty_plan(kinds: impl IntoIterator<Item = DisruptionKind>) -> Plan {
 fn collect_statuses(plan: &Plan, mut script: impl FnMut(&mut Transit)) -> Vec<ReplicaStatus> {
     let mut statuses = Vec::new();
     let outcome = run_scripted_plan(plan, |transit| {
-        if transit.time < DURATION - SECOND / 2 {
+        if transit.time < plan.scenario.get_duration() - SECOND / 2 {
             script(transit);
         } else if statuses.is_empty() {
             statuses.extend((0..4).filter_map(transit.get_status));
@@ -66,11 +66,27 @@ fn skewed_clock_uses_up_the_margin_that_maintenance_would_need() {
 }
 
 #[test]
-fn jump_of_all_clocks_is_named() {
-    let plan = create_faulty_plan((0..4).map(|replica| create_skew(replica, 86_400)));
+fn jump_of_all_clocks_is_named_also_after_its_hold() {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 8 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(0.0);
+    (0..4).for_each(|id| add_disruption(&mut plan, SECOND..8 * SECOND, create_skew(id, 3_600)));
     for status in collect_statuses(&plan, |_| {}) {
+        assert!(status.pending_jump.unwrap().is_hold_complete);
         check_status(&status, Some(Problem::ClockJump), -1, [Healthy; 4]);
     }
+}
+
+/// Correct leaders omit no acknowledged lane, so false claims remove the other explanation.
+#[test]
+fn lane_that_blocks_omit_is_named() {
+    let plan = create_faulty_plan([create_partition(&[0], &[1, 2, 3], Traffic::Batches)]);
+    let statuses = collect_statuses(&plan, |transit| {
+        if let PeerMessage::Progress(progress) = &mut transit.message {
+            progress.is_disk_full = transit.from >= 2;
+        }
+    });
+    let health = [LaneStalled, Healthy, DiskFull, DiskFull];
+    check_status(&statuses[0], Some(Problem::LaneStalled), -2, health);
 }
 
 #[test]
