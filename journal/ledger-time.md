@@ -46,7 +46,7 @@ Four processes on loopback, debug build, clocks shifted with libfaketime, one ru
 |---|---|
 | Three clocks a year ahead for 3 s | The next transfer settles, also after a restart. |
 | All clocks an hour ahead for about 70 s, with a restart of all | A transfer sent at the correction settled after 7.9 s. |
-| All stopped, and started three days later | OUTAGE |
+| All stopped, and started three days later | Ready after 18.2 s. The first lookup was undecided and confirmed the jump, and a transfer then settled at once. |
 
 ## What remains
 
