@@ -84,6 +84,8 @@ def test_restoring_older_local_files_pays_nothing_again(network, path, tmp_path_
     (backup_directory / path.name).unlink()
     shutil.copytree(backup_directory, path.parent, dirs_exist_ok=True)
     assert pay_file(network, path, 0, "--batch-id", "backup")["rows"]["settled_earlier"] == 2
+    path.write_text(HEADER + "0-1,2-3,200,\n0-1,2-3,1,\n")
+    assert "line 2 may be an edit" in pay_file(network, path, 1, "--batch-id", "backup")["error"]
     assert network.read_credit("2-3") == 101
 
 

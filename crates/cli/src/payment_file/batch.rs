@@ -2,12 +2,15 @@
 //!
 //! Changing a derivation here makes every rerun of an earlier batch pay again.
 
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::str::FromStr;
 
-use anyhow::{Error, Result, ensure};
-use wulan_types::{Reference, RequestId, hash_value};
+use anyhow::{Error, Result, bail, ensure};
+use unicode_normalization::UnicodeNormalization;
+use wulan_types::{Digest, Reference, RequestId, hash_value};
 
-use super::table::Payment;
+use super::results::PreviousResults;
+use super::table::{Payment, Row};
 
 /// The payer's name for a list of payments.
 #[derive(Debug, Clone)]
@@ -22,12 +25,55 @@ impl FromStr for BatchId {
     }
 }
 
+fn strip_occurrence(reference: &str) -> &str {
+    reference.split_once('-').map_or(reference, |(start, _)| start)
+}
+
 impl BatchId {
-    /// Derives the reference of the row that `occurrence` equal rows precede. It does not depend on
-    /// the line, so sorting, inserting or deleting other rows keeps it.
-    pub fn derive_reference(&self, payment: &Payment, occurrence: u64) -> Result<Reference> {
-        let digest = hash_value("batch-row", &(&self.0, payment.get_identity(), occurrence));
-        Ok(format!("B-{}", hex::encode(&digest.0[..16])).try_into()?)
+    /// Returns the start of every reference of this batch.
+    fn derive_prefix(&self) -> String {
+        format!("B{:.5}", hash_value("batch-id", &self.0).to_string())
+    }
+
+    /// Derives the reference of `payment`, which `occurrence_counts` numbers among the equal ones.
+    /// It does not depend on the line, so sorting, inserting or deleting other rows keeps it.
+    pub fn derive_reference(
+        &self,
+        payment: &Payment,
+        occurrence_counts: &mut HashMap<Digest, u32>,
+    ) -> Result<Reference> {
+        let (from, to, amount, remittance) = payment.get_identity();
+        let remittance: String = remittance.nfc().collect();
+        let digest = hash_value("batch-row", &(&self.0, from, to, amount, remittance));
+        let count = occurrence_counts.entry(digest).or_default();
+        *count += 1;
+        Ok(format!("{}{}-{count}", self.derive_prefix(), hex::encode(&digest.0[..10]))
+            .try_into()?)
+    }
+
+    /// Fails if a row that is about to be paid may be a paid row that has changed its reference:
+    /// a paid row has left the file, and the unpaid row is either new or equal to it.
+    pub fn check_edits<'a>(
+        &self,
+        rows: &[Row],
+        mut unpaid_rows: impl Iterator<Item = &'a Row>,
+        previous: &PreviousResults,
+    ) -> Result<()> {
+        let prefix = self.derive_prefix();
+        let references: HashSet<_> = rows.iter().map(|row| row.reference.as_str()).collect();
+        let removed: BTreeMap<_, _> = (previous.list_settled_references())
+            .filter(|reference| reference.starts_with(&prefix) && !references.contains(reference))
+            .map(|reference| (strip_occurrence(reference), reference))
+            .collect();
+        let suspect = unpaid_rows.find_map(|row| {
+            let any_removed = removed.values().next().filter(|_| !previous.has_row(&row.reference));
+            Some((row, removed.get(strip_occurrence(row.reference.as_str())).or(any_removed)?))
+        });
+        let Some((row, reference)) = suspect else { return Ok(()) };
+        bail!(
+            "the paid row with reference {reference} in the results is no longer in the file, so line {} may be an edit of it; restore that row, or pay only the unpaid rows under a new --batch-id",
+            row.source.line
+        )
     }
 
     /// Computes the checksum of a row's unsent `cells`, each with its column's name.

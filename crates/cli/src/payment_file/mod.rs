@@ -158,8 +158,12 @@ impl Run {
         let results_path = self.get_results_path();
         let journal_path = self.path.with_added_extension("journal");
         let describe_journal = || format!("cannot use {}", journal_path.display());
-        let previous = PreviousResults::read_file(&results_path)
-            .with_context(|| format!("cannot read {}", results_path.display()))?;
+        let previous = PreviousResults::read_file(&results_path).with_context(|| {
+            format!(
+                "cannot read the previous results; restore {} or move it away",
+                results_path.display()
+            )
+        })?;
         let mut journal = Journal::open_file(&journal_path, genesis.compute_cluster_id())
             .with_context(describe_journal)?;
         ensure!(
@@ -175,9 +179,15 @@ impl Run {
         }
         let ReferenceStatuses { window, statuses } =
             plan::mark_paid_rows(&self.client, rows, &previous, results).await?;
-        let has_new_rows = (results.iter().zip(&statuses))
-            .any(|(result, status)| result.is_unsent() && *status == ReferenceStatus::Unused);
-        if has_new_rows && !arguments.allow_old_file {
+        let unpaid_rows = (rows.iter().zip(results.iter().zip(&statuses)))
+            .filter(|(_, (result, status))| {
+                result.is_unsent() && **status == ReferenceStatus::Unused
+            })
+            .map(|(row, _)| row);
+        if let Some(batch_id) = &arguments.batch_id {
+            batch_id.check_edits(rows, unpaid_rows.clone(), &previous)?;
+        }
+        if unpaid_rows.count() > 0 && !arguments.allow_old_file {
             check_age(&self.path, window)?;
         }
         if let Some(journal) = journal.as_mut().filter(|_| !arguments.dry_run) {

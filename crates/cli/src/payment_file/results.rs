@@ -134,8 +134,8 @@ pub fn write_results(path: &Path, table: &Table, results: &[RowResult]) -> Resul
 /// Where the previous results say that each reference settled. They outlast the reference window.
 #[derive(Default)]
 pub struct PreviousResults {
-    /// By escaped reference.
-    positions: HashMap<String, EntryPosition>,
+    /// By escaped reference. A row that has not settled has no position.
+    positions: HashMap<String, Option<EntryPosition>>,
     /// Whether release 0.1.0 wrote them.
     pub lacks_references: bool,
 }
@@ -154,21 +154,31 @@ impl PreviousResults {
         else {
             return Ok(Self { lacks_references: true, ..Self::default() });
         };
-        let is_paid = |row: &&SheetRow| {
-            row.get_cell(status) == "settled" || row.get_cell(code) == BATCH_CONFLICT
-        };
         let parse_row = |row: &SheetRow| {
+            let reference = row.get_cell(reference).into();
+            if row.get_cell(status) != "settled" && row.get_cell(code) != BATCH_CONFLICT {
+                return Ok((reference, None));
+            }
             let (height, index) = (row.get_cell(height).parse().ok())
                 .zip(row.get_cell(index).parse().ok())
                 .with_context(|| format!("line {}: height or index is not a number", row.line))?;
-            Ok((row.get_cell(reference).into(), EntryPosition { height, index }))
+            Ok((reference, Some(EntryPosition { height, index })))
         };
-        let positions = sheet.rows.iter().filter(is_paid).map(parse_row).collect::<Result<_>>()?;
+        let positions = sheet.rows.iter().map(parse_row).collect::<Result<_>>()?;
         Ok(Self { positions, lacks_references: false })
     }
 
     pub fn find_position(&self, reference: &Reference) -> Option<EntryPosition> {
-        self.positions.get(&*escape_cell(reference.as_str())).copied()
+        self.positions.get(&*escape_cell(reference.as_str())).copied().flatten()
+    }
+
+    pub fn has_row(&self, reference: &Reference) -> bool {
+        self.positions.contains_key(&*escape_cell(reference.as_str()))
+    }
+
+    /// Lists them as the file writes them.
+    pub fn list_settled_references(&self) -> impl Iterator<Item = &str> {
+        self.positions.iter().filter(|(_, position)| position.is_some()).map(|(text, _)| &**text)
     }
 }
 

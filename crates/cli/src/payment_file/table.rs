@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use wulan_types::{
-    AccountId, MAX_REMITTANCE_BYTES, Reference, ReferencedTransfer, ReplicaId, Request,
+    AccountId, Digest, MAX_REMITTANCE_BYTES, Reference, ReferencedTransfer, ReplicaId, Request,
 };
 
 use super::amount::AmountFormat;
@@ -111,6 +111,10 @@ fn parse_reference(text: &str) -> Result<Reference> {
         !(text.to_uppercase().contains("E+") && text.replace(',', ".").parse::<f64>().is_ok()),
         "reference {text:?} is a number that a spreadsheet has rounded; format the column as text"
     );
+    ensure!(
+        unicode_normalization::is_nfc(text),
+        "reference {text:?} is not in Unicode form NFC, so it differs from text that looks the same"
+    );
     Ok(text.parse()?)
 }
 
@@ -192,12 +196,11 @@ impl RowParser {
         Ok(Columns { from, to, amount, remittance, reference, others })
     }
 
-    /// `occurrence_counts` counts the earlier rows of each payment, by its first reference.
     fn parse_row(
         &self,
         source: SheetRow,
         columns: &Columns,
-        occurrence_counts: &mut HashMap<Reference, u64>,
+        occurrence_counts: &mut HashMap<Digest, u32>,
     ) -> Result<Row> {
         let get_value = |index| source.get_cell(index).trim();
         let payment = Payment {
@@ -216,10 +219,7 @@ impl RowParser {
         let (reference, checksum) = match columns.reference {
             ReferenceSource::Column(index) => (parse_reference(get_value(index))?, None),
             ReferenceSource::Batch(batch_id) => {
-                let first_reference = batch_id.derive_reference(&payment, 0)?;
-                let count = occurrence_counts.entry(first_reference).or_default();
-                let reference = batch_id.derive_reference(&payment, *count)?;
-                *count += 1;
+                let reference = batch_id.derive_reference(&payment, occurrence_counts)?;
                 let cells = columns.others.iter().map(|(index, name)| (&**name, get_value(*index)));
                 (reference, Some(batch_id.compute_checksum(cells)))
             }

@@ -4,6 +4,7 @@ use std::path::Path;
 use wulan_types::{Digest, EntryPosition, PublicKey, RequestId};
 
 use super::amount::AmountFormat;
+use super::batch::BatchId;
 use super::journal::Journal;
 use super::plan::compare_unsent_cells;
 use super::results::{PreviousResults, RowResult, RowStatus, escape_cell, write_results};
@@ -152,6 +153,7 @@ fn every_row_needs_its_own_valid_reference() {
         (",reference\n0-1,1-1,5,", "line 2: reference is empty"),
         (",reference\n0-1,1-1,5,a\n0-1,1-1,5,a", "line 3: reference \"a\" is also on line 2"),
         (",reference\n0-1,1-1,5,1.23457E+15", "rounded"),
+        (",reference\n0-1,1-1,5,e\u{301}", "NFC"),
         (&long_row, "36 characters"),
     ] {
         let message = format!("{:#}", parse_text(&format!("from,to,amount{text}")).unwrap_err());
@@ -164,11 +166,13 @@ fn a_batch_row_keeps_its_reference_when_the_file_changes() {
     let first = parse_rows("from,to,amount,remittance\n0-1,1-1,5,a\n0-1,1-1,5,a\n0-1,1-2,7,\" b\"");
     let first = list_references(&first);
     // A changed derivation would pay every earlier batch again.
-    assert_eq!(first[0], "B-6155f038142a70aaefdd46a31b5b89f0");
+    assert_eq!(first[0], "B6d2ec6f401dd283227063e61e-1");
     assert_ne!(first[0], first[1]);
     let edited =
         "To;From;Amount;Remittance;Note\n1-3;0-1;9;;\n1-2;0-1;7;b;x\n1-1;0-1;5;a\n1-1;0-1;5;a";
     assert_eq!(list_references(&parse_rows(edited))[1..], [first[2], first[0], first[1]]);
+    let accents = parse_rows("from,to,amount,remittance\n0-1,1-1,5,é\n0-1,1-1,5,e\u{301}");
+    assert!(accents[1].reference.as_str().ends_with("-2"), "both forms are one payment");
     let other_batch = create_parser(Some("june")).parse_table(edited.as_bytes()).unwrap();
     assert!(list_references(&other_batch.rows).iter().all(|reference| !first.contains(reference)));
 }
@@ -198,6 +202,39 @@ fn a_batch_row_is_settled_only_by_the_payment_of_its_own_cells() {
             let paid_index = paid.iter().position(|paid| paid.reference == row.reference);
             assert_eq!(paid_index.map_or(0, |index| index as u64 + 1), height, "{invoices}");
         }
+    }
+}
+
+#[test]
+fn a_paid_batch_row_that_gives_way_to_a_new_or_equal_one_stops_the_run() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("results.csv");
+    let parse_amounts = |batch_id, amounts: &str| {
+        let rows: String = amounts.chars().map(|amount| format!("0-1,1-1,{amount}\n")).collect();
+        create_parser(Some(batch_id))
+            .parse_table(format!("from,to,amount\n{rows}").as_bytes())
+            .unwrap()
+    };
+    // Of 1, 2, 2 and 3, only the 1 and the second 2 have settled.
+    let table = parse_amounts("may", "1223");
+    let paid = [0, 2].map(|index| &table.rows[index]);
+    let [first, third] = paid.map(|row| create_settlement(row, 1));
+    write_results(&path, &table, &[first, RowResult::default(), third, RowResult::default()])
+        .unwrap();
+    let previous = PreviousResults::read_file(&path).unwrap();
+    for (batch_id, amounts, is_allowed) in [
+        ("may", "3221", true),
+        ("may", "12249", true),
+        ("may", "3", true),
+        ("june", "9", true),
+        ("may", "9223", false),
+        ("may", "123", false),
+    ] {
+        let rows = parse_amounts(batch_id, amounts).rows;
+        let unpaid =
+            rows.iter().filter(|row| paid.iter().all(|paid| paid.reference != row.reference));
+        let verdict = batch_id.parse::<BatchId>().unwrap().check_edits(&rows, unpaid, &previous);
+        assert_eq!(verdict.is_ok(), is_allowed, "{amounts}");
     }
 }
 
