@@ -300,6 +300,9 @@ impl Replica {
                     Err(LoadError::Damaged) => {}
                 }
             }
+            TaskResult::ChunksLinked { height, missing } => {
+                self.snapshot_fetch.handle_chunks_linked(height, missing)
+            }
             TaskResult::MissingHeights(heights) => {
                 self.history_fill.handle_missing_heights(context.now, heights)
             }

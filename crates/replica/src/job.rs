@@ -1,5 +1,6 @@
 //! Work that may block on the disk or take long, and so runs off the core thread.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,7 +13,9 @@ use wulan_types::{
 use crate::executor::Executor;
 use crate::queries::Read;
 use crate::snapshots::{LoadError, SnapshotDraft, load_snapshot};
-use crate::transfer::{DownloadedBlock, read_response, store_block};
+use crate::transfer::{
+    DownloadedBlock, find_missing_heights, link_chunks, read_response, store_block,
+};
 use crate::{ConnectionId, TransferRequest, TransferResponse};
 
 /// Background work. The driver returns its result as `Event::JobFinished`.
@@ -23,12 +26,24 @@ pub struct JobResult(pub(crate) TaskResult);
 
 pub(crate) enum Task {
     Read(Box<Read>, Keyring),
-    Serve { peer: ReplicaId, id: u64, request: TransferRequest },
+    Serve {
+        peer: ReplicaId,
+        id: u64,
+        request: TransferRequest,
+    },
     WriteSnapshot(Box<SnapshotDraft>),
     CommitSnapshot(Arc<SnapshotCertificate>),
-    StoreChunk { peer: ReplicaId, height: Height, index: u32, digest: Digest, chunk: Vec<u8> },
+    StoreChunk {
+        peer: ReplicaId,
+        height: Height,
+        index: u32,
+        digest: Digest,
+        chunk: Vec<u8>,
+    },
     InstallSnapshot(Arc<SnapshotCertificate>, Arc<Genesis>, RulesVersion),
-    FindMissingHeights,
+    LinkChunks(Arc<SnapshotCertificate>),
+    /// Holds the heights to skip.
+    FindMissingHeights(Option<RangeInclusive<Height>>),
     FillHistory(Box<DownloadedBlock>),
 }
 
@@ -39,6 +54,7 @@ pub(crate) enum TaskResult {
     SnapshotCommitted(Arc<SnapshotCertificate>),
     ChunkStored { peer: ReplicaId, height: Height, index: u32, is_valid: bool },
     SnapshotInstalled(Arc<SnapshotCertificate>, Result<Box<Executor>, LoadError>),
+    ChunksLinked { height: Height, missing: BTreeSet<u32> },
     MissingHeights(Option<RangeInclusive<Height>>),
     HistoryFilled { peer: ReplicaId, is_valid: bool },
 }
@@ -65,7 +81,7 @@ impl Job {
                 message: read.create_reply(store, &keyring),
             },
             Task::Serve { peer, id, request } => {
-                let (response, byte_count) = read_response(store, request);
+                let (response, byte_count) = read_response(store, peer, request);
                 TaskResult::Served { peer, id, response, byte_count }
             }
             Task::WriteSnapshot(draft) => TaskResult::SnapshotWritten(draft.write_chunks(store)?),
@@ -89,8 +105,12 @@ impl Job {
                 }
                 TaskResult::SnapshotInstalled(certificate, executor)
             }
-            Task::FindMissingHeights => {
-                TaskResult::MissingHeights(store.find_missing_heights(Height::MAX))
+            Task::LinkChunks(certificate) => TaskResult::ChunksLinked {
+                height: certificate.manifest.height,
+                missing: link_chunks(store, &certificate.manifest),
+            },
+            Task::FindMissingHeights(skipped) => {
+                TaskResult::MissingHeights(find_missing_heights(store, skipped))
             }
             Task::FillHistory(block) => TaskResult::HistoryFilled {
                 peer: block.source,

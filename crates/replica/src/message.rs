@@ -74,6 +74,10 @@ impl PeerMessage {
         match self {
             Self::Batch(_) => Urgency::Batch,
             Self::Mempool(message) if message.is_bulky() => Urgency::Batch,
+            // It must not wait behind the chunks on a slow link.
+            Self::TransferResponse { response: TransferResponse::SnapshotLease, .. } => {
+                Urgency::Control
+            }
             Self::TransferResponse { .. } | Self::Ancestry(_) => Urgency::Bulk,
             _ => Urgency::Control,
         }
@@ -145,9 +149,16 @@ pub enum TransferRequest {
     /// Each batch with the height that executed it.
     Batches(Vec<(Height, BatchId)>),
     SnapshotCertificate,
+    /// A piece of a chunk. A response of less than `max_bytes` ends the chunk.
     Chunk {
         height: Height,
         index: u32,
+        offset: u32,
+        max_bytes: u32,
+    },
+    /// Asks the receiver to keep its snapshot at `height` for another snapshot interval.
+    SnapshotLease {
+        height: Height,
     },
 }
 
@@ -159,6 +170,7 @@ pub enum TransferResponse {
     SnapshotCertificate(Box<SnapshotCertificate>),
     Chunk(Vec<u8>),
     Unavailable,
+    SnapshotLease,
 }
 
 /// A certified block without its entries and payloads, which may exceed any message size.

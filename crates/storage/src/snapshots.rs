@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use wulan_types::{Height, SnapshotCertificate, SnapshotManifest};
+use wulan_types::{Height, ReplicaId, SnapshotCertificate, SnapshotLeases, SnapshotManifest};
 
 use crate::catalog::{Catalog, CertifiedHeight, clip_ranges};
 use crate::chunks::ChunkStore;
@@ -31,17 +31,27 @@ pub(crate) struct Snapshots {
     parts: CommittedParts,
     /// Heights of committed snapshots with invalid chunks, which a new commit may replace.
     damaged_heights: Mutex<BTreeSet<Height>>,
+    leases: Mutex<SnapshotLeases>,
     /// Held during a commit.
     commit_lock: Mutex<()>,
 }
 
 impl Snapshots {
     pub fn new(parts: CommittedParts) -> Self {
-        Self { parts, damaged_heights: Mutex::default(), commit_lock: Mutex::default() }
+        Self {
+            parts,
+            damaged_heights: Mutex::default(),
+            leases: Mutex::default(),
+            commit_lock: Mutex::default(),
+        }
     }
 
     pub fn has_damaged_snapshot(&self) -> bool {
         !self.damaged_heights.lock().is_empty()
+    }
+
+    pub fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool {
+        self.leases.lock().renew_lease(peer, height)
     }
 
     /// Returns the newest snapshot that has valid chunks and whose replay segment is not pruned.
@@ -105,13 +115,18 @@ impl Snapshots {
         })
     }
 
-    /// Deletes the snapshots below `height_limit` that `manifest` does not list.
+    /// Deletes the snapshots below `height_limit` that are neither in `manifest` nor leased.
     fn delete_snapshots(&self, manifest: &Manifest, height_limit: Height) -> io::Result<()> {
-        self.parts.chunks.retain_snapshots(|height| {
-            let mut committed = manifest.snapshots.iter();
-            height >= height_limit
-                || committed.any(|snapshot| snapshot.certificate.manifest.height == height)
-        })
+        let leases = &mut *self.leases.lock();
+        if self.parts.usage.is_disk_full() {
+            *leases = SnapshotLeases::default();
+        }
+        let committed =
+            manifest.snapshots.iter().map(|snapshot| snapshot.certificate.manifest.height);
+        let retained = leases.record_commit(committed);
+        self.parts
+            .chunks
+            .retain_snapshots(|height| height >= height_limit || retained.contains(&height))
     }
 
     /// Syncs the log, moves stale batches to its end, and returns where recovery from `snapshot` starts.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wulan_types::{
     Batch, BatchId, Block, BlockCertificate, Chunk, Digest, EntryPosition, Height, Micros, Page,
-    PageScope, RequestId, RequestSearch, SnapshotCertificate, Store,
+    PageScope, ReplicaId, RequestId, RequestSearch, SnapshotCertificate, Store,
 };
 
 use crate::StorageConfig;
@@ -262,6 +262,10 @@ impl Store for Storage {
 
     fn read_chunk(&self, height: Height, index: u32) -> Option<Bytes> {
         self.chunks.read_chunk(height, index).ok()
+    }
+
+    fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool {
+        self.snapshots.lease_snapshot(peer, height)
     }
 
     fn commit_snapshot(&self, certificate: &SnapshotCertificate) -> io::Result<()> {

@@ -70,6 +70,38 @@ pub enum RequestSearch {
     NotCovered,
 }
 
+/// The snapshots that peers are fetching. A peer has one lease, which bounds the disk that faulty
+/// ones can hold. It protects its snapshot from the next two commits.
+#[derive(Debug, Clone, Default)]
+pub struct SnapshotLeases {
+    /// Each peer's height, with the count of commits that it still outlasts.
+    leases: BTreeMap<ReplicaId, (Height, u8)>,
+    retained_heights: BTreeSet<Height>,
+}
+
+impl SnapshotLeases {
+    /// Returns false unless a committed snapshot at `height` is stored.
+    pub fn renew_lease(&mut self, peer: ReplicaId, height: Height) -> bool {
+        let is_retained = self.retained_heights.contains(&height);
+        if is_retained {
+            self.leases.insert(peer, (height, 2));
+        }
+        is_retained
+    }
+
+    /// Counts one commit. Returns the heights to keep: `committed_heights`, and the leased ones.
+    pub fn record_commit(
+        &mut self,
+        committed_heights: impl Iterator<Item = Height>,
+    ) -> BTreeSet<Height> {
+        self.leases.retain(|_, (_, commit_count)| *commit_count > 0);
+        self.leases.values_mut().for_each(|(_, commit_count)| *commit_count -= 1);
+        self.retained_heights =
+            self.leases.values().map(|&(height, _)| height).chain(committed_heights).collect();
+        self.retained_heights.clone()
+    }
+}
+
 /// Certified history and snapshots. Calls may block, so only jobs make them.
 ///
 /// A read returns `None` for data that is pruned, missing or damaged. A failed write stops the replica.
@@ -129,8 +161,12 @@ pub trait Store: Send + Sync {
         indexes.map(|index| self.read_chunk(height, index).map(Chunk::new)).collect()
     }
 
+    /// Keeps the snapshot at `height` for `peer`, as [`SnapshotLeases`] describes. Returns whether
+    /// it is stored.
+    fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool;
+
     /// Durably makes the snapshot, whose chunks are all written, the starting point of recovery.
-    /// The previous snapshot stays readable; older ones are deleted. An older snapshot than the
+    /// The previous snapshot stays readable; older ones are deleted unless leased. An older snapshot than the
     /// current one is ignored.
     fn commit_snapshot(&self, certificate: &SnapshotCertificate) -> io::Result<()>;
 }

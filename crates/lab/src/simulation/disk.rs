@@ -9,7 +9,8 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use wulan_types::{
     Batch, BatchId, Block, BlockCertificate, Chunk, Digest, EntryPosition, Height, Micros, Page,
-    PageScope, Record, RequestId, RequestSearch, SnapshotCertificate, Store,
+    PageScope, Record, ReplicaId, RequestId, RequestSearch, SnapshotCertificate, SnapshotLeases,
+    Store,
 };
 
 /// A certified block with its batches.
@@ -36,6 +37,7 @@ pub(super) struct DiskContents {
     open_blocks: BTreeMap<Height, Arc<Block>>,
     history: Archive,
     chunks: BTreeMap<(Height, u32), Chunk>,
+    leases: SnapshotLeases,
 }
 
 impl DiskContents {
@@ -238,6 +240,10 @@ impl Store for Disk {
         self.0.lock().chunks.get(&(height, index)).map(|chunk| chunk.bytes.clone())
     }
 
+    fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool {
+        self.0.lock().leases.renew_lease(peer, height)
+    }
+
     fn commit_snapshot(&self, certificate: &SnapshotCertificate) -> io::Result<()> {
         let contents = &mut *self.0.lock();
         let (height, previous_height) =
@@ -250,7 +256,8 @@ impl Store for Disk {
         {
             return Err(io::Error::other(format!("snapshot {height} lacks a chunk")));
         }
-        contents.chunks.retain(|&(owner, _), _| owner >= height || owner == previous_height);
+        let retained = contents.leases.record_commit([previous_height, height].into_iter());
+        contents.chunks.retain(|&(owner, _), _| owner >= height || retained.contains(&owner));
         contents.damaged_height.take_if(|damaged_height| *damaged_height < height);
         // The real log also replays some records that the snapshot covers.
         if let Some(previous) = contents.snapshot.replace(certificate.clone()) {

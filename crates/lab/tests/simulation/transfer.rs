@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_lab::scenario::{Fault, FaultKind, FaultTargets, Rate};
 use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, Transit};
-use wulan_replica::{PeerMessage, Progress, TransferRequest, TransferResponse};
+use wulan_replica::{PeerMessage, Progress, TransferRequest, TransferResponse, Urgency};
 use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, SECOND};
 
 use crate::support::*;
@@ -138,7 +138,7 @@ fn altered_snapshot_is_rejected_and_fetched_elsewhere() {
             match &mut transit.message {
                 PeerMessage::TransferRequest {
                     id,
-                    request: TransferRequest::Chunk { height, index },
+                    request: TransferRequest::Chunk { height, index, .. },
                 } => {
                     chunk_ids.insert(*id, (*height, *index));
                 }
@@ -215,6 +215,102 @@ fn snapshot_that_nobody_serves_does_not_block_the_catch_up() {
         let duration = caught_up_at.unwrap() - RETURN_TIME;
         assert!(duration < 5 * SECOND, "serves_blocks = {serves_blocks}: {duration} us");
     }
+}
+
+/// Delays the responses to the victim as one link of `bytes_per_s` from each peer would.
+fn create_slow_links(bytes_per_s: u64) -> impl FnMut(&mut Transit) {
+    let mut free_times = BTreeMap::new();
+    move |transit| {
+        let byte_count = wulan_types::encode(&transit.message).len() as u64;
+        let free_at = free_times.entry(transit.from).or_insert(0);
+        *free_at = transit.time.max(*free_at) + byte_count * SECOND / bytes_per_s;
+        transit.delay = Some(*free_at - transit.time);
+    }
+}
+
+/// The peers have pruned the first blocks. A chunk takes many timeouts and snapshot intervals.
+#[test]
+fn snapshot_arrives_over_slow_links() {
+    let mut plan = plan_outage(FaultKind::Wipe, 500 * MILLISECOND, 20 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(200.0);
+    let (mut delay_response, mut installed_at) = (create_slow_links(2_000), None);
+    let mut fetched_heights = BTreeSet::new();
+    run_scripted(&plan, |transit| match &mut transit.message {
+        PeerMessage::Progress(progress)
+            if transit.from == VICTIM && progress.snapshot_height > 0 =>
+        {
+            installed_at.get_or_insert(transit.time);
+        }
+        _ if installed_at.is_some() => {}
+        PeerMessage::TransferRequest { request: TransferRequest::Chunk { height, .. }, .. } => {
+            fetched_heights.insert(*height);
+        }
+        PeerMessage::TransferResponse { response, .. } if transit.to == VICTIM => {
+            if matches!(response, TransferResponse::Outlines(_)) {
+                *response = TransferResponse::Unavailable;
+            }
+            if transit.message.get_urgency() == Urgency::Bulk {
+                delay_response(transit);
+            }
+        }
+        _ => {}
+    });
+    let duration = installed_at.expect("the snapshot arrives") - RETURN_TIME;
+    assert!((6 * SECOND..20 * SECOND).contains(&duration), "{duration} us");
+    assert_eq!(fetched_heights.len(), 1);
+}
+
+/// Until the victim has executed the blocks that it missed, every response outlasts its timeout.
+#[test]
+fn late_responses_advance_the_catch_up() {
+    let plan = plan_outage(FaultKind::Isolate, 1_000 * SECOND, 10 * SECOND);
+    let mut executed_at = None;
+    run_scripted(&plan, |transit| match &transit.message {
+        PeerMessage::Progress(progress)
+            if transit.from == VICTIM && progress.certified_height > 50 =>
+        {
+            executed_at.get_or_insert(transit.time);
+        }
+        PeerMessage::TransferResponse { .. } if transit.to == VICTIM && executed_at.is_none() => {
+            transit.delay = Some(3 * SECOND);
+        }
+        _ => {}
+    });
+    assert!(executed_at.unwrap() < RETURN_TIME + 10 * SECOND);
+}
+
+/// No peer supplies the newest of the heights that the victim's snapshot skipped.
+#[test]
+fn heights_without_a_source_do_not_stop_the_repair_of_older_ones() {
+    let mut plan = plan_outage(FaultKind::Wipe, 500 * MILLISECOND, 35 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(5.0);
+    let (mut lost_height, mut lowest_height) = (None, u64::MAX);
+    run_scripted(&plan, |transit| match &mut transit.message {
+        PeerMessage::TransferResponse {
+            response: TransferResponse::SnapshotCertificate(certificate),
+            ..
+        } => {
+            lost_height.get_or_insert(certificate.manifest.height);
+        }
+        PeerMessage::TransferResponse {
+            response: TransferResponse::Outlines(outlines), ..
+        } => {
+            outlines.retain(|outline| {
+                let height = outline.certificate.header.height;
+                lost_height.is_some_and(|lost| {
+                    height > lost || (height < lost && outline.results.is_some())
+                })
+            });
+        }
+        PeerMessage::TransferRequest {
+            request: TransferRequest::Outlines { first_height, count, with_results: true },
+            ..
+        } => {
+            lowest_height = lowest_height.min(*first_height + u64::from(*count) - 1);
+        }
+        _ => {}
+    });
+    assert!(lowest_height + 5 < lost_height.unwrap(), "{lowest_height}, {lost_height:?}");
 }
 
 /// One epoch spans the outage, so a replica that trusted its disk would sign in it again.

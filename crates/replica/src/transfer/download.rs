@@ -61,6 +61,7 @@ impl DownloadedBlock {
     }
 }
 
+#[derive(Clone)]
 enum Tag {
     Outlines {
         first_height: Height,
@@ -75,6 +76,8 @@ pub(crate) struct Downloader {
     max_request_count: usize,
     blocks: BTreeMap<Height, DownloadedBlock>,
     buffered_bytes: usize,
+    /// The moving average size of the received batches.
+    mean_batch_bytes: usize,
     requests: Requests<Tag>,
 }
 
@@ -92,6 +95,7 @@ impl Downloader {
             max_request_count,
             blocks: BTreeMap::new(),
             buffered_bytes: 0,
+            mean_batch_bytes: 0,
             requests: Requests::default(),
         }
     }
@@ -184,11 +188,12 @@ impl Downloader {
                 .filter(|(_, state)| matches!(state, BatchState::Missing))
                 .map(move |(index, _)| (height, index))
         });
-        let items: Vec<_> = missing.take(MAX_ITEM_COUNT).collect();
+        let mut items: Vec<_> = missing.take(MAX_ITEM_COUNT).collect();
         let (first_height, _) = *items.first()?;
         let peer = self
             .requests
             .choose_peer(context, |peer| peer.progress.certified_height >= first_height)?;
+        items.truncate((self.requests.get_byte_budget(peer) / self.mean_batch_bytes.max(1)).max(1));
         let mut ids: Vec<(Height, BatchId)> = Vec::with_capacity(items.len());
         for &(height, index) in &items {
             let block = self.blocks.get_mut(&height)?;
@@ -214,6 +219,7 @@ impl Downloader {
         response: TransferResponse,
         is_held: impl Fn(&BatchId) -> bool,
     ) -> usize {
+        let is_late = self.requests.has_timed_out(id);
         let Some(tag) = self.requests.take_request(context.now, id) else { return 0 };
         let bytes_before = self.buffered_bytes;
         let is_useful = match (&tag, response) {
@@ -232,6 +238,8 @@ impl Downloader {
                 is_useful
             }
             (Tag::Batches(items), TransferResponse::Batches(batches)) => {
+                let byte_count = batches.iter().map(|batch| batch.get_bytes().len()).sum();
+                self.requests.record_throughput(context, from, byte_count);
                 items
                     .iter()
                     .zip(batches)
@@ -242,7 +250,10 @@ impl Downloader {
             }
             _ => false,
         };
-        self.reset_batches(&tag);
+        // The batches of a late response may have been requested again.
+        if !is_late {
+            self.reset_batches(&tag);
+        }
         self.requests.record_result(context.now, from, is_useful);
         self.buffered_bytes - bytes_before
     }
@@ -268,6 +279,7 @@ impl Downloader {
         let is_valid = block.outline.batches[index] == batch.id;
         if is_valid && !matches!(block.states[index], BatchState::Received(_)) {
             self.buffered_bytes += batch.get_bytes().len();
+            self.mean_batch_bytes = (15 * self.mean_batch_bytes + batch.get_bytes().len()) / 16;
             block.states[index] = BatchState::Received(batch);
         }
         is_valid

@@ -22,6 +22,14 @@ pub(crate) struct HistoryFill {
     pub downloader: Downloader,
     /// The heights being fetched. They are stored from the top, so the gap stays contiguous.
     heights: Option<RangeInclusive<Height>>,
+    /// The first height of the run that `heights` lies in.
+    run_start: Height,
+    /// The most heights to fetch at once. A request starts at the lowest, which peers may have pruned.
+    window_length: u64,
+    /// Heights that no peer has supplied. Older ones get their turn before these are tried again.
+    skipped: Option<RangeInclusive<Height>>,
+    /// Doubles with each stall in a row, so that a long run without a source takes few.
+    skip_length: u64,
     search_at: Micros,
     is_job_running: bool,
     bytes: RateLimit,
@@ -32,6 +40,10 @@ impl HistoryFill {
         Self {
             downloader: Downloader::new(true, 3),
             heights: None,
+            run_start: 0,
+            window_length: MAX_ITEM_COUNT as u64,
+            skipped: None,
+            skip_length: 1,
             search_at: 0,
             is_job_running: false,
             bytes: RateLimit::default(),
@@ -44,7 +56,10 @@ impl HistoryFill {
         }
         if context.now >= self.search_at {
             self.is_job_running = true;
-            return context.run_task(Task::FindMissingHeights);
+            if let Some(heights) = self.heights.take() {
+                self.handle_stall(heights);
+            }
+            return context.run_task(Task::FindMissingHeights(self.skipped.clone()));
         }
         let Some(heights) = self.heights.clone() else { return };
         if self.downloader.get_block_mut(*heights.end()).is_some_and(|block| block.is_complete())
@@ -58,14 +73,28 @@ impl HistoryFill {
         }
     }
 
+    fn handle_stall(&mut self, heights: RangeInclusive<Height>) {
+        let (first, last) = heights.into_inner();
+        self.window_length = 1;
+        if first == last {
+            let start = self.run_start.max((last + 1).saturating_sub(self.skip_length));
+            // A stall above the skipped heights must not make the older ones wait for those again.
+            let skipped = self.skipped.take().unwrap_or(start..=last);
+            self.skipped = Some(start.min(*skipped.start())..=last.max(*skipped.end()));
+            self.skip_length = if start == self.run_start { 1 } else { 2 * self.skip_length };
+        }
+    }
+
     pub fn handle_missing_heights(&mut self, now: Micros, missing: Option<RangeInclusive<Height>>) {
         self.is_job_running = false;
         while self.downloader.take_block_up_to(Height::MAX).is_some() {}
         self.search_at = now + if missing.is_some() { STALL_TIMEOUT } else { SEARCH_INTERVAL };
-        self.heights = missing.map(|missing| {
-            *missing.start().max(&missing.end().saturating_sub(MAX_ITEM_COUNT as u64 - 1))
-                ..=*missing.end()
-        });
+        let Some((first, last)) = missing.map(RangeInclusive::into_inner) else {
+            (self.skipped, self.skip_length) = (None, 1);
+            return;
+        };
+        self.run_start = first;
+        self.heights = Some(first.max((last + 1).saturating_sub(self.window_length))..=last);
     }
 
     pub fn handle_response(
@@ -95,9 +124,24 @@ impl HistoryFill {
             }
             _ => self.search_at = context.now,
         }
-        if !is_valid {
+        if is_valid {
+            self.window_length = (self.window_length + 1).min(MAX_ITEM_COUNT as u64);
+            self.skip_length = 1;
+        } else {
             self.downloader.penalize_peer(context, peer);
         }
+    }
+}
+
+/// Returns the newest run of missing heights that does not end in `skipped`.
+pub(crate) fn find_missing_heights(
+    store: &dyn Store,
+    skipped: Option<RangeInclusive<Height>>,
+) -> Option<RangeInclusive<Height>> {
+    let newest = store.find_missing_heights(Height::MAX)?;
+    match skipped.filter(|skipped| skipped.contains(newest.end())) {
+        Some(skipped) => store.find_missing_heights(skipped.start() - 1),
+        None => Some(newest),
     }
 }
 

@@ -1,6 +1,7 @@
 //! State transfer: serving and fetching certified blocks and snapshots.
 
 mod ancestry;
+mod chunks;
 mod download;
 mod history;
 mod requests;
@@ -9,9 +10,9 @@ mod snapshot;
 
 pub(crate) use ancestry::Ancestry;
 pub(crate) use download::{DownloadedBlock, Downloader};
-pub(crate) use history::{HistoryFill, rebuild_block, store_block};
+pub(crate) use history::{HistoryFill, find_missing_heights, rebuild_block, store_block};
 pub(crate) use server::{TransferServer, read_response};
-pub(crate) use snapshot::SnapshotFetch;
+pub(crate) use snapshot::{SnapshotFetch, link_chunks};
 
 /// The most outlines, and batches, in one request.
 const MAX_ITEM_COUNT: usize = 64;

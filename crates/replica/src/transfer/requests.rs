@@ -1,9 +1,12 @@
 //! Requests in flight, and the choice of the peer to ask.
+//!
+//! A timeout only lets another peer be asked. The late response still counts, so a slow link
+//! makes progress whatever the timeout is.
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
+use wulan_types::{MAX_CHUNK_BYTES, MILLISECOND, Micros, ReplicaId, SECOND};
 
 use crate::context::Context;
 use crate::peers::Peer;
@@ -16,6 +19,11 @@ const TIMEOUT_WEIGHT: u32 = 4;
 /// A peer is slow if its response time exceeds the median by this factor and this margin.
 const SLOWNESS_FACTOR: Micros = 4;
 const SLOWNESS_MARGIN: Micros = 50 * MILLISECOND;
+/// How long a request that has timed out still accepts its response.
+const LATE_RESPONSE_TIMEOUT: Micros = 120 * SECOND;
+/// The bytes that one request should ask a peer for.
+const MIN_BYTE_BUDGET: usize = 2 * 1024;
+const FIRST_BYTE_BUDGET: usize = 16 * 1024;
 
 #[derive(Default)]
 struct Source {
@@ -34,7 +42,9 @@ struct PendingRequest<T> {
 /// Requests that each remember a `T`. Peers take turns, and one that fails is avoided with back-off.
 pub(super) struct Requests<T> {
     in_flight: BTreeMap<u64, PendingRequest<T>>,
+    timed_out: BTreeMap<u64, PendingRequest<T>>,
     sources: BTreeMap<ReplicaId, Source>,
+    byte_budgets: BTreeMap<ReplicaId, usize>,
     /// How long each peer took for its newest response.
     response_times: BTreeMap<ReplicaId, Micros>,
     last_peer: Option<ReplicaId>,
@@ -44,14 +54,20 @@ impl<T> Default for Requests<T> {
     fn default() -> Self {
         Self {
             in_flight: BTreeMap::new(),
+            timed_out: BTreeMap::new(),
             sources: BTreeMap::new(),
+            byte_budgets: BTreeMap::new(),
             response_times: BTreeMap::new(),
             last_peer: None,
         }
     }
 }
 
-impl<T> Requests<T> {
+fn get_base_timeout(context: &Context) -> Micros {
+    SECOND + 4 * context.environment.get_quorum_round_trip()
+}
+
+impl<T: Clone> Requests<T> {
     pub fn list_in_flight(&self) -> impl ExactSizeIterator<Item = &T> {
         self.in_flight.values().map(|request| &request.tag)
     }
@@ -63,7 +79,35 @@ impl<T> Requests<T> {
     }
 
     pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
-        self.in_flight.get(&id).is_some_and(|request| request.peer == from)
+        let request = self.in_flight.get(&id).or_else(|| self.timed_out.get(&id));
+        request.is_some_and(|request| request.peer == from)
+    }
+
+    pub fn has_timed_out(&self, id: u64) -> bool {
+        self.timed_out.contains_key(&id)
+    }
+
+    pub fn is_idle(&self, peer: ReplicaId) -> bool {
+        self.in_flight.values().all(|request| request.peer != peer)
+    }
+
+    /// Returns how many bytes `peer` is expected to deliver well within the timeout.
+    pub fn get_byte_budget(&self, peer: ReplicaId) -> usize {
+        self.byte_budgets.get(&peer).copied().unwrap_or(FIRST_BYTE_BUDGET)
+    }
+
+    fn set_byte_budget(&mut self, peer: ReplicaId, byte_count: usize) {
+        self.byte_budgets.insert(peer, byte_count.clamp(MIN_BYTE_BUDGET, MAX_CHUNK_BYTES));
+    }
+
+    /// Adapts the budget of `peer` to the `byte_count` of the response that was taken last.
+    pub fn record_throughput(&mut self, context: &Context, peer: ReplicaId, byte_count: usize) {
+        let elapsed = self.response_times.get(&peer).map_or(1, |&time| time.max(1));
+        let (target, budget) = (get_base_timeout(context) / 3, self.get_byte_budget(peer));
+        let estimate = (byte_count as u64 * target / elapsed) as usize;
+        // A short response that arrives in time shows only the round trip.
+        let range = if elapsed > target { 0..=budget } else { budget..=8 * budget };
+        self.set_byte_budget(peer, estimate.clamp(*range.start(), *range.end()));
     }
 
     /// Returns the next live peer that satisfies `is_eligible`. One that has let a request time
@@ -73,12 +117,29 @@ impl<T> Requests<T> {
         context: &Context,
         is_eligible: impl Fn(&Peer) -> bool,
     ) -> Option<ReplicaId> {
+        self.find_best_peer(context, |_, peer| is_eligible(peer))
+    }
+
+    /// Like [`Self::choose_peer`], among the peers without a request in flight.
+    pub fn choose_idle_peer(
+        &self,
+        context: &Context,
+        is_eligible: impl Fn(&Peer) -> bool,
+    ) -> Option<ReplicaId> {
+        self.find_best_peer(context, |id, peer| is_eligible(peer) && self.is_idle(id))
+    }
+
+    fn find_best_peer(
+        &self,
+        context: &Context,
+        is_eligible: impl Fn(ReplicaId, &Peer) -> bool,
+    ) -> Option<ReplicaId> {
         let size = context.get_committee().get_size() as ReplicaId;
         let last_peer = self.last_peer.unwrap_or(context.keyring.own_id);
         let candidates = (1..=size).map(|offset| (last_peer + offset) % size).filter(|&id| {
             let peer = context.peers.get_peer(id);
             id != context.keyring.own_id
-                && is_eligible(peer)
+                && is_eligible(id, peer)
                 && context.now < peer.heard_at + SECOND
                 && self.sources.get(&id).is_none_or(|source| source.retry_at <= context.now)
         });
@@ -112,10 +173,13 @@ impl<T> Requests<T> {
         tag: T,
     ) {
         let id = context.allocate_request_id();
-        // A slow link gets longer with each failure, so that a large response arrives in the end.
+        // When most links are slow, asking another peer only repeats the bytes.
+        let get_time = |peer| self.response_times.get(&peer).copied().unwrap_or(0);
+        let mut response_times: Vec<_> = context.keyring.get_peers().map(get_time).collect();
+        response_times.sort_unstable();
         let level = self.sources.get(&peer).map_or(0, |source| source.backoff_level);
-        let timeout = (SECOND + 4 * context.environment.get_quorum_round_trip())
-            * u64::from(1 + level / TIMEOUT_WEIGHT);
+        let timeout = (get_base_timeout(context) * u64::from(1 + level / TIMEOUT_WEIGHT))
+            .max(2 * response_times[response_times.len() / 2]);
         let (sent_at, deadline) = (context.now, context.now + timeout);
         self.in_flight.insert(id, PendingRequest { peer, sent_at, deadline, tag });
         self.last_peer = Some(peer);
@@ -124,19 +188,27 @@ impl<T> Requests<T> {
 
     /// Removes the request that a response has just answered.
     pub fn take_request(&mut self, now: Micros, id: u64) -> Option<T> {
-        let request = self.in_flight.remove(&id)?;
+        let request = self.in_flight.remove(&id).or_else(|| self.timed_out.remove(&id))?;
         self.response_times.insert(request.peer, now.saturating_sub(request.sent_at));
         Some(request.tag)
     }
 
-    /// Removes and returns the requests that have timed out.
+    /// Returns the requests that have timed out since the last call.
     pub fn take_expired(&mut self, now: Micros) -> Vec<T> {
+        while let Some(oldest) = self.timed_out.first_entry()
+            && now >= oldest.get().deadline + LATE_RESPONSE_TIMEOUT
+        {
+            oldest.remove();
+        }
         let expired: Vec<_> =
             self.in_flight.extract_if(.., |_, request| request.deadline <= now).collect();
         expired
             .into_iter()
-            .map(|(_, PendingRequest { peer, tag, .. })| {
+            .map(|(id, request)| {
+                let (peer, tag) = (request.peer, request.tag.clone());
                 self.add_failures(now, peer, TIMEOUT_WEIGHT).has_timed_out = true;
+                self.set_byte_budget(peer, self.get_byte_budget(peer) / 4);
+                self.timed_out.insert(id, request);
                 tag
             })
             .collect()

@@ -20,6 +20,8 @@ const REQUEST_COST_BYTES: usize = 32 * 1024;
 /// long as serving this many bytes of batches.
 const ENTRY_BYTES: usize = 100;
 const OUTLINE_BYTES: usize = 16 * 1024;
+/// A piece costs at least this fraction of its chunk, all of which is read to verify the checksum.
+const CHUNK_READ_DIVISOR: usize = 4;
 
 #[derive(Default)]
 struct Quota {
@@ -124,6 +126,7 @@ fn read_prefix<K, T>(
 /// Returns the response to `request`, and the bytes read for it.
 pub(crate) fn read_response(
     store: &dyn Store,
+    peer: ReplicaId,
     request: TransferRequest,
 ) -> (TransferResponse, usize) {
     match request {
@@ -146,11 +149,22 @@ pub(crate) fn read_response(
             });
             (TransferResponse::Batches(batches), byte_count)
         }
-        TransferRequest::Chunk { height, index } => {
+        TransferRequest::Chunk { height, index, offset, max_bytes } => {
+            store.lease_snapshot(peer, height);
             store.read_chunk(height, index).map_or((TransferResponse::Unavailable, 0), |chunk| {
-                (TransferResponse::Chunk(chunk.to_vec()), chunk.len())
+                let rest = chunk.get(offset as usize..).unwrap_or_default();
+                let piece = &rest[..rest.len().min(max_bytes as usize)];
+                (
+                    TransferResponse::Chunk(piece.to_vec()),
+                    piece.len().max(chunk.len() / CHUNK_READ_DIVISOR),
+                )
             })
         }
-        TransferRequest::SnapshotCertificate => (TransferResponse::Unavailable, 0),
+        TransferRequest::SnapshotLease { height } if store.lease_snapshot(peer, height) => {
+            (TransferResponse::SnapshotLease, 0)
+        }
+        TransferRequest::SnapshotLease { .. } | TransferRequest::SnapshotCertificate => {
+            (TransferResponse::Unavailable, 0)
+        }
     }
 }

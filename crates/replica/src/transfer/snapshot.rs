@@ -1,10 +1,13 @@
-//! Fetches a certified snapshot in verified chunks, from several peers at once.
+//! Chooses a certified snapshot, and keeps its peers from deleting it until it is fetched.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use wulan_types::{Height, MILLISECOND, Micros, ReplicaId, SECOND, SnapshotCertificate};
+use wulan_types::{
+    Height, MILLISECOND, Micros, ReplicaId, SECOND, SnapshotCertificate, SnapshotManifest, Store,
+};
 
+use super::chunks::{ChunkDownload, Piece};
 use super::requests::Requests;
 use crate::chain::ChainState;
 use crate::context::Context;
@@ -12,7 +15,6 @@ use crate::job::Task;
 use crate::peers::Peer;
 use crate::{TransferRequest, TransferResponse};
 
-const MAX_REQUEST_COUNT: usize = 8;
 const INQUIRY_INTERVAL: Micros = 200 * MILLISECOND;
 /// Without progress for this long, peers have probably pruned the blocks or the chunks.
 const STALL_TIMEOUT: Micros = 3 * SECOND;
@@ -20,33 +22,56 @@ const STALL_TIMEOUT: Micros = 3 * SECOND;
 /// longer than the snapshot interval, and a replica that always took the next would never catch up.
 const MIN_REFETCH_GAP: Micros = 3 * SECOND;
 
-/// A snapshot's height, and an index into its chunks.
-type ChunkId = (Height, u32);
+/// A lease lasts a whole snapshot interval, and is renewed twice in it, within these limits.
+const MIN_LEASE_INTERVAL: Micros = 100 * MILLISECOND;
+const MAX_LEASE_INTERVAL: Micros = 2 * SECOND;
 
 struct Fetch {
     certificate: Arc<SnapshotCertificate>,
-    /// Chunks that are neither stored nor on their way.
-    missing: BTreeSet<u32>,
-    stored: BTreeSet<u32>,
+    /// `None` until a job has linked the chunks that the disk already holds.
+    download: Option<ChunkDownload>,
+    /// When each peer last showed that it holds the snapshot.
+    confirmed_at: BTreeMap<ReplicaId, Micros>,
+    /// The peers that refused their last piece. Their copy may be damaged.
+    refusing_peers: BTreeSet<ReplicaId>,
     started_at: Micros,
     progressed_at: Micros,
+    lease_at: Micros,
     is_installing: bool,
 }
 
 impl Fetch {
     /// A faulty peer may have offered a snapshot that no correct one serves. So an overdue fetch
-    /// neither holds back the download of blocks nor excludes a newer snapshot.
+    /// does not hold back the download of blocks.
     fn is_overdue(&self, now: Micros) -> bool {
         !self.is_installing && now >= self.started_at + STALL_TIMEOUT
     }
+
+    /// Returns whether a correct peer holds the snapshot. The fetch then ends, however long it takes.
+    fn is_available(&self, context: &Context) -> bool {
+        let holders = self.confirmed_at.iter().filter(|&(peer, &time)| {
+            context.now < time + 2 * STALL_TIMEOUT && !self.refusing_peers.contains(peer)
+        });
+        holders.count() >= context.get_committee().get_weak_quorum()
+    }
+}
+
+/// Adds the chunks that other stored snapshots have to the one of `manifest`. Returns the rest.
+pub(crate) fn link_chunks(store: &dyn Store, manifest: &SnapshotManifest) -> BTreeSet<u32> {
+    let chunks = (0..).zip(&manifest.chunk_digests);
+    chunks
+        .filter(|&(index, digest)| !store.link_chunk(manifest.height, index, digest))
+        .map(|(index, _)| index)
+        .collect()
 }
 
 #[derive(Default)]
 pub(crate) struct SnapshotFetch {
     fetch: Option<Fetch>,
-    requests: Requests<ChunkId>,
+    requests: Requests<Piece>,
     /// Separate, because the peers that refuse the chunks of an old snapshot have a newer one.
     inquiries: Requests<()>,
+    leases: Requests<Height>,
     inquire_at: Micros,
     has_finished_fetch: bool,
 }
@@ -62,7 +87,9 @@ impl SnapshotFetch {
     }
 
     pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
-        self.requests.has_request(from, id) || self.inquiries.has_request(from, id)
+        self.requests.has_request(from, id)
+            || self.inquiries.has_request(from, id)
+            || self.leases.has_request(from, id)
     }
 
     /// Asks for a snapshot above `executed_height`, or for its chunks, or installs it.
@@ -74,36 +101,24 @@ impl SnapshotFetch {
     ) {
         let now = context.now;
         self.inquiries.take_expired(now);
-        for chunk_id in self.requests.take_expired(now) {
-            self.reset_chunk(chunk_id);
-        }
+        self.leases.take_expired(now);
+        self.requests.take_expired(now);
         self.fetch.take_if(|fetch| {
+            let is_stalled =
+                now >= fetch.progressed_at + 2 * STALL_TIMEOUT && !fetch.is_available(context);
             !fetch.is_installing
-                && (fetch.certificate.manifest.height <= executed_height
-                    || now >= fetch.progressed_at + 2 * STALL_TIMEOUT)
+                && (fetch.certificate.manifest.height <= executed_height || is_stalled)
         });
-        if now >= self.inquire_at && !self.is_promising(now) {
+        let is_replaceable = |fetch: &Fetch| fetch.is_overdue(now) && !fetch.is_available(context);
+        if now >= self.inquire_at && self.fetch.as_ref().is_none_or(is_replaceable) {
             let fetched_height = self.fetch.as_ref().map(|fetch| fetch.certificate.manifest.height);
             self.request_certificate(context, fetched_height.unwrap_or(executed_height));
         }
+        self.renew_leases(context);
         let Some(fetch) = &mut self.fetch else { return };
-        let manifest = &fetch.certificate.manifest;
-        while manifest.chunk_digests.len() - fetch.missing.len() - fetch.stored.len()
-            < MAX_REQUEST_COUNT
-            && let Some(peer) = self
-                .requests
-                .choose_peer(context, |peer| peer.progress.snapshot_height >= manifest.height)
-            && let Some(index) = fetch.missing.pop_first()
-        {
-            let height = manifest.height;
-            self.requests.send_request(
-                context,
-                peer,
-                TransferRequest::Chunk { height, index },
-                (height, index),
-            );
-        }
-        if fetch.stored.len() == manifest.chunk_digests.len()
+        let Some(download) = &mut fetch.download else { return };
+        download.send_requests(context, &mut self.requests);
+        if download.is_complete()
             && may_install
             && !std::mem::replace(&mut fetch.is_installing, true)
         {
@@ -112,6 +127,25 @@ impl SnapshotFetch {
                 context.genesis.clone(),
                 context.config.get_supported_rules_version(),
             ));
+        }
+    }
+
+    fn renew_leases(&mut self, context: &mut Context) {
+        let fetch = self
+            .fetch
+            .as_mut()
+            .filter(|fetch| !fetch.is_installing && context.now >= fetch.lease_at);
+        let Some(fetch) = fetch else { return };
+        let interval = context.genesis.parameters.snapshot_interval_us / 2;
+        fetch.lease_at = context.now + interval.clamp(MIN_LEASE_INTERVAL, MAX_LEASE_INTERVAL);
+        let height = fetch.certificate.manifest.height;
+        for peer in context.keyring.get_peers().collect::<Vec<_>>() {
+            self.leases.send_request(
+                context,
+                peer,
+                TransferRequest::SnapshotLease { height },
+                height,
+            );
         }
     }
 
@@ -134,8 +168,16 @@ impl SnapshotFetch {
         response: TransferResponse,
     ) {
         let now = context.now;
-        if let Some(chunk_id) = self.requests.take_request(now, id) {
-            return self.handle_chunk(context, from, chunk_id, response);
+        if let Some(piece) = self.requests.take_request(now, id) {
+            return self.handle_piece(context, from, piece, response);
+        }
+        if let Some(height) = self.leases.take_request(now, id) {
+            if let (Some(fetch), TransferResponse::SnapshotLease) =
+                (self.get_fetch_at(height), response)
+            {
+                fetch.confirmed_at.insert(from, now);
+            }
+            return;
         }
         self.inquiries.take_request(now, id);
         match response {
@@ -151,47 +193,63 @@ impl SnapshotFetch {
                 let is_worthwhile = ledger_time.saturating_sub(state.ledger_time)
                     > min_gap.max(interval / 2)
                     || now >= certified_at + STALL_TIMEOUT;
-                // Peers keep two snapshots.
+                // Peers keep two snapshots, and those that are leased.
                 let is_deleted = |fetch: &Fetch| {
                     let age =
                         ledger_time.saturating_sub(fetch.certificate.block.header.ledger_time);
-                    fetch.is_overdue(now) && age / 2 >= interval.max(1)
+                    fetch.is_overdue(now)
+                        && age / 2 >= interval.max(1)
+                        && !fetch.is_available(context)
                 };
                 if is_worthwhile && self.fetch.as_ref().is_none_or(is_deleted) {
-                    self.start_fetch(now, Arc::from(certificate));
+                    self.start_fetch(context, Arc::from(certificate));
                 }
             }
             _ => self.inquiries.record_result(now, from, false),
         }
     }
 
-    fn start_fetch(&mut self, now: Micros, certificate: Arc<SnapshotCertificate>) {
+    fn handle_piece(
+        &mut self,
+        context: &mut Context,
+        peer: ReplicaId,
+        piece: Piece,
+        response: TransferResponse,
+    ) {
+        let fetch =
+            self.fetch.as_mut().filter(|fetch| fetch.certificate.manifest.height == piece.height);
+        let Some(fetch) = fetch else { return };
+        let Some(download) = &mut fetch.download else { return };
+        if download.handle_response(context, &mut self.requests, peer, piece, response) {
+            fetch.refusing_peers.remove(&peer);
+            fetch.confirmed_at.insert(peer, context.now);
+            fetch.progressed_at = context.now;
+        } else {
+            fetch.refusing_peers.insert(peer);
+        }
+    }
+
+    fn start_fetch(&mut self, context: &mut Context, certificate: Arc<SnapshotCertificate>) {
         tracing::info!(height = certificate.manifest.height, "fetching a snapshot");
         self.requests.forget_refusals();
+        context.run_task(Task::LinkChunks(certificate.clone()));
         self.fetch = Some(Fetch {
-            missing: (0..certificate.manifest.chunk_digests.len() as u32).collect(),
-            stored: BTreeSet::new(),
             certificate,
-            started_at: now,
-            progressed_at: now,
+            download: None,
+            confirmed_at: BTreeMap::new(),
+            refusing_peers: BTreeSet::new(),
+            started_at: context.now,
+            progressed_at: context.now,
+            lease_at: context.now,
             is_installing: false,
         });
     }
 
-    fn handle_chunk(
-        &mut self,
-        context: &mut Context,
-        peer: ReplicaId,
-        (height, index): ChunkId,
-        response: TransferResponse,
-    ) {
-        let TransferResponse::Chunk(chunk) = response else {
-            self.reset_chunk((height, index));
-            return self.requests.record_result(context.now, peer, false);
-        };
+    pub fn handle_chunks_linked(&mut self, height: Height, missing: BTreeSet<u32>) {
         if let Some(fetch) = self.get_fetch_at(height) {
-            let digest = fetch.certificate.manifest.chunk_digests[index as usize];
-            context.run_task(Task::StoreChunk { peer, height, index, digest, chunk });
+            fetch
+                .download
+                .get_or_insert_with(|| ChunkDownload::new(fetch.certificate.clone(), missing));
         }
     }
 
@@ -204,12 +262,9 @@ impl SnapshotFetch {
         is_valid: bool,
     ) {
         self.requests.record_result(now, peer, is_valid);
-        if !is_valid {
-            self.reset_chunk((height, index));
-        } else if let Some(fetch) = self.get_fetch_at(height) {
-            fetch.missing.remove(&index);
-            fetch.stored.insert(index);
-            fetch.progressed_at = now;
+        if let Some(download) = self.get_fetch_at(height).and_then(|fetch| fetch.download.as_mut())
+        {
+            download.handle_chunk_stored(index, is_valid);
         }
     }
 
@@ -220,13 +275,5 @@ impl SnapshotFetch {
 
     fn get_fetch_at(&mut self, height: Height) -> Option<&mut Fetch> {
         self.fetch.as_mut().filter(|fetch| fetch.certificate.manifest.height == height)
-    }
-
-    fn reset_chunk(&mut self, (height, index): ChunkId) {
-        if let Some(fetch) = self.get_fetch_at(height)
-            && !fetch.stored.contains(&index)
-        {
-            fetch.missing.insert(index);
-        }
     }
 }

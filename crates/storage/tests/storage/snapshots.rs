@@ -167,3 +167,20 @@ fn a_damaged_shared_chunk_is_rewritten_within_the_scrub_period() {
     drop(harness);
     assert_eq!(recover_directory(directory.path()).snapshot_height, Some(65));
 }
+
+#[test]
+fn a_leased_snapshot_is_kept_until_its_renewals_stop() {
+    let directory = tempdir().unwrap();
+    let harness = Harness::open(directory.path(), &create_config(8192));
+    harness.write_chunks(10).unwrap();
+    assert!(!harness.store.lease_snapshot(1, 10));
+    for height in [10, 20, 30, 40, 50] {
+        harness.commit_snapshot(height);
+        assert!(harness.store.lease_snapshot(1, 10));
+    }
+    assert!(!harness.store.lease_snapshot(2, 20));
+    for (height, is_kept) in [(60, true), (70, true), (80, false)] {
+        harness.commit_snapshot(height);
+        assert_eq!(harness.store.read_chunk(10, 1).is_some(), is_kept, "height {height}");
+    }
+}
