@@ -157,10 +157,8 @@ def check_upgrade(old: Cluster, new: Cluster) -> None:
     new.run_command("verify-receipt receipt.json --genesis genesis.json")
     new.send_request("transfer --from 0-100 --to 2-2 --amount 4000", "terminal.key")
     new.send_request("transfer --from 0-100 --to 2-2 --amount 1", "terminal.key", 3)
-    for bank in BANKS:
-        wait_until(
-            lambda bank=bank: new.run_command(f"audit --home {bank}", None)["status"] == "passed"
-        )
+    audits = [f"audit --home {bank}" for bank in BANKS]
+    wait_until(lambda: all(new.run_command(audit, None)["status"] == "passed" for audit in audits))
     print(new.run_command("audit --home bank-1")["message"])
     kill_processes(*replicas)
     print("release 0.1.0:", old.run_command("start --home bank-0", 1))

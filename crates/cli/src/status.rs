@@ -82,6 +82,7 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
             index.to_string(),
             get_name(index),
             get_code(health),
+            member.supported_rules_version.to_string(),
             replica.certified_height.saturating_sub(member.certified_height).to_string(),
             format_milliseconds(member.link.round_trip_us),
             format!("{:.1}%", f64::from(member.link.loss_ppm) / 1e4),
@@ -114,6 +115,13 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
             format_time(replica.ledger_time),
             replica.snapshot_height
         ),
+        format!(
+            "  rules      version {}{}",
+            replica.rules_version,
+            replica
+                .pending_rules_version
+                .map_or(String::new(), |version| format!(", {version} is pending"))
+        ),
         format!("  faults     {} more tolerated", replica.fault_margin.max(0)),
         format!(
             "  terminals  {} connected, {} requests pending",
@@ -128,7 +136,7 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
         format!("  buffers    {}", describe_socket_buffers(status)),
         format!("  dashboard  http://{address}/\n"),
         format_table(
-            ["Bank", "Name", "Health", "Lag, blocks", "Round trip", "Loss", "Clock"],
+            ["Bank", "Name", "Health", "Rules", "Lag, blocks", "Round trip", "Loss", "Clock"],
             rows,
         ),
     ];

@@ -84,3 +84,29 @@ impl DecisionAudit {
         self.unsupported_version
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::Report;
+    use wulan_types::testing::TestCluster;
+
+    use super::*;
+
+    fn decode_zeros<T: borsh::BorshDeserialize>() -> T {
+        T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
+    }
+
+    #[test]
+    fn version_1_decision_needs_validly_signed_reports() {
+        let cluster = TestCluster::new(4);
+        let mut block: Block = decode_zeros();
+        let mut record: version_1::DecisionRecord = decode_zeros();
+        record.input.reports.push(cluster.create_keyring(2).sign_value(Report::default()));
+        for (signer, is_valid) in [(2, true), (1, false)] {
+            record.input.reports[0].signer = signer;
+            block.decision = BlockDecision::Version1(Box::new(record.clone()));
+            let mut audit = DecisionAudit::new(&cluster.genesis, cluster.committee.clone());
+            assert_eq!(audit.check_block(&block).is_ok(), is_valid);
+        }
+    }
+}

@@ -11,8 +11,8 @@ use crate::cluster::{BANKS, Cluster};
 
 const GENESIS_BALANCE: u64 = 1_000_000;
 /// Opened, funded and debited before the kill, which left it this balance.
-const OPENED_ACCOUNT: AccountId = AccountId { bank: 0, number: 100 };
-const OPENED_BALANCE: u64 = 4_000;
+pub const OPENED_ACCOUNT: AccountId = AccountId { bank: 0, number: 100 };
+pub const OPENED_BALANCE: u64 = 4_000;
 
 /// Returns the exit code and the result of a command that reads the home directory of `bank`.
 pub fn run_wulan(cluster: &Cluster, bank: ReplicaId, arguments: &str) -> (i32, Value) {
@@ -57,7 +57,7 @@ fn sign_request(cluster: &Cluster, index: usize, operation: &[u8]) -> Request {
     Request::decode([&body[..], &signature.0].concat().into()).unwrap()
 }
 
-fn encode_account(account: AccountId) -> Vec<u8> {
+pub fn encode_account(account: AccountId) -> Vec<u8> {
     [&account.bank.to_le_bytes()[..], &account.number.to_le_bytes()].concat()
 }
 
@@ -83,7 +83,7 @@ pub fn check_payments(cluster: &mut Cluster, bank: ReplicaId, logged_requests: &
     assert_eq!(execute_operations(cluster, bank, &reads), expected);
 }
 
-fn execute_operations(
+pub fn execute_operations(
     cluster: &mut Cluster,
     bank: ReplicaId,
     operations: &[Vec<u8>],

@@ -33,7 +33,7 @@ pub struct Cluster {
     directory: TempDir,
     processes: BTreeMap<ReplicaId, Process>,
     now: Micros,
-    clock_offset_us: Micros,
+    pub clock_offset_us: Micros,
     pub absent_members: Vec<ReplicaId>,
     /// A replica crashes instead of appending more records than this in one run.
     pub record_limit: u64,
@@ -119,6 +119,13 @@ impl Cluster {
                 self.pass_event(peer, Event::Connected(bank));
             }
         }
+    }
+
+    pub fn wipe_disk(&mut self, bank: ReplicaId) {
+        self.processes.remove(&bank);
+        let data_directory = self.open_home(bank).data_directory;
+        std::fs::remove_dir_all(&data_directory).unwrap();
+        std::fs::create_dir(&data_directory).unwrap();
     }
 
     pub fn stop_replicas(&mut self) {

@@ -15,7 +15,7 @@ mod cluster;
 use wulan_ledger::Ledger;
 use wulan_types::*;
 
-use crate::checks::{check_history, check_payments, read_logged_requests, run_wulan};
+use crate::checks::*;
 use crate::cluster::{BANKS, Cluster};
 
 const SNAPSHOT_HEIGHT: Height = 257;
@@ -132,14 +132,48 @@ fn different_settings_stall_the_upgrade_until_they_are_corrected() {
 fn empty_disk_fetches_the_version_1_state_and_history() {
     let mut cluster = Cluster::extract_sample();
     let (old_history, requests) = (cluster.read_history(0), read_logged_requests(&cluster));
-    let data_directory = cluster.open_home(3).data_directory;
-    std::fs::remove_dir_all(&data_directory).unwrap();
-    std::fs::create_dir(&data_directory).unwrap();
+    cluster.wipe_disk(3);
     cluster.absent_members = vec![3];
     cluster.start_replicas(&BANKS);
     cluster.run_until_ready(&BANKS);
     check_payments(&mut cluster, 3, &requests);
     check_history(&mut cluster, &old_history, LOGGED_HEIGHT);
+}
+
+#[test]
+fn disk_that_is_lost_after_the_upgrade_rejoins() {
+    let mut cluster = Cluster::extract_sample();
+    let old_history = cluster.read_history(0);
+    cluster.start_replicas(&BANKS);
+    cluster.run_until_ready(&BANKS);
+    let get_lane_incarnation = |cluster: &Cluster| {
+        get_incarnation(cluster.get_status(0).unwrap().members[3].lane_position)
+    };
+    let incarnation = get_lane_incarnation(&cluster);
+    cluster.wipe_disk(3);
+    cluster.start_replicas(&[3]);
+    cluster.run_until_ready(&BANKS);
+    assert_eq!(get_lane_incarnation(&cluster), incarnation + 1);
+    check_history(&mut cluster, &old_history, CERTIFIED_HEIGHT);
+}
+
+#[test]
+fn requests_execute_after_an_upgrade_that_took_an_hour() {
+    let mut cluster = Cluster::extract_sample();
+    cluster.clock_offset_us += 3_600 * SECOND;
+    cluster.start_replicas(&BANKS);
+    cluster.run_until_ready(&BANKS);
+    let read = [vec![1], encode_account(OPENED_ACCOUNT)].concat();
+    assert_eq!(execute_operations(&mut cluster, 0, &[read]), [Outcome::Balance(OPENED_BALANCE)]);
+}
+
+#[test]
+#[should_panic(expected = "upgrade_absent_members is {4}, expected at most 1 indexes below 4")]
+fn unknown_absent_member_stops_the_replica() {
+    let mut cluster = Cluster::extract_sample();
+    cluster.absent_members = vec![4];
+    cluster.start_replicas(&BANKS);
+    cluster.run_until_ready(&BANKS);
 }
 
 /// The first crash comes before any record is appended, and each later one a record later.

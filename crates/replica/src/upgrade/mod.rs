@@ -97,6 +97,16 @@ impl Upgrade {
         if !self.status_limit.try_pass(context.now, STATUS_INTERVAL) {
             return;
         }
+        let (committee, absent_members) =
+            (context.get_committee(), &context.config.upgrade_absent_members);
+        let (member_count, fault_bound) = (committee.get_size(), committee.get_fault_bound());
+        if absent_members.len() > fault_bound
+            || absent_members.iter().any(|&id| usize::from(id) >= member_count)
+        {
+            return context.stop_replica(format!(
+                "upgrade_absent_members is {absent_members:?}, expected at most {fault_bound} indexes below {member_count}"
+            ));
+        }
         let (status, own_id) = (self.create_status(context, is_log_intact), context.keyring.own_id);
         self.handle_status(context, own_id, &status);
         let record_count = self.boundary.map_or(0, |(_, record_count)| record_count);

@@ -1,0 +1,57 @@
+# Upgrades
+
+## Problem
+
+`Decision.reason` was English text inside the block hash. Rewording it made a replica panic on replay, and the audit call
+valid history invalid. No rule could change, and the next release changes many.
+
+## Old blocks: results, not rules
+
+Keeping the old ledger, time rule and learner beside the new ones would have doubled the replicated code for good. A
+version 1 block already records its entries and net positions, so it is applied from them, in about 120 lines. A test
+applies 257 blocks with every kind of operation, and gets the ledger of the snapshot that 0.1.0 wrote.
+
+The first plan also converted the old chain state and applied the controls' effect on lanes. Both turned out to be
+needless. Every lane restarts at incarnation 2^23 and the epoch number skips 1,000, so no old batch or vote can execute or
+become evidence, and the new state follows from the last header and the ledger alone. The price is that penalties reset.
+
+A marker record in the log was to tell old blocks from new ones. Damage to that one record would have made a new cluster's
+replica read its log as version 1. Instead the `Option` tag of a block's decision gained two values, so each block says
+which version wrote it.
+
+## Agreeing on the last block
+
+Of 13 samples of four replicas killed under load, 6 had a log with uncertified blocks, and in one a single replica had
+logged two more blocks, with 225 payments.
+
+| Option | Why not |
+|---|---|
+| The highest certificate | Certificates are synced lazily, so a receipt can exist without any stored one |
+| The highest block in any log | One liar could invent a block with any results, and no old rule is left to check it |
+| Wait 30 s, then treat silent members as faulty | A slow correct member and a liar then suffice for the same theft. A member that arrives at the timeout splits the others |
+| Lock a height, and unlock on a later certificate | On paper, each variant left a schedule that stalls for good. It is consensus again |
+| One PBFT slot on the height | Sound, but voters still cannot validate a block that fewer than f + 1 hold |
+| Decode the old votes | Exact against liars too, but it keeps six protocols' record formats |
+
+Chosen: the highest block that f + 1 logs hold. Logs do not change until it is accepted, so it is a function of fixed
+inputs, with no timer and no race. A silent member matters only if it could change the result. Then the operators decide,
+with `upgrade_absent_members`, and the member counts as a holder of everything and as a fault. A unit test checks all
+2,187 combinations of seven logs with up to three silent members.
+
+What remains: f liars that deny a block which one correct replica logged can have it discarded, and still sign a receipt
+for it. Only the old votes could close that. The manual says to stop the terminals first.
+
+## Activation
+
+Support is advertised in the lanes, not in `Progress`, because the epoch at which a version starts must follow from the
+log. The threshold is a quorum, since waiting for all would give one member a veto. That can leave no fault margin, so
+`status` shows each member's support before anybody approves.
+
+No real version 3 exists, so `rehearses_next_rules` adds one that doubles epochs. The measured figures are in
+`docs/upgrades.md`.
+
+## What the tests found
+
+The sample runs in virtual time that continues from its ledger time. With real processes, the hold after a clock jump
+would make the test 26 minutes slower each year. It found that a late member called itself ready at the boundary, because
+the restart of its lane looked like progress.
