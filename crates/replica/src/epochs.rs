@@ -38,6 +38,8 @@ struct Instance {
     slots: Slots,
     /// When the decision block executed here, until the last block commits.
     closing_since: Option<Micros>,
+    /// The view in which the decision block executed here.
+    decision_view: Option<View>,
     pacer: Pacer,
 }
 
@@ -54,6 +56,10 @@ impl Instance {
         });
         protocol.set_last_slot(self.slots.get_last_slot());
         protocol
+    }
+
+    fn get_view(&self) -> View {
+        self.protocol.as_ref().map_or(0, |protocol| protocol.get_view())
     }
 
     fn get_leader(&self) -> ReplicaId {
@@ -118,6 +124,7 @@ impl Epochs {
             checkpoint: None,
             slots: Slots::new(configuration.block_count),
             closing_since: None,
+            decision_view: None,
             pacer: Pacer::default(),
         });
     }
@@ -184,8 +191,12 @@ impl Epochs {
     /// Returns the newest epoch's view, leader, start time and executed slot.
     pub fn get_newest_progress(&self) -> (View, ReplicaId, Micros, Slot) {
         let instance = &self.instances[&self.newest_epoch];
-        let view = instance.protocol.as_ref().map_or(0, |protocol| protocol.get_view());
-        (view, instance.get_leader(), instance.started_at, instance.slots.get_executed_slot())
+        (
+            instance.get_view(),
+            instance.get_leader(),
+            instance.started_at,
+            instance.slots.get_executed_slot(),
+        )
     }
 
     /// Returns a committed cut. A protocol counts its own vote before that is synced, and a crash
@@ -272,6 +283,8 @@ impl Epochs {
     ) {
         if let Some(instance) = self.instances.get_mut(&header.epoch) {
             let decided_at = header.decision_digest.map(|_| now);
+            instance.decision_view =
+                decided_at.map(|_| instance.get_view()).or(instance.decision_view);
             instance.closing_since =
                 decided_at.or(instance.closing_since).filter(|_| !header.ends_epoch);
             let last_slot = if header.ends_epoch { header.slot } else { state.get_last_slot() };
@@ -307,19 +320,23 @@ impl Epochs {
     }
 
     /// Makes the mempool forget the cuts that can no longer execute.
-    fn forget_void_cuts(&mut self, mempool: &mut Mempool) {
-        mempool.forget_unexecuted_cuts();
-        self.instances.values_mut().for_each(|instance| instance.slots.note_commits(mempool));
+    fn forget_void_cuts(&self, mempool: &mut Mempool) {
+        let list_slots = || self.instances.values().map(|instance| &instance.slots);
+        let proposed: Vec<_> = list_slots().flat_map(Slots::list_noted_cuts).collect();
+        let committed: Vec<_> = list_slots().flat_map(Slots::list_committed_cuts).collect();
+        mempool.forget_void_cuts(&proposed, &committed);
     }
 
     /// A leader that stays must close the old epoch before its proposals in the next one count.
+    /// One that took over after the decision is not to blame for the wait.
     fn note_proposals(&mut self, now: Micros, mempool: &mut Mempool) {
         let mut blocking_leader = None;
         for instance in self.instances.values_mut() {
             let leader = Some(instance.get_leader());
             if leader != blocking_leader {
                 let is_closed = instance.slots.note_proposals(now, mempool);
-                blocking_leader = leader.filter(|_| !is_closed);
+                let has_led_decision = instance.decision_view == Some(instance.get_view());
+                blocking_leader = leader.filter(|_| has_led_decision && !is_closed);
             }
         }
     }

@@ -74,15 +74,18 @@ impl Slots {
     }
 
     pub fn drop_proposals(&mut self) {
-        self.cuts.values_mut().for_each(|cuts| cuts.proposed = None);
+        for cuts in self.cuts.values_mut().filter(|cuts| cuts.committed.is_none()) {
+            (cuts.proposed, cuts.is_noted) = (None, false);
+        }
     }
 
-    /// Starts over after the mempool has forgotten all cuts.
-    pub fn note_commits(&mut self, mempool: &mut Mempool) {
-        for cuts in self.cuts.values_mut() {
-            cuts.is_noted = false;
-            cuts.committed.iter().for_each(|(cut, _)| mempool.note_committed(cut));
-        }
+    pub fn list_noted_cuts(&self) -> impl Iterator<Item = &Cut> {
+        let noted = self.cuts.values().filter(|cuts| cuts.is_noted);
+        noted.filter_map(|cuts| cuts.get_newest_cut().map(Arc::as_ref))
+    }
+
+    pub fn list_committed_cuts(&self) -> impl Iterator<Item = &Cut> {
+        self.cuts.values().filter_map(|cuts| cuts.committed.as_ref().map(|(cut, _)| &**cut))
     }
 
     /// Passes the new proposals to the mempool, up to the first slot without one. A cut behind a gap

@@ -8,6 +8,7 @@ use wulan_types::{Recipients, ReplicaId, Slot, View};
 use super::reports::verify_new_view;
 use super::safe_value::ViewPlan;
 use super::slot::Record;
+use super::voting::is_deposed;
 use super::{ActiveView, StableLeader};
 use crate::context::{LARGE_COST, persist_record, send_after_sync, send_at_once};
 use crate::{Ballot, Host, Message, NewView, Protocol, ViewChange, ViewReport};
@@ -39,15 +40,13 @@ impl StableLeader {
             && self.rules.monitor_leader(&self.context, host, &self.pacemaker);
         let (timeouts, leader) = (&self.context.timeouts, self.get_leader());
         let tip_age = self.pacemaker.measure_wait(now, host.get_oldest_uncommitted_at());
-        // The log does not show a view that was lost after the epoch's last fresh cut.
-        let is_deposed = self.get_view() == 0 && host.was_deposed(leader);
         let has_proposed = self.active_view.as_ref().is_some_and(|view| view.proposed_slot > 0);
         let progress_timeout = match has_proposed || self.get_view() == 0 {
             true => timeouts.get_progress_timeout(),
             false => timeouts.get_takeover_timeout(),
         };
         if is_slow
-            || is_deposed
+            || is_deposed(&self.context, host, self.get_view())
             || timeouts.is_silent(leader)
             || self.context.is_offender(leader)
             || self.pacemaker.get_time_without_progress(now) > progress_timeout

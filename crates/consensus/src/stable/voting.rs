@@ -28,6 +28,12 @@ pub struct SlotVoter<'a> {
     pub wait: SlotWait,
 }
 
+/// Returns whether the leader of `view` starts this epoch although it lost a view in the previous one.
+/// It gets no vote, so the log shows its successor, and the next decision bars it.
+pub fn is_deposed(context: &Context, host: &dyn Host, view: View) -> bool {
+    view == 0 && host.was_deposed(context.get_leader(view))
+}
+
 impl SlotVoter<'_> {
     /// Makes every possible transition. Without a `plan` the replica only learns the decision.
     pub fn advance_slot(mut self, plan: Option<&ViewPlan>) -> SlotWait {
@@ -94,7 +100,10 @@ impl SlotVoter<'_> {
             is_vouched: is_binding || vote_count >= self.context.get_committee().get_weak_quorum(),
             is_next: self.slot <= self.context.committed_slot + 1,
         };
-        self.host.holds_cut(cut, status) && (is_binding || self.host.permits_cut(self.slot, cut))
+        let is_permitted = is_binding
+            || (!is_deposed(self.context, self.host, self.view)
+                && self.host.permits_cut(self.slot, cut));
+        self.host.holds_cut(cut, status) && is_permitted
     }
 
     fn send_vote(&mut self, kind: VoteKind, ballot: &Ballot, message: Message) {

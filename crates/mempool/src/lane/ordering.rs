@@ -22,8 +22,6 @@ pub struct OrderingState {
     pub is_delayed: bool,
     pub proposed_position: u64,
     pub committed_position: u64,
-    /// The highest position that a forgotten proposal covered.
-    forgotten_position: u64,
     /// Pending tips, in increasing order of both position and time.
     certified: VecDeque<CertifiedTip>,
     highest_acked: Tip,
@@ -97,8 +95,8 @@ impl OrderingState {
         oldest.map_or(0, |entry| now.saturating_sub(entry.certified_at))
     }
 
-    /// Notes a proposal of `tip`. If no proposal, void or not, has covered it before, returns the
-    /// highest position that one has.
+    /// Notes a proposal of `tip`. If no live proposal covers it yet, returns the highest position
+    /// that one does. A void proposal does not count, or it would hide the delay of the real one.
     pub fn record_proposal(&mut self, now: Micros, tip: Tip, is_known: bool) -> Option<u64> {
         self.newest_proposal = tip;
         if tip.position <= self.proposed_position {
@@ -111,12 +109,11 @@ impl OrderingState {
             self.unconfirmed_proposals.push_back(tip);
             return None;
         }
-        let previous_position = self.proposed_position.max(self.forgotten_position);
-        self.proposed_position = tip.position;
+        let previous_position = std::mem::replace(&mut self.proposed_position, tip.position);
         if tip.position > self.get_certified_position() {
             self.optimistic_proposal.get_or_insert((tip.position, now));
         }
-        (tip.position > previous_position).then_some(previous_position)
+        Some(previous_position)
     }
 
     pub fn record_commit(&mut self, position: u64) {
@@ -140,7 +137,6 @@ impl OrderingState {
     }
 
     pub fn forget_cuts(&mut self, executed_position: u64) {
-        self.forgotten_position = self.forgotten_position.max(self.proposed_position);
         self.proposed_position = executed_position;
         self.committed_position = executed_position;
         self.unconfirmed_proposals.clear();

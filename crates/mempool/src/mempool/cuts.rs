@@ -124,9 +124,16 @@ impl Mempool {
         }
     }
 
-    /// Forgets all noted cuts, because the end of an epoch may have voided them.
-    pub fn forget_unexecuted_cuts(&mut self) {
+    /// Forgets the noted cuts that a view change or the end of an epoch has voided. `proposed` and
+    /// `committed` are the others.
+    pub fn forget_void_cuts(&mut self, proposed: &[&Cut], committed: &[&Cut]) {
         self.lanes.iter_mut().for_each(|lane| lane.ordering.forget_cuts(lane.executed.position));
+        for cut in proposed {
+            for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
+                lane.record_proposal(self.context.now, tip);
+            }
+        }
+        committed.iter().for_each(|cut| self.note_committed(cut));
     }
 
     /// Returns when the oldest certified tip that no committed cut covers became due for proposal.
