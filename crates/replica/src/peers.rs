@@ -25,24 +25,28 @@ pub(crate) struct Peer {
     aging_claim: (Height, Micros),
 }
 
-pub(crate) struct Peers(Vec<Peer>);
+pub(crate) struct Peers {
+    peers: Vec<Peer>,
+    /// The lowest height that is not certified here, and since when a peer has claimed it.
+    first_missing: Option<(Height, Micros)>,
+}
 
 impl Peers {
     pub fn new(replica_count: usize) -> Self {
-        Self(vec![Peer::default(); replica_count])
+        Self { peers: vec![Peer::default(); replica_count], first_missing: None }
     }
 
     pub fn get_peer(&self, id: ReplicaId) -> &Peer {
-        &self.0[usize::from(id)]
+        &self.peers[usize::from(id)]
     }
 
     pub fn get_peer_mut(&mut self, id: ReplicaId) -> &mut Peer {
-        &mut self.0[usize::from(id)]
+        &mut self.peers[usize::from(id)]
     }
 
     /// Restarts every silence, so that no peer is suspected for this replica's own downtime.
     pub fn reset_silence(&mut self, now: Micros) {
-        self.0.iter_mut().for_each(|peer| peer.heard_at = now);
+        self.peers.iter_mut().for_each(|peer| peer.heard_at = now);
     }
 
     /// Records a claim. It becomes overdue between one and two `delay`s later.
@@ -64,7 +68,16 @@ impl Peers {
         }
     }
 
+    /// Returns for how long a peer has claimed the block after `certified_height`.
+    pub fn measure_lag(&mut self, now: Micros, certified_height: Height) -> Micros {
+        self.first_missing.take_if(|(height, _)| *height <= certified_height);
+        if self.first_missing.is_none() && self.count_claims_above(certified_height) > 0 {
+            self.first_missing = Some((certified_height + 1, now));
+        }
+        self.first_missing.map_or(0, |(_, claimed_at)| now - claimed_at)
+    }
+
     pub fn count_claims_above(&self, height: Height) -> usize {
-        self.0.iter().filter(|peer| peer.progress.certified_height > height).count()
+        self.peers.iter().filter(|peer| peer.progress.certified_height > height).count()
     }
 }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Block, Cut, Height, Observation, Record, SnapshotCertificate};
+use wulan_types::{
+    Block, Cut, Height, MILLISECOND, Micros, Observation, Record, SnapshotCertificate,
+};
 
 use crate::certifier::Certifier;
 use crate::executor::{ExecutedBlock, Executor};
@@ -14,6 +16,8 @@ pub(crate) const BLOCKS_PER_TURN: usize = 8;
 pub(crate) const MAX_UNSYNCED_RECORDS: u64 = 1_024;
 /// Uncertified blocks and their batches stay in memory, so execution pauses at this many.
 const MAX_UNCERTIFIED_BLOCKS: u64 = 256;
+/// With a round trip, how much later than a peer a replica may commit before it fetches the block.
+const EXCLUSION_MARGIN: Micros = 20 * MILLISECOND;
 
 impl Replica {
     /// Orders, executes and certifies as far as the events of this turn allow.
@@ -225,7 +229,17 @@ impl Replica {
         if self.mempool.is_ingress_backlogged() && !self.is_behind {
             return;
         }
-        let needs_newest = self.is_behind || !self.epochs.is_voting();
+        // Faulty members can let only some replicas commit. The others must follow within a view's
+        // timeout, or those ahead depose a correct leader that is behind.
+        let state = &self.executor.state;
+        let is_excluded = context.peers.measure_lag(context.now, self.certifier.certified_height)
+            > EXCLUSION_MARGIN + context.environment.get_quorum_round_trip()
+            && state.height == self.certifier.certified_height
+            && self
+                .epochs
+                .get_committed_cut(context, state.configuration.epoch, state.slot + 1)
+                .is_none();
+        let needs_newest = self.is_behind || is_excluded || !self.epochs.is_voting();
         let heights = self.certifier.certified_height + 1..=Height::MAX;
         self.downloader.send_requests(context, heights, |peer| {
             if needs_newest { peer.progress.certified_height } else { peer.overdue_height }
