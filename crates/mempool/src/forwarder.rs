@@ -2,13 +2,14 @@
 //!
 //! A *load* is a cost for each second: `NANOS_PER_SECOND` is a lane at its rate limits.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 
-use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, Request, SECOND};
+use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, Request, SECOND, Tip};
 
 use crate::Message;
 use crate::config::compute_request_weight;
 use crate::context::Context;
+use crate::lane::{HeldBatch, get_parent_tip};
 use crate::rate::{NANOS_PER_SECOND, Nanos, Penalty, RateMeter, Throttle, update_average};
 use crate::request_index::{FixedHasher, compute_fingerprint};
 
@@ -56,6 +57,8 @@ struct Target {
     outstanding_cost: Nanos,
     /// Fingerprints of the outstanding requests that no vouched batch holds.
     unconfirmed: HashSet<u64, FixedHasher>,
+    /// The indexes of the confirmed requests in each pending batch, which may still lose to a fork.
+    confirmed: BTreeMap<Tip, Vec<usize>>,
 }
 
 pub struct Forwarder {
@@ -77,7 +80,7 @@ pub struct Forwarder {
     confirmation_delay: Micros,
     newest_confirmed_sent_at: Micros,
     review_at: Micros,
-    /// Requests that a target has declined.
+    /// Requests that a target has declined, or has put in a batch that cannot execute.
     pub declined: Vec<Request>,
 }
 
@@ -94,6 +97,7 @@ impl Forwarder {
             outstanding: VecDeque::new(),
             outstanding_cost: 0,
             unconfirmed: HashSet::default(),
+            confirmed: BTreeMap::new(),
         });
         let mut forwarder = Self {
             targets: targets.collect(),
@@ -240,10 +244,41 @@ impl Forwarder {
         target.load.add_amount(context.now, cost);
         target.progressed_at = Some(context.now);
         if !target.unconfirmed.is_empty() {
-            for request in &batch.requests {
-                target.unconfirmed.remove(&compute_fingerprint(request));
+            let is_confirmed = |&index: &usize| {
+                target.unconfirmed.remove(&compute_fingerprint(&batch.requests[index]))
+            };
+            let indexes: Vec<_> = (0..batch.requests.len()).filter(is_confirmed).collect();
+            if !indexes.is_empty() {
+                target.confirmed.insert(batch.id.get_tip(), indexes);
             }
             self.remove_confirmed(context, peer);
+        }
+    }
+
+    /// Takes back the confirmed requests of the batches that `peer`'s lane has passed without
+    /// executing them. `removed` lists all passed batches, lowest first.
+    pub fn advance_lane(
+        &mut self,
+        now: Micros,
+        peer: ReplicaId,
+        mut executed: Tip,
+        removed: &[HeldBatch],
+    ) {
+        let target = &mut self.targets[usize::from(peer)];
+        let mut has_lost_requests = false;
+        for batch in removed.iter().rev().map(|held| &held.batch) {
+            let indexes = target.confirmed.remove(&batch.id.get_tip());
+            if batch.id.get_tip() == executed {
+                executed = get_parent_tip(batch);
+            } else if let Some(indexes) = indexes {
+                self.declined
+                    .extend(indexes.into_iter().map(|index| batch.requests[index].clone()));
+                has_lost_requests = true;
+            }
+        }
+        if has_lost_requests {
+            target.penalty.record_failure(now);
+            target.is_trusted = false;
         }
     }
 

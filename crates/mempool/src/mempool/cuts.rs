@@ -7,7 +7,7 @@ use wulan_types::{
 };
 
 use super::Mempool;
-use crate::lane::{Durability, Lane, Need};
+use crate::lane::{Durability, HeldBatch, Lane, Need};
 use crate::{LaneProgress, Output};
 
 /// How much later than expected a certification must be to count as an outage.
@@ -219,6 +219,7 @@ impl Mempool {
     pub fn advance_lanes(&mut self, now: Micros, progress: &[LaneProgress]) {
         self.context.set_time(now);
         self.executed_batches.start_generation();
+        self.record_vouched_batches();
         let context = &self.context;
         for (member, progress) in (0..).zip(progress).take(self.lanes.len()) {
             if member != context.keyring.own_id
@@ -230,14 +231,14 @@ impl Mempool {
         }
         for (lane, &progress) in self.lanes.iter_mut().zip(progress) {
             let previous_weight = lane.pending_weight;
-            for held in lane.advance_prefix(progress) {
-                // Every executed batch has a log record. Others are forks or junk.
-                if held.durability == Durability::Volatile {
-                    continue;
-                }
-                if !held.is_vouched {
-                    self.forwarder.record_batch(context, &held.batch);
-                }
+            let removed = lane.advance_prefix(progress);
+            // Every executed batch has a log record. Others are forks or junk.
+            let is_logged = |held: &HeldBatch| held.durability != Durability::Volatile;
+            for held in removed.iter().filter(|held| is_logged(held) && !held.is_vouched) {
+                self.forwarder.record_batch(context, &held.batch);
+            }
+            self.forwarder.advance_lane(context.now, lane.owner, lane.executed, &removed);
+            for held in removed.into_iter().filter(is_logged) {
                 self.executed_batches.insert_batch(context.now, held.batch);
             }
             if lane.owner == context.keyring.own_id {

@@ -94,11 +94,15 @@ impl Mempool {
         }
     }
 
-    /// Settles the outstanding forwards, and finds a lane for those that have failed.
-    pub(super) fn reroute_requests(&mut self) {
+    pub(super) fn record_vouched_batches(&mut self) {
         for batch in std::mem::take(&mut self.context.vouched_batches) {
             self.forwarder.record_batch(&self.context, &batch);
         }
+    }
+
+    /// Settles the outstanding forwards, and finds a lane for those that have failed.
+    pub(super) fn reroute_requests(&mut self) {
+        self.record_vouched_batches();
         let late = self.forwarder.take_back_requests(&self.context);
         let declined = std::mem::take(&mut self.forwarder.declined);
         let late_count = late.len();
