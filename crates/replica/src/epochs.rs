@@ -83,6 +83,8 @@ pub(crate) struct Epochs {
     instances: BTreeMap<Epoch, Instance>,
     newest_epoch: Epoch,
     timeout_level: u32,
+    /// When proposals last became void.
+    voided_at: Micros,
     /// The leaders that lost a view in each live epoch, and in the one before.
     deposed_leaders: BTreeMap<Epoch, BTreeSet<ReplicaId>>,
     early_messages: BTreeMap<ReplicaId, EarlyMessages>,
@@ -99,6 +101,7 @@ impl Epochs {
             instances: BTreeMap::new(),
             newest_epoch: 0,
             timeout_level: 0,
+            voided_at: 0,
             deposed_leaders: BTreeMap::new(),
             early_messages: BTreeMap::new(),
         };
@@ -296,7 +299,7 @@ impl Epochs {
             mempool.set_configuration(state.learner.get_configuration());
         }
         if header.ends_epoch {
-            self.forget_void_cuts(mempool);
+            self.forget_void_cuts(now, mempool);
         }
         self.note_proposals(now, mempool);
     }
@@ -320,7 +323,8 @@ impl Epochs {
     }
 
     /// Makes the mempool forget the cuts that can no longer execute.
-    fn forget_void_cuts(&self, mempool: &mut Mempool) {
+    fn forget_void_cuts(&mut self, now: Micros, mempool: &mut Mempool) {
+        self.voided_at = now;
         let list_slots = || self.instances.values().map(|instance| &instance.slots);
         let proposed: Vec<_> = list_slots().flat_map(Slots::list_noted_cuts).collect();
         let committed: Vec<_> = list_slots().flat_map(Slots::list_committed_cuts).collect();
@@ -371,6 +375,7 @@ impl Epochs {
             closing_since: *closing_since,
             started_at: *started_at,
             first_slot: *first_slot,
+            voided_at: self.voided_at,
             deposed_leaders: epoch
                 .checked_sub(1)
                 .and_then(|epoch| self.deposed_leaders.get(&epoch)),
@@ -434,7 +439,7 @@ impl Epochs {
                 if let Observation::ViewChange { replaced_leader, .. } = observation {
                     instance.slots.drop_proposals();
                     self.deposed_leaders.entry(epoch).or_default().insert(replaced_leader);
-                    self.forget_void_cuts(mempool);
+                    self.forget_void_cuts(context.now, mempool);
                     self.note_proposals(context.now, mempool);
                 }
                 self.observations.push(observation);

@@ -53,6 +53,8 @@ pub(crate) struct InstanceHost<'a> {
     pub started_at: Micros,
     /// The lowest slot that was not executed at `started_at`.
     pub first_slot: Slot,
+    /// When proposals last became void. Until then a leader had no reason to repeat their tips.
+    pub voided_at: Micros,
     /// The leaders that lost a view in the previous epoch.
     pub deposed_leaders: Option<&'a BTreeSet<ReplicaId>>,
     /// Whether the next epoch is decided, so that this instance only has to end.
@@ -151,7 +153,8 @@ impl Host for InstanceHost<'_> {
     }
 
     fn get_oldest_unproposed_at(&self) -> Option<Micros> {
-        self.mempool.get_oldest_unproposed_at().filter(|_| !self.is_closing)
+        let oldest_at = self.mempool.get_oldest_unproposed_at().filter(|_| !self.is_closing)?;
+        Some(oldest_at.max(self.voided_at))
     }
 
     fn emit(&mut self, output: Output) {
