@@ -5,6 +5,7 @@
 //! request to a header, the witnesses tie that header to every replica's chain, and a host that
 //! holds the entries of that chain replays them through a separate ledger model.
 
+mod authority;
 mod chain;
 mod model;
 mod receipts;

@@ -1,26 +1,23 @@
-//! A simple ledger that shares no code with the product's. It judges transfers and balance reads,
-//! and follows the administrative operations with which another client sets up its own accounts.
+//! A simple ledger that shares no code with the product's. It judges every operation except debit
+//! caps.
 
 use std::collections::{HashMap, HashSet};
 
 use rayon::prelude::*;
 use wulan_types::{
-    AccountId, BankAction, ConsortiumAction, Enrolment, Entry, EntryPosition, Genesis, Height,
-    Micros, Operation, Outcome, PublicKey, Rejection, ReplicaId, RequestId,
+    AccountId, BankAction, ConsortiumAction, Entry, EntryPosition, Genesis, Height, Micros,
+    Operation, Outcome, PublicKey, Rejection, ReplicaId, RequestId,
 };
 
+use super::authority::AuthorityModel;
 use super::references::ReferenceModel;
 use super::{ViolationKind, Violations};
 
-struct Terminal {
-    bank: ReplicaId,
-    /// The creation times of its executed requests.
-    executions: Vec<Micros>,
-}
-
 pub(super) struct LedgerModel<'a> {
     genesis: &'a Genesis,
-    terminals: HashMap<PublicKey, Terminal>,
+    authority: AuthorityModel,
+    /// The creation times of each key's executed requests.
+    executions: HashMap<PublicKey, Vec<Micros>>,
     /// By bank and account number.
     balances: Vec<Vec<Option<u64>>>,
     opened_balances: HashMap<AccountId, u64>,
@@ -34,12 +31,8 @@ pub(super) struct LedgerModel<'a> {
 
 impl<'a> LedgerModel<'a> {
     pub fn new(genesis: &'a Genesis) -> Self {
-        let mut terminals = HashMap::new();
         let mut balances = Vec::new();
-        for (bank, member) in (0..).zip(&genesis.members) {
-            for key in member.terminals.iter().chain([&member.admin_key]) {
-                terminals.insert(*key, Terminal { bank, executions: Vec::new() });
-            }
+        for member in &genesis.members {
             let mut accounts = Vec::new();
             for range in &member.accounts {
                 let start = range.first_number as usize;
@@ -52,7 +45,8 @@ impl<'a> LedgerModel<'a> {
         let net_positions = vec![0; balances.len()];
         Self {
             genesis,
-            terminals,
+            authority: AuthorityModel::new(genesis),
+            executions: HashMap::new(),
             balances,
             opened_balances: HashMap::new(),
             frozen_accounts: HashSet::new(),
@@ -72,21 +66,23 @@ impl<'a> LedgerModel<'a> {
         entry: &Entry,
     ) -> Result<(), String> {
         let window = self.genesis.parameters.get_validity_window(entry.id.created_at);
-        let terminal = self.terminals.get_mut(&entry.id.terminal).ok_or("its key is unknown")?;
+        let bank =
+            self.authority.get_bank(&entry.id.terminal).ok_or("its key is unknown or revoked")?;
         match entry.outcome {
             Outcome::Rejected(Rejection::Conflict) => self.claims.push((entry.id, true)),
             Outcome::Rejected(Rejection::Expired) if ledger_time > *window.end() => {
                 self.claims.push((entry.id, false));
             }
             outcome => {
-                terminal.executions.push(entry.id.created_at);
-                let bank = terminal.bank;
-                let expected_outcomes = self.execute_referenced_operation(
-                    bank,
-                    ledger_time,
-                    position,
-                    &entry.operation,
-                );
+                self.executions.entry(entry.id.terminal).or_default().push(entry.id.created_at);
+                let expected_outcomes = match &entry.operation {
+                    Operation::Bank(_) | Operation::Consortium(_) => {
+                        self.execute_administration(ledger_time, entry)
+                    }
+                    operation => {
+                        self.execute_referenced_operation(bank, ledger_time, position, operation)
+                    }
+                };
                 if !window.contains(&ledger_time) {
                     return Err(format!("it executed at {ledger_time}, outside {window:?}"));
                 }
@@ -116,8 +112,26 @@ impl<'a> LedgerModel<'a> {
         }
     }
 
-    /// Applies an administrative operation that must be valid. `None` if the model lacks its rule.
-    fn apply_administration(&mut self, bank: ReplicaId, operation: &Operation) -> Option<Outcome> {
+    /// Returns every outcome of an administrative operation that is right, and applies a valid one.
+    fn execute_administration(
+        &mut self,
+        ledger_time: Micros,
+        entry: &Entry,
+    ) -> [Option<Outcome>; 6] {
+        let (signer, operation) = (&entry.id.terminal, &entry.operation);
+        let rejections =
+            self.authority.list_rejections(ledger_time, signer, operation, |account| {
+                self.get_balance(account)
+            });
+        if rejections.is_empty() {
+            self.authority.apply_operation(signer, operation);
+            return [self.apply_administration(operation); 6];
+        }
+        std::array::from_fn(|index| rejections.get(index).copied().map(Outcome::Rejected))
+    }
+
+    /// Applies a valid operation to the accounts. `None` if the model lacks its rule.
+    fn apply_administration(&mut self, operation: &Operation) -> Option<Outcome> {
         match operation {
             Operation::Bank(action) => match **action {
                 BankAction::OpenAccount { account } => {
@@ -129,25 +143,19 @@ impl<'a> LedgerModel<'a> {
                 BankAction::SetFrozen { account, is_frozen: false } => {
                     self.frozen_accounts.remove(&account);
                 }
-                BankAction::EnrolTerminal { .. } => {
-                    return Some(Outcome::Rejected(Rejection::ProofRequired));
-                }
-                BankAction::Enrol(Enrolment { terminal, .. }) => {
-                    self.terminals
-                        .entry(terminal)
-                        .or_insert(Terminal { bank, executions: Vec::new() });
-                }
-                BankAction::RevokeTerminal { .. } => return None,
+                _ => {}
             },
             Operation::Consortium(request) => match request.proposal.action {
                 ConsortiumAction::Issue { account, amount } => {
-                    self.get_balance(account)?;
-                    self.change_balance(account, i128::from(amount));
+                    self.change_balance(account, i128::from(amount))
                 }
-                ConsortiumAction::ActivateRules { .. } => {}
+                ConsortiumAction::Withdraw { account, amount } => {
+                    self.change_balance(account, -i128::from(amount))
+                }
                 ConsortiumAction::SetReferenceLimits { bank, limits } => {
                     self.references.get_mut(usize::from(bank))?.limits = limits;
                 }
+                ConsortiumAction::SetProtocolRules(_) | ConsortiumAction::ActivateRules { .. } => {}
                 _ => return None,
             },
             _ => return None,
@@ -191,9 +199,7 @@ impl<'a> LedgerModel<'a> {
                 (transfer.from, Some((transfer.to, transfer.amount)))
             }
             Operation::Balance { account } => (account, None),
-            Operation::Bank(_) | Operation::Consortium(_) => {
-                return [self.apply_administration(bank, operation); 6];
-            }
+            Operation::Bank(_) | Operation::Consortium(_) => return [None; 6],
         };
         let balance = self.get_balance(from);
         let (to, amount) = transfer.unzip();
@@ -241,11 +247,11 @@ impl<'a> LedgerModel<'a> {
     /// Checks that no id executed twice, and that conflicts and expiries were true.
     pub fn check_executions(&mut self, violations: &mut Violations) {
         let mut duplicates: Vec<_> = self
-            .terminals
+            .executions
             .par_iter_mut()
-            .flat_map_iter(|(&key, terminal)| {
-                terminal.executions.sort_unstable();
-                let repeats = terminal.executions.windows(2).filter(|pair| pair[0] == pair[1]);
+            .flat_map_iter(|(&key, times)| {
+                times.sort_unstable();
+                let repeats = times.windows(2).filter(|pair| pair[0] == pair[1]);
                 repeats.map(move |pair| RequestId::new(key, pair[0]))
             })
             .collect();
@@ -256,7 +262,7 @@ impl<'a> LedgerModel<'a> {
             });
         }
         for &(id, must_have_executed) in &self.claims {
-            let executions = &self.terminals[&id.terminal].executions;
+            let executions = self.executions.get(&id.terminal).map_or(&[][..], Vec::as_slice);
             if executions.binary_search(&id.created_at).is_ok() != must_have_executed {
                 violations.add_violation(
                     ViolationKind::WrongOutcome,

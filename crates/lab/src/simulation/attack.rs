@@ -4,11 +4,11 @@ use std::rc::Rc;
 
 use rand::seq::SliceRandom;
 use wulan_replica::PeerMessage;
-use wulan_types::ReplicaId;
+use wulan_types::{ClientMessage, ReplicaId};
 
 use super::adversary::{Adversary, Context, Injection, StepAction, Target};
 use super::progress::Stage;
-use super::queue::WorldEvent;
+use super::queue::{ProcessEvent, WorldEvent};
 use super::world::World;
 
 impl World<'_> {
@@ -25,11 +25,25 @@ impl World<'_> {
             rng: &mut self.rng,
             controlled: adversary.get_controlled().iter().map(|member| 1 << member).sum(),
             injections: Vec::new(),
+            submissions: Vec::new(),
             proposal_count: 0,
         };
         let result = call(adversary, &mut context);
         self.counts.adversary_proposal_count += context.proposal_count;
-        for Injection { from, to, message, delay } in context.injections {
+        let Context { injections, submissions, .. } = context;
+        for (replica, request) in submissions {
+            // No terminal has this index, so the replies go nowhere.
+            let terminal =
+                self.plan.scenario.terminals + self.counts.adversary_request_count as u32;
+            let message = Box::new(ClientMessage::Request(request));
+            self.counts.adversary_request_count += 1;
+            self.schedule_for_process(
+                0,
+                replica.into(),
+                ProcessEvent::Submit { terminal, message },
+            );
+        }
+        for Injection { from, to, message, delay } in injections {
             self.trace_event(from.into(), format_args!("is made to send to {to:?}: {message:?}"));
             self.invariants.observe_message(self.queue.now, &message);
             let (message, ids) = (Rc::new(message), self.keys.committee.get_ids());

@@ -84,9 +84,16 @@ impl Choices {
         self.faulty_replicas |= 1 << replica;
     }
 
-    /// Takes effect for the epochs in which nobody has voted yet.
+    /// Records that `replica` has rejoined and votes in the open epochs. Its votes there are its own,
+    /// so the choices that counted on any vote of it were none.
     pub fn mark_correct(&mut self, replica: ReplicaId) {
         self.faulty_replicas &= !(1 << replica);
+        for votes in self.epochs.range_mut(self.open_epoch..).map(|(_, votes)| votes) {
+            if votes.faulty_replicas >> replica & 1 == 1 {
+                votes.faulty_replicas &= !(1 << replica);
+                votes.choices.clear();
+            }
+        }
     }
 
     /// Records a cut that any replica has proposed.

@@ -388,6 +388,17 @@ impl Drawer {
         }
     }
 
+    /// Moves the clocks of any set of replicas together, by an hour or a year.
+    fn add_clock_jump(&mut self) {
+        let offset_us = self.choose_item(&[-3_600, 3_600, 365 * 86_400]) * SECOND as i64;
+        let start = self.rng.random_range(0..self.duration);
+        let end = (start + self.draw_length()).min(self.duration);
+        for replica in self.draw_subset() {
+            let kind = DisruptionKind::ClockSkew { replica, offset_us };
+            self.disruptions.push(Disruption { start, end, kind });
+        }
+    }
+
     fn add_benign_disruption(&mut self) {
         let replica = self.draw_replicas(1)[0];
         let kind = match self.rng.random_range(0..16) {
@@ -401,6 +412,7 @@ impl Drawer {
             }
             8 => DisruptionKind::PowerLoss { replicas: self.draw_replicas(self.replica_count) },
             9 => DisruptionKind::PowerLoss { replicas: self.draw_subset() },
+            10 if self.rng.random_bool(0.3) => return self.add_clock_jump(),
             10 => {
                 let offset_us = self.draw_length() as i64 * self.choose_item(&[-1, 1]);
                 DisruptionKind::ClockSkew { replica, offset_us }

@@ -36,6 +36,7 @@ pub(super) struct DriverCounts {
     pub forward_count: usize,
     pub suspension_count: usize,
     pub adversary_proposal_count: usize,
+    pub adversary_request_count: usize,
     pub recovered_member_count: usize,
     pub congested_sample_count: usize,
     pub saturated_sample_count: usize,
@@ -369,7 +370,7 @@ impl World<'_> {
 
     fn send_reply(&mut self, index: MachineIndex, connection: u64, message: ServerMessage) {
         let machine = &self.machines[index];
-        if machine.isolation_count == 0 {
+        if machine.isolation_count == 0 && connection < self.plan.scenario.terminals.into() {
             let from = machine.id;
             if let ServerMessage::Refusal { reason, .. } = &message {
                 self.trace_event(index, format_args!("refuses terminal {connection}: {reason}"));

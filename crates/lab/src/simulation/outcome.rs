@@ -183,6 +183,14 @@ impl World<'_> {
             ("events", self.event_count as usize),
             ("forwards", self.counts.forward_count),
             ("adversary_proposals", self.counts.adversary_proposal_count),
+            ("adversary_requests", self.counts.adversary_request_count),
+            (
+                "applied_admin_operations",
+                blocks()
+                    .flat_map(|block| &block.entries)
+                    .filter(|entry| entry.outcome == Outcome::Applied)
+                    .count(),
+            ),
             ("recovered_members", self.counts.recovered_member_count),
             ("suspensions", self.counts.suspension_count),
             ("congested_samples", self.counts.congested_sample_count),

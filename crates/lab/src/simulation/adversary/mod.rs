@@ -4,14 +4,16 @@
 mod ack_log;
 mod leader;
 mod strategy;
+mod terminals;
 
 use rand_chacha::ChaCha8Rng;
 use wulan_replica::PeerMessage;
 use wulan_types::testing::TestCluster;
-use wulan_types::{Micros, ReplicaId};
+use wulan_types::{Micros, ReplicaId, Request};
 
 use self::leader::Leader;
 pub use self::strategy::*;
+use self::terminals::Terminals;
 use super::choices::ReplicaSet;
 use super::invariants::Invariants;
 
@@ -33,6 +35,8 @@ pub(super) struct Context<'a> {
     pub rng: &'a mut ChaCha8Rng,
     pub controlled: ReplicaSet,
     pub injections: Vec<Injection>,
+    /// Requests, each with the replica that receives it.
+    pub submissions: Vec<(ReplicaId, Request)>,
     pub proposal_count: usize,
 }
 
@@ -53,6 +57,7 @@ impl Context<'_> {
 pub(super) struct Adversary<'a> {
     strategy: &'a Strategy,
     leader: Option<Leader<'a>>,
+    terminals: Option<Terminals>,
     /// In the order of their compromise.
     controlled: Vec<ReplicaId>,
     next_step_index: usize,
@@ -65,6 +70,7 @@ impl<'a> Adversary<'a> {
         Self {
             strategy,
             leader: strategy.leader.as_ref().map(|leader| Leader::new(leader, replica_count)),
+            terminals: strategy.request_interval_us.map(Terminals::new),
             controlled: Vec::new(),
             next_step_index: 0,
             target: None,
@@ -104,14 +110,16 @@ impl<'a> Adversary<'a> {
         from: ReplicaId,
         message: PeerMessage,
     ) -> Option<PeerMessage> {
+        self.terminals.iter_mut().for_each(|terminals| terminals.observe_message(&message));
         match &mut self.leader {
             Some(leader) => leader.filter_message(context, from, message),
             None => Some(message),
         }
     }
 
-    /// Creates the messages that are due, and returns when the next ones are.
+    /// Creates the messages and requests that are due, and returns when the next proposal is.
     pub fn create_messages(&mut self, context: &mut Context) -> Option<Micros> {
+        self.terminals.iter_mut().for_each(|terminals| terminals.submit_requests(context));
         self.leader.as_mut()?.send_proposals(context)
     }
 

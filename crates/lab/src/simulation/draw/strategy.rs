@@ -27,6 +27,10 @@ impl Drawer {
             steps: self.sample_steps(uses_fault_bound),
             leader: self.rng.random_bool(0.85).then(|| self.sample_leader()),
             delivery_rules: (0..rule_count).map(|_| self.sample_delivery_rule()).collect(),
+            request_interval_us: self
+                .rng
+                .random_bool(0.3)
+                .then(|| self.choose_item(&[20, 100]) * MILLISECOND),
         }
     }
 

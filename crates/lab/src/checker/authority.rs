@@ -1,0 +1,146 @@
+//! Who may perform an administrative operation, independently of the product's ledger.
+
+use std::collections::{HashMap, HashSet};
+
+use wulan_types::{
+    AccountId, BankAction, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Genesis,
+    Micros, Operation, PublicKey, Rejection, ReplicaId, get_quorum,
+};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Admin,
+    Terminal,
+    Revoked,
+}
+
+pub(super) struct AuthorityModel {
+    keys: HashMap<PublicKey, (ReplicaId, Role)>,
+    quorum: usize,
+    applied_proposals: Vec<ConsortiumProposal>,
+}
+
+impl AuthorityModel {
+    pub fn new(genesis: &Genesis) -> Self {
+        let keys = (0..).zip(&genesis.members).flat_map(|(bank, member)| {
+            let terminals = member.terminals.iter().map(move |&key| (key, (bank, Role::Terminal)));
+            terminals.chain([(member.admin_key, (bank, Role::Admin))])
+        });
+        let quorum = get_quorum(genesis.members.len());
+        Self { keys: keys.collect(), quorum, applied_proposals: Vec::new() }
+    }
+
+    /// Returns the bank of `key`, unless the key is unknown or revoked.
+    pub fn get_bank(&self, key: &PublicKey) -> Option<ReplicaId> {
+        self.keys.get(key).filter(|(_, role)| *role != Role::Revoked).map(|&(bank, _)| bank)
+    }
+
+    /// Returns every reason to reject the administrative `operation`.
+    pub fn list_rejections(
+        &self,
+        ledger_time: Micros,
+        signer: &PublicKey,
+        operation: &Operation,
+        get_balance: impl Fn(AccountId) -> Option<u64>,
+    ) -> Vec<Rejection> {
+        let Some(&(bank, Role::Admin)) = self.keys.get(signer) else {
+            return vec![Rejection::NotAuthorized];
+        };
+        let defects = match operation {
+            Operation::Bank(action) => self.list_bank_defects(bank, action, get_balance),
+            Operation::Consortium(request) => {
+                self.list_proposal_defects(ledger_time, request, get_balance)
+            }
+            _ => Vec::new(),
+        };
+        defects
+            .into_iter()
+            .filter_map(|(applies, rejection)| applies.then_some(rejection))
+            .collect()
+    }
+
+    /// Records the effect of a valid `operation` on keys and proposals.
+    pub fn apply_operation(&mut self, signer: &PublicKey, operation: &Operation) {
+        let Some(bank) = self.get_bank(signer) else { return };
+        match operation {
+            Operation::Bank(action) => match **action {
+                BankAction::Enrol(enrolment) => {
+                    _ = self.keys.insert(enrolment.terminal, (bank, Role::Terminal))
+                }
+                BankAction::RevokeTerminal { terminal } => {
+                    _ = self.keys.insert(terminal, (bank, Role::Revoked))
+                }
+                _ => {}
+            },
+            Operation::Consortium(request) => self.applied_proposals.push(request.proposal.clone()),
+            _ => {}
+        }
+    }
+
+    fn list_bank_defects(
+        &self,
+        bank: ReplicaId,
+        action: &BankAction,
+        get_balance: impl Fn(AccountId) -> Option<u64>,
+    ) -> Vec<(bool, Rejection)> {
+        match *action {
+            BankAction::OpenAccount { account } => vec![
+                (account.bank != bank, Rejection::NotAuthorized),
+                (get_balance(account).is_some(), Rejection::AlreadyExists),
+            ],
+            BankAction::SetFrozen { account, .. } => vec![
+                (account.bank != bank, Rejection::NotAuthorized),
+                (get_balance(account).is_none(), Rejection::UnknownAccount),
+            ],
+            BankAction::EnrolTerminal { .. } => vec![(true, Rejection::ProofRequired)],
+            BankAction::Enrol(enrolment) => {
+                let known = self.keys.get(&enrolment.terminal);
+                vec![
+                    (enrolment.bank != bank, Rejection::NotAuthorized),
+                    (
+                        known.is_some_and(|&known| known != (bank, Role::Revoked)),
+                        Rejection::AlreadyExists,
+                    ),
+                ]
+            }
+            BankAction::RevokeTerminal { terminal } => match self.keys.get(&terminal) {
+                Some(&(owner, role)) => {
+                    vec![(owner != bank || role == Role::Admin, Rejection::NotAuthorized)]
+                }
+                None => vec![(true, Rejection::InvalidArgument)],
+            },
+        }
+    }
+
+    fn list_proposal_defects(
+        &self,
+        ledger_time: Micros,
+        request: &ConsortiumRequest,
+        get_balance: impl Fn(AccountId) -> Option<u64>,
+    ) -> Vec<(bool, Rejection)> {
+        let ConsortiumRequest { proposal, approvals } = request;
+        let approvers = approvals.iter().filter_map(|approval| self.keys.get(&approval.key));
+        let banks: HashSet<_> =
+            approvers.filter(|(_, role)| *role == Role::Admin).map(|(bank, _)| bank).collect();
+        let mut defects = vec![
+            (banks.len() < self.quorum, Rejection::InsufficientApprovals),
+            (self.applied_proposals.contains(proposal), Rejection::AlreadyExists),
+            (ledger_time > proposal.expires_at, Rejection::ProposalExpired),
+        ];
+        if let ConsortiumAction::Issue { account, amount }
+        | ConsortiumAction::Withdraw { account, amount } = proposal.action
+        {
+            let is_withdrawal = matches!(proposal.action, ConsortiumAction::Withdraw { .. });
+            let balance = get_balance(account);
+            defects.extend([
+                (amount == 0, Rejection::InvalidAmount),
+                (balance.is_none(), Rejection::UnknownAccount),
+                (
+                    is_withdrawal && balance.is_some_and(|balance| balance < amount),
+                    Rejection::InsufficientFunds,
+                ),
+            ]);
+        }
+        defects
+    }
+}
