@@ -19,7 +19,7 @@ use crate::scenario::{
 };
 
 /// The shares of runs with the adversary, and of the others that end on a stable network.
-const ADVERSARY_FRACTION: f64 = 0.0;
+const ADVERSARY_FRACTION: f64 = 0.4;
 const STABLE_FRACTION: f64 = 0.0;
 
 const LIES: [FaultKind; 15] = [
@@ -90,7 +90,7 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
     if let Some(strategy) = &adversary {
         drawer.extend_for_steps(&mut scenario, strategy);
     }
-    let is_stable = has_adversary || drawer.rng.random_bool(STABLE_FRACTION);
+    let is_stable = options.has_adversary || drawer.rng.random_bool(STABLE_FRACTION);
     let stable_duration_us = is_stable.then(|| drawer.add_stable_phase(&mut scenario));
     drawer.duration = scenario.get_duration();
     let mut parameters = drawer.draw_parameters();
