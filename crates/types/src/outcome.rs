@@ -78,7 +78,7 @@ pub enum Rejection {
     ReferenceTableFull,
 }
 
-/// One replica's reason for not answering. The same bytes may still execute until they expire.
+/// One replica's reason for not answering. The same bytes may execute until a lookup proves otherwise.
 #[derive(
     Debug,
     Clone,

@@ -50,7 +50,7 @@ fn run_and_check_recovery(plan: &Plan) -> RunOutcome {
 
 #[test]
 fn short_jump_of_most_clocks_only_delays_requests() {
-    for (replica_count, jumped_count) in [(4, 3), (4, 4), (7, 4)] {
+    for (replica_count, jumped_count) in [(4, 3), (4, 4), (31, 16)] {
         let mut plan = create_phased_plan(replica_count, &[(5 * SECOND, 50.0)]);
         shift_clocks(&mut plan, jumped_count, SECOND..4 * SECOND, YEAR);
         run_and_check_recovery(&plan);
