@@ -37,6 +37,20 @@ groups:
         expr: wulan_disk_full == 1
         labels: {severity: page}
         annotations: {summary: "The disk is nearly full, and the replica refuses new work."}
+      - alert: WulanPruningBlocked
+        expr: wulan_pruning_blocked == 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Archiving or pruning fails, so the disk will fill. The replica's log names the cause."}
+      - alert: WulanHistoryDamaged
+        expr: max_over_time(wulan_damaged_blocks[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Stored blocks were damaged. Check the disk, and that `wulan status` no longer lists them."}
+      - alert: WulanHistoryIncomplete
+        expr: wulan_missing_blocks + wulan_unarchived_blocks > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The history or the archive lacks {{ $value }} blocks. `wulan audit` lists them."}
       - alert: WulanMemberUnhealthy
         expr: wulan_member_healthy == 0
         for: 10m

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use wulan_network::{LinkStatistics, Network};
 use wulan_replica::{Problem, ReplicaStatus};
-use wulan_storage::Storage;
+use wulan_storage::{HistoryHealth, Storage};
 use wulan_types::{Digest, Genesis, Micros, Policy, SECOND};
 
 use crate::Gateway;
@@ -52,6 +52,8 @@ pub struct NodeStatus {
     pub sync_us: Micros,
     pub stored_bytes: u64,
     pub is_disk_full: bool,
+    #[serde(flatten)]
+    pub history: HistoryHealth,
 }
 
 /// The status that the core thread published last.
@@ -121,6 +123,7 @@ impl StatusSource {
             sync_us: statistics.sync_us,
             stored_bytes: statistics.stored_bytes,
             is_disk_full: statistics.is_disk_full,
+            history: statistics.history,
             replica,
         };
         status.summary = describe_health(&status);

@@ -43,6 +43,19 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
     for (health, names) in names_by_health {
         text += &format!("; {health}: {}", names.join(", "));
     }
+    let history = &status.history;
+    for (count, description) in [
+        (history.damaged_height_count, "damaged blocks"),
+        (history.missing_height_count - history.damaged_height_count, "blocks to fetch"),
+        (history.unarchived_height_count, "pruned blocks that the archive lacks"),
+    ] {
+        if count > 0 {
+            text += &format!("; {description}: {count}");
+        }
+    }
+    if history.is_pruning_blocked {
+        text += "; archiving or pruning fails, and its log names the cause";
+    }
     text
 }
 

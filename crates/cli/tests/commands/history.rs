@@ -1,11 +1,12 @@
 //! Statements and audits of pruned, archived and altered histories.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
-use crate::harness::{Testnet, create_command, run_wulan, wait_until};
+use crate::harness::{Testnet, create_command, expect_error, run_wulan, wait_until};
 
 const FRAME_HEADER_BYTES: usize = 29;
 
@@ -43,7 +44,7 @@ pub fn set_storage_key(path: &Path, bank: usize, key: &str, value: toml::Value) 
 }
 
 fn find_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
     let paths = paths
         .flat_map(|path| if path.is_dir() { find_files(&path, extension) } else { vec![path] });
     paths.filter(|path| path.extension() == Some(extension.as_ref())).collect()
@@ -124,6 +125,40 @@ fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_prunin
     assert_audit_detects(path, "archive", find_remittance, "does not match payload_digest");
     assert_audit_detects(path, "archive", find_last_byte, "lacks a valid certificate");
     assert_eq!(run_wulan(path, "audit --home bank-1", 5)["missing_heights"][0]["start"], 1);
+}
+
+#[test]
+fn the_scrub_repairs_a_batch_from_peers_and_another_members_data_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    create_testnet(path);
+    set_storage_key(path, 0, "scrub_interval_s", 0.into());
+    let testnet = Testnet::start_cluster(path);
+    let payment =
+        run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 7 --remittance Invoice-77", 0);
+    let height = payment["receipt"]["certificate"]["header"]["height"].as_u64();
+    wait_until("a snapshot covers the payment", || {
+        run_wulan(path, "status", 0)["snapshot_height"].as_u64() > height
+    });
+    let list_copies = |extension| {
+        let paths = find_files(&path.join("bank-0/data"), extension).into_iter();
+        paths.filter_map(|path| Some((find_remittance(&fs::read(&path).ok()?)?, path)))
+    };
+    for (offset, path) in list_copies("log") {
+        File::options().write(true).open(path).unwrap().write_all_at(b"i", offset as u64).unwrap();
+    }
+    wait_until("the batch is stored again", || list_copies("fill").count() == 1);
+    // The audit reports damage after the snapshot until a later snapshot covers its segment.
+    wait_until("the audit passes", || {
+        create_command(path, "audit").output().unwrap().status.success()
+    });
+    assert_eq!(run_wulan(path, "status", 0)["damaged_height_count"], 0);
+    testnet.stop_cluster();
+
+    edit_config(path, 0, |config| {
+        _ = config.insert("data_directory".into(), "../bank-1/data".into())
+    });
+    expect_error(path, "start", "belongs to member 1, expected member 0");
 }
 
 #[test]

@@ -100,6 +100,31 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ("stored_bytes", "Size of the stored history", status.stored_bytes as f64),
         ("socket_buffer_ratio", "Granted over requested UDP buffer size", buffer_ratio),
         ("disk_full", "Whether a full disk refuses work", f64::from(status.is_disk_full)),
+        (
+            "missing_blocks",
+            "Blocks that the data directory lacks",
+            status.history.missing_height_count as f64,
+        ),
+        (
+            "damaged_blocks",
+            "Missing blocks that were stored",
+            status.history.damaged_height_count as f64,
+        ),
+        (
+            "unarchived_blocks",
+            "Pruned blocks that the archive lacks",
+            status.history.unarchived_height_count as f64,
+        ),
+        (
+            "pruning_blocked",
+            "Whether archiving or pruning fails",
+            f64::from(status.history.is_pruning_blocked),
+        ),
+        (
+            "scrub_passes",
+            "Passes of the scrub since the start",
+            status.history.scrub_pass_count as f64,
+        ),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
