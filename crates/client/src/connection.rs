@@ -1,5 +1,6 @@
 //! The task that owns one TLS connection to one replica.
 
+mod dialing;
 mod pool;
 mod routes;
 
@@ -154,7 +155,7 @@ impl Task {
             config.map(Arc::new).map_err(|error| error.to_string())
         });
         let connector = TlsConnector::from(config.clone().map_err(io::Error::other)?);
-        let stream = TcpStream::connect(&member.client_address).await?;
+        let stream = dialing::connect_name(&member.client_address).await?;
         stream.set_nodelay(true)?;
         let server_name = stream.peer_addr()?.ip().into();
         connector.connect(server_name, stream).await.map(Box::new)

@@ -157,17 +157,20 @@ impl ReplicaHealth {
     }
 
     fn record_receipt(&mut self, now: Micros, sent_at: Micros, was_retried: bool) {
-        let sample = now.saturating_sub(sent_at).min(MAX_TIMEOUT);
-        // The estimate rises fast and falls slowly, so it lies near the upper tail.
-        self.latency = Some(match self.latency {
-            Some(latency) if sample > latency => latency + (sample - latency) / 2,
-            Some(latency) => latency - (latency - sample) / 8,
-            None => sample,
-        });
         self.last_receipt_at = now;
         if self.suspicion.take_if(|suspicion| sent_at >= suspicion.clearable_from).is_some() {
             // A replica that refused everything was faulty, so its answers say nothing of its capacity.
             (self.recovered_at, self.shed) = (Some(now), None);
+        }
+        // Late receipts must not raise the timeout that a replica has when its suspicion ends.
+        if !self.is_suspected(now) {
+            let sample = now.saturating_sub(sent_at).min(MAX_TIMEOUT);
+            // The estimate rises fast and falls slowly, so it lies near the upper tail.
+            self.latency = Some(match self.latency {
+                Some(latency) if sample > latency => latency + (sample - latency) / 2,
+                Some(latency) => latency - (latency - sample) / 8,
+                None => sample,
+            });
         }
         if !was_retried {
             self.penalty = self.penalty.saturating_sub(1);

@@ -290,7 +290,7 @@ impl Terminal {
         let digest = receipt.proof.entry.request_digest;
         let is_home = replica == self.router.home_replica;
         if let Some(probe) = self.probe.take_if(|probe| is_home && probe.digest == digest) {
-            self.router.cluster.health.record_receipt(now, replica, probe.sent_at, false);
+            self.router.record_probe_receipt(now, probe.sent_at);
         }
         let tickets = self.list_tickets(digest, replica);
         let receipts = std::iter::repeat_n(receipt, tickets.len());

@@ -266,6 +266,18 @@ fn terminal_keeps_away_from_silent_replicas() {
     assert_eq!(trace.get_worst_latency(7 * SECOND), LATENCY);
 }
 
+#[test]
+fn terminal_leaves_three_replicas_that_answer_everything_late() {
+    for (terminal_count, interval) in [(1, SECOND), (1, 5 * MILLISECOND), (100, 5 * MILLISECOND)] {
+        let due_times = (1..40 * SECOND).step_by(interval as usize);
+        let react =
+            fail_first_ten(|_, index| AnswerAfter(if index < 3 { 3 * SECOND } else { LATENCY }));
+        let trace = run_requests(create_terminals(terminal_count, 1), due_times, react);
+        let latency = trace.get_worst_latency(10 * SECOND);
+        assert_eq!(latency, LATENCY, "load ({terminal_count}, {interval})");
+    }
+}
+
 /// Slow receipts raise a replica's timeout to its limit, and keep it from being suspected as silent.
 #[test]
 fn request_is_saved_although_ten_slow_replicas_drop_some_requests() {

@@ -15,7 +15,8 @@ const LOSS_TIMEOUT_COUNT: u64 = 3;
 pub(super) struct Router {
     pub(super) cluster: Arc<Cluster>,
     pub(super) home_replica: ReplicaId,
-    /// The home replica, then the others in an order that differs between terminals.
+    /// The home replica, then the others in an order that differs between terminals. A replica that
+    /// wins a retry moves to the front of those.
     order: Vec<ReplicaId>,
     /// Uniform in 0..256, and fixed for the terminal.
     jitter: u64,
@@ -148,10 +149,31 @@ impl Router {
         overtaking_time >= (LOSS_TIMEOUT_COUNT * timeout).min(MAX_TIMEOUT)
     }
 
+    /// Records the home replica's receipt of a probe. It counts only if it would have been timely
+    /// at the replica that is used instead.
+    pub(super) fn record_probe_receipt(&self, now: Micros, sent_at: Micros) {
+        let health = &self.cluster.health;
+        let entry_replica = self.select_entry_replica(now);
+        let timeout = health.lock_replica(entry_replica).get_timeout();
+        if entry_replica == self.home_replica || now <= sent_at + timeout {
+            health.record_receipt(now, self.home_replica, sent_at, false);
+        }
+    }
+
     /// Records that `replica` delivered the verified receipt of `submission` first.
-    pub(super) fn record_receipt(&self, now: Micros, submission: &Submission, replica: ReplicaId) {
+    pub(super) fn record_receipt(
+        &mut self,
+        now: Micros,
+        submission: &Submission,
+        replica: ReplicaId,
+    ) {
         let health = &self.cluster.health;
         let Some(winner) = submission.find_attempt(replica) else { return };
+        if submission.attempts.len() > 1
+            && let Some(index) = self.order[1..].iter().position(|&other| other == replica)
+        {
+            self.order[1..=index + 1].rotate_right(1);
+        }
         let was_retried = submission.list_waiting().any(|other| other.sent_at > winner.sent_at);
         health.record_receipt(now, replica, winner.sent_at, was_retried);
         health.record_progress(submission.submitted_at);
