@@ -83,7 +83,6 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
     if has_view_storm {
         // Views last longer than other disruptions, and a stalled cluster is cheap to simulate.
         scenario.phases.truncate(1);
-        scenario.phases[0].bandwidth_mbit = None;
         scenario.phases[0].duration_s += 5.0;
         scenario.phases[0].rate = Rate::Constant(10.0);
     }
@@ -92,6 +91,8 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
     }
     let is_stable = options.has_adversary || drawer.rng.random_bool(STABLE_FRACTION);
     let stable_duration_us = is_stable.then(|| drawer.add_stable_phase(&mut scenario));
+    // The last phase's links stay after the healing, and must carry the protocols' own traffic.
+    scenario.phases.last_mut().into_iter().for_each(|phase| phase.bandwidth_mbit = None);
     drawer.duration = scenario.get_duration();
     let mut parameters = drawer.draw_parameters();
     // Two seeds in three have references that expire, and one of them fills its tables.
@@ -142,10 +143,8 @@ impl Drawer {
     fn draw_scenario(&mut self, seed: u64) -> Scenario {
         let mut near = self.draw_replicas(self.replica_count);
         let far = near.split_off(self.rng.random_range(1..self.replica_count));
-        let mut phases: Vec<_> =
+        let phases =
             (0..self.rng.random_range(1..=3)).map(|index| self.draw_phase(index)).collect();
-        // The last phase's links stay after the healing, and must carry the protocols' own traffic.
-        phases.last_mut().into_iter().for_each(|phase| phase.bandwidth_mbit = None);
         Scenario {
             name: "drawn".into(),
             seed,

@@ -404,6 +404,7 @@ impl World<'_> {
             self.invariants.allow_evidence(from);
         }
         if !machine.has_lied && !machine.has_amnesia && !machine.has_voted_with_amnesia {
+            self.invariants.record_suspicions(self.queue.now, from, &message);
             self.invariants.check_message(from, &machine.disk.lock_contents(), &message)?;
         }
         if machine.isolation_count > 0 {

@@ -51,6 +51,8 @@ pub(super) struct Invariants {
     pub executions: HashMap<RequestId, EntryPosition>,
     pub proposals: BTreeMap<(Epoch, Slot), FirstProposal>,
     pub choices: Choices,
+    /// When each member last drew a complaint, or a correct replica left its view.
+    pub suspected_at: Vec<Option<Micros>>,
     /// By epoch.
     configurations: Vec<EpochConfiguration>,
     /// The decision slot of the chain's last epoch.
@@ -79,6 +81,7 @@ impl Invariants {
     pub fn new(genesis: &Genesis, committee: Arc<Committee>) -> Self {
         Self {
             statements: committee.get_ids().map(|_| Statements::default()).collect(),
+            suspected_at: vec![None; committee.get_size()],
             choices: Choices::new(committee.get_size()),
             committee,
             chain: Vec::new(),
@@ -223,6 +226,26 @@ impl Invariants {
         self.choices.add_cut(vote.value.epoch, cut);
         let proposal = FirstProposal { sent_at: now, leader: vote.signer };
         self.proposals.entry((vote.value.epoch, vote.value.slot)).or_insert(proposal);
+    }
+
+    /// Records the leaders that a message of a correct replica blames.
+    pub fn record_suspicions(&mut self, now: Micros, sender: ReplicaId, message: &PeerMessage) {
+        let mut suspect = |leader: ReplicaId| self.suspected_at[usize::from(leader)] = Some(now);
+        match message {
+            PeerMessage::Batch(batch) if batch.id.lane == sender => {
+                for control in &batch.controls {
+                    if let Control::Complaint { leader, .. } = *control {
+                        suspect(leader);
+                    }
+                }
+            }
+            PeerMessage::Consensus { epoch, message: Message::ViewChange(change) } => {
+                let configuration = self.configurations.get(*epoch as usize);
+                let leaders = configuration.into_iter().flat_map(|known| &known.leader_order);
+                leaders.take(change.report.value.view as usize).copied().for_each(suspect);
+            }
+            _ => {}
+        }
     }
 
     /// Checks a message of a correct replica.

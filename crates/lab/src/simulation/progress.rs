@@ -162,7 +162,7 @@ impl World<'_> {
         let correct = self.machines.iter().filter(|machine| !machine.has_lied);
         let correct: Vec<_> =
             correct.filter(|machine| machine.process.is_some()).map(|machine| machine.id).collect();
-        check.check_decisions(&self.invariants, &correct)?;
+        check.check_decisions(self.queue.now, &self.invariants, &correct)?;
         let probes = check.check_requests(self.queue.now, &correct, &self.terminals.records)?;
         self.slowest_settlement = check.slowest_settlement;
         if let Some(finished_at) = check.finished_at {

@@ -62,6 +62,8 @@ impl World<'_> {
             self.transmit_message(index, to, &Rc::new(message), delay);
         }
         for (from, to, message) in injections {
+            // The script may have signed for this member.
+            self.invariants.allow_evidence(from);
             self.transmit_message(from.into(), to, &Rc::new(message), 0);
         }
     }

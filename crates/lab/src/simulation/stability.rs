@@ -1,8 +1,6 @@
 //! What the cluster owes its correct banks on a stable network, while Byzantine members stay active.
 
-use wulan_types::{
-    Epoch, LeaderFailure, MILLISECOND, Micros, Reason, ReplicaId, SECOND, get_fault_bound,
-};
+use wulan_types::{LeaderFailure, MILLISECOND, Micros, Reason, ReplicaId, SECOND, get_fault_bound};
 
 use super::invariants::{Invariants, require};
 use super::plan::Plan;
@@ -14,6 +12,8 @@ const FAST_REQUEST_COUNT: u32 = 3;
 /// A terminal that chooses its replica may first wait this long for a Byzantine one: the SDK's
 /// longest timeout with its jitter.
 const FAILOVER_TIMEOUT: Micros = 5 * SECOND;
+/// A complaint counts for this long and two epochs. A lost view is barred up to two epochs later.
+const COMPLAINT_LIFETIME: Micros = 2 * SECOND;
 
 /// The limits on a request's time from its creation to its receipt.
 #[derive(Debug, Clone, Copy)]
@@ -70,8 +70,8 @@ pub(super) struct StabilityCheck {
     bounds: Bounds,
     request_interval: Micros,
     ends_at: Micros,
-    /// Complaints and timeouts from before the recovery cannot affect this epoch or later ones.
-    first_epoch: Epoch,
+    /// For each member, until when a complaint or a lost view from before the recovery can bar it.
+    excused_until: Vec<Micros>,
     checked_block_count: usize,
     banks: Vec<BankState>,
     open_requests: Vec<OpenRequest>,
@@ -86,6 +86,7 @@ impl StabilityCheck {
     pub fn new(plan: &Plan, now: Micros, duration: Micros, invariants: &Invariants) -> Self {
         let bank_count = plan.scenario.replicas as Micros;
         let request_interval = (100 * MILLISECOND).max(bank_count * 10 * MILLISECOND);
+        let memory = COMPLAINT_LIFETIME + 4 * invariants.get_newest_configuration().max_duration_us;
         let create_bank = |bank| BankState {
             next_request_at: now + request_interval * bank / bank_count,
             request_count: 0,
@@ -96,7 +97,9 @@ impl StabilityCheck {
             bounds: Bounds::from_plan(plan),
             request_interval,
             ends_at: now + duration,
-            first_epoch: invariants.get_newest_configuration().epoch + 1,
+            excused_until: (invariants.suspected_at.iter())
+                .map(|time| time.map_or(0, |time| time + memory))
+                .collect(),
             checked_block_count: invariants.chain.len(),
             banks: (0..bank_count).map(create_bank).collect(),
             open_requests: Vec::new(),
@@ -173,16 +176,23 @@ impl StabilityCheck {
     }
 
     /// Checks that the new decisions exclude none of the `correct` members from leading.
-    pub fn check_decisions(&mut self, invariants: &Invariants, correct: &[ReplicaId]) -> Verdict {
+    pub fn check_decisions(
+        &mut self,
+        now: Micros,
+        invariants: &Invariants,
+        correct: &[ReplicaId],
+    ) -> Verdict {
         let start = std::mem::replace(&mut self.checked_block_count, invariants.chain.len());
         let records =
             invariants.chain[start..].iter().flat_map(|(block, _)| block.decision.get_record());
-        for record in records.filter(|record| record.input.epoch >= self.first_epoch) {
+        for record in records {
             for reason in &record.decision.reasons {
                 // Evidence is checked in every stage, and a repaired member may have caused some.
                 if let Reason::LeaderFailed { leader, failure } = reason {
                     require!(
-                        !correct.contains(leader) || *failure == LeaderFailure::Equivocation,
+                        !correct.contains(leader)
+                            || now <= self.excused_until[usize::from(*leader)]
+                            || *failure == LeaderFailure::Equivocation,
                         "correct member {leader} was barred for {failure:?} in epoch {} on a stable network",
                         record.input.epoch
                     );
