@@ -7,10 +7,13 @@ use super::output::PacketOutput;
 use super::session::{PollContext, Router, Session};
 use crate::link::{Link, LinkConfig, LinkError, Packet};
 use crate::network::Context;
-use crate::{LinkStatistics, Micros, SECOND};
+use crate::{LinkStatistics, MILLISECOND, Micros, SECOND};
 
 /// A QUIC datagram is the link's packet number, then its frames.
 const NUMBER_BYTES: usize = size_of::<u64>();
+/// quinn's timers, events and own packets are polled at most this often. None of them delays a
+/// message, and each poll of each link costs cache misses.
+const QUIC_POLL_INTERVAL: Micros = 10 * MILLISECOND;
 /// QUIC detects a fall of the path MTU only from the loss of its own packets. So the `udp`
 /// transport sends QUIC datagrams for this long after each retransmission.
 const BLACK_HOLE_TEST_DURATION: Micros = SECOND;
@@ -39,7 +42,8 @@ pub struct Connection {
     link: Link,
     /// Present if both ends use the `udp` transport.
     keys: Option<ExportedKeys>,
-    /// The path MTU at the last iteration.
+    next_poll_at: Micros,
+    /// The path MTU that the link uses.
     packet_bytes: u16,
     resized_at: Micros,
     logged_packet_bytes: u16,
@@ -66,6 +70,7 @@ impl Connection {
             session,
             link,
             keys,
+            next_poll_at: now,
             packet_bytes: 0,
             resized_at: now,
             logged_packet_bytes: options.packet_bytes,
@@ -114,30 +119,31 @@ impl Connection {
         }
     }
 
-    /// Runs the timers, and fails if the connection must be closed.
-    pub fn process_events(&mut self, polling: &mut PollContext) -> Result<(), CloseReason> {
-        if let Some(violation) = self.violation.take() {
-            return Err(CloseReason::Violation(violation));
-        }
-        self.link.check_timeout(polling.now)?;
-        self.session.process_events(polling.instant, polling.router)?;
-        self.update_packet_size(polling.now);
-        Ok(())
-    }
-
-    /// Sends what is due, and returns when to be called again at the latest.
-    pub fn write_packets(
+    /// Runs the timers and sends what is due. Returns when to be called again at the latest, or
+    /// why the connection must be closed.
+    pub fn run_iteration(
         &mut self,
         polling: &mut PollContext,
         output: &mut PacketOutput,
-    ) -> Micros {
-        let mut deadline = self.link.get_deadline(polling.now, polling.send_interval);
-        if deadline <= polling.now {
-            self.write_link_packets(polling, output);
-            deadline = self.link.get_deadline(polling.now, polling.send_interval);
+    ) -> Result<Micros, CloseReason> {
+        let now = polling.now;
+        if let Some(violation) = self.violation.take() {
+            return Err(CloseReason::Violation(violation));
         }
-        self.session.write_packets(polling.instant, polling.quic_buffer, output);
-        deadline
+        if now >= self.next_poll_at {
+            self.next_poll_at = now + QUIC_POLL_INTERVAL;
+            self.link.check_timeout(now)?;
+            self.session.process_events(polling.instant, polling.router)?;
+            self.session.write_packets(polling.instant, polling.quic_buffer, output);
+            self.update_packet_size(now);
+        }
+        let deadline = self.link.get_deadline(now, polling.send_interval);
+        if deadline > now {
+            return Ok(deadline);
+        }
+        self.update_packet_size(now);
+        self.write_link_packets(polling, output);
+        Ok(self.link.get_deadline(now, polling.send_interval))
     }
 
     /// Tells the peer that the connection ends, so that it need not wait for a timeout.
@@ -173,10 +179,6 @@ impl Connection {
 
     fn write_link_packets(&mut self, polling: &mut PollContext, output: &mut PacketOutput) {
         let Self { session, link, keys, .. } = self;
-        if keys.is_some() {
-            // The end of the handshake must precede the packets that depend on it.
-            session.write_packets(polling.instant, polling.quic_buffer, output);
-        }
         let is_testing_path = link.has_retransmitted_within(polling.now, BLACK_HOLE_TEST_DURATION);
         link.write_packets(polling.now, polling.frame_buffer, |packet| {
             let Packet { number, frames, has_shard } = packet;
@@ -193,8 +195,9 @@ impl Connection {
             // quinn pads the shards that it writes together to one length, as a segmented send
             // requires. But it would merge the copies of a small packet.
             if is_burst_full || !has_shard {
-                session.write_packets(polling.instant, polling.quic_buffer, output);
+                session.write_datagrams(polling.instant, polling.quic_buffer, output);
             }
         });
+        session.write_datagrams(polling.instant, polling.quic_buffer, output);
     }
 }

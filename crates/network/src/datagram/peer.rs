@@ -139,7 +139,6 @@ impl RemotePeer {
             self.schedule.reset_backoff();
             return Micros::MAX;
         }
-        self.check_connection(polling, output);
         if self.needs_connection(polling.now) {
             self.dial_if_due(polling);
         } else if self.is_selector {
@@ -150,12 +149,7 @@ impl RemotePeer {
         for session in &mut self.handshakes {
             session.write_packets(polling.instant, polling.quic_buffer, output);
         }
-        let Some(connection) = &mut self.connection else { return Micros::MAX };
-        let deadline = connection.write_packets(polling, output);
-        if connection.get_link().take_overflow_recovery() {
-            polling.context.receiver.handle_connected(self.index);
-        }
-        deadline
+        self.run_connection(polling, output)
     }
 
     /// Closes the link, if there is one, and tells the peer.
@@ -166,16 +160,23 @@ impl RemotePeer {
         self.remove_connection(polling.router);
     }
 
-    fn check_connection(&mut self, polling: &mut PollContext, output: &mut PacketOutput) {
-        let Some(connection) = &mut self.connection else { return };
-        match connection.process_events(polling) {
-            Ok(()) => return,
+    fn run_connection(&mut self, polling: &mut PollContext, output: &mut PacketOutput) -> Micros {
+        let Some(connection) = &mut self.connection else { return Micros::MAX };
+        match connection.run_iteration(polling, output) {
+            Ok(deadline) => {
+                if connection.get_link().take_overflow_recovery() {
+                    polling.context.receiver.handle_connected(self.index);
+                }
+                return deadline;
+            }
             Err(reason @ CloseReason::Violation(_)) => {
                 tracing::warn!(peer = self.index, %reason, "link closed");
             }
             Err(reason) => tracing::info!(peer = self.index, %reason, "link closed"),
         }
         self.close_connection(polling, output);
+        // The next iteration dials.
+        polling.now
     }
 
     fn remove_connection(&mut self, router: &mut Router) {

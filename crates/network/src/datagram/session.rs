@@ -55,9 +55,10 @@ impl Router {
         &mut self,
         now: Micros,
         peer_index: u16,
-        (handle, connection): (ConnectionHandle, Connection),
+        (handle, mut connection): (ConnectionHandle, Connection),
     ) -> Session {
         self.peer_indexes.insert(handle, peer_index);
+        let empty_queue_space = connection.datagrams().send_buffer_space();
         Session {
             handle,
             connection,
@@ -66,6 +67,7 @@ impl Router {
             is_complete: false,
             has_input: true,
             queued_count: 0,
+            empty_queue_space,
         }
     }
 
@@ -85,8 +87,10 @@ pub struct Session {
     is_complete: bool,
     /// Whether the connection may have new events or packets to send.
     has_input: bool,
-    /// Datagrams since the last [`Self::write_packets`].
+    /// Datagrams since the last [`Self::write_datagrams`].
     queued_count: usize,
+    /// The free space of the datagram queue while it is empty.
+    empty_queue_space: usize,
 }
 
 impl Session {
@@ -157,24 +161,24 @@ impl Session {
         buffer: &mut Vec<u8>,
         output: &mut PacketOutput,
     ) {
-        if !std::mem::take(&mut self.has_input) {
-            return;
+        if std::mem::take(&mut self.has_input) {
+            while self.write_burst(instant, buffer, output) {}
         }
-        self.queued_count = 0;
-        buffer.clear();
-        let max_count = self.get_max_burst_length();
-        while let Some(transmit) = self.connection.poll_transmit(instant, max_count, buffer) {
-            let segment_bytes = transmit.segment_size.unwrap_or(transmit.size);
-            let (route, packets) = (Route::from(&transmit), &buffer[..transmit.size]);
-            if segment_bytes <= self.max_packet_bytes.into() {
-                output.push_burst(Burst { route, packets, segment_bytes });
+    }
+
+    /// Sends the queued datagrams. Unlike [`Self::write_packets`], it does not poll quinn once
+    /// more to learn that nothing is left.
+    pub fn write_datagrams(
+        &mut self,
+        instant: Instant,
+        buffer: &mut Vec<u8>,
+        output: &mut PacketOutput,
+    ) {
+        if std::mem::take(&mut self.queued_count) > 0 {
+            while self.write_burst(instant, buffer, output)
+                && self.connection.datagrams().send_buffer_space() < self.empty_queue_space
+            {
             }
-            // This is an MTU probe. If it began a segmented send that the interface refuses, the
-            // next packet would be lost too, and quinn-udp might stop using segmentation.
-            if segment_bytes > self.connection.current_mtu().into() {
-                output.flush_burst();
-            }
-            buffer.clear();
         }
     }
 
@@ -184,7 +188,6 @@ impl Session {
         if let Err(error) = self.connection.datagrams().send(datagram.into(), true) {
             tracing::debug!(%error, "cannot send a QUIC datagram");
         }
-        self.has_input = true;
         self.queued_count += 1;
         self.queued_count >= self.get_max_burst_length()
     }
@@ -193,6 +196,31 @@ impl Session {
     pub fn close(&mut self, instant: Instant) {
         self.connection.close(instant, 0_u32.into(), Bytes::new());
         self.has_input = true;
+    }
+
+    /// Returns false if quinn has nothing to send.
+    fn write_burst(
+        &mut self,
+        instant: Instant,
+        buffer: &mut Vec<u8>,
+        output: &mut PacketOutput,
+    ) -> bool {
+        buffer.clear();
+        let max_count = self.get_max_burst_length();
+        let Some(transmit) = self.connection.poll_transmit(instant, max_count, buffer) else {
+            return false;
+        };
+        let segment_bytes = transmit.segment_size.unwrap_or(transmit.size);
+        let (route, packets) = (Route::from(&transmit), &buffer[..transmit.size]);
+        if segment_bytes <= self.max_packet_bytes.into() {
+            output.push_burst(Burst { route, packets, segment_bytes });
+        }
+        // This is an MTU probe. If it began a segmented send that the interface refuses, the
+        // next packet would be lost too, and quinn-udp might stop using segmentation.
+        if segment_bytes > self.connection.current_mtu().into() {
+            output.flush_burst();
+        }
+        true
     }
 
     fn get_max_burst_length(&self) -> usize {
