@@ -5,6 +5,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, BufReader, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -89,7 +90,7 @@ pub(crate) struct HistoryWriter {
 impl HistoryWriter {
     /// Opens or creates the file, and truncates a torn tail.
     pub fn open(path: &Path, has_entries: bool) -> io::Result<Self> {
-        let file = OpenOptions::new().create(true).append(true).open(path)?;
+        let file = OpenOptions::new().create(true).append(true).mode(0o600).open(path)?;
         let mut reader = RecordReader::new(File::open(path)?)?;
         while let Some(length) = reader.read_length()? {
             reader.file.seek_relative(length.into())?;

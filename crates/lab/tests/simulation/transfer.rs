@@ -279,6 +279,25 @@ fn late_responses_advance_the_catch_up() {
     assert!(executed_at.unwrap() < RETURN_TIME + 10 * SECOND);
 }
 
+/// Every peer refuses for long enough to reach the longest back-off.
+#[test]
+fn a_peer_is_asked_even_if_all_are_in_back_off() {
+    let plan = plan_outage(FaultKind::Isolate, 1_000 * SECOND, 7 * SECOND);
+    let (refusal_times, mut request_times) = (RETURN_TIME..RETURN_TIME + 6 * SECOND, Vec::new());
+    run_scripted(&plan, |transit| {
+        if transit.to == VICTIM && refusal_times.contains(&transit.time) {
+            let time = transit.time;
+            if let Some(response) = get_response(transit) {
+                *response = TransferResponse::Unavailable;
+                request_times.push(time);
+            }
+        }
+    });
+    request_times.push(refusal_times.end);
+    let longest_gap = request_times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    assert!(longest_gap < 300 * MILLISECOND, "{longest_gap} us");
+}
+
 /// No peer supplies the newest of the heights that the victim's snapshot skipped.
 #[test]
 fn heights_without_a_source_do_not_stop_the_repair_of_older_ones() {

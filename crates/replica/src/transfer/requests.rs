@@ -14,6 +14,8 @@ use crate::{PeerMessage, TransferRequest};
 
 const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
 const MAX_BACKOFF_LEVEL: u32 = 7;
+/// While every peer is in back-off, one of them is still asked this often.
+const FALLBACK_INTERVAL: Micros = 200 * MILLISECOND;
 /// A timeout wastes far more time than a refusal, so it counts as this many failures.
 const TIMEOUT_WEIGHT: u32 = 4;
 /// A peer is slow if its response time exceeds the median by this factor and this margin.
@@ -28,6 +30,7 @@ const FIRST_BYTE_BUDGET: usize = 16 * 1024;
 #[derive(Default)]
 struct Source {
     backoff_level: u32,
+    failed_at: Micros,
     retry_at: Micros,
     has_timed_out: bool,
 }
@@ -48,6 +51,7 @@ pub(super) struct Requests<T> {
     /// How long each peer took for its newest response.
     response_times: BTreeMap<ReplicaId, Micros>,
     last_peer: Option<ReplicaId>,
+    last_sent_at: Micros,
 }
 
 impl<T> Default for Requests<T> {
@@ -59,6 +63,7 @@ impl<T> Default for Requests<T> {
             byte_budgets: BTreeMap::new(),
             response_times: BTreeMap::new(),
             last_peer: None,
+            last_sent_at: 0,
         }
     }
 }
@@ -136,16 +141,20 @@ impl<T: Clone> Requests<T> {
     ) -> Option<ReplicaId> {
         let size = context.get_committee().get_size() as ReplicaId;
         let last_peer = self.last_peer.unwrap_or(context.keyring.own_id);
+        let find_backoff =
+            |id| self.sources.get(&id).filter(|source| context.now < source.retry_at);
+        let is_fallback_due = context.now >= self.last_sent_at + FALLBACK_INTERVAL;
         let candidates = (1..=size).map(|offset| (last_peer + offset) % size).filter(|&id| {
             let peer = context.peers.get_peer(id);
             id != context.keyring.own_id
                 && is_eligible(id, peer)
                 && context.now < peer.heard_at + SECOND
-                && self.sources.get(&id).is_none_or(|source| source.retry_at <= context.now)
+                && (is_fallback_due || find_backoff(id).is_none())
         });
         let slow_peers = LazyCell::new(|| self.find_slow_peers(context));
         candidates.min_by_key(|id| {
             (
+                find_backoff(*id).map(|source| source.failed_at),
                 self.sources.get(id).is_some_and(|source| source.has_timed_out),
                 slow_peers.contains(id),
             )
@@ -182,7 +191,7 @@ impl<T: Clone> Requests<T> {
             .max(2 * response_times[response_times.len() / 2]);
         let (sent_at, deadline) = (context.now, context.now + timeout);
         self.in_flight.insert(id, PendingRequest { peer, sent_at, deadline, tag });
-        self.last_peer = Some(peer);
+        (self.last_peer, self.last_sent_at) = (Some(peer), sent_at);
         context.send_to_peer(peer, PeerMessage::TransferRequest { id, request });
     }
 
@@ -230,6 +239,7 @@ impl<T: Clone> Requests<T> {
     fn add_failures(&mut self, now: Micros, peer: ReplicaId, count: u32) -> &mut Source {
         let source = self.sources.entry(peer).or_default();
         source.backoff_level = (source.backoff_level + count).min(MAX_BACKOFF_LEVEL);
+        source.failed_at = now;
         source.retry_at = now + (FIRST_BACKOFF << (source.backoff_level - 1));
         source
     }
