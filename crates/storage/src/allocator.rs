@@ -4,6 +4,7 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
@@ -14,12 +15,14 @@ use crate::files::{
 };
 use crate::layout::{Layout, SegmentId};
 use crate::segment_writer::SegmentWriter;
+use crate::usage::DiskUsage;
 
 /// Bounds the pruned segments that wait for reuse. Pruning frees a snapshot interval's worth at once.
 const MAX_RECYCLED_BYTES: u64 = 4 << 30;
 
 pub(crate) struct Allocator {
     layout: Layout,
+    usage: Arc<DiskUsage>,
     segment_bytes: u64,
     direct_io: bool,
     /// Held while a segment is prepared.
@@ -30,10 +33,11 @@ pub(crate) struct Allocator {
 }
 
 impl Allocator {
-    pub fn new(layout: Layout, config: &StorageConfig) -> io::Result<Self> {
+    pub fn new(layout: Layout, usage: Arc<DiskUsage>, config: &StorageConfig) -> io::Result<Self> {
         let recycled = list_numbered_entries(&layout.get_recycled_directory())?;
         let allocator = Self {
             layout,
+            usage,
             segment_bytes: config.get_segment_bytes(),
             direct_io: config.direct_io,
             preparation: Mutex::default(),
@@ -75,7 +79,11 @@ impl Allocator {
         let _guard = self.preparation.lock();
         let requested_segment = *self.requested_segment.lock();
         if let Some(segment) = requested_segment {
-            let spare = self.create_segment(segment, self.segment_bytes)?;
+            // An allocation that does not fit takes all free space before it fails, and with it
+            // the space of the log's next write.
+            let has_space = self.usage.measure_free_space()? >= self.segment_bytes;
+            let spare =
+                self.create_segment(segment, if has_space { self.segment_bytes } else { 0 })?;
             *self.requested_segment.lock() = None;
             *self.spare.lock() = Some(spare);
         }

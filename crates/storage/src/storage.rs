@@ -101,7 +101,7 @@ impl Storage {
             history.clone(),
             usage.clone(),
         ));
-        let allocator = Arc::new(Allocator::new(layout.clone(), &config)?);
+        let allocator = Arc::new(Allocator::new(layout.clone(), usage.clone(), &config)?);
         let (chunks, log_queue) =
             (Arc::new(ChunkStore::new(layout.clone())), Arc::<LogQueue>::default());
         let archive = config.archive_directory.clone().map(|directory| {

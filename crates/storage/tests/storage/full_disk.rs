@@ -1,4 +1,4 @@
-//! Disks that really fill up. Each test starts itself again on a small file system of its own.
+//! Disks that really fill up. A test that needs one starts itself again on a small file system of its own.
 #![cfg(target_os = "linux")]
 
 use std::fs::{self, File};
@@ -11,7 +11,7 @@ use wulan_storage::StorageConfig;
 use wulan_types::{Record, Store};
 
 use crate::chain::Chain;
-use crate::harness::{Harness, create_config, read_heights, wait_until};
+use crate::harness::{Harness, create_config, find_files, read_heights, wait_until};
 
 const DISK_VARIABLE: &str = "WULAN_TEST_DISK";
 
@@ -66,6 +66,17 @@ fn a_new_retention_frees_a_disk_without_one_free_byte() {
     harness.append_blocks(&chain, 401..=410);
     harness.commit_snapshot(410);
     assert_eq!(read_heights(&directory, Some(archive.path())), Vec::from_iter(1..=410));
+}
+
+#[test]
+fn the_next_segment_is_not_preallocated_from_the_reserve() {
+    let config = StorageConfig { reserve_bytes: Some(u64::MAX), ..create_config(1 << 20) };
+    let directory = tempdir().unwrap();
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_blocks(&Chain::new(10_000), 1..=15);
+    wait_until(|| find_files(directory.path(), "log").len() == 2);
+    drop(harness);
+    assert_eq!(fs::metadata(&find_files(directory.path(), "log")[1]).unwrap().len(), 0);
 }
 
 #[test]
