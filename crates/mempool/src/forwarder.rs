@@ -9,7 +9,7 @@ use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, Request, SECOND, Tip};
 use crate::Message;
 use crate::config::compute_request_weight;
 use crate::context::Context;
-use crate::lane::{HeldBatch, get_parent_tip};
+use crate::lane::{HeldBatch, Lane, get_parent_tip};
 use crate::rate::{NANOS_PER_SECOND, Nanos, Penalty, RateMeter, Throttle, update_average};
 use crate::request_index::{FixedHasher, compute_fingerprint};
 
@@ -31,6 +31,8 @@ const REORDERING_MARGIN: Micros = 50 * MILLISECOND;
 /// The extra wait while no later forward is confirmed, as when all round trips have just grown.
 const UNCORROBORATED_DELAY: Micros = 600 * MILLISECOND;
 const MAX_CONFIRMATION_DELAY: Micros = 500 * MILLISECOND;
+/// How long a vouched batch may lack a quorum's acks while blocks execute, beyond a forward's timeout.
+const CERTIFICATION_TIMEOUT: Micros = SECOND;
 const REVIEW_INTERVAL: Micros = 10 * MILLISECOND;
 
 #[derive(Default)]
@@ -57,8 +59,9 @@ struct Target {
     outstanding_cost: Nanos,
     /// Fingerprints of the outstanding requests that no vouched batch holds.
     unconfirmed: HashSet<u64, FixedHasher>,
-    /// The indexes of the confirmed requests in each pending batch, which may still lose to a fork.
-    confirmed: BTreeMap<Tip, Vec<usize>>,
+    /// When each pending batch was vouched, and the indexes of the requests that this confirmed.
+    /// The batch may still lose to a fork, or never be certified.
+    confirmed: BTreeMap<Tip, (Micros, Vec<usize>)>,
 }
 
 pub struct Forwarder {
@@ -249,7 +252,7 @@ impl Forwarder {
             };
             let indexes: Vec<_> = (0..batch.requests.len()).filter(is_confirmed).collect();
             if !indexes.is_empty() {
-                target.confirmed.insert(batch.id.get_tip(), indexes);
+                target.confirmed.insert(batch.id.get_tip(), (context.now, indexes));
             }
             self.remove_confirmed(context, peer);
         }
@@ -270,15 +273,37 @@ impl Forwarder {
             let indexes = target.confirmed.remove(&batch.id.get_tip());
             if batch.id.get_tip() == executed {
                 executed = get_parent_tip(batch);
-            } else if let Some(indexes) = indexes {
+            } else if let Some((_, indexes)) = indexes {
                 self.declined
                     .extend(indexes.into_iter().map(|index| batch.requests[index].clone()));
                 has_lost_requests = true;
             }
         }
         if has_lost_requests {
-            target.penalty.record_failure(now);
-            target.is_trusted = false;
+            target.record_loss(now);
+        }
+    }
+
+    /// Takes back the confirmed requests of the batches that `lane` does not get certified. With
+    /// the own ack, faulty members can vouch for a batch that no other correct replica has seen.
+    /// Call it after a block, so that a stall of the cluster takes nothing back.
+    pub fn take_back_uncertified(&mut self, context: &Context, lane: &Lane) {
+        if self.targets[usize::from(lane.owner)].confirmed.is_empty() {
+            return;
+        }
+        let timeout = self.get_timeout(context, lane.owner) + CERTIFICATION_TIMEOUT;
+        let target = &mut self.targets[usize::from(lane.owner)];
+        let position = lane.ordering.get_certified_position().saturating_add(1);
+        let uncertified = Tip { position, ..Tip::default() }..;
+        let mut times = target.confirmed.range(uncertified.clone()).map(|(_, (time, _))| time);
+        if times.next().is_some_and(|vouched_at| context.now > vouched_at + timeout) {
+            // The later batches depend on the late one.
+            for (tip, (_, indexes)) in target.confirmed.split_off(&uncertified.start) {
+                let Some(held) = lane.batches.get(&tip) else { continue };
+                self.declined
+                    .extend(indexes.into_iter().map(|index| held.batch.requests[index].clone()));
+            }
+            target.record_loss(context.now);
         }
     }
 
@@ -349,9 +374,7 @@ impl Forwarder {
             {
                 requests.extend(forward.requests);
                 self.remove_confirmed(context, peer);
-                let target = &mut self.targets[usize::from(peer)];
-                target.penalty.record_failure(context.now);
-                target.is_trusted = false;
+                self.targets[usize::from(peer)].record_loss(context.now);
             }
         }
         requests
@@ -377,6 +400,11 @@ fn get_network_delay(context: &Context, peer: ReplicaId) -> Micros {
 }
 
 impl Target {
+    fn record_loss(&mut self, now: Micros) {
+        self.penalty.record_failure(now);
+        self.is_trusted = false;
+    }
+
     fn is_live(&self, context: &Context) -> bool {
         self.progressed_at
             .is_some_and(|time| context.now <= time + context.timing.get_silence_timeout())

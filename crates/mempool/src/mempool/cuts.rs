@@ -238,6 +238,7 @@ impl Mempool {
                 self.forwarder.record_batch(context, &held.batch);
             }
             self.forwarder.advance_lane(context.now, lane.owner, lane.executed, &removed);
+            self.forwarder.take_back_uncertified(context, lane);
             for held in removed.into_iter().filter(is_logged) {
                 self.executed_batches.insert_batch(context.now, held.batch);
             }
