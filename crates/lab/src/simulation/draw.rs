@@ -68,13 +68,20 @@ struct Drawer {
     rng: ChaCha8Rng,
     replica_count: usize,
     duration: Micros,
+    has_clock_jump: bool,
     disruptions: Vec<Disruption>,
 }
 
 /// Returns the plan of `seed`.
 pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
     let rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut drawer = Drawer { rng, replica_count: 0, duration: 0, disruptions: Vec::new() };
+    let mut drawer = Drawer {
+        rng,
+        replica_count: 0,
+        duration: 0,
+        has_clock_jump: false,
+        disruptions: Vec::new(),
+    };
     drawer.replica_count = options.replica_count.unwrap_or(drawer.choose_item(&[4, 4, 4, 5, 7]));
     let has_adversary = drawer.rng.random_bool(ADVERSARY_FRACTION) || options.has_adversary;
     let adversary = has_adversary.then(|| drawer.sample_strategy(options.has_all_liars));
@@ -113,7 +120,8 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
         parameters,
         config: drawer.draw_config(is_stable),
         noise: drawer.draw_noise(),
-        skips_startup: drawer.rng.random_bool(0.2),
+        // The first block has no earlier ledger time against which a jump could be noticed.
+        skips_startup: drawer.rng.random_bool(0.2) && !drawer.has_clock_jump,
         skips_suspension: drawer.rng.random_bool(0.5),
         next_rules: Vec::new(),
         disruptions: drawer.disruptions,
@@ -389,6 +397,7 @@ impl Drawer {
 
     /// Moves the clocks of any set of replicas together, by an hour or a year.
     fn add_clock_jump(&mut self) {
+        self.has_clock_jump = true;
         let offset_us = self.choose_item(&[-3_600, 3_600, 365 * 86_400]) * SECOND as i64;
         let start = self.rng.random_range(0..self.duration);
         let end = (start + self.draw_length()).min(self.duration);
