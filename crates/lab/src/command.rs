@@ -44,7 +44,7 @@ pub fn run_lab_command(command: LabCommand) -> Result<ExitCode> {
             crate::load::run_load(&plan_file).map(|()| ExitCode::SUCCESS)
         }
         LabCommand::Replica { home, faults_file } => {
-            crate::liars::run_lying_replica(&home, &faults_file).map(|()| ExitCode::SUCCESS)
+            crate::byzantine::run_byzantine_replica(&home, &faults_file).map(|()| ExitCode::SUCCESS)
         }
     }
 }

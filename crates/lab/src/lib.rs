@@ -1,12 +1,12 @@
 //! The lab: one scenario file drives the simulator, real processes on one machine, or real
 //! processes on many. `docs/lab.md` describes the commands and the file formats.
 
+pub mod byzantine;
 pub mod checker;
 mod command;
 pub mod comparison;
 mod demo;
 pub mod host_summary;
-pub mod liars;
 mod load;
 pub mod records;
 pub mod report;

@@ -21,7 +21,7 @@ use super::mirror::{Mirror, TIMESTAMP_RESOLUTION};
 use super::plan::Plan;
 use super::sleep_until;
 use super::usage::UsageMeter;
-use crate::liars::FaultSet;
+use crate::byzantine::FaultSet;
 use crate::records::{FaultRecord, Observations};
 use crate::scenario::{CpuShare, Fault, FaultKind};
 use crate::summary::convert_to_seconds;

@@ -78,10 +78,10 @@ impl World<'_> {
             return;
         }
         for machine in self.machines.iter_mut().filter(|machine| machine.is_recovering) {
-            if !machine.has_amnesia
+            if !machine.has_state_loss
                 && machine.get_status(self.queue.now).is_some_and(|status| status.is_ready)
             {
-                (machine.is_recovering, machine.has_voted_with_amnesia) = (false, false);
+                (machine.is_recovering, machine.has_voted_after_state_loss) = (false, false);
                 self.invariants.choices.mark_correct(machine.id);
                 self.counts.recovered_member_count += 1;
             }
@@ -99,7 +99,7 @@ impl World<'_> {
             _ => false,
         };
         let faulty =
-            self.machines.iter().filter(|machine| machine.has_lied || machine.is_recovering);
+            self.machines.iter().filter(|machine| machine.is_byzantine || machine.is_recovering);
         let is_within_bound = faulty.count() < self.keys.committee.get_fault_bound();
         let candidates = match step.action {
             _ if !is_compromise && !matches!(self.stage, Stage::Phases) => Vec::new(),
@@ -128,7 +128,7 @@ impl World<'_> {
 
     /// Returns the correct members, the best match of `target` first.
     fn list_targets(&mut self, target: Target) -> Vec<ReplicaId> {
-        let mut order = self.invariants.get_newest_configuration().leader_order.clone();
+        let mut order = self.invariants.get_latest_configuration().leader_order.clone();
         match target {
             Target::NextLeader => {
                 let leader = self.find_leader();
@@ -139,7 +139,7 @@ impl World<'_> {
         }
         order.retain(|&member| {
             let machine = &self.machines[usize::from(member)];
-            !machine.has_lied && !machine.is_recovering
+            !machine.is_byzantine && !machine.is_recovering
         });
         order
     }
@@ -150,8 +150,8 @@ impl World<'_> {
         self.kill_process(index, true);
         let machine = &mut self.machines[index];
         *machine.disk.lock_contents() = Default::default();
-        (machine.has_lost_disk, machine.has_amnesia, machine.is_recovering) = (true, true, true);
-        machine.has_lied = false;
+        (machine.has_lost_disk, machine.has_state_loss, machine.is_recovering) = (true, true, true);
+        machine.is_byzantine = false;
         if machine.stop_count == 0 {
             self.start_process(index);
         }

@@ -2,13 +2,13 @@
 
 use wulan_types::{BatchId, Height, Tip};
 
-use super::world::{Verdict, World};
+use super::world::{CheckResult, World};
 
 impl World<'_> {
     /// Checks the first block that no correct replica has executed. Each later one follows in turn,
     /// and an unavailable one stays first.
-    pub fn check_availability(&self) -> Verdict {
-        let correct = || self.machines.iter().filter(|machine| !machine.has_lied);
+    pub fn check_availability(&self) -> CheckResult {
+        let correct = || self.machines.iter().filter(|machine| !machine.is_byzantine);
         let heights = correct().map(|machine| machine.disk.lock_contents().get_executed_height());
         let height: Height = heights.max().unwrap_or(0);
         let Some(cut) = self.invariants.find_committed_cut(height + 1) else { return Ok(()) };

@@ -13,7 +13,7 @@ use wulan_types::{
 };
 
 use super::invariants::require;
-use super::world::Verdict;
+use super::world::CheckResult;
 
 /// One bit for each replica.
 pub(super) type ReplicaSet = u128;
@@ -39,7 +39,7 @@ struct EpochVotes {
 }
 
 impl EpochVotes {
-    fn choose_cut(&mut self, slot: Slot, digest: Digest) -> Verdict {
+    fn choose_cut(&mut self, slot: Slot, digest: Digest) -> CheckResult {
         let choice = *self.choices.entry(slot).or_insert(digest);
         require!(
             choice == digest,
@@ -55,7 +55,7 @@ impl EpochVotes {
     }
 
     /// Chooses the block of `ballot` and its ancestors.
-    fn choose_chain(&mut self, mut ballot: Option<Ballot>) -> Verdict {
+    fn choose_chain(&mut self, mut ballot: Option<Ballot>) -> CheckResult {
         while let Some(Ballot { slot, digest, .. }) = ballot
             && let Some(&ChainLink { parent, cut_digest, .. }) = self.links.get(&digest)
         {
@@ -68,7 +68,7 @@ impl EpochVotes {
 
 pub(super) struct Choices {
     replica_count: usize,
-    /// The replicas that lie, or vote after an unnoticed loss of their disks.
+    /// The replicas that are Byzantine, or vote after an unnoticed loss of their disks.
     faulty_replicas: ReplicaSet,
     /// The epoch of the next block.
     open_epoch: Epoch,
@@ -122,14 +122,19 @@ impl Choices {
     }
 
     /// Counts the votes in a HotStuff-2 certificate, whose collector may never have sent its own.
-    pub fn add_certificate(&mut self, epoch: Epoch, certificate: &Certificate) -> Verdict {
+    pub fn add_certificate(&mut self, epoch: Epoch, certificate: &Certificate) -> CheckResult {
         let voters =
             certificate.signatures.iter().fold(0, |voters, (signer, _)| voters | 1 << signer);
         self.add_voters(epoch, ProtocolKind::HotStuff2, certificate.ballot, false, voters)
     }
 
     /// Counts a vote that a correct replica has sent.
-    pub fn add_vote(&mut self, signer: ReplicaId, vote: &Vote, protocol: ProtocolKind) -> Verdict {
+    pub fn add_vote(
+        &mut self,
+        signer: ReplicaId,
+        vote: &Vote,
+        protocol: ProtocolKind,
+    ) -> CheckResult {
         self.add_voters(
             vote.epoch,
             protocol,
@@ -146,7 +151,7 @@ impl Choices {
         ballot: Ballot,
         is_commit: bool,
         added: ReplicaSet,
-    ) -> Verdict {
+    ) -> CheckResult {
         let is_chained = protocol == ProtocolKind::HotStuff2;
         let threshold = match protocol {
             _ if is_commit || is_chained => get_quorum(self.replica_count),
@@ -170,7 +175,7 @@ impl Choices {
     }
 
     /// Checks that the first execution of a slot has the chosen cut.
-    pub fn check_header(&mut self, header: &BlockHeader) -> Verdict {
+    pub fn check_header(&mut self, header: &BlockHeader) -> CheckResult {
         self.epochs.retain(|&epoch, _| epoch.saturating_add(KEPT_EPOCH_COUNT) >= header.epoch);
         let votes = self.epochs.entry(header.epoch).or_default();
         votes.faulty_replicas |= self.faulty_replicas;

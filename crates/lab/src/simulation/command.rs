@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use wulan_types::{MAX_REPLICAS, MILLISECOND, MIN_REPLICAS, Policy};
 
-use super::{DrawOptions, Plan, Sweep, draw_plan, run_plan, run_sweep};
+use super::{Plan, SampleOptions, Sweep, run_plan, run_sweep, sample_plan};
 use crate::report::publish_summary;
 use crate::scenario::{Scenario, ScenarioOptions};
 use crate::summary::{Summary, convert_to_seconds};
@@ -17,7 +17,7 @@ use crate::summary::{Summary, convert_to_seconds};
 /// The arguments of `wulan lab simulate`.
 #[derive(Debug, Clone, clap::Args)]
 pub struct SimulateArguments {
-    /// The scenario file; without one, each seed draws its own
+    /// The scenario file; without one, each seed samples its own
     pub scenario: Option<PathBuf>,
     /// Runs the plan.json that a run of one seed wrote
     #[arg(long, value_name = "FILE", conflicts_with_all = ["scenario", "seeds", "policy", "rate_scale", "replicas", "terminals", "all_liars"])]
@@ -28,7 +28,7 @@ pub struct SimulateArguments {
     /// Where a run of one seed writes plan.json, summary.json and report.html
     #[arg(long, value_name = "D", default_value = "target/simulation")]
     pub output_directory: PathBuf,
-    /// learned, forest, rotate or fixed:<protocol> [default: drawn, or the product's with a scenario]
+    /// learned, forest, rotate or fixed:<protocol> [default: sampled, or the product's with a scenario]
     #[arg(long)]
     pub policy: Option<Policy>,
     /// Multiplies every rate
@@ -43,10 +43,10 @@ pub struct SimulateArguments {
     /// Replaces the shortest planned epoch, to measure what epoch boundaries cost
     #[arg(long, value_name = "MS", requires = "scenario", value_parser = clap::value_parser!(u64).range(1..=60_000))]
     pub epoch_duration_ms: Option<u64>,
-    /// Makes f replicas collude in every drawn run, and never heals them
+    /// Makes f replicas collude in every sampled run, and never heals them
     #[arg(long, conflicts_with = "scenario")]
     pub all_liars: bool,
-    /// Gives every drawn run the adversary
+    /// Gives every sampled run the adversary
     #[arg(long, conflicts_with_all = ["scenario", "plan"])]
     pub adversary: bool,
     /// The runs in parallel [default: one for each core]
@@ -80,13 +80,13 @@ impl SimulateArguments {
         let options = ScenarioOptions { policy, rate_scale, replicas, terminals };
         let scenario = self.scenario.as_deref().map(Scenario::read_file).transpose()?;
         let scenario = scenario.map(|scenario| options.apply_overrides(scenario)).transpose()?;
-        let draw_options = DrawOptions {
+        let sample_options = SampleOptions {
             replica_count: replicas,
             policy: self.policy,
-            has_all_liars: self.all_liars,
+            has_max_byzantine: self.all_liars,
             has_adversary: self.adversary,
         };
-        options.apply_overrides(draw_plan(0, draw_options).scenario)?;
+        options.apply_overrides(sample_plan(0, sample_options).scenario)?;
         let epoch_duration_ms = self.epoch_duration_ms;
         Ok(move |seed| match &scenario {
             Some(scenario) => {
@@ -97,7 +97,7 @@ impl SimulateArguments {
                 plan
             }
             None => {
-                let plan = draw_plan(seed, draw_options);
+                let plan = sample_plan(seed, sample_options);
                 let scenario =
                     options.apply_overrides(plan.scenario.clone()).unwrap_or(plan.scenario);
                 Plan { scenario, ..plan }
@@ -139,9 +139,9 @@ impl SimulateArguments {
         }
         let (event_count, seed) = sweep.largest_run;
         println!("largest run: {event_count} events, with seed {seed}");
-        let verdict = if sweep.failures.is_empty() { "passed" } else { "failed" };
+        let result = if sweep.failures.is_empty() { "passed" } else { "failed" };
         println!(
-            "seeds={} failed={} elapsed_s={elapsed_s:.1} check={verdict}",
+            "seeds={} failed={} elapsed_s={elapsed_s:.1} check={result}",
             sweep.run_count,
             sweep.failures.len()
         );

@@ -203,8 +203,8 @@ impl Store for Disk {
 
     fn find_missing_heights(&self, max_height: Height) -> Option<RangeInclusive<Height>> {
         let contents = self.0.lock();
-        let newest_height = contents.history.keys().next_back().copied().unwrap_or(0);
-        let top_height = newest_height.max(contents.get_snapshot_height());
+        let latest_height = contents.history.keys().next_back().copied().unwrap_or(0);
+        let top_height = latest_height.max(contents.get_snapshot_height());
         if contents.history.len() as Height == top_height {
             return None;
         }

@@ -10,7 +10,7 @@ use super::machine::PendingCrash;
 use super::plan::{DisruptionKind, NEVER, Traffic};
 use super::queue::{MachineIndex, WorldEvent};
 use super::world::World;
-use crate::liars::FaultSet;
+use crate::byzantine::FaultSet;
 use crate::records::FaultRecord;
 use crate::scenario::{CpuShare, Fault, FaultKind, FaultTargets};
 use crate::summary::convert_to_seconds;
@@ -75,8 +75,8 @@ impl World<'_> {
                 self.stop_machine(index, replica.into(), false);
                 self.damage_log(replica);
             }
-            DisruptionKind::TwinAudience { audience } => {
-                self.twin_audience = audience;
+            DisruptionKind::TwinPartition { recipients } => {
+                self.twin_partition = recipients;
                 (0..self.machines.len()).for_each(|machine| self.reconnect_machine(machine));
             }
         }
@@ -113,8 +113,8 @@ impl World<'_> {
             &DisruptionKind::SlowDisk { replica, extra_us } => {
                 self.machines[usize::from(replica)].extra_sync_us -= extra_us;
             }
-            // The last audience stays, so the twins never stop lying.
-            DisruptionKind::TwinAudience { .. } => {}
+            // The last partition stays, so the twins stay Byzantine.
+            DisruptionKind::TwinPartition { .. } => {}
         }
     }
 
@@ -127,7 +127,7 @@ impl World<'_> {
 
     fn damage_log(&mut self, replica: ReplicaId) {
         let machine = &mut self.machines[usize::from(replica)];
-        (machine.has_lost_disk, machine.has_amnesia) = (true, true);
+        (machine.has_lost_disk, machine.has_state_loss) = (true, true);
         let mut disk = machine.disk.lock_contents();
         let record_count = disk.synced_records.len();
         let start = self.rng.random_range(0..=record_count);
@@ -177,7 +177,7 @@ impl World<'_> {
                         .unwrap_or_default();
                     contents.drop_unsynced_records();
                     *machine.disk.lock_contents() = contents;
-                    (machine.has_lost_disk, machine.has_amnesia) = (true, true);
+                    (machine.has_lost_disk, machine.has_state_loss) = (true, true);
                 }
                 FaultKind::Pause => machine.pause_count += 1,
                 FaultKind::Isolate => machine.isolation_count += 1,
@@ -219,7 +219,7 @@ impl World<'_> {
         self.publish_faults();
     }
 
-    /// Applies each machine's active faults, and tells every liar who else lies.
+    /// Applies each machine's active faults, and tells every Byzantine replica its colluders.
     pub fn publish_faults(&mut self) {
         let controlled = self.adversary.iter().flat_map(|adversary| adversary.get_controlled());
         let controlled: Vec<_> = controlled.map(|&member| usize::from(member)).collect();

@@ -17,8 +17,8 @@ use super::machine::Process;
 use super::outcome::PACKET_BYTES;
 use super::progress::Stage;
 use super::queue::{MachineIndex, ProcessEvent, TerminalEvent};
-use super::world::{UNIX_START, Verdict, World};
-use crate::liars::{FloodRate, Liar};
+use super::world::{CheckResult, UNIX_START, World};
+use crate::byzantine::{ByzantineReplica, FloodRate};
 use crate::workload::TerminalIndex;
 
 const MEASUREMENT_INTERVAL: Micros = 50 * MILLISECOND;
@@ -63,9 +63,11 @@ impl World<'_> {
         let records = machine.disk.lock_contents().synced_records.clone();
         records.into_iter().for_each(|record| recovery.replay_record(record));
         let is_damaged = machine.disk.lock_contents().damaged_height.is_some();
-        let (replica, liar_seed) = (recovery.finish(0, is_damaged), self.rng.random());
+        let (replica, fault_seed) = (recovery.finish(0, is_damaged), self.rng.random());
         let core: Box<dyn Core> = match &machine.faults {
-            Some(faults) => Box::new(Liar::new(replica, faults.clone(), FLOOD_RATE, liar_seed)),
+            Some(faults) => {
+                Box::new(ByzantineReplica::new(replica, faults.clone(), FLOOD_RATE, fault_seed))
+            }
             None => Box::new(replica),
         };
         let replica_count = self.plan.scenario.replicas;
@@ -179,11 +181,15 @@ impl World<'_> {
             is_congested,
         };
         process.core.handle_event(now - process.started_at, Event::Environment(environment));
-        machine.needs_turn = true;
+        machine.needs_poll = true;
         self.schedule_for_process(MEASUREMENT_INTERVAL, index, ProcessEvent::Measure);
     }
 
-    pub fn handle_process_event(&mut self, index: MachineIndex, event: ProcessEvent) -> Verdict {
+    pub fn handle_process_event(
+        &mut self,
+        index: MachineIndex,
+        event: ProcessEvent,
+    ) -> CheckResult {
         let (now, machine) = (self.queue.now, &mut self.machines[index]);
         let Some(process) = &mut machine.process else { return Ok(()) };
         if machine.pause_count > 0 {
@@ -231,18 +237,18 @@ impl World<'_> {
                 return Ok(());
             }
             ProcessEvent::Wake => {
-                machine.needs_turn |= now >= process.wake_at;
+                machine.needs_poll |= now >= process.wake_at;
                 return Ok(());
             }
         };
         process.core.handle_event(now - process.started_at, event);
         machine.cpu.charge_core(now, EVENT_COST);
-        machine.needs_turn = true;
+        machine.needs_poll = true;
         Ok(())
     }
 
-    /// Polls the replica, performs its actions, and crashes it if a crash waits for this turn.
-    pub fn run_turn(&mut self, index: MachineIndex) -> Verdict {
+    /// Polls the replica, performs its actions, and crashes it if a crash waits for this poll.
+    pub fn poll_replica(&mut self, index: MachineIndex) -> CheckResult {
         let (now, machine) = (self.queue.now, &mut self.machines[index]);
         let Some(process) = &mut machine.process else { return Ok(()) };
         let mut actions = process.core.poll(now - process.started_at);
@@ -276,19 +282,19 @@ impl World<'_> {
         if !process.is_syncing && process.appended_count > process.synced_count {
             process.is_syncing = true;
             let event = ProcessEvent::FinishSync { record_count: process.appended_count };
-            let delay = machine.extra_sync_us + self.draw_duration(self.plan.noise.mean_sync_us);
+            let delay = machine.extra_sync_us + self.sample_duration(self.plan.noise.mean_sync_us);
             self.schedule_for_process(delay, index, event);
         }
     }
 
-    fn perform_action(&mut self, index: MachineIndex, action: Action) -> Verdict {
+    fn perform_action(&mut self, index: MachineIndex, action: Action) -> CheckResult {
         match action {
             Action::Send { to, message } => self.send_message(index, &to, message)?,
             Action::Append(record) => self.append_record(index, record)?,
             Action::VerifyBatch(batch) => self.start_verification(index, MemberWork::Batch(batch)),
             Action::VerifyForward { from, requests } => {
                 self.counts.forward_count +=
-                    usize::from(!self.machines[usize::from(from)].has_lied);
+                    usize::from(!self.machines[usize::from(from)].is_byzantine);
                 self.start_verification(index, MemberWork::Forward { from, requests });
             }
             Action::Reply { connection, message } => self.send_reply(index, connection, message),
@@ -314,7 +320,7 @@ impl World<'_> {
             }
             Action::Run(job) => {
                 self.machines[index].cpu.charge_background(JOB_COST);
-                let delay = self.draw_duration(self.plan.noise.mean_job_us);
+                let delay = self.sample_duration(self.plan.noise.mean_job_us);
                 self.schedule_for_process(delay, index, ProcessEvent::FinishJob(Box::new(job)));
             }
         }
@@ -324,12 +330,12 @@ impl World<'_> {
     fn start_verification(&mut self, index: MachineIndex, work: MemberWork) {
         let cpu = &mut self.machines[index].cpu;
         let delay = cpu.charge_verification(self.queue.now, work.get_signature_count());
-        let delay = delay.max(self.draw_duration(self.plan.noise.mean_verification_us));
+        let delay = delay.max(self.sample_duration(self.plan.noise.mean_verification_us));
         self.schedule_for_process(delay, index, ProcessEvent::FinishVerification(Box::new(work)));
     }
 
     /// Passes the result to the replica, and suspends the sender of an invalid signature.
-    fn finish_verification(&mut self, index: MachineIndex, work: MemberWork) -> Verdict {
+    fn finish_verification(&mut self, index: MachineIndex, work: MemberWork) -> CheckResult {
         let (committee, member, mut checks) = (&self.keys.committee, work.get_member(), Vec::new());
         let is_valid =
             work.add_checks(committee, &mut checks) && committee.scheme.verify_all(&checks);
@@ -345,16 +351,16 @@ impl World<'_> {
         self.handle_process_event(index, ProcessEvent::Pass(Box::new(work.into_event(is_valid))))
     }
 
-    fn append_record(&mut self, index: MachineIndex, mut record: Record) -> Verdict {
+    fn append_record(&mut self, index: MachineIndex, mut record: Record) -> CheckResult {
         let machine = &mut self.machines[index];
         match &mut record {
             Record::Block(block) => {
                 machine.cpu.charge_core(self.queue.now, block.entries.len() as Micros * ENTRY_COST);
                 *block = self.invariants.check_block(block)?
             }
-            Record::Standing { is_rejoining: false } => machine.has_amnesia = false,
+            Record::Standing { is_rejoining: false } => machine.has_state_loss = false,
             Record::Standing { is_rejoining: true } => require!(
-                machine.has_lied || machine.has_lost_disk,
+                machine.is_byzantine || machine.has_lost_disk,
                 "found that its intact disk lacks a statement that it had sent"
             ),
             _ => {}
@@ -385,7 +391,7 @@ impl World<'_> {
         index: MachineIndex,
         to: &Recipients,
         message: PeerMessage,
-    ) -> Verdict {
+    ) -> CheckResult {
         let Some(message) = self.filter_message(self.machines[index].id, message) else {
             return Ok(());
         };
@@ -394,16 +400,16 @@ impl World<'_> {
         let from = machine.id;
         self.invariants.observe_message(self.queue.now, &message);
         // No peer that answered the handshake could prove the loss.
-        if machine.has_amnesia && matches!(message, PeerMessage::Consensus { .. }) {
-            machine.has_voted_with_amnesia = true;
+        if machine.has_state_loss && matches!(message, PeerMessage::Consensus { .. }) {
+            machine.has_voted_after_state_loss = true;
             self.invariants.mark_faulty(from);
         }
-        if machine.has_amnesia
+        if machine.has_state_loss
             && matches!(&message, PeerMessage::Batch(batch) if batch.id.lane == from)
         {
             self.invariants.allow_evidence(from);
         }
-        if !machine.has_lied && !machine.has_amnesia && !machine.has_voted_with_amnesia {
+        if !machine.is_byzantine && !machine.has_state_loss && !machine.has_voted_after_state_loss {
             self.invariants.record_suspicions(self.queue.now, from, &message);
             self.invariants.check_message(from, &machine.disk.lock_contents(), &message)?;
         }
@@ -444,13 +450,14 @@ impl World<'_> {
             adversary.schedule_message((from, peer), message, is_healed)
         });
         let Some(extra_delay) = scheduled_delay.map(|delay| delay + extra_delay) else { return };
-        if self.draw_mishap(noise.drop_fraction) {
+        if self.sample_link_fault(noise.drop_fraction) {
             return;
         }
-        for _ in 0..1 + usize::from(self.draw_mishap(noise.duplicate_fraction)) {
-            let delay = self.links.draw_delay(&mut self.rng, self.queue.now, (from, peer), message);
+        for _ in 0..1 + usize::from(self.sample_link_fault(noise.duplicate_fraction)) {
+            let delay =
+                self.links.sample_delay(&mut self.rng, self.queue.now, (from, peer), message);
             let Some(mut delay) = delay.map(|delay| delay + extra_delay) else { return };
-            if self.draw_mishap(noise.straggler_fraction) {
+            if self.sample_link_fault(noise.straggler_fraction) {
                 delay += self.rng.random_range(0..MAX_STRAGGLER_DELAY);
             }
             self.schedule_for_process(

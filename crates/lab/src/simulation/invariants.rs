@@ -15,7 +15,7 @@ use wulan_types::{
 use super::choices::{Choices, ReplicaSet};
 use super::disk::DiskContents;
 
-/// Statements are forgotten this many epochs, or batches, after the signer's newest.
+/// Statements are forgotten this many epochs, or batches, after the signer's latest.
 const KEPT_EPOCH_COUNT: Epoch = 8;
 const KEPT_BATCH_COUNT: usize = 1_024;
 
@@ -111,7 +111,7 @@ impl Invariants {
         self.configurations.get(usize::try_from(epoch).ok()?)
     }
 
-    pub fn get_newest_configuration(&self) -> &EpochConfiguration {
+    pub fn get_latest_configuration(&self) -> &EpochConfiguration {
         self.configurations.last().expect("the genesis has a configuration")
     }
 
@@ -193,7 +193,8 @@ impl Invariants {
         Ok(())
     }
 
-    /// Checks that an executed batch carries only valid signatures, and no proof against a correct member.
+    /// Checks that an executed batch carries only valid signatures, and no proof against a correct
+    /// member.
     pub fn check_batch(&self, batch: &Batch) -> Result<(), String> {
         require!(
             batch.verify_signatures(&self.committee),

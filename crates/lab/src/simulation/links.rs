@@ -88,7 +88,7 @@ impl Links {
     }
 
     /// Returns the time that `message` takes, or `None` if it does not arrive.
-    pub fn draw_delay(
+    pub fn sample_delay(
         &mut self,
         rng: &mut ChaCha8Rng,
         now: Micros,

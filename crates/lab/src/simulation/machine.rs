@@ -10,7 +10,7 @@ use wulan_types::{Block, LinkMeasurement, Micros, ReplicaId};
 use super::cpu::Cpu;
 use super::disk::Disk;
 use super::queue::ProcessEvent;
-use crate::liars::SharedFaults;
+use crate::byzantine::SharedFaults;
 use crate::workload::TerminalIndex;
 
 /// What a crash loses.
@@ -47,7 +47,7 @@ pub(super) struct Machine {
     pub generation: u32,
     pub disk: Disk,
     pub cpu: Cpu,
-    /// The newest time for which a busy CPU has scheduled a wake-up.
+    /// The latest time for which a busy CPU has scheduled a wake-up.
     pub resumes_at: Micros,
     /// How many active disruptions stop, pause and isolate the machine, and fill its disk.
     pub stop_count: u32,
@@ -57,19 +57,19 @@ pub(super) struct Machine {
     pub pending_crash: Option<PendingCrash>,
     pub clock_skew_us: i64,
     pub extra_sync_us: Micros,
-    /// `None` if the plan never makes the replica lie.
+    /// `None` if the plan never makes the replica Byzantine.
     pub faults: Option<SharedFaults>,
-    pub has_lied: bool,
+    pub is_byzantine: bool,
     pub has_lost_disk: bool,
     /// Whether the replica has lost its disk and has not rejoined since.
-    pub has_amnesia: bool,
+    pub has_state_loss: bool,
     /// Whether it has voted in that state, which makes it one of the f faults.
-    pub has_voted_with_amnesia: bool,
+    pub has_voted_after_state_loss: bool,
     /// Whether the adversary has wiped it, and it has not caught up since.
     pub is_recovering: bool,
     /// The events of the current tick.
     pub inbox: Vec<ProcessEvent>,
-    pub needs_turn: bool,
+    pub needs_poll: bool,
     /// Every certified block, with its time.
     pub history: Vec<(Micros, Arc<Block>)>,
     /// The totals of the processes that have crashed.

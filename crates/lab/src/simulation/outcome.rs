@@ -41,7 +41,7 @@ impl Coverage {
 
 /// The result of one run.
 pub struct RunOutcome {
-    /// `summary.check` holds the verdict of the invariants, the progress check and the checker.
+    /// `summary.check` holds the result of the invariants, the progress check and the checker.
     pub summary: Summary,
     pub coverage: Coverage,
     /// Equal for two runs of one plan.
@@ -71,14 +71,14 @@ pub fn run_scripted_plan(plan: &Plan, mut script: impl FnMut(&mut Transit)) -> R
 }
 
 fn run_world(mut world: World) -> RunOutcome {
-    let verdict = catch_unwind(AssertUnwindSafe(|| world.run_events())).unwrap_or_else(|panic| {
+    let result = catch_unwind(AssertUnwindSafe(|| world.run_events())).unwrap_or_else(|panic| {
         // A replica that has panicked may do so again when it is asked for its status.
         world.machines.iter_mut().for_each(|machine| machine.process = None);
         let message = panic.downcast_ref::<String>().map(String::as_str);
         Err(format!("panic: {}", message.or(panic.downcast_ref::<&str>().copied()).unwrap_or("")))
     });
     let elapsed_s = convert_to_seconds(world.queue.now);
-    let failure = verdict.err().map(|problem| format!("at {elapsed_s:.6} s: {problem}"));
+    let failure = result.err().map(|problem| format!("at {elapsed_s:.6} s: {problem}"));
     let mut summary = world.create_summary();
     if let Some(failure) = failure {
         // The checker's findings in a history that was cut short would hide the cause.
@@ -143,7 +143,7 @@ impl World<'_> {
     /// blocks that it skipped, which the invariants have compared with every replica's.
     fn list_histories(&self) -> Vec<ReplicaHistory<'_>> {
         let correct =
-            self.machines.iter().filter(|machine| !machine.has_lied && machine.stop_count == 0);
+            self.machines.iter().filter(|machine| !machine.is_byzantine && machine.stop_count == 0);
         let histories = correct.enumerate().map(|(rank, machine)| {
             let (chain, mut exported_height) = (&self.invariants.chain, 0);
             let blocks = machine.history.iter().flat_map(move |(certified_at, block)| {

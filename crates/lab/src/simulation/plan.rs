@@ -19,7 +19,7 @@ pub const NEVER: Micros = Micros::MAX;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
-    /// Drives every random choice of the network, the disks and the liars.
+    /// Drives every random choice of the network, the disks and the Byzantine replicas.
     pub seed: u64,
     /// The workload and the links. Its faults count only through `disruptions`.
     pub scenario: Scenario,
@@ -27,7 +27,8 @@ pub struct Plan {
     pub config: ReplicaConfig,
     pub noise: Noise,
     pub disruptions: Vec<Disruption>,
-    /// Its members are the only faulty ones, so `disruptions` must hold no Byzantine fault or disk loss.
+    /// Its members are the only faulty ones, so `disruptions` must hold no Byzantine fault or disk
+    /// loss.
     pub adversary: Option<Strategy>,
     /// The least time for which the bounds of a stable network are checked after the recovery.
     pub stable_duration_us: Option<Micros>,
@@ -46,7 +47,7 @@ pub struct Plan {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Noise {
-    /// The resolution of time. A replica takes at most one turn in each tick.
+    /// The resolution of time. A replica is polled at most once in each tick.
     pub tick_us: Micros,
     /// Each duration is uniform between half and one and a half times its mean.
     pub mean_sync_us: Micros,
@@ -101,7 +102,7 @@ pub enum DisruptionKind {
     PowerLoss {
         replicas: Vec<ReplicaId>,
     },
-    /// Crashes the replica within the turn of its `write_count`-th next write.
+    /// Crashes the replica within the poll of its `write_count`-th next write.
     CrashAtWrite {
         replica: ReplicaId,
         write_count: usize,
@@ -121,9 +122,9 @@ pub enum DisruptionKind {
     LogDamage {
         replica: ReplicaId,
     },
-    /// `audience` talks to the second copy of every twin, and all others to the first.
-    TwinAudience {
-        audience: Vec<ReplicaId>,
+    /// `recipients` talk to the second copy of every twin, and all others to the first.
+    TwinPartition {
+        recipients: Vec<ReplicaId>,
     },
 }
 

@@ -6,7 +6,7 @@ use wulan_types::{Epoch, MILLISECOND, Micros, ReplicaId, SECOND};
 use super::invariants::require;
 use super::queue::WorldEvent;
 use super::stability::StabilityCheck;
-use super::world::{Verdict, World};
+use super::world::{CheckResult, World};
 use crate::records::{Answer, ProcessUsage, RequestRecord};
 use crate::summary::convert_to_seconds;
 
@@ -85,13 +85,13 @@ impl World<'_> {
         self.queue.now.saturating_sub(self.started_at + self.plan.scenario.get_duration())
     }
 
-    /// Returns the status of every running replica that has never lied.
+    /// Returns the status of every running replica that is not Byzantine.
     fn list_correct_statuses(&self) -> Vec<ReplicaStatus> {
-        let correct = self.machines.iter().filter(|machine| !machine.has_lied);
+        let correct = self.machines.iter().filter(|machine| !machine.is_byzantine);
         correct.filter_map(|machine| machine.get_status(self.queue.now)).collect()
     }
 
-    pub fn check_progress(&mut self) -> Verdict {
+    pub fn check_progress(&mut self) -> CheckResult {
         self.queue.schedule_after(CHECK_INTERVAL, WorldEvent::CheckProgress);
         self.record_recoveries();
         self.change_faulty_set();
@@ -157,9 +157,9 @@ impl World<'_> {
         });
     }
 
-    fn check_stability(&mut self) -> Verdict {
+    fn check_stability(&mut self) -> CheckResult {
         let Stage::Stable(check) = &mut self.stage else { return Ok(()) };
-        let correct = self.machines.iter().filter(|machine| !machine.has_lied);
+        let correct = self.machines.iter().filter(|machine| !machine.is_byzantine);
         let correct: Vec<_> =
             correct.filter(|machine| machine.process.is_some()).map(|machine| machine.id).collect();
         check.check_decisions(self.queue.now, &self.invariants, &correct)?;
@@ -179,7 +179,7 @@ impl World<'_> {
         probes.into_iter().try_for_each(|probe| self.submit_transfer(probe.bank, probe.replica))
     }
 
-    fn start_probing(&mut self, statuses: &[ReplicaStatus]) -> Verdict {
+    fn start_probing(&mut self, statuses: &[ReplicaStatus]) -> CheckResult {
         let get_position = |lane: usize| {
             statuses.iter().map(|status| status.members[lane].lane_position).max().unwrap_or(0)
         };
@@ -198,7 +198,7 @@ impl World<'_> {
         statuses.iter().try_for_each(|status| self.submit_probe(status.replica_id))
     }
 
-    fn check_absences(&self) -> Verdict {
+    fn check_absences(&self) -> CheckResult {
         for id in &self.terminals.absent_ids {
             let position = self.invariants.executions.get(id);
             require!(

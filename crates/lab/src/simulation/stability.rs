@@ -4,7 +4,7 @@ use wulan_types::{LeaderFailure, MILLISECOND, Micros, Reason, ReplicaId, SECOND,
 
 use super::invariants::{Invariants, require};
 use super::plan::Plan;
-use super::world::Verdict;
+use super::world::CheckResult;
 use crate::records::{Answer, RequestRecord};
 
 /// A bank is served well once this many of its requests in a row met [`Bounds::latency`].
@@ -20,7 +20,8 @@ const COMPLAINT_LIFETIME: Micros = 2 * SECOND;
 pub struct Bounds {
     /// Holds for every request to the bank's own replica. Each Byzantine leader may cost a timeout.
     pub settlement: Micros,
-    /// What a correct leader achieves. A bank goes without it for at most as long as one request may take.
+    /// What a correct leader achieves. A bank goes without it for at most as long as one request
+    /// may take.
     pub latency: Micros,
 }
 
@@ -86,7 +87,7 @@ impl StabilityCheck {
     pub fn new(plan: &Plan, now: Micros, duration: Micros, invariants: &Invariants) -> Self {
         let bank_count = plan.scenario.replicas as Micros;
         let request_interval = (100 * MILLISECOND).max(bank_count * 10 * MILLISECOND);
-        let memory = COMPLAINT_LIFETIME + 4 * invariants.get_newest_configuration().max_duration_us;
+        let memory = COMPLAINT_LIFETIME + 4 * invariants.get_latest_configuration().max_duration_us;
         let create_bank = |bank| BankState {
             next_request_at: now + request_interval * bank / bank_count,
             request_count: 0,
@@ -181,7 +182,7 @@ impl StabilityCheck {
         now: Micros,
         invariants: &Invariants,
         correct: &[ReplicaId],
-    ) -> Verdict {
+    ) -> CheckResult {
         let start = std::mem::replace(&mut self.checked_block_count, invariants.chain.len());
         let records =
             invariants.chain[start..].iter().flat_map(|(block, _)| block.decision.get_record());

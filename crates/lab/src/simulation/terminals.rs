@@ -12,7 +12,7 @@ use wulan_types::{
 
 use super::invariants::require;
 use super::queue::{ProcessEvent, TerminalEvent, WorldEvent};
-use super::world::{UNIX_START, Verdict, World};
+use super::world::{CheckResult, UNIX_START, World};
 use crate::records::{Answer, RequestRecord};
 use crate::workload::{Arrivals, TerminalIndex, Workload};
 
@@ -83,7 +83,11 @@ impl World<'_> {
         }
     }
 
-    pub fn handle_terminal_event(&mut self, index: TerminalIndex, event: TerminalEvent) -> Verdict {
+    pub fn handle_terminal_event(
+        &mut self,
+        index: TerminalIndex,
+        event: TerminalEvent,
+    ) -> CheckResult {
         let now = self.queue.now;
         match event {
             TerminalEvent::Arrive { arrival, is_last } => {
@@ -158,13 +162,13 @@ impl World<'_> {
     }
 
     /// Submits a read to `replica`.
-    pub fn submit_probe(&mut self, replica: ReplicaId) -> Verdict {
+    pub fn submit_probe(&mut self, replica: ReplicaId) -> CheckResult {
         let account = AccountId { bank: self.terminals.workload.get_bank(0), number: 0 };
         self.submit_operation(0, Operation::Balance { account }, Some(replica))
     }
 
     /// Submits a transfer from the first terminal of `bank` to the next bank.
-    pub fn submit_transfer(&mut self, bank: ReplicaId, replica: Option<ReplicaId>) -> Verdict {
+    pub fn submit_transfer(&mut self, bank: ReplicaId, replica: Option<ReplicaId>) -> CheckResult {
         let banks = [bank, (bank + 1) % self.plan.scenario.replicas as ReplicaId];
         let [from, to] = banks.map(|bank| AccountId { bank, number: 0 });
         let terminal = self.terminals.workload.get_terminals(bank).start;
@@ -177,7 +181,7 @@ impl World<'_> {
         index: TerminalIndex,
         operation: Operation,
         replica: Option<ReplicaId>,
-    ) -> Verdict {
+    ) -> CheckResult {
         let (now, request) = (self.queue.now, self.sign_request(index, operation, None));
         let record =
             RequestRecord { is_retry: true, ..RequestRecord::new(index, &request, now, now) };
@@ -186,7 +190,7 @@ impl World<'_> {
     }
 
     /// Looks up the request of a record.
-    pub fn submit_lookup(&mut self, record_index: usize) -> Verdict {
+    pub fn submit_lookup(&mut self, record_index: usize) -> CheckResult {
         let RequestRecord { terminal: index, created_at, .. } =
             self.terminals.records[record_index];
         let signer = self.terminals.workload.create_signer(&HashScheme, index);
@@ -206,7 +210,7 @@ impl World<'_> {
         }
     }
 
-    fn flush_terminal(&mut self, index: TerminalIndex) -> Verdict {
+    fn flush_terminal(&mut self, index: TerminalIndex) -> CheckResult {
         for output in self.terminals.get_terminal(index).drain_outputs().collect::<Vec<_>>() {
             match output {
                 Output::Send { replica, message } => self.send_to_replica(index, replica, message),
@@ -219,7 +223,7 @@ impl World<'_> {
         Ok(())
     }
 
-    fn record_completion(&mut self, pending: Pending, completion: Completion) -> Verdict {
+    fn record_completion(&mut self, pending: Pending, completion: Completion) -> CheckResult {
         if let Completion::Receipt(receipt) = &completion {
             require!(
                 receipt.verify_proof(&self.keys.committee),

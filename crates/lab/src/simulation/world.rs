@@ -27,7 +27,7 @@ use crate::workload::Workload;
 pub(super) const UNIX_START: Micros = 1_800_000_000 * SECOND;
 
 /// A violated property, described in one line.
-pub(super) type Verdict = Result<(), String>;
+pub(super) type CheckResult = Result<(), String>;
 
 pub(super) struct World<'a> {
     pub plan: &'a Plan,
@@ -46,7 +46,7 @@ pub(super) struct World<'a> {
     /// One for each disruption of the plan.
     pub disruption_states: Vec<DisruptionState>,
     /// The replicas that talk to the second copy of every twin.
-    pub twin_audience: &'a [ReplicaId],
+    pub twin_partition: &'a [ReplicaId],
     pub stage: Stage,
     /// The start of the first phase.
     pub started_at: Micros,
@@ -68,7 +68,7 @@ impl<'a> World<'a> {
         let mut genesis = workload.create_genesis(&HashScheme, plan.parameters.policy);
         genesis.parameters = plan.parameters.clone();
         let keys = TestCluster::from_genesis(genesis, Arc::new(HashScheme));
-        let may_lie = |id| {
+        let may_be_byzantine = |id| {
             plan.adversary.as_ref().is_some_and(|strategy| !strategy.faults.is_empty())
                 || plan.disruptions.iter().any(|disruption| {
                     matches!(&disruption.kind, DisruptionKind::Fault { fault, .. }
@@ -78,8 +78,8 @@ impl<'a> World<'a> {
         let machines =
             keys.committee.get_ids().chain(plan.twins.iter().copied()).map(|id| Machine {
                 id,
-                faults: may_lie(id).then(Default::default),
-                has_lied: plan.twins.contains(&id),
+                faults: may_be_byzantine(id).then(Default::default),
+                is_byzantine: plan.twins.contains(&id),
                 ..Machine::default()
             });
         Self {
@@ -97,7 +97,7 @@ impl<'a> World<'a> {
             terminals: Terminals::new(workload, &keys),
             invariants: Invariants::new(&keys.genesis, keys.committee.clone()),
             disruption_states: plan.disruptions.iter().map(|_| Default::default()).collect(),
-            twin_audience: &[],
+            twin_partition: &[],
             stage: Stage::Startup,
             started_at: 0,
             recovery_time: None,
@@ -111,7 +111,7 @@ impl<'a> World<'a> {
     }
 
     /// Runs until the healed cluster has made progress, or until the first violation.
-    pub fn run_events(&mut self) -> Verdict {
+    pub fn run_events(&mut self) -> CheckResult {
         self.plan.twins.iter().for_each(|&twin| self.mark_byzantine(twin));
         (0..self.machines.len()).for_each(|machine| self.start_process(machine));
         self.queue.schedule_after(0, WorldEvent::CheckProgress);
@@ -132,14 +132,14 @@ impl<'a> World<'a> {
 
     /// Exempts `member` from what the invariants demand of a correct replica.
     pub fn mark_byzantine(&mut self, member: ReplicaId) {
-        self.machines[usize::from(member)].has_lied = true;
+        self.machines[usize::from(member)].is_byzantine = true;
         self.invariants.mark_faulty(member);
     }
 
     /// Handles a machine's events of this tick together, while its state is in the CPU's cache.
-    fn run_machine(&mut self, index: MachineIndex) -> Verdict {
+    fn run_machine(&mut self, index: MachineIndex) -> CheckResult {
         let (now, machine) = (self.queue.now, &mut self.machines[index]);
-        if machine.inbox.is_empty() && !machine.needs_turn {
+        if machine.inbox.is_empty() && !machine.needs_poll {
             return Ok(());
         }
         let ready_at = machine.cpu.get_ready_time(now);
@@ -152,14 +152,14 @@ impl<'a> World<'a> {
         let mut inbox = std::mem::take(&mut self.machines[index].inbox);
         inbox.drain(..).try_for_each(|event| self.handle_process_event(index, event))?;
         self.machines[index].inbox = inbox;
-        if std::mem::take(&mut self.machines[index].needs_turn) {
-            self.run_turn(index)
+        if std::mem::take(&mut self.machines[index].needs_poll) {
+            self.poll_replica(index)
         } else {
             Ok(())
         }
     }
 
-    fn handle_event(&mut self, event: WorldEvent) -> Verdict {
+    fn handle_event(&mut self, event: WorldEvent) -> CheckResult {
         match event {
             WorldEvent::Process { machine, generation, event } => {
                 if self.machines[machine].generation == generation {
@@ -190,12 +190,12 @@ impl<'a> World<'a> {
         self.queue.schedule_after(delay, WorldEvent::Process { machine, generation, event });
     }
 
-    pub fn draw_duration(&mut self, mean: Micros) -> Micros {
+    pub fn sample_duration(&mut self, mean: Micros) -> Micros {
         self.rng.random_range(mean / 2..=mean + mean / 2)
     }
 
     /// Returns true with `probability` until the healing.
-    pub fn draw_mishap(&mut self, probability: f64) -> bool {
+    pub fn sample_link_fault(&mut self, probability: f64) -> bool {
         probability > 0.0
             && matches!(self.stage, Stage::Phases)
             && self.rng.random_bool(probability)
@@ -213,11 +213,14 @@ impl<'a> World<'a> {
         }
         let source_id = self.machines[source].id;
         let is_twin = twins.contains(&source_id);
-        let is_second_side =
-            if is_twin { source >= replica_count } else { self.twin_audience.contains(&source_id) };
+        let is_second_side = if is_twin {
+            source >= replica_count
+        } else {
+            self.twin_partition.contains(&source_id)
+        };
         match twins.iter().position(|&twin| twin == target) {
             Some(index) if is_second_side => Some(replica_count + index),
-            None if is_twin && is_second_side != self.twin_audience.contains(&target) => None,
+            None if is_twin && is_second_side != self.twin_partition.contains(&target) => None,
             _ => Some(usize::from(target)),
         }
     }

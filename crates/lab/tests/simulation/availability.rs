@@ -116,7 +116,7 @@ fn run_takeover(
     let replica_count = plan.scenario.replicas;
     // The first epoch's order is that of the genesis.
     let liars: Vec<_> = (0..get_fault_bound(replica_count) as ReplicaId).collect();
-    mark_liars(&mut plan, &liars);
+    mark_byzantine(&mut plan, &liars);
     let (mut tip, mut withheld) = (None, None);
     let outcome = run_scripted(&plan, |transit| {
         match (&transit.message, get_vote(&transit.message), tip) {
@@ -223,7 +223,7 @@ fn holders_serve_an_executed_batch_until_its_block_is_certified() {
 #[test]
 fn batch_whose_only_correct_acker_lost_its_disk_is_not_committed() {
     let mut plan = create_pbft_plan(7, 5 * SECOND);
-    mark_liars(&mut plan, &[0, 6]);
+    mark_byzantine(&mut plan, &[0, 6]);
     add_disruption(&mut plan, SECOND..SECOND + SECOND / 10, create_fault(FaultKind::Wipe, &[5]));
     let (mut hidden, mut has_proposed) = (None::<BatchId>, false);
     let outcome = run_scripted(&plan, |transit| {

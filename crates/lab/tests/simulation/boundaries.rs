@@ -99,7 +99,7 @@ fn replicas_with_different_proofs_of_the_last_block_start_the_same_epoch() {
 #[test]
 fn only_holder_of_the_last_certificate_serves_it_after_a_restart() {
     let mut plan = create_plan(4, Policy::Fixed(Pbft), SECOND);
-    mark_liars(&mut plan, &[0]);
+    mark_byzantine(&mut plan, &[0]);
     let power_loss = DisruptionKind::PowerLoss { replicas: vec![1] };
     add_disruption(&mut plan, 900 * MILLISECOND..SECOND, power_loss);
     let (mut last_slot, mut outline_sources) = (LastSlot::default(), BTreeSet::new());
@@ -126,7 +126,7 @@ fn only_holder_of_the_last_certificate_serves_it_after_a_restart() {
 #[test]
 fn others_finish_the_epoch_by_view_change_when_the_only_fast_committer_vanishes() {
     let mut plan = create_plan(4, Policy::Fixed(Zyzzyva), SECOND);
-    mark_liars(&mut plan, &[3]);
+    mark_byzantine(&mut plan, &[3]);
     let (mut last_slot, mut signed_digests) = (LastSlot::default(), BTreeMap::new());
     let outcome = run_scripted(&plan, |transit| {
         let Some((last, proposed_at)) = last_slot.observe_message(transit) else { return };
@@ -216,7 +216,7 @@ fn complaints_end_the_long_epoch_of_a_slow_leader() {
 fn mute_leader_costs_one_view_change_and_not_one_in_each_epoch() {
     let mut plan = create_plan(4, Policy::Fixed(Pbft), 3 * SECOND);
     let leader = run_checked(&create_plan(4, Policy::Fixed(Pbft), SECOND / 10)).statuses[0].leader;
-    mark_liars(&mut plan, &[leader]);
+    mark_byzantine(&mut plan, &[leader]);
     let outcome = run_scripted(&plan, |transit| {
         transit.drop_if(transit.from == leader && get_vote(&transit.message).is_some());
     });

@@ -21,7 +21,7 @@ fn create_attack_plan(replica_count: usize, policy: Policy, byzantine: &[Replica
     let mut plan = create_plan(replica_count, policy, 6 * SECOND);
     plan.parameters = Parameters { policy, ..Parameters::default() };
     plan.scenario.terminals = plan.scenario.terminals.max(replica_count as u32);
-    mark_liars(&mut plan, byzantine);
+    mark_byzantine(&mut plan, byzantine);
     plan
 }
 

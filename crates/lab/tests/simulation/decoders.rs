@@ -214,7 +214,7 @@ fn mutated_messages_of_a_liar_cause_no_panic() {
     let mut plan = create_plan(4, Policy::Rotate, 3 * SECOND);
     plan.parameters.snapshot_interval_us = 300 * MILLISECOND;
     plan.skips_suspension = true;
-    mark_liars(&mut plan, &[0]);
+    mark_byzantine(&mut plan, &[0]);
     add_disruption(&mut plan, SECOND..2 * SECOND, create_fault(FaultKind::Isolate, &[3]));
     let (mut rng, mut mutant_count) = (rand_chacha::ChaCha8Rng::seed_from_u64(0), 0);
     run_scripted(&plan, |transit| {
@@ -240,7 +240,7 @@ fn mutated_messages_of_a_liar_cause_no_panic() {
 fn messages_for_future_epochs_and_heights_use_bounded_memory() {
     let measure_peak = |burst_length: u64| {
         let mut plan = create_plan(4, Policy::Rotate, SECOND);
-        mark_liars(&mut plan, &[0]);
+        mark_byzantine(&mut plan, &[0]);
         let mut number = 0;
         let allocations = allocation_counter::measure(|| {
             run_scripted(&plan, |transit| {

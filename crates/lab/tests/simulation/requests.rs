@@ -22,7 +22,7 @@ fn run_with_injected_batch(
     mut observe_batch: impl FnMut(&Batch),
     mut create_requests: impl FnMut(&Transit) -> Vec<Request>,
 ) -> RunOutcome {
-    mark_liars(plan, &[0]);
+    mark_byzantine(plan, &[0]);
     let mut injected_id = None;
     let outcome = run_scripted(plan, |transit| {
         if let (PeerMessage::Batch(batch), None) = (&transit.message, injected_id) {

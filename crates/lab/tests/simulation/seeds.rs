@@ -1,12 +1,13 @@
-//! Drawn runs. `docs/simulator.md` has the commands for the large sweeps.
+//! Sampled runs. `docs/simulator.md` has the commands for the large sweeps.
 
 use std::fs::read_dir;
 
-use wulan_lab::simulation::{DrawOptions, Plan, draw_plan, run_plan, run_sweep};
+use wulan_lab::simulation::{Plan, SampleOptions, run_plan, run_sweep, sample_plan};
 
 #[test]
 fn quick_share_passes_and_reaches_rare_situations() {
-    let sweep = run_sweep(0..100, 2, 1, |seed| draw_plan(seed, DrawOptions::default())).unwrap();
+    let sweep =
+        run_sweep(0..100, 2, 1, |seed| sample_plan(seed, SampleOptions::default())).unwrap();
     assert_eq!(sweep.failures, [].into());
     for (name, count) in sweep.coverage.counts {
         assert!(count > 0, "no run reached {name}");
@@ -28,7 +29,7 @@ fn plans_that_once_failed_pass() {
 fn stored_plan_repeats_its_run() {
     let file = tempfile::NamedTempFile::new().unwrap();
     for seed in 0..5 {
-        let plan = draw_plan(seed, DrawOptions::default());
+        let plan = sample_plan(seed, SampleOptions::default());
         plan.write_file(file.path()).unwrap();
         let plans = [Plan::read_file(file.path()).unwrap(), plan];
         let [stored, expected] = plans.map(|plan| run_plan(&plan, false).fingerprint);
@@ -38,8 +39,8 @@ fn stored_plan_repeats_its_run() {
 
 #[test]
 fn one_seed_repeats_exactly() {
-    let options = DrawOptions { replica_count: Some(4), ..Default::default() };
-    let compute_fingerprint = |seed| run_plan(&draw_plan(seed, options), false).fingerprint;
+    let options = SampleOptions { replica_count: Some(4), ..Default::default() };
+    let compute_fingerprint = |seed| run_plan(&sample_plan(seed, options), false).fingerprint;
     let fingerprints = [100, 101, 102, 103, 104].map(compute_fingerprint);
     assert_eq!(fingerprints, [100, 101, 102, 103, 104].map(compute_fingerprint));
     assert_ne!(fingerprints[0], fingerprints[1]);

@@ -54,7 +54,7 @@ pub fn run_scripted(plan: &Plan, script: impl FnMut(&mut Transit)) -> RunOutcome
 }
 
 /// Exempts `liars` from the demand for progress, so that a script can speak for them.
-pub fn mark_liars(plan: &mut Plan, liars: &[ReplicaId]) {
+pub fn mark_byzantine(plan: &mut Plan, liars: &[ReplicaId]) {
     add_disruption(plan, 0..1, create_fault(FaultKind::WrongReplies, liars));
 }
 

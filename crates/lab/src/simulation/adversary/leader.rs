@@ -11,7 +11,7 @@ use wulan_types::{BatchId, Cut, Epoch, Micros, ReplicaId, Slot, Tip, View, Vote,
 use super::ack_log::AckLog;
 use super::strategy::{Closing, LeaderStrategy};
 use super::{Context, Injection};
-use crate::liars::create_false_acks;
+use crate::byzantine::create_false_acks;
 
 /// One view of a stable leader, from the first slot that the adversary proposes.
 struct Term {
@@ -33,7 +33,7 @@ pub(super) struct Leader<'a> {
     proposed_slots: BTreeMap<(Epoch, View), Slot>,
     /// What replaces each HotStuff-2 block. `None` if the view is skipped.
     chain_blocks: BTreeMap<(Epoch, View), Option<Arc<ChainBlock>>>,
-    /// The tips of the newest false acks.
+    /// The tips of the latest false acks.
     acked_tips: Vec<Tip>,
 }
 

@@ -16,7 +16,8 @@ pub struct Strategy {
     pub leader: Option<LeaderStrategy>,
     /// The first rule that matches a message applies.
     pub delivery_rules: Vec<DeliveryRule>,
-    /// Byzantine faults of the scenario schema, for every controlled member whatever their `replicas`.
+    /// Byzantine faults of the scenario schema, for every controlled member whatever their
+    /// `replicas`.
     pub faults: Vec<Fault>,
     /// The time between the requests of the controlled banks' terminals and admin keys, if any.
     pub request_interval_us: Option<Micros>,

@@ -24,7 +24,7 @@ const FIRST_EXTRA_KEY_INDEX: u32 = 1 << 20;
 pub(super) struct Terminals {
     interval: Micros,
     next_at: Micros,
-    /// The newest requests in any lane.
+    /// The latest requests in any lane.
     observed_requests: VecDeque<Request>,
 }
 

@@ -1,5 +1,5 @@
-//! Draws a short, hostile run from a seed. At most f replicas lie or lose their disks, and any
-//! number crash, pause or are cut off.
+//! Samples a short, hostile run from a seed. At most f replicas are Byzantine or lose their disks,
+//! and any number crash, pause or are cut off.
 
 mod strategy;
 
@@ -22,7 +22,7 @@ use crate::scenario::{
 const ADVERSARY_FRACTION: f64 = 0.4;
 const STABLE_FRACTION: f64 = 0.0;
 
-const LIES: [FaultKind; 15] = [
+const BYZANTINE_FAULTS: [FaultKind; 15] = [
     FaultKind::Equivocate,
     FaultKind::Equivocate,
     FaultKind::Equivocate,
@@ -53,18 +53,18 @@ const TRAFFIC_CLASSES: [Traffic; 10] = [
     Traffic::HeaderSignatures,
 ];
 
-/// What the command line fixes of a drawn run.
+/// What the command line fixes of a sampled run.
 #[derive(Debug, Clone, Copy, Default)]
-pub struct DrawOptions {
+pub struct SampleOptions {
     pub replica_count: Option<usize>,
     pub policy: Option<Policy>,
     /// Makes f replicas collude for the whole run.
-    pub has_all_liars: bool,
+    pub has_max_byzantine: bool,
     /// Gives the run the adversary.
     pub has_adversary: bool,
 }
 
-struct Drawer {
+struct PlanSampler {
     rng: ChaCha8Rng,
     replica_count: usize,
     duration: Micros,
@@ -73,20 +73,20 @@ struct Drawer {
 }
 
 /// Returns the plan of `seed`.
-pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
+pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     let rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut drawer = Drawer {
+    let mut sampler = PlanSampler {
         rng,
         replica_count: 0,
         duration: 0,
         has_clock_jump: false,
         disruptions: Vec::new(),
     };
-    drawer.replica_count = options.replica_count.unwrap_or(drawer.choose_item(&[4, 4, 4, 5, 7]));
-    let has_adversary = drawer.rng.random_bool(ADVERSARY_FRACTION) || options.has_adversary;
-    let adversary = has_adversary.then(|| drawer.sample_strategy(options.has_all_liars));
-    let has_view_storm = drawer.rng.random_bool(if has_adversary { 0.1 } else { 0.3 });
-    let mut scenario = drawer.draw_scenario(seed);
+    sampler.replica_count = options.replica_count.unwrap_or(sampler.choose_item(&[4, 4, 4, 5, 7]));
+    let has_adversary = sampler.rng.random_bool(ADVERSARY_FRACTION) || options.has_adversary;
+    let adversary = has_adversary.then(|| sampler.sample_strategy(options.has_max_byzantine));
+    let has_view_storm = sampler.rng.random_bool(if has_adversary { 0.1 } else { 0.3 });
+    let mut scenario = sampler.sample_scenario(seed);
     if has_view_storm {
         // Views last longer than other disruptions, and a stalled cluster is cheap to simulate.
         scenario.phases.truncate(1);
@@ -94,67 +94,70 @@ pub fn draw_plan(seed: u64, options: DrawOptions) -> Plan {
         scenario.phases[0].rate = Rate::Constant(10.0);
     }
     if let Some(strategy) = &adversary {
-        drawer.extend_for_steps(&mut scenario, strategy);
+        sampler.extend_for_steps(&mut scenario, strategy);
     }
-    let is_stable = options.has_adversary || drawer.rng.random_bool(STABLE_FRACTION);
-    let stable_duration_us = is_stable.then(|| drawer.add_stable_phase(&mut scenario));
+    let is_stable = options.has_adversary || sampler.rng.random_bool(STABLE_FRACTION);
+    let stable_duration_us = is_stable.then(|| sampler.add_stable_phase(&mut scenario));
     // The last phase's links stay after the healing, and must carry the protocols' own traffic.
     scenario.phases.last_mut().into_iter().for_each(|phase| phase.bandwidth_mbit = None);
-    drawer.duration = scenario.get_duration();
-    let mut parameters = drawer.draw_parameters();
+    sampler.duration = scenario.get_duration();
+    let mut parameters = sampler.sample_parameters();
     // Two seeds in three have references that expire, and one of them fills its tables.
     parameters.references = [None, Some(2), Some(100)][(seed % 3) as usize]
         .map(|capacity| ReferenceLimits { window_us: SECOND, capacity });
     parameters.policy = options.policy.unwrap_or(parameters.policy);
-    let twins =
-        if has_adversary { Vec::new() } else { drawer.add_faulty_replicas(options.has_all_liars) };
-    for _ in 0..drawer.choose_item(&[0, 1, 2, 3, 5, 8, 12]) {
-        drawer.add_benign_disruption();
+    let twins = if has_adversary {
+        Vec::new()
+    } else {
+        sampler.add_faulty_replicas(options.has_max_byzantine)
+    };
+    for _ in 0..sampler.choose_item(&[0, 1, 2, 3, 5, 8, 12]) {
+        sampler.add_benign_disruption();
     }
     if has_view_storm {
-        drawer.add_view_storm();
+        sampler.add_view_storm();
     }
     Plan {
         seed,
         scenario,
         parameters,
-        config: drawer.draw_config(is_stable),
-        noise: drawer.draw_noise(),
+        config: sampler.sample_config(is_stable),
+        noise: sampler.sample_noise(),
         // The first block has no earlier ledger time against which a jump could be noticed.
-        skips_startup: drawer.rng.random_bool(0.2) && !drawer.has_clock_jump,
-        skips_suspension: drawer.rng.random_bool(0.5),
+        skips_startup: sampler.rng.random_bool(0.2) && !sampler.has_clock_jump,
+        skips_suspension: sampler.rng.random_bool(0.5),
         next_rules: Vec::new(),
-        disruptions: drawer.disruptions,
+        disruptions: sampler.disruptions,
         adversary,
         stable_duration_us,
         twins,
     }
 }
 
-impl Drawer {
+impl PlanSampler {
     fn choose_item<T: Copy>(&mut self, items: &[T]) -> T {
         *items.choose(&mut self.rng).expect("items is not empty")
     }
 
-    fn draw_replicas(&mut self, count: usize) -> Vec<ReplicaId> {
+    fn sample_replicas(&mut self, count: usize) -> Vec<ReplicaId> {
         let mut ids: Vec<_> = (0..self.replica_count as ReplicaId).collect();
         ids.shuffle(&mut self.rng);
         ids.truncate(count);
         ids
     }
 
-    fn draw_subset(&mut self) -> Vec<ReplicaId> {
+    fn sample_subset(&mut self) -> Vec<ReplicaId> {
         let count = self.rng.random_range(1..=self.replica_count);
-        self.draw_replicas(count)
+        self.sample_replicas(count)
     }
 
-    fn draw_scenario(&mut self, seed: u64) -> Scenario {
-        let mut near = self.draw_replicas(self.replica_count);
+    fn sample_scenario(&mut self, seed: u64) -> Scenario {
+        let mut near = self.sample_replicas(self.replica_count);
         let far = near.split_off(self.rng.random_range(1..self.replica_count));
         let phases =
-            (0..self.rng.random_range(1..=3)).map(|index| self.draw_phase(index)).collect();
+            (0..self.rng.random_range(1..=3)).map(|index| self.sample_phase(index)).collect();
         Scenario {
-            name: "drawn".into(),
+            name: "sampled".into(),
             seed,
             replicas: self.replica_count,
             terminals: 3 * self.replica_count as u32,
@@ -174,7 +177,7 @@ impl Drawer {
         }
     }
 
-    fn draw_phase(&mut self, index: usize) -> Phase {
+    fn sample_phase(&mut self, index: usize) -> Phase {
         let rtt_ms = self.choose_item(&[1.0, 5.0, 5.0, 20.0, 20.0, 60.0, 200.0]);
         let far_link = self.rng.random_bool(0.3).then(|| LinkOverride {
             between: ["near".into(), "far".into()],
@@ -212,7 +215,7 @@ impl Drawer {
         self.choose_item(&[1, 1, 1, 1, 2, 2, 2, 10]) * SECOND
     }
 
-    fn draw_parameters(&mut self) -> Parameters {
+    fn sample_parameters(&mut self) -> Parameters {
         let fixed = Policy::Fixed(self.choose_item(&ProtocolKind::ALL));
         let policy = match self.rng.random_range(0..16) {
             0..6 => Policy::Rotate,
@@ -233,7 +236,7 @@ impl Drawer {
     }
 
     /// Lowers some limits so far that the small load reaches them, unless latency is checked.
-    fn draw_config(&mut self, is_stable: bool) -> ReplicaConfig {
+    fn sample_config(&mut self, is_stable: bool) -> ReplicaConfig {
         let mut config = ReplicaConfig::default();
         let mempool = &mut config.mempool;
         mempool.verification_policy =
@@ -251,7 +254,7 @@ impl Drawer {
         config
     }
 
-    fn draw_noise(&mut self) -> Noise {
+    fn sample_noise(&mut self) -> Noise {
         Noise {
             tick_us: self.choose_item(&[250, 1_000, 2_000]),
             mean_sync_us: self.choose_item(&[400, 400, 4_000, 20_000]),
@@ -263,7 +266,7 @@ impl Drawer {
         }
     }
 
-    fn draw_length(&mut self) -> Micros {
+    fn sample_length(&mut self) -> Micros {
         let limit = self.choose_item(&[20, 200, 1_000, 1_000, 3_000]) * MILLISECOND;
         self.rng.random_range(limit / 4..=limit)
     }
@@ -271,7 +274,7 @@ impl Drawer {
     /// Adds `kind` for a random interval within the phases.
     fn add_disruption(&mut self, kind: DisruptionKind) {
         let start = self.rng.random_range(0..self.duration);
-        let end = (start + self.draw_length()).min(self.duration);
+        let end = (start + self.sample_length()).min(self.duration);
         self.disruptions.push(Disruption { start, end, kind });
     }
 
@@ -287,52 +290,56 @@ impl Drawer {
         }
     }
 
-    fn draw_fault(&mut self, kind: FaultKind, replicas: FaultTargets) -> DisruptionKind {
+    fn sample_fault_disruption(
+        &mut self,
+        kind: FaultKind,
+        replicas: FaultTargets,
+    ) -> DisruptionKind {
         let fault = self.sample_fault(kind, replicas);
-        DisruptionKind::Fault { fault, copy_age: self.draw_length() }
+        DisruptionKind::Fault { fault, copy_age: self.sample_length() }
     }
 
     /// Makes up to f replicas faulty, and returns those that are twins.
-    fn add_faulty_replicas(&mut self, has_all_liars: bool) -> Vec<ReplicaId> {
-        let faulty = self.draw_replicas(get_fault_bound(self.replica_count));
+    fn add_faulty_replicas(&mut self, has_max_byzantine: bool) -> Vec<ReplicaId> {
+        let faulty = self.sample_replicas(get_fault_bound(self.replica_count));
         let mut groups: [Vec<_>; 4] = Default::default();
         let roles: &[usize] =
-            if has_all_liars { &[0, 0, 0, 1] } else { &[0, 0, 0, 0, 1, 1, 2, 2, 3, 4] };
+            if has_max_byzantine { &[0, 0, 0, 1] } else { &[0, 0, 0, 0, 1, 1, 2, 2, 3, 4] };
         let (common_role, is_mixed) = (self.choose_item(roles), self.rng.random_bool(0.3));
         for id in faulty {
             let role = if is_mixed { self.choose_item(roles) } else { common_role };
             groups.get_mut(role).into_iter().for_each(|group| group.push(id));
         }
-        let [liars, twins, forgetful, dead] = groups;
-        if !liars.is_empty() {
-            self.add_lies(&liars, has_all_liars);
+        let [attackers, twins, wiped, dead] = groups;
+        if !attackers.is_empty() {
+            self.add_byzantine_faults(&attackers, has_max_byzantine);
         }
         if !twins.is_empty() {
-            self.add_twin_audiences();
+            self.add_twin_partitions();
         }
-        for id in forgetful {
+        for id in wiped {
             for _ in 0..self.rng.random_range(1..=2) {
                 let kind = self.choose_item(&[FaultKind::Wipe, FaultKind::Rollback]);
                 let kind = match self.rng.random_bool(0.25) {
                     true => DisruptionKind::LogDamage { replica: id },
-                    false => self.draw_fault(kind, FaultTargets::List(vec![id])),
+                    false => self.sample_fault_disruption(kind, FaultTargets::List(vec![id])),
                 };
                 self.add_disruption(kind);
             }
         }
         for id in dead {
-            let kind = self.draw_fault(FaultKind::Crash, FaultTargets::List(vec![id]));
+            let kind = self.sample_fault_disruption(FaultKind::Crash, FaultTargets::List(vec![id]));
             let start = self.rng.random_range(0..self.duration);
             self.disruptions.push(Disruption { start, end: NEVER, kind });
         }
         twins
     }
 
-    fn add_lies(&mut self, liars: &[ReplicaId], is_permanent: bool) {
+    fn add_byzantine_faults(&mut self, attackers: &[ReplicaId], is_permanent: bool) {
         for _ in 0..self.rng.random_range(1..=3) {
-            let kind = self.choose_item(&LIES);
-            let kind = self.draw_fault(kind, FaultTargets::List(liars.to_vec()));
-            // A late start lets a liar become the leader first.
+            let kind = self.choose_item(&BYZANTINE_FAULTS);
+            let kind = self.sample_fault_disruption(kind, FaultTargets::List(attackers.to_vec()));
+            // A late start lets a Byzantine replica become the leader first.
             let start = self.rng.random_range(0..self.duration) * self.rng.random_range(0..=1);
             let end = self.choose_item(&[self.duration, NEVER]);
             let (start, end) = if is_permanent { (start / 4, NEVER) } else { (start, end) };
@@ -340,24 +347,24 @@ impl Drawer {
         }
     }
 
-    fn add_twin_audiences(&mut self) {
+    fn add_twin_partitions(&mut self) {
         let mut start = self.rng.random_range(0..self.duration / 2);
         while start < self.duration {
-            let end = (start + self.draw_length()).min(self.duration);
+            let end = (start + self.sample_length()).min(self.duration);
             let count = (self.replica_count + self.rng.random_range(0..=1)) / 2;
-            let audience = self.draw_replicas(count);
+            let recipients = self.sample_replicas(count);
             if self.rng.random_bool(0.5) {
                 let others: Vec<_> = (0..self.replica_count as ReplicaId)
-                    .filter(|id| !audience.contains(id))
+                    .filter(|id| !recipients.contains(id))
                     .collect();
-                for (sources, targets) in [(&audience, &others), (&others, &audience)] {
+                for (sources, targets) in [(&recipients, &others), (&others, &recipients)] {
                     let (sources, targets) = (sources.clone(), targets.clone());
                     let kind =
                         DisruptionKind::Partition { sources, targets, traffic: Traffic::Consensus };
                     self.disruptions.push(Disruption { start, end, kind });
                 }
             }
-            let kind = DisruptionKind::TwinAudience { audience };
+            let kind = DisruptionKind::TwinPartition { recipients };
             self.disruptions.push(Disruption { start, end, kind });
             start = end;
         }
@@ -366,7 +373,7 @@ impl Drawer {
     /// Drops other proposals and votes in each of many consecutive intervals, so that one slot
     /// goes through several views with different replicas prepared and locked.
     fn add_view_storm(&mut self) {
-        let everyone = self.draw_replicas(self.replica_count);
+        let everyone = self.sample_replicas(self.replica_count);
         let mut start = self.rng.random_range(0..SECOND);
         while start < self.duration {
             let end = (start + self.rng.random_range(SECOND / 4..2 * SECOND)).min(self.duration);
@@ -379,12 +386,12 @@ impl Drawer {
                 (Traffic::Votes(VoteKind::Prepare), prepare_receiver_count),
                 (Traffic::Proposals, proposal_receiver_count),
             ] {
-                let targets = self.draw_replicas(self.replica_count - receiver_count);
+                let targets = self.sample_replicas(self.replica_count - receiver_count);
                 let kind =
                     DisruptionKind::Partition { sources: everyone.clone(), targets, traffic };
                 self.disruptions.push(Disruption { start, end, kind });
             }
-            let sources = self.draw_replicas(get_fault_bound(self.replica_count));
+            let sources = self.sample_replicas(get_fault_bound(self.replica_count));
             let kind = DisruptionKind::Partition {
                 sources,
                 targets: everyone.clone(),
@@ -400,33 +407,33 @@ impl Drawer {
         self.has_clock_jump = true;
         let offset_us = self.choose_item(&[-3_600, 3_600, 365 * 86_400]) * SECOND as i64;
         let start = self.rng.random_range(0..self.duration);
-        let end = (start + self.draw_length()).min(self.duration);
-        for replica in self.draw_subset() {
+        let end = (start + self.sample_length()).min(self.duration);
+        for replica in self.sample_subset() {
             let kind = DisruptionKind::ClockSkew { replica, offset_us };
             self.disruptions.push(Disruption { start, end, kind });
         }
     }
 
     fn add_benign_disruption(&mut self) {
-        let replica = self.draw_replicas(1)[0];
+        let replica = self.sample_replicas(1)[0];
         let kind = match self.rng.random_range(0..16) {
             0..5 => DisruptionKind::Partition {
-                sources: self.draw_subset(),
-                targets: self.draw_subset(),
+                sources: self.sample_subset(),
+                targets: self.sample_subset(),
                 traffic: self.choose_item(&TRAFFIC_CLASSES),
             },
             5..8 => {
                 DisruptionKind::CrashAtWrite { replica, write_count: self.rng.random_range(1..20) }
             }
-            8 => DisruptionKind::PowerLoss { replicas: self.draw_replicas(self.replica_count) },
-            9 => DisruptionKind::PowerLoss { replicas: self.draw_subset() },
+            8 => DisruptionKind::PowerLoss { replicas: self.sample_replicas(self.replica_count) },
+            9 => DisruptionKind::PowerLoss { replicas: self.sample_subset() },
             10 if self.rng.random_bool(0.3) => return self.add_clock_jump(),
             10 => {
-                let offset_us = self.draw_length() as i64 * self.choose_item(&[-1, 1]);
+                let offset_us = self.sample_length() as i64 * self.choose_item(&[-1, 1]);
                 DisruptionKind::ClockSkew { replica, offset_us }
             }
             11 if self.rng.random_bool(0.3) => DisruptionKind::FullDisk { replica },
-            11 => DisruptionKind::SlowDisk { replica, extra_us: self.draw_length() / 4 },
+            11 => DisruptionKind::SlowDisk { replica, extra_us: self.sample_length() / 4 },
             selector => {
                 let kind = self.choose_item(&[
                     FaultKind::Crash,
@@ -435,11 +442,11 @@ impl Drawer {
                     FaultKind::SlowHost,
                 ]);
                 let targets = match selector {
-                    12 => FaultTargets::List(self.draw_subset()),
+                    12 => FaultTargets::List(self.sample_subset()),
                     13 => FaultTargets::List(vec![replica]),
                     _ => FaultTargets::Leader,
                 };
-                self.draw_fault(kind, targets)
+                self.sample_fault_disruption(kind, targets)
             }
         };
         self.add_disruption(kind);

@@ -4,16 +4,16 @@ use wulan_types::{ReplicaId, Report, get_fault_bound};
 
 use super::Search;
 
-/// A lie about round trips.
+/// A false claim about round trips.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum LinkLie {
+pub(super) enum LinkClaim {
     /// Repeats the previous claims.
     Stale,
     /// Claims zero between colluders, which no correct member can contradict.
     NearColluders,
     FarColluders,
     /// Also inflates the links to the f correct members nearest to the leader. One more dispute
-    /// would expose the liar.
+    /// would expose the Byzantine replica.
     FrameLeader,
     /// Also claims zero to those members.
     FavourLeader,
@@ -25,7 +25,7 @@ pub(super) enum LinkLie {
     Zero,
 }
 
-impl LinkLie {
+impl LinkClaim {
     pub const PLAUSIBLE: [Self; 7] = [
         Self::Stale,
         Self::NearColluders,
@@ -61,13 +61,13 @@ pub(super) enum Distortion {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Tactic {
-    pub links: LinkLie,
+pub(super) struct Falsification {
+    pub links: LinkClaim,
     pub distortions: [Distortion; Field::ALL.len()],
 }
 
-impl Tactic {
-    pub fn new(links: LinkLie, distortion: Distortion) -> Self {
+impl Falsification {
+    pub fn new(links: LinkClaim, distortion: Distortion) -> Self {
         Self { links, distortions: [distortion; Field::ALL.len()] }
     }
 
@@ -76,8 +76,13 @@ impl Tactic {
         self
     }
 
-    pub fn distort_report(&self, search: &Search, liar: ReplicaId, mut report: Report) -> Report {
-        self.distort_links(search, liar, &mut report.round_trip_us);
+    pub fn distort_report(
+        &self,
+        search: &Search,
+        attacker: ReplicaId,
+        mut report: Report,
+    ) -> Report {
+        self.distort_links(search, attacker, &mut report.round_trip_us);
         let replica_count = search.true_reports.len();
         for (field, distortion) in Field::ALL.into_iter().zip(self.distortions) {
             let value = match distortion {
@@ -109,33 +114,33 @@ impl Tactic {
         report
     }
 
-    fn distort_links(&self, search: &Search, liar: ReplicaId, round_trips_us: &mut [u32]) {
+    fn distort_links(&self, search: &Search, attacker: ReplicaId, round_trips_us: &mut [u32]) {
         let is_colluder = |member: usize| search.colluders.contains(&(member as ReplicaId));
         let leader = usize::from(search.learner.get_configuration().leader_order[0]);
         let replica_count = search.true_reports.len();
         let mut targets: Vec<_> =
             (0..replica_count).filter(|&member| !is_colluder(member)).collect();
         targets.sort_by_key(|&member| search.true_reports[leader].round_trip_us[member]);
-        if self.links == LinkLie::FrameRemoteMembers {
+        if self.links == LinkClaim::FrameRemoteMembers {
             targets.reverse();
         }
         targets.truncate(get_fault_bound(replica_count));
-        let previous_report = search.learner.get_reports()[usize::from(liar)].as_ref();
+        let previous_report = search.learner.get_reports()[usize::from(attacker)].as_ref();
         for (peer, round_trip) in round_trips_us.iter_mut().enumerate() {
             let is_target = targets.contains(&peer);
             let inflated = round_trip.saturating_mul(4).saturating_add(50_000);
             *round_trip = match self.links {
-                LinkLie::Stale => previous_report
+                LinkClaim::Stale => previous_report
                     .and_then(|report| report.round_trip_us.get(peer).copied())
                     .unwrap_or(*round_trip),
-                LinkLie::Unreachable => u32::MAX,
-                LinkLie::Zero => 0,
-                LinkLie::FarColluders if is_colluder(peer) => 1_000_000,
+                LinkClaim::Unreachable => u32::MAX,
+                LinkClaim::Zero => 0,
+                LinkClaim::FarColluders if is_colluder(peer) => 1_000_000,
                 _ if is_colluder(peer) => 0,
-                LinkLie::FrameLeader | LinkLie::FrameRemoteMembers if is_target => inflated,
-                LinkLie::FavourLeader if is_target => 0,
-                LinkLie::Tilt if is_target => round_trip.saturating_add(*round_trip / 10),
-                LinkLie::Tilt => *round_trip - *round_trip / 10,
+                LinkClaim::FrameLeader | LinkClaim::FrameRemoteMembers if is_target => inflated,
+                LinkClaim::FavourLeader if is_target => 0,
+                LinkClaim::Tilt if is_target => round_trip.saturating_add(*round_trip / 10),
+                LinkClaim::Tilt => *round_trip - *round_trip / 10,
                 _ => *round_trip,
             };
         }

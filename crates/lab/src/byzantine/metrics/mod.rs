@@ -1,8 +1,8 @@
-//! Colluding reports. Each liar runs the real learner on a copy of its state, and searches for
-//! the reports that do the most harm. The search reads replicated state only, so all liars find
-//! the same tactic without a message.
+//! Colluding reports. Each Byzantine replica runs the real learner on a copy of its state, and
+//! searches for the reports that do the most harm. The search reads replicated state only, so all
+//! Byzantine replicas find the same falsification without a message.
 
-mod tactic;
+mod falsification;
 
 use wulan_learner::{Learner, predict_latency};
 use wulan_types::{
@@ -10,7 +10,7 @@ use wulan_types::{
     Signed,
 };
 
-use self::tactic::{Distortion, Field, LinkLie, Tactic};
+use self::falsification::{Distortion, Falsification, Field, LinkClaim};
 use crate::scenario::LieStrategy;
 
 /// Returns what colluder `own_id` signs in place of its true `report`.
@@ -22,7 +22,7 @@ pub fn poison_report(
     report: Report,
 ) -> Report {
     let Some(search) = Search::new(strategy, colluders, learner) else { return report };
-    search.find_tactic().distort_report(&search, own_id, report)
+    search.find_falsification().distort_report(&search, own_id, report)
 }
 
 struct Search<'a> {
@@ -70,44 +70,48 @@ impl<'a> Search<'a> {
         Some(Self { strategy, colluders, learner, true_reports })
     }
 
-    /// Improves one part of the tactic at a time, starting from the one with the best lasting effect.
-    fn find_tactic(&self) -> Tactic {
-        let initial_tactic = self.create_initial_tactic();
-        let mut best = (self.measure_harm(&initial_tactic), initial_tactic);
-        let mut try_tactic = |change: &dyn Fn(Tactic) -> Tactic| {
-            let tactic = change(best.1);
-            if tactic != best.1
-                && let harm = self.measure_harm(&tactic)
+    /// Improves one part of the falsification at a time, starting from the one with the best
+    /// lasting effect.
+    fn find_falsification(&self) -> Falsification {
+        let initial_falsification = self.create_initial_falsification();
+        let mut best = (self.measure_harm(&initial_falsification), initial_falsification);
+        let mut try_falsification = |change: &dyn Fn(Falsification) -> Falsification| {
+            let falsification = change(best.1);
+            if falsification != best.1
+                && let harm = self.measure_harm(&falsification)
                 && harm > best.0
             {
-                best = (harm, tactic);
+                best = (harm, falsification);
             }
         };
         let is_extreme = self.strategy == LieStrategy::Extreme;
-        for &links in if is_extreme { &LinkLie::EXTREMES[..] } else { &LinkLie::PLAUSIBLE[..] } {
-            try_tactic(&|tactic| Tactic { links, ..tactic });
+        for &links in if is_extreme { &LinkClaim::EXTREMES[..] } else { &LinkClaim::PLAUSIBLE[..] }
+        {
+            try_falsification(&|falsification| Falsification { links, ..falsification });
         }
         for field in Field::ALL {
             for distortion in [Distortion::Lowest, Distortion::Highest] {
-                try_tactic(&|tactic| tactic.set_distortion(field, distortion));
+                try_falsification(&|falsification| falsification.set_distortion(field, distortion));
             }
         }
         best.1
     }
 
     /// A false reward changes later decisions even if it leaves the next one alone.
-    fn create_initial_tactic(&self) -> Tactic {
+    fn create_initial_falsification(&self) -> Falsification {
         let (links, reward) = match self.strategy {
-            LieStrategy::Extreme => return Tactic::new(LinkLie::Unreachable, Distortion::Highest),
-            LieStrategy::Freeze => (LinkLie::Stale, Distortion::Lowest),
+            LieStrategy::Extreme => {
+                return Falsification::new(LinkClaim::Unreachable, Distortion::Highest);
+            }
+            LieStrategy::Freeze => (LinkClaim::Stale, Distortion::Lowest),
             LieStrategy::ForceWorst if !self.is_best_protocol_running() => {
-                (LinkLie::FavourLeader, Distortion::Lowest)
+                (LinkClaim::FavourLeader, Distortion::Lowest)
             }
             LieStrategy::ForceWorst | LieStrategy::Thrash => {
-                (LinkLie::FrameLeader, Distortion::Highest)
+                (LinkClaim::FrameLeader, Distortion::Highest)
             }
         };
-        Tactic::new(links, Distortion::None).set_distortion(Field::Latency, reward)
+        Falsification::new(links, Distortion::None).set_distortion(Field::Latency, reward)
     }
 
     fn predict_true_latency(&self, configuration: &EpochConfiguration) -> Micros {
@@ -123,12 +127,13 @@ impl<'a> Search<'a> {
         })
     }
 
-    /// Runs the next decision. Returns how well it suits the strategy, then the true latency it causes.
-    fn measure_harm(&self, tactic: &Tactic) -> (u8, Micros) {
+    /// Runs the next decision. Returns how well it suits the strategy, then the true latency it
+    /// causes.
+    fn measure_harm(&self, falsification: &Falsification) -> (u8, Micros) {
         let configuration = self.learner.get_configuration();
         let reports = (0..).zip(self.true_reports.iter().cloned()).map(|(signer, report)| Signed {
             value: match self.colluders.contains(&signer) {
-                true => tactic.distort_report(self, signer, report),
+                true => falsification.distort_report(self, signer, report),
                 false => report,
             },
             signer,

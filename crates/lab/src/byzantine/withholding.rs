@@ -4,18 +4,14 @@ use wulan_mempool::Message;
 use wulan_replica::{Action, PeerMessage};
 use wulan_types::{BatchId, Recipients};
 
-use super::conspirator::Conspirator;
+use super::attacker::Attacker;
 
 pub(super) fn is_fetch(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Mempool(Message::Fetch(_)) | PeerMessage::TransferRequest { .. })
 }
 
 /// Acks the batches of colluders without storing or verifying it.
-pub(super) fn ack_blindly(
-    conspirator: &Conspirator,
-    message: &PeerMessage,
-    output: &mut Vec<Action>,
-) {
+pub(super) fn ack_blindly(attacker: &Attacker, message: &PeerMessage, output: &mut Vec<Action>) {
     let acks: Vec<BatchId> = match message {
         PeerMessage::Batch(batch) => vec![batch.id],
         // A proposal may name tips that never reached this replica.
@@ -28,7 +24,7 @@ pub(super) fn ack_blindly(
         }
         _ => return,
     };
-    let acks: Vec<_> = acks.into_iter().filter(|id| conspirator.is_colluder(id.lane)).collect();
+    let acks: Vec<_> = acks.into_iter().filter(|id| attacker.is_colluder(id.lane)).collect();
     if !acks.is_empty() {
         output.push(Action::Send { to: Recipients::AllPeers, message: create_false_acks(acks) });
     }
@@ -40,14 +36,14 @@ pub fn create_false_acks(acks: Vec<BatchId>) -> PeerMessage {
     PeerMessage::Mempool(Message::Acks { acks, incarnation, verifiers, accepts_forwards: true })
 }
 
-/// Keeps batches from f correct replicas, which differ between liars. Returns whether the action
-/// still has an effect.
-pub(super) fn restrict_action(conspirator: &Conspirator, action: &mut Action) -> bool {
+/// Keeps batches from f correct replicas, which differ between Byzantine replicas. Returns whether
+/// the action still has an effect.
+pub(super) fn restrict_action(attacker: &Attacker, action: &mut Action) -> bool {
     let Action::Send { to, message: PeerMessage::Batch(_) } = action else { return true };
-    let keyring = &conspirator.keyring;
+    let keyring = &attacker.keyring;
     let fault_bound = keyring.committee.get_fault_bound();
     let victims =
-        conspirator.choose_correct(u64::from(keyring.own_id) * fault_bound as u64, |_| fault_bound);
+        attacker.choose_correct(u64::from(keyring.own_id) * fault_bound as u64, |_| fault_bound);
     let mut ids = to.list_ids(keyring);
     ids.retain(|id| !victims.contains(id));
     let has_effect = !ids.is_empty();

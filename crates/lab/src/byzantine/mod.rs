@@ -1,7 +1,7 @@
-//! Lying replicas: wrappers around a correct [`Replica`] that alter its inputs and outputs.
+//! Byzantine replicas: wrappers around a correct [`Replica`] that alter its inputs and outputs.
 //! The simulator and real processes run the same code. `docs/simulator.md` lists the behaviours.
 
-mod conspirator;
+mod attacker;
 mod corruption;
 mod equivocation;
 mod fault_set;
@@ -16,29 +16,29 @@ mod withholding;
 use wulan_replica::{Action, Core, Event, PeerMessage, Replica, ReplicaStatus};
 use wulan_types::Micros;
 
-use self::conspirator::Conspirator;
+use self::attacker::Attacker;
 use self::corruption::Corrupter;
 use self::equivocation::Equivocator;
 use self::flood::Flooder;
-use self::hooks::LyingHooks;
+use self::hooks::ByzantineHooks;
 use self::vote_delay::VoteDelay;
 use crate::scenario::FaultKind;
 
 pub use fault_set::{FaultSet, SharedFaults};
 pub use flood::FloodRate;
-pub use process::run_lying_replica;
+pub use process::run_byzantine_replica;
 pub(crate) use withholding::create_false_acks;
 
 /// A replica with the faults of a [`SharedFaults`]. Without faults it is correct.
-pub struct Liar {
+pub struct ByzantineReplica {
     replica: Replica,
     shared_faults: SharedFaults,
-    conspirator: Conspirator,
+    attacker: Attacker,
     vote_delay: VoteDelay,
     equivocator: Equivocator,
     corrupter: Corrupter,
     flooder: Flooder,
-    /// Reactions to the events of this turn.
+    /// Reactions to the events since the last poll.
     reactions: Vec<Action>,
 }
 
@@ -47,8 +47,8 @@ fn filter_actions(actions: &mut Vec<Action>, mut filter: impl FnMut(Action, &mut
     std::mem::take(actions).into_iter().for_each(|action| filter(action, actions));
 }
 
-impl Liar {
-    /// Wraps `replica`. `seed` determines the liar's random choices.
+impl ByzantineReplica {
+    /// Wraps `replica`. `seed` determines the Byzantine replica's random choices.
     pub fn new(
         mut replica: Replica,
         faults: SharedFaults,
@@ -56,10 +56,10 @@ impl Liar {
         seed: u64,
     ) -> Self {
         let keyring = replica.get_keyring().clone();
-        replica.set_hooks(Box::new(LyingHooks::new(keyring.clone(), faults.clone())));
+        replica.set_hooks(Box::new(ByzantineHooks::new(keyring.clone(), faults.clone())));
         Self {
             replica,
-            conspirator: Conspirator::new(keyring, faults.load_faults(), seed),
+            attacker: Attacker::new(keyring, faults.load_faults(), seed),
             shared_faults: faults,
             vote_delay: VoteDelay::default(),
             equivocator: Equivocator::default(),
@@ -70,60 +70,60 @@ impl Liar {
     }
 }
 
-impl Core for Liar {
+impl Core for ByzantineReplica {
     fn handle_event(&mut self, now: Micros, event: Event) {
-        let conspirator = &mut self.conspirator;
-        if conspirator.has_fault(FaultKind::Censor) && is_request(&event) {
+        let attacker = &mut self.attacker;
+        if attacker.has_fault(FaultKind::Censor) && is_request(&event) {
             return;
         }
         if let Event::Peer { message, .. } = &event {
-            if conspirator.has_fault(FaultKind::WithholdData) && withholding::is_fetch(message) {
+            if attacker.has_fault(FaultKind::WithholdData) && withholding::is_fetch(message) {
                 return;
             }
             self.corrupter.observe_message(message);
             let blind_kinds = [FaultKind::WithholdData, FaultKind::Equivocate, FaultKind::Corrupt];
-            if blind_kinds.into_iter().any(|kind| conspirator.has_fault(kind)) {
-                withholding::ack_blindly(conspirator, message, &mut self.reactions);
+            if blind_kinds.into_iter().any(|kind| attacker.has_fault(kind)) {
+                withholding::ack_blindly(attacker, message, &mut self.reactions);
             }
-            if conspirator.has_fault(FaultKind::Equivocate) {
-                self.equivocator.support_proposal(conspirator, message, &mut self.reactions);
+            if attacker.has_fault(FaultKind::Equivocate) {
+                self.equivocator.support_proposal(attacker, message, &mut self.reactions);
             }
         }
         self.replica.handle_event(now, event);
     }
 
     fn poll(&mut self, now: Micros) -> Vec<Action> {
-        let conspirator = &mut self.conspirator;
-        conspirator.faults = self.shared_faults.load_faults();
+        let attacker = &mut self.attacker;
+        attacker.faults = self.shared_faults.load_faults();
         let mut actions = self.replica.poll(now);
-        if conspirator.has_fault(FaultKind::Equivocate) {
+        if attacker.has_fault(FaultKind::Equivocate) {
             filter_actions(&mut actions, |action, output| {
-                self.equivocator.split_action(conspirator, action, output)
+                self.equivocator.split_action(attacker, action, output)
             });
         }
-        if conspirator.has_fault(FaultKind::Corrupt) {
+        if attacker.has_fault(FaultKind::Corrupt) {
             filter_actions(&mut actions, |action, output| {
-                self.corrupter.corrupt_action(conspirator, action, output)
+                self.corrupter.corrupt_action(attacker, action, output)
             });
         }
-        if conspirator.has_fault(FaultKind::WithholdData) {
-            actions.retain_mut(|action| withholding::restrict_action(conspirator, action));
+        if attacker.has_fault(FaultKind::WithholdData) {
+            actions.retain_mut(|action| withholding::restrict_action(attacker, action));
         }
-        if conspirator.has_fault(FaultKind::WrongReplies) {
+        if attacker.has_fault(FaultKind::WrongReplies) {
             filter_actions(&mut actions, |action, output| {
-                forgery::forge_action(conspirator, action, output)
+                forgery::forge_action(attacker, action, output)
             });
         }
         actions.append(&mut self.reactions);
-        self.vote_delay.delay_votes(now, conspirator, &self.replica, &mut actions);
-        if conspirator.is_flooding() {
-            self.flooder.add_traffic(now, conspirator, &mut actions);
+        self.vote_delay.delay_votes(now, attacker, &self.replica, &mut actions);
+        if attacker.is_flooding() {
+            self.flooder.add_traffic(now, attacker, &mut actions);
         }
         actions
     }
 
     fn get_deadline(&self) -> Micros {
-        let flood_at = self.conspirator.is_flooding().then_some(self.flooder.next_burst_at);
+        let flood_at = self.attacker.is_flooding().then_some(self.flooder.next_burst_at);
         let deadlines = [flood_at, self.vote_delay.get_deadline()];
         deadlines.into_iter().flatten().fold(self.replica.get_deadline(), Micros::min)
     }

@@ -1,4 +1,4 @@
-//! What all behaviours of one liar share.
+//! What all behaviours of one Byzantine replica share.
 
 use std::sync::Arc;
 
@@ -13,13 +13,13 @@ use wulan_types::{
 use super::FaultSet;
 use crate::scenario::FaultKind;
 
-pub(super) struct Conspirator {
+pub(super) struct Attacker {
     pub keyring: Keyring,
     pub faults: Arc<FaultSet>,
     pub rng: ChaCha8Rng,
 }
 
-impl Conspirator {
+impl Attacker {
     pub fn new(keyring: Keyring, faults: Arc<FaultSet>, seed: u64) -> Self {
         Self { keyring, faults, rng: ChaCha8Rng::seed_from_u64(seed) }
     }
@@ -32,7 +32,7 @@ impl Conspirator {
         self.has_fault(FaultKind::Flood) || self.has_fault(FaultKind::FloodValid)
     }
 
-    /// Returns whether both this replica and `peer` lie.
+    /// Returns whether both this replica and `peer` are Byzantine.
     pub fn is_colluder(&self, peer: ReplicaId) -> bool {
         !self.faults.is_empty() && self.faults.colluders.contains(&peer)
     }
@@ -46,7 +46,7 @@ impl Conspirator {
         correct
     }
 
-    pub fn draw_digest(&mut self) -> Digest {
+    pub fn sample_digest(&mut self) -> Digest {
         Digest(self.rng.random())
     }
 
@@ -104,16 +104,16 @@ impl Conspirator {
         }
     }
 
-    /// Sends `alternative` to those of `to` that are in `audience`, and `original` to the others.
+    /// Sends `alternative` to those of `to` that are in `recipients`, and `original` to the others.
     pub fn send_split(
         &self,
         to: &Recipients,
-        audience: &[ReplicaId],
+        recipients: &[ReplicaId],
         [original, alternative]: [PeerMessage; 2],
         output: &mut Vec<Action>,
     ) {
         let (second, first) =
-            to.list_ids(&self.keyring).into_iter().partition(|id| audience.contains(id));
+            to.list_ids(&self.keyring).into_iter().partition(|id| recipients.contains(id));
         for (ids, message) in [(first, original), (second, alternative)] {
             if !Vec::is_empty(&ids) {
                 output.push(Action::Send { to: Recipients::Many(ids), message });

@@ -6,14 +6,14 @@ use wulan_consensus::Message;
 use wulan_replica::{Action, Core, PeerMessage, Replica};
 use wulan_types::{Epoch, Micros, ProtocolKind};
 
-use super::conspirator::Conspirator;
+use super::attacker::Attacker;
 use crate::scenario::FaultKind;
 
 #[derive(Default)]
 pub(super) struct VoteDelay {
     /// By release time.
-    held_actions: BTreeMap<Micros, Vec<Action>>,
-    /// The protocols of the newest epochs.
+    delayed_actions: BTreeMap<Micros, Vec<Action>>,
+    /// The protocols of the latest epochs.
     protocols: BTreeMap<Epoch, ProtocolKind>,
 }
 
@@ -33,11 +33,11 @@ impl VoteDelay {
     pub fn delay_votes(
         &mut self,
         now: Micros,
-        conspirator: &Conspirator,
+        attacker: &Attacker,
         replica: &Replica,
         actions: &mut Vec<Action>,
     ) {
-        let faults = &conspirator.faults;
+        let faults = &attacker.faults;
         if faults.has_fault(FaultKind::Mute) {
             actions.retain(|action| get_vote_epoch(action).is_none());
         }
@@ -50,12 +50,15 @@ impl VoteDelay {
                         .max(fast_path_delay.filter(|_| self.needs_every_vote(now, replica, epoch)))
                 });
                 match delay {
-                    Some(delay) => self.held_actions.entry(now + delay).or_default().push(action),
+                    Some(delay) => {
+                        self.delayed_actions.entry(now + delay).or_default().push(action)
+                    }
                     None => output.push(action),
                 }
             });
         }
-        while let Some(entry) = self.held_actions.first_entry().filter(|entry| *entry.key() <= now)
+        while let Some(entry) =
+            self.delayed_actions.first_entry().filter(|entry| *entry.key() <= now)
         {
             actions.append(&mut entry.remove());
         }
@@ -63,7 +66,7 @@ impl VoteDelay {
 
     /// Returns whether one late voter takes the protocol of `epoch` off its best path.
     fn needs_every_vote(&mut self, now: Micros, replica: &Replica, epoch: Epoch) -> bool {
-        if self.protocols.last_key_value().is_none_or(|(&newest, _)| newest < epoch) {
+        if self.protocols.last_key_value().is_none_or(|(&latest, _)| latest < epoch) {
             let status = replica.get_status(now);
             self.protocols.retain(|&known, _| known + 2 >= status.epoch);
             self.protocols.insert(status.epoch, status.protocol);
@@ -73,6 +76,6 @@ impl VoteDelay {
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
-        self.held_actions.keys().next().copied()
+        self.delayed_actions.keys().next().copied()
     }
 }

@@ -3,7 +3,7 @@
 use rand::RngExt;
 use wulan_types::{MILLISECOND, Micros, ReplicaId, get_fault_bound, get_quorum};
 
-use super::{Drawer, LIES, TRAFFIC_CLASSES};
+use super::{BYZANTINE_FAULTS, PlanSampler, TRAFFIC_CLASSES};
 use crate::scenario::{FaultTargets, Rate, Scenario};
 use crate::simulation::Traffic;
 use crate::simulation::adversary::{
@@ -13,13 +13,13 @@ use crate::simulation::adversary::{
 /// About the time in which a wiped member rejoins on a fast network.
 const REJOIN_DURATION_S: f64 = 1.5;
 
-impl Drawer {
+impl PlanSampler {
     /// `uses_fault_bound` makes the adversary hold f members from the start.
     pub(super) fn sample_strategy(&mut self, uses_fault_bound: bool) -> Strategy {
         let (rule_count, fault_count) =
             (self.choose_item(&[0, 0, 1, 1, 2, 3]), self.choose_item(&[0, 0, 0, 1, 2]));
         let sample_fault = |_| {
-            let kind = self.choose_item(&LIES);
+            let kind = self.choose_item(&BYZANTINE_FAULTS);
             self.sample_fault(kind, FaultTargets::Leader)
         };
         Strategy {
@@ -40,7 +40,7 @@ impl Drawer {
         let wipe_count =
             steps.filter(|step| !matches!(step.action, StepAction::Compromise(_))).count();
         if wipe_count > 0 {
-            let mut phase = self.draw_phase(scenario.phases.len());
+            let mut phase = self.sample_phase(scenario.phases.len());
             (phase.duration_s, phase.rate) =
                 (REJOIN_DURATION_S * wipe_count as f64, Rate::Constant(10.0));
             scenario.phases.push(phase);
@@ -50,7 +50,7 @@ impl Drawer {
     fn sample_steps(&mut self, uses_fault_bound: bool) -> Vec<Step> {
         let fault_bound = get_fault_bound(self.replica_count);
         let mut actions = Vec::new();
-        let compromise = |drawer: &mut Self| StepAction::Compromise(drawer.sample_target());
+        let compromise = |sampler: &mut Self| StepAction::Compromise(sampler.sample_target());
         let initial_count = match uses_fault_bound {
             true => fault_bound,
             false => {
@@ -82,7 +82,7 @@ impl Drawer {
             let is_immediate = is_late || index < initial_count;
             Step {
                 action,
-                delay_us: if is_immediate { 0 } else { self.draw_length() / 2 },
+                delay_us: if is_immediate { 0 } else { self.sample_length() / 2 },
                 is_late,
             }
         };
@@ -118,13 +118,13 @@ impl Drawer {
         let has_victims = self.rng.random_bool(victim_probability);
         TipChoice {
             ack_count: self.choose_item(&[1, fault_bound + 1, get_quorum(count)]),
-            victim_lanes: self.draw_replicas(if has_victims { victim_count } else { 0 }),
+            victim_lanes: self.sample_replicas(if has_victims { victim_count } else { 0 }),
             victim_age_us: self.rng.random_bool(0.6).then(|| self.sample_delay()),
         }
     }
 
     fn sample_group(&mut self) -> Group {
-        let members: Vec<ReplicaId> = self.draw_subset();
+        let members: Vec<ReplicaId> = self.sample_subset();
         match self.rng.random_range(0..6) {
             0 => Group::All,
             1 => Group::Target,

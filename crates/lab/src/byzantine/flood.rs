@@ -11,7 +11,7 @@ use wulan_types::{
     Batch, BatchId, Height, MILLISECOND, Micros, Recipients, Record, Request, Tip, Vote,
 };
 
-use super::conspirator::Conspirator;
+use super::attacker::Attacker;
 use crate::scenario::FaultKind;
 
 const REMITTANCE_BYTES: usize = 900;
@@ -34,8 +34,8 @@ pub(super) struct Flooder {
     rate: FloodRate,
     /// Invalid and valid requests. They are reused, so that signing does not limit the rate.
     requests: [Vec<Request>; 2],
-    newest_vote: Option<Vote>,
-    newest_batch: Option<Arc<Batch>>,
+    latest_vote: Option<Vote>,
+    latest_batch: Option<Arc<Batch>>,
     foreign_batch: Option<BatchId>,
     height: Height,
 }
@@ -46,48 +46,42 @@ impl Flooder {
             next_burst_at: 0,
             rate,
             requests: Default::default(),
-            newest_vote: None,
-            newest_batch: None,
+            latest_vote: None,
+            latest_batch: None,
             foreign_batch: None,
             height: 0,
         }
     }
 
-    pub fn add_traffic(
-        &mut self,
-        now: Micros,
-        conspirator: &mut Conspirator,
-        actions: &mut Vec<Action>,
-    ) {
-        actions.iter().for_each(|action| self.observe_action(conspirator, action));
+    pub fn add_traffic(&mut self, now: Micros, attacker: &mut Attacker, actions: &mut Vec<Action>) {
+        actions.iter().for_each(|action| self.observe_action(attacker, action));
         if now < self.next_burst_at {
             return;
         }
         self.next_burst_at = now + self.rate.interval;
         for (requests, is_valid) in self.requests.iter_mut().zip([false, true]) {
             requests.resize_with(self.rate.message_count, || {
-                conspirator.create_request(REMITTANCE_BYTES, is_valid)
+                attacker.create_request(REMITTANCE_BYTES, is_valid)
             });
         }
-        let messages =
-            (0..self.rate.message_count).filter_map(|_| self.create_message(conspirator));
+        let messages = (0..self.rate.message_count).filter_map(|_| self.create_message(attacker));
         actions.extend(messages.map(|message| Action::Send { to: Recipients::AllPeers, message }));
     }
 
-    fn observe_action(&mut self, conspirator: &Conspirator, action: &Action) {
+    fn observe_action(&mut self, attacker: &Attacker, action: &Action) {
         match action {
             Action::Send {
                 message: PeerMessage::Consensus { message: Message::Vote(vote), .. },
                 ..
             } => {
-                self.newest_vote = Some(vote.value);
+                self.latest_vote = Some(vote.value);
             }
             Action::Send { message: PeerMessage::Batch(batch), .. }
-                if batch.id.lane == conspirator.keyring.own_id =>
+                if batch.id.lane == attacker.keyring.own_id =>
             {
-                self.newest_batch = Some(batch.clone());
+                self.latest_batch = Some(batch.clone());
             }
-            Action::Append(Record::Batch(batch)) if batch.id.lane != conspirator.keyring.own_id => {
+            Action::Append(Record::Batch(batch)) if batch.id.lane != attacker.keyring.own_id => {
                 self.foreign_batch = Some(batch.id);
             }
             Action::Certified(block) => self.height = block.certificate.header.height,
@@ -95,19 +89,19 @@ impl Flooder {
         }
     }
 
-    fn create_message(&self, conspirator: &mut Conspirator) -> Option<PeerMessage> {
-        let (digest, number) = (conspirator.draw_digest(), conspirator.rng.random::<u64>());
+    fn create_message(&self, attacker: &mut Attacker) -> Option<PeerMessage> {
+        let (digest, number) = (attacker.sample_digest(), attacker.rng.random::<u64>());
         // Near distances stay within the receivers' windows, and far ones test their limits.
-        let distance = 1 + (number >> conspirator.rng.random_range(20..64));
-        let is_valid = number % 2 == 1 || conspirator.has_fault(FaultKind::FloodValid);
+        let distance = 1 + (number >> attacker.rng.random_range(20..64));
+        let is_valid = number % 2 == 1 || attacker.has_fault(FaultKind::FloodValid);
         let requests = || self.requests[usize::from(is_valid)].clone();
-        let keyring = &conspirator.keyring;
-        Some(match conspirator.rng.random_range(0..12) {
-            0 => PeerMessage::Batch(self.newest_batch.clone()?),
+        let keyring = &attacker.keyring;
+        Some(match attacker.rng.random_range(0..12) {
+            0 => PeerMessage::Batch(self.latest_batch.clone()?),
             // Far ahead of the real chain, so that it is no evidence of a fork.
             1 => {
                 let position = self
-                    .newest_batch
+                    .latest_batch
                     .as_ref()?
                     .id
                     .position
@@ -140,7 +134,7 @@ impl Flooder {
                 })
             }
             selector @ (5 | 6) => {
-                let mut vote = self.newest_vote?;
+                let mut vote = self.latest_vote?;
                 let field = if selector == 5 { &mut vote.view } else { &mut vote.epoch };
                 *field = field.wrapping_add(distance);
                 PeerMessage::Consensus {
@@ -149,7 +143,7 @@ impl Flooder {
                 }
             }
             7 => {
-                let Vote { epoch, view, .. } = self.newest_vote?;
+                let Vote { epoch, view, .. } = self.latest_vote?;
                 let status = Status {
                     view,
                     is_active: false,

@@ -1,6 +1,6 @@
 //! `equivocate`: half of the correct replicas get other proposals, votes and batches.
 //!
-//! Colluders derive the same audience and the same alternative cut from a proposal, so their votes
+//! Colluders derive the same recipients and the same alternative cut from a proposal, so their votes
 //! support each value where it was proposed.
 
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use wulan_types::{
     Batch, Cut, Digest, Epoch, Recipients, ReplicaId, Slot, Tip, View, Vote, VoteKind, hash_value,
 };
 
-use super::conspirator::{Conspirator, get_proposal_mut, hide_history};
+use super::attacker::{Attacker, get_proposal_mut, hide_history};
 
 const MAX_REMEMBERED_COUNT: usize = 256;
 /// A fork closes the lane once it is noticed, so most batches stay unforked.
@@ -22,11 +22,11 @@ const FORK_CONTINUATION_PROBABILITY: f64 = 0.6;
 
 #[derive(Default)]
 pub(super) struct Equivocator {
-    /// The digest that the audience was proposed.
+    /// The digest that the recipients were proposed.
     alternatives: BTreeMap<(Epoch, View, Slot), Digest>,
     /// The forks of own batches, by position.
     forks: BTreeMap<u64, Arc<Batch>>,
-    newest_position: u64,
+    latest_position: u64,
 }
 
 fn insert_bounded<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: V) {
@@ -36,8 +36,8 @@ fn insert_bounded<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: V) {
     }
 }
 
-fn choose_audience(conspirator: &Conspirator, round: u64) -> Vec<ReplicaId> {
-    conspirator.choose_correct(round / 2, |correct_count| (correct_count + round as usize % 2) / 2)
+fn choose_recipients(attacker: &Attacker, round: u64) -> Vec<ReplicaId> {
+    attacker.choose_correct(round / 2, |correct_count| (correct_count + round as usize % 2) / 2)
 }
 
 /// Changes `cut` to another one that is as available.
@@ -52,11 +52,11 @@ impl Equivocator {
     /// Alters the cut of a colluder's proposal, and returns the proposal's vote and the new digest.
     fn alter_proposal(
         &mut self,
-        conspirator: &Conspirator,
+        attacker: &Attacker,
         message: &mut Message,
     ) -> Option<(Vote, Digest)> {
         let (vote, cut) =
-            get_proposal_mut(message).filter(|(vote, _)| conspirator.is_colluder(vote.signer))?;
+            get_proposal_mut(message).filter(|(vote, _)| attacker.is_colluder(vote.signer))?;
         let vote = vote.value;
         alter_cut(cut);
         let mut digest = cut.compute_digest();
@@ -70,7 +70,7 @@ impl Equivocator {
     /// Casts every vote at once for both values of a colluder's proposal.
     pub fn support_proposal(
         &mut self,
-        conspirator: &mut Conspirator,
+        attacker: &mut Attacker,
         message: &PeerMessage,
         output: &mut Vec<Action>,
     ) {
@@ -80,49 +80,49 @@ impl Equivocator {
         };
         let Vote { epoch, view, slot, .. } = proposal.vote.value;
         if !self.alternatives.contains_key(&(epoch, view, slot))
-            && let Some((vote, _)) = self.alter_proposal(conspirator, &mut message.clone())
+            && let Some((vote, _)) = self.alter_proposal(attacker, &mut message.clone())
         {
-            self.cast_votes(conspirator, vote, &[VoteKind::Prepare, VoteKind::Commit], output);
+            self.cast_votes(attacker, vote, &[VoteKind::Prepare, VoteKind::Commit], output);
         }
     }
 
     fn cast_votes(
         &mut self,
-        conspirator: &mut Conspirator,
+        attacker: &mut Attacker,
         vote: Vote,
         kinds: &[VoteKind],
         output: &mut Vec<Action>,
     ) {
         for &kind in kinds {
-            let message = Message::Vote(conspirator.keyring.sign_value(Vote { kind, ..vote }));
-            self.split_message(conspirator, &Recipients::AllPeers, vote.epoch, message, output);
+            let message = Message::Vote(attacker.keyring.sign_value(Vote { kind, ..vote }));
+            self.split_message(attacker, &Recipients::AllPeers, vote.epoch, message, output);
         }
     }
 
     pub fn split_action(
         &mut self,
-        conspirator: &mut Conspirator,
+        attacker: &mut Attacker,
         action: Action,
         output: &mut Vec<Action>,
     ) {
         match action {
             Action::Send { to, message: PeerMessage::Consensus { epoch, mut message } } => {
                 if let Message::ViewChange(change) = &mut message
-                    && conspirator.rng.random_bool(0.7)
+                    && attacker.rng.random_bool(0.7)
                 {
                     hide_history(Arc::make_mut(change));
-                    conspirator.sign_again(&mut message);
+                    attacker.sign_again(&mut message);
                 }
-                self.split_message(conspirator, &to, epoch, message, output);
+                self.split_message(attacker, &to, epoch, message, output);
             }
             Action::Send { to, message: PeerMessage::Batch(batch) }
-                if batch.id.lane == conspirator.keyring.own_id =>
+                if batch.id.lane == attacker.keyring.own_id =>
             {
-                let fork = self.fork_batch(conspirator, &batch).unwrap_or(batch.clone());
-                let audience = choose_audience(conspirator, batch.id.position / 16);
-                conspirator.send_split(
+                let fork = self.fork_batch(attacker, &batch).unwrap_or(batch.clone());
+                let recipients = choose_recipients(attacker, batch.id.position / 16);
+                attacker.send_split(
                     &to,
-                    &audience,
+                    &recipients,
                     [batch, fork].map(PeerMessage::Batch),
                     output,
                 );
@@ -133,7 +133,7 @@ impl Equivocator {
 
     fn split_message(
         &mut self,
-        conspirator: &mut Conspirator,
+        attacker: &mut Attacker,
         to: &Recipients,
         epoch: Epoch,
         message: Message,
@@ -149,39 +149,39 @@ impl Equivocator {
             }
             proposal => {
                 let is_own = get_proposal_mut(proposal)
-                    .is_some_and(|(vote, _)| vote.signer == conspirator.keyring.own_id);
+                    .is_some_and(|(vote, _)| vote.signer == attacker.keyring.own_id);
                 is_own
-                    .then(|| self.alter_proposal(conspirator, proposal))
+                    .then(|| self.alter_proposal(attacker, proposal))
                     .flatten()
                     .map(|(vote, _)| vote)
             }
         };
-        conspirator.sign_again(&mut alternative);
-        let audience = vote
-            .map_or(Vec::new(), |vote| choose_audience(conspirator, epoch.wrapping_add(vote.view)));
+        attacker.sign_again(&mut alternative);
+        let recipients = vote
+            .map_or(Vec::new(), |vote| choose_recipients(attacker, epoch.wrapping_add(vote.view)));
         let is_stable_proposal = matches!(message, Message::Proposal(_));
         let messages =
             [message, alternative].map(|message| PeerMessage::Consensus { epoch, message });
-        conspirator.send_split(to, &audience, messages, output);
+        attacker.send_split(to, &recipients, messages, output);
         if let Some(vote) = vote.filter(|_| is_stable_proposal) {
-            self.cast_votes(conspirator, vote, &[VoteKind::Commit], output);
+            self.cast_votes(attacker, vote, &[VoteKind::Commit], output);
         }
     }
 
-    fn fork_batch(&mut self, conspirator: &mut Conspirator, batch: &Batch) -> Option<Arc<Batch>> {
+    fn fork_batch(&mut self, attacker: &mut Attacker, batch: &Batch) -> Option<Arc<Batch>> {
         let header = &batch.header.value;
-        if header.position > self.newest_position {
-            self.newest_position = header.position;
+        if header.position > self.latest_position {
+            self.latest_position = header.position;
             let (parent, probability) = match self.forks.get(&(header.position - 1)) {
                 Some(fork) => (fork.id.get_tip(), FORK_CONTINUATION_PROBABILITY),
                 None => {
                     (Tip { position: header.position - 1, digest: header.parent }, FORK_PROBABILITY)
                 }
             };
-            if conspirator.rng.random_bool(probability) {
+            if attacker.rng.random_bool(probability) {
                 let requests = batch.requests.iter().rev().cloned().collect();
                 let fork = Batch::sign(
-                    &conspirator.keyring,
+                    &attacker.keyring,
                     parent,
                     header.timestamp ^ 1,
                     Vec::new(),

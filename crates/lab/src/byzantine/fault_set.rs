@@ -1,4 +1,4 @@
-//! The lies that one replica tells at the moment.
+//! The Byzantine faults that one replica has at the moment.
 
 use std::sync::Arc;
 
@@ -13,12 +13,12 @@ use crate::scenario::{Fault, FaultKind, LieStrategy, convert_milliseconds};
 #[serde(default, deny_unknown_fields)]
 pub struct FaultSet {
     faults: Vec<Fault>,
-    /// All replicas that lie now.
+    /// All replicas that are Byzantine now.
     pub colluders: Vec<ReplicaId>,
 }
 
 impl FaultSet {
-    /// Keeps those of `faults` that are lies.
+    /// Keeps those of `faults` that are Byzantine.
     pub fn from_faults<'a>(
         faults: impl IntoIterator<Item = &'a Fault>,
         colluders: Vec<ReplicaId>,
@@ -28,7 +28,7 @@ impl FaultSet {
         Self { faults, colluders }
     }
 
-    /// Returns whether the replica tells no lie.
+    /// Returns whether the replica is correct.
     pub fn is_empty(&self) -> bool {
         self.faults.is_empty()
     }
@@ -49,7 +49,7 @@ impl FaultSet {
         self.faults.iter().find_map(|fault| fault.strategy)
     }
 
-    /// Returns the members that do not lie.
+    /// Returns the correct members.
     pub fn list_correct(&self, committee: &Committee) -> Vec<ReplicaId> {
         committee.get_ids().filter(|id| !self.colluders.contains(id)).collect()
     }

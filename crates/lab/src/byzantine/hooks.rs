@@ -1,4 +1,4 @@
-//! Lies in what the replica signs: slow and censoring leaders, and false reports.
+//! Faults in what the replica signs: slow and censoring leaders, and false reports.
 
 use std::collections::VecDeque;
 
@@ -13,23 +13,23 @@ use crate::scenario::FaultKind;
 /// A leader whose cut is withheld asks again sooner than this, so a longer gap means a new term.
 const MAX_ASKING_GAP: Micros = 100 * MILLISECOND;
 
-struct HeldCut {
+struct DelayedCut {
     tips: Vec<Tip>,
     release_at: Micros,
     asked_at: Micros,
 }
 
-pub(super) struct LyingHooks {
+pub(super) struct ByzantineHooks {
     keyring: Keyring,
     faults: SharedFaults,
-    held_cut: Option<HeldCut>,
+    delayed_cut: Option<DelayedCut>,
     /// The tips that a correct leader would have proposed, oldest first.
     past_tips: VecDeque<(Micros, Vec<Tip>)>,
 }
 
-impl LyingHooks {
+impl ByzantineHooks {
     pub fn new(keyring: Keyring, faults: SharedFaults) -> Self {
-        Self { keyring, faults, held_cut: None, past_tips: VecDeque::new() }
+        Self { keyring, faults, delayed_cut: None, past_tips: VecDeque::new() }
     }
 
     /// Gives the first f correct lanes their tips in `replacement`, or none.
@@ -52,15 +52,18 @@ impl LyingHooks {
 
     /// Returns the tips of `delay` ago, at most once in each `delay`.
     fn delay_tips(&mut self, now: Micros, delay: Micros, tips: Vec<Tip>) -> Option<Vec<Tip>> {
-        self.held_cut.take_if(|held| now > held.asked_at + MAX_ASKING_GAP);
-        let held =
-            self.held_cut.get_or_insert(HeldCut { tips, release_at: now + delay, asked_at: now });
-        held.asked_at = now;
-        self.held_cut.take_if(|held| now >= held.release_at).map(|held| held.tips)
+        self.delayed_cut.take_if(|delayed| now > delayed.asked_at + MAX_ASKING_GAP);
+        let delayed = self.delayed_cut.get_or_insert(DelayedCut {
+            tips,
+            release_at: now + delay,
+            asked_at: now,
+        });
+        delayed.asked_at = now;
+        self.delayed_cut.take_if(|delayed| now >= delayed.release_at).map(|delayed| delayed.tips)
     }
 }
 
-impl Hooks for LyingHooks {
+impl Hooks for ByzantineHooks {
     fn adjust_report(&mut self, _: Micros, learner: &Learner, report: Report) -> Option<Report> {
         let faults = self.faults.load_faults();
         let Some(strategy) = faults.get_strategy() else { return Some(report) };

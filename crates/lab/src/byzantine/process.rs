@@ -1,11 +1,11 @@
-//! A liar as a real process.
+//! A Byzantine replica as a real process.
 
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use super::{FaultSet, FloodRate, Liar, SharedFaults};
+use super::{ByzantineReplica, FaultSet, FloodRate, SharedFaults};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -17,7 +17,7 @@ fn read_faults(faults_file: &Path) -> Result<FaultSet> {
 
 /// Runs the replica of `home_directory` with the [`FaultSet`] that `faults_file` holds as JSON.
 /// The lab replaces that file by rename.
-pub fn run_lying_replica(home_directory: &Path, faults_file: &Path) -> Result<()> {
+pub fn run_byzantine_replica(home_directory: &Path, faults_file: &Path) -> Result<()> {
     let faults = SharedFaults::default();
     faults.store_faults(read_faults(faults_file)?);
     let (watched_faults, faults_file) = (faults.clone(), faults_file.to_owned());
@@ -31,6 +31,6 @@ pub fn run_lying_replica(home_directory: &Path, faults_file: &Path) -> Result<()
         }
     })?;
     wulan_node::run_node(home_directory, |replica| {
-        Box::new(Liar::new(replica, faults, FloodRate::UNLIMITED, rand::random()))
+        Box::new(ByzantineReplica::new(replica, faults, FloodRate::UNLIMITED, rand::random()))
     })
 }
