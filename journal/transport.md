@@ -66,6 +66,8 @@ Unordered delivery alone removes the median penalty. Redundancy removes the tail
 
 `udp`. It keeps its tail under loss, which TCP does not, for 22% less CPU than `quic`. The others stay behind `transport`.
 
+`quic` later became the default, and `mixed` is now `quic_and_tcp`: see `path-mtu.md`.
+
 ## Why 150 MB/s stalls at 200 ms with 2% loss
 
 Five or six 8-core virtual machines, one replica each. Their packets pass through a user-space tunnel.
