@@ -1,0 +1,83 @@
+//! Each invariant reports a run that breaks the fault model in the matching way.
+
+use wulan_consensus::Message;
+use wulan_lab::scenario::FaultKind;
+use wulan_lab::simulation::{Bounds, NEVER, Plan, Transit, run_scripted_plan};
+use wulan_replica::PeerMessage;
+use wulan_types::{Batch, MILLISECOND, Policy, ProtocolKind, SECOND, Tip};
+
+use crate::support::{add_disruption, create_fault, create_plan, run_checked};
+
+/// By this time the recovery has ended, and the network counts as stable.
+const STABLE_AT: u64 = 2 * SECOND;
+
+fn create_stable_plan() -> Plan {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), SECOND / 2);
+    plan.stable_duration_us = Some(3 * SECOND);
+    plan
+}
+
+fn assert_violation(plan: &Plan, expected: &str, script: impl FnMut(&mut Transit)) {
+    let violations = run_scripted_plan(plan, script).summary.check.violations;
+    assert!(violations.concat().contains(expected), "{violations:?}, expected {expected:?}");
+}
+
+#[test]
+fn correct_cluster_stays_within_the_latency_bound() {
+    let plan = create_stable_plan();
+    let slowest_settlement = run_checked(&plan).slowest_settlement;
+    assert!((1..Bounds::from_plan(&plan).latency).contains(&slowest_settlement));
+}
+
+#[test]
+fn stall_on_a_stable_network_is_reported() {
+    assert_violation(&create_stable_plan(), "did not settle within", |transit| {
+        transit.drop_if(transit.time > STABLE_AT)
+    });
+}
+
+#[test]
+fn lasting_high_latency_is_reported() {
+    assert_violation(&create_stable_plan(), "stayed above", |transit| {
+        if matches!(
+            transit.message,
+            PeerMessage::HeaderSignature(_) | PeerMessage::TransferResponse { .. }
+        ) {
+            transit.delay = Some(400 * MILLISECOND);
+        }
+    });
+}
+
+#[test]
+fn bar_of_a_correct_leader_is_reported() {
+    let mut victim = None;
+    assert_violation(&create_stable_plan(), "was barred for", |transit| {
+        if let PeerMessage::Consensus { message: Message::Proposal(proposal), .. } =
+            &transit.message
+            && transit.time > STABLE_AT
+        {
+            let leader = proposal.vote.signer;
+            transit.drop_if(*victim.get_or_insert(leader) == leader);
+        }
+    });
+}
+
+#[test]
+fn evidence_against_a_correct_member_is_reported() {
+    assert_violation(&create_stable_plan(), "evidence against a correct member", |transit| {
+        if let PeerMessage::Batch(batch) = &mut transit.message
+            && (transit.from, transit.to, batch.id.lane) == (1, 2, 1)
+        {
+            let (header, keyring) = (&batch.header.value, transit.keys.create_keyring(1));
+            let parent = Tip { position: header.position - 1, digest: header.parent };
+            *batch = Batch::sign(&keyring, parent, header.timestamp + 1, vec![], vec![]).into();
+        }
+    });
+}
+
+#[test]
+fn committed_batch_without_a_correct_holder_is_reported() {
+    let mut plan = create_stable_plan();
+    add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::WithholdData, &[0, 1, 2]));
+    assert_violation(&plan, "no correct replica holds", |_| {});
+}
