@@ -36,6 +36,8 @@ pub(crate) enum Standing {
     },
     SlowVoter,
     Silent,
+    /// It failed in this epoch or the previous one, so replicas would skip it.
+    Deposed,
     Barred,
 }
 
@@ -156,6 +158,8 @@ impl Standings {
         let get_standing = |(member, record): (usize, &LeaderRecord)| {
             if input.barred_leaders.contains(&(member as ReplicaId)) {
                 Standing::Barred
+            } else if record.failed_in.is_some_and(|failed_in| failed_in + 1 >= input.epoch) {
+                Standing::Deposed
             } else if conditions.is_some_and(|conditions| !conditions.is_live[member]) {
                 Standing::Silent
             } else if record.barred_until > input.epoch {
@@ -197,6 +201,7 @@ impl Ranking<'_> {
             let is_contradicted =
                 self.conditions.is_some_and(|conditions| conditions.links.is_contradicted[member]);
             (
+                self.standings[member] >= Standing::Deposed,
                 id == incumbent,
                 self.standings[member],
                 self.records.get_failure_count(member),

@@ -352,6 +352,11 @@ impl Epochs {
         epoch: Epoch,
         call: impl FnOnce(&mut dyn Protocol, &mut dyn Host),
     ) {
+        let previous = epoch.checked_sub(1).and_then(|epoch| self.instances.get(&epoch));
+        let is_taking_over = previous.is_some_and(|previous| {
+            previous.slots.is_open(previous.slots.get_last_slot())
+                && previous.get_leader() != context.keyring.own_id
+        });
         let Some(Instance {
             protocol: Some(protocol),
             configuration,
@@ -372,6 +377,7 @@ impl Epochs {
             configuration,
             pacer,
             is_closing,
+            is_taking_over,
             closing_since: *closing_since,
             started_at: *started_at,
             first_slot: *first_slot,

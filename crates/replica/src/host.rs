@@ -59,6 +59,8 @@ pub(crate) struct InstanceHost<'a> {
     pub deposed_leaders: Option<&'a BTreeSet<ReplicaId>>,
     /// Whether the next epoch is decided, so that this instance only has to end.
     pub is_closing: bool,
+    /// Whether another member still leads the previous epoch. Its cuts may never execute.
+    pub is_taking_over: bool,
     /// When the next epoch was decided, until the closing cut commits.
     pub closing_since: Option<Micros>,
     pub outputs: Vec<Output>,
@@ -114,6 +116,7 @@ impl Host for InstanceHost<'_> {
         }
         let tips = self.mempool.get_proposal_tips(now, self.configuration.tip_mode);
         let is_needed = self.is_closing
+            || self.is_taking_over
             || self.pacer.missing_successor_count > 0
             || self.mempool.has_unproposed_payload(&tips);
         if !is_needed && !self.pacer.wait_for_interval(now, IDLE_INTERVAL) {

@@ -189,7 +189,11 @@ impl HotStuff2 {
         if self.get_view() > previous_view && !self.context.is_leader(self.get_view()) {
             // Faulty voters may have withheld their votes from the leader.
             self.send_status(host, Recipients::One(self.get_leader()), false);
-            self.timed_view = Some(self.get_view());
+            // Faulty members can keep a leader in the previous epoch for a while.
+            let leader = self.get_leader();
+            let has_started = self.context.get_newest_vote(leader).is_some()
+                || certificate.signatures.iter().any(|&(signer, _)| signer == leader);
+            self.timed_view = has_started.then_some(self.get_view());
         }
     }
 

@@ -56,9 +56,11 @@ impl StableLeader {
         }
     }
 
-    /// Returns whether the leader has started its view and has slots left.
+    /// Returns whether the leader has begun to propose and has slots left. Faulty members can delay
+    /// its first proposal, by keeping it in the previous epoch for a while.
     fn is_proposal_expected(&self) -> bool {
-        let Some(active_view) = &self.active_view else { return false };
+        let active_view = self.active_view.as_ref().filter(|view| view.proposed_slot > 0);
+        let Some(active_view) = active_view else { return false };
         let lacks_proposal = |slot| {
             self.slots.get(&slot).is_none_or(|state| state.accepted_view != Some(self.get_view()))
         };

@@ -31,6 +31,7 @@ const ROTATING_COMPLAINT_MEMORY_US: Micros = 2 * SECOND;
 pub(super) struct LeaderWatch {
     /// The leader whose delays the window holds.
     watched_leader: Option<ReplicaId>,
+    watched_since: Micros,
     window_started_at: Micros,
     /// The round trip when the window started.
     initial_round_trip_us: Micros,
@@ -53,6 +54,7 @@ impl LeaderWatch {
     pub fn new(replica_count: usize) -> Self {
         Self {
             watched_leader: None,
+            watched_since: 0,
             window_started_at: 0,
             initial_round_trip_us: 0,
             lane_delays: vec![Vec::new(); replica_count],
@@ -86,12 +88,13 @@ impl LeaderWatch {
         self.latency_us = (3 * self.latency_us).saturating_add(latency_us) / 4;
     }
 
-    pub fn record_lane_delay(&mut self, lane: ReplicaId, delay_us: Micros) {
+    pub fn record_lane_delay(&mut self, now: Micros, lane: ReplicaId, delay_us: Micros) {
         if self.watched_leader.is_some_and(|leader| Some(leader) == self.newest_proposer)
             && let Some(delays) = self.lane_delays.get_mut(usize::from(lane))
             && delays.len() < MAX_LANE_SAMPLES
         {
-            delays.push(delay_us);
+            // The rest of the delay passed under the previous leader.
+            delays.push(delay_us.min(now.saturating_sub(self.watched_since)));
         }
     }
 
@@ -161,7 +164,9 @@ impl LeaderWatch {
                 .filter_map(|(leader, &delay)| (delay > compute_bound(leader)).then_some(leader))
                 .collect(),
         };
-        self.watched_leader = leader;
+        if !is_same_leader {
+            (self.watched_leader, self.watched_since) = (leader, now);
+        }
         // An idle bank has no new samples, so old ones must fade.
         self.latency_us /= 2;
         self.window_started_at = now;

@@ -92,7 +92,7 @@ impl Monitor {
                 self.leader_watch.record_lost_view(replaced_leader);
             }
             Observation::LaneDelay { lane, delay_us } => {
-                self.leader_watch.record_lane_delay(lane, delay_us);
+                self.leader_watch.record_lane_delay(now, lane, delay_us);
             }
             _ => {}
         }
