@@ -102,7 +102,7 @@ def measure_files(network):
             ("  its rerun", arguments),
         ]:
             report_duration(name, lambda command=command: run_command(network, *command))
-    feed = ["feed", 0, "--all", "--limit", 1_000]
+    feed = ["feed", 0, "--all"]
     report_duration("Feed of all those transfers", lambda: run_command(network, *feed))
     report_duration("  without receipts", lambda: run_command(network, *feed, "--without-receipts"))
 

@@ -19,6 +19,8 @@ Exit codes:
   6  a receipt, an approval or the history failed verification
   7  the command took effect, like 0, but its output could not be written";
 
+const OUTPUT_BUFFER_BYTES: usize = 64 * 1024;
+
 static HAS_OUTPUT_FAILED: AtomicBool = AtomicBool::new(false);
 
 /// See [`EXIT_CODE_HELP`].
@@ -50,7 +52,8 @@ pub struct Printer {
 impl Printer {
     /// Prints `value` as one line of JSON, or else `text`. Returns false if the write failed.
     pub fn print_result(self, value: &impl Serialize, text: &str) -> bool {
-        let mut output = io::stdout().lock();
+        // Standard output alone would write a long line 1 KiB at a time.
+        let mut output = io::BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
         let result = if self.is_json {
             serde_json::to_writer(&mut output, value)
                 .map_err(io::Error::from)

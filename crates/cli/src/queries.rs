@@ -15,6 +15,7 @@ use crate::output::{Exit, Printer, format_table, format_time};
 use crate::receipts::{RequestResult, Status, describe_operation, describe_remittance};
 use crate::terminal::{SubmissionArguments, Terminal, TerminalArguments};
 
+const DEFAULT_PAGE_ROWS: u32 = 100;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
@@ -38,9 +39,9 @@ struct PageArguments {
     /// replica has pruned [default: the first block]
     #[arg(long, value_name = "HEIGHT:INDEX", value_parser = parse_position)]
     start: Option<EntryPosition>,
-    /// The most rows in one page
-    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_PAGE_ROWS)))]
-    limit: u32,
+    /// The most rows in one page [default: 100, or 1000 with --all or --follow]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_PAGE_ROWS)))]
+    limit: Option<u32>,
     /// Print pages up to the newest block
     #[arg(long)]
     all: bool,
@@ -151,8 +152,12 @@ async fn print_pages(
     printer: Printer,
 ) -> Result<Exit> {
     let mut start = arguments.start.unwrap_or_default();
+    // Each page makes the replica read its blocks' requests, so small pages read them repeatedly.
+    let default_limit =
+        if arguments.all || arguments.follow { MAX_PAGE_ROWS } else { DEFAULT_PAGE_ROWS };
+    let row_limit = arguments.limit.unwrap_or(default_limit);
     loop {
-        let page = match terminal.client.send_query(create_query(start, arguments.limit)).await {
+        let page = match terminal.client.repeat_query(create_query(start, row_limit)).await {
             Ok(QueryAnswer::Page(page)) => page,
             Ok(_) => bail!("the replica's answer is not a page"),
             Err(error) => {

@@ -43,7 +43,8 @@ impl BatchId {
         occurrence_counts: &mut HashMap<Digest, u32>,
     ) -> Result<Reference> {
         let (from, to, amount, remittance) = payment.get_identity();
-        let remittance: String = remittance.nfc().collect();
+        let remittance: String =
+            if remittance.is_ascii() { remittance.into() } else { remittance.nfc().collect() };
         let digest = hash_value("batch-row", &(&self.0, from, to, amount, remittance));
         let count = occurrence_counts.entry(digest).or_default();
         *count += 1;
