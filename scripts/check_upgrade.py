@@ -150,11 +150,27 @@ def kill_under_load(cluster: Cluster, row_count: int) -> None:
     kill_processes(replicas[0], payer)
 
 
+def check_payment_file(cluster: Cluster) -> None:
+    """Continues the killed run. Its rows have the amounts 1, 2, 3 and so on, and no remittance."""
+    result = cluster.send_request("transfer --file payments.csv --batch-id upgrade", "terminal.key")
+    amounts, page = [], {"next": "0:0", "is_complete": False}
+    while not page["is_complete"]:
+        page = cluster.send_request(f"feed 0 --start {page['next']}", "terminal.key")
+        for row in page["rows"]:
+            if row["remittance"] == "" and "consortium" not in row["entry"]["operation"]:
+                (transfer,) = row["entry"]["operation"].values()
+                amounts.append(int(transfer["amount"]))
+    if sorted(amounts) != list(range(1, result["rows"]["settled"] + 1)):
+        raise RuntimeError(f"the feed lists the amounts {sorted(amounts)}, expected each row once")
+    print("the payment file paid each row once:", result["rows"])
+
+
 def check_upgrade(old: Cluster, new: Cluster) -> None:
     started_at = time.monotonic()
     replicas = new.start_replicas()
     print(f"all four replicas are ready after {time.monotonic() - started_at:.1f} s")
     new.run_command("verify-receipt receipt.json --genesis genesis.json")
+    check_payment_file(new)
     new.send_request("transfer --from 0-100 --to 2-2 --amount 4000", "terminal.key")
     new.send_request("transfer --from 0-100 --to 2-2 --amount 1", "terminal.key", 3)
     audits = [f"audit --home {bank}" for bank in BANKS]

@@ -39,7 +39,7 @@ class Signer:
         self.public_key = self.key.public_key().public_bytes_raw()
 
     def create_id(self) -> bytes:
-        """The top bit of the time announces a nonce, which lets processes share the key."""
+        """A top byte of 0x80 in the time announces a nonce, which lets processes share the key."""
         nonce = 1 + secrets.randbelow(2**64 - 1)
         return self.public_key + struct.pack("<QQ", time.time_ns() // 1_000 | 1 << 63, nonce)
 

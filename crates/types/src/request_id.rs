@@ -12,15 +12,17 @@ use crate::{DecodeError, Micros, PublicKey};
 /// The bytes that a nonce adds to an id.
 pub const NONCE_BYTES: usize = 8;
 
-/// Set in the encoded `created_at` if a nonce follows it.
-const NONCE_FLAG: u64 = 1 << 63;
+/// The top byte of the encoded `created_at` if a nonce follows it.
+const NONCE_FLAG: u64 = 0x80 << 56;
+/// Exceeds every time whose top byte is free for the flag.
+const TIME_LIMIT: Micros = 1 << 56;
 
 /// Identifies a request for duplicate detection. Its text form is `KEY:CREATED_AT:NONCE`, or
 /// `KEY:CREATED_AT` without a nonce.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId {
     pub terminal: PublicKey,
-    /// Microseconds since the Unix epoch, below 2^63.
+    /// Microseconds since the Unix epoch. With a nonce, it is below 2^56.
     #[serde(deserialize_with = "deserialize_creation_time")]
     pub created_at: Micros,
     /// Separates the ids of processes that share `terminal`. Zero stands for none.
@@ -35,8 +37,8 @@ fn is_zero(nonce: &u64) -> bool {
 /// A time with the flag would give a forged entry the encoding of a real one.
 fn deserialize_creation_time<'de, D: Deserializer<'de>>(input: D) -> Result<Micros, D::Error> {
     let created_at = <Micros as Deserialize>::deserialize(input)?;
-    if created_at >= NONCE_FLAG {
-        let message = format!("created_at is {created_at}, expected less than 2^63");
+    if created_at >= TIME_LIMIT {
+        let message = format!("created_at is {created_at}, expected less than 2^56");
         return Err(serde::de::Error::custom(message));
     }
     Ok(created_at)
@@ -62,7 +64,7 @@ impl BorshSerialize for RequestId {
 impl BorshDeserialize for RequestId {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (terminal, time) = <(PublicKey, u64)>::deserialize_reader(reader)?;
-        if time < NONCE_FLAG {
+        if !(NONCE_FLAG..NONCE_FLAG + TIME_LIMIT).contains(&time) {
             return Ok(Self::new(terminal, time));
         }
         match u64::deserialize_reader(reader)? {
@@ -89,7 +91,7 @@ impl FromStr for RequestId {
         let parse_fields = || {
             let (terminal, rest) = text.split_once(':')?;
             let (time, nonce) = rest.split_once(':').unwrap_or((rest, "0"));
-            let created_at = time.parse().ok().filter(|&time| time < NONCE_FLAG)?;
+            let created_at = time.parse().ok().filter(|&time| time < TIME_LIMIT)?;
             Some(Self { terminal: terminal.parse().ok()?, created_at, nonce: nonce.parse().ok()? })
         };
         parse_fields().ok_or_else(|| {

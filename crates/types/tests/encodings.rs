@@ -52,6 +52,8 @@ fn an_id_with_a_nonce_has_one_encoding_in_each_form() {
     assert_eq!(serde_json::from_value::<RequestId>(serde_json::json!(id)).unwrap(), id);
     assert_eq!(encode(&plain.id), encode(&(id.terminal, 7u64)));
 
+    let latest = RequestId::new(id.terminal, u64::MAX);
+    assert_eq!(decode(&encode(&latest)), Ok(latest));
     let flagged_time = 7u64 | 1 << 63;
     assert!(decode::<RequestId>(&encode(&(id.terminal, flagged_time, 0u64))).is_err());
     assert!(format!("{}:{flagged_time}", id.terminal).parse::<RequestId>().is_err());

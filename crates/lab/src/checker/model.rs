@@ -16,8 +16,8 @@ use super::{ViolationKind, Violations};
 pub(super) struct LedgerModel<'a> {
     genesis: &'a Genesis,
     authority: AuthorityModel,
-    /// The creation times of each key's executed requests.
-    executions: HashMap<PublicKey, Vec<Micros>>,
+    /// The creation times of the executed requests, by key and nonce.
+    executions: HashMap<(PublicKey, u64), Vec<Micros>>,
     /// By bank and account number.
     balances: Vec<Vec<Option<u64>>>,
     opened_balances: HashMap<AccountId, u64>,
@@ -74,7 +74,8 @@ impl<'a> LedgerModel<'a> {
                 self.claims.push((entry.id, false));
             }
             outcome => {
-                self.executions.entry(entry.id.terminal).or_default().push(entry.id.created_at);
+                let RequestId { terminal, created_at, nonce } = entry.id;
+                self.executions.entry((terminal, nonce)).or_default().push(created_at);
                 let expected_outcomes = match &entry.operation {
                     Operation::Bank(_) | Operation::Consortium(_) => {
                         self.execute_administration(ledger_time, entry)
@@ -249,10 +250,10 @@ impl<'a> LedgerModel<'a> {
         let mut duplicates: Vec<_> = self
             .executions
             .par_iter_mut()
-            .flat_map_iter(|(&key, times)| {
+            .flat_map_iter(|(&(terminal, nonce), times)| {
                 times.sort_unstable();
                 let repeats = times.windows(2).filter(|pair| pair[0] == pair[1]);
-                repeats.map(move |pair| RequestId::new(key, pair[0]))
+                repeats.map(move |pair| RequestId { terminal, created_at: pair[0], nonce })
             })
             .collect();
         duplicates.sort_unstable();
@@ -262,7 +263,8 @@ impl<'a> LedgerModel<'a> {
             });
         }
         for &(id, must_have_executed) in &self.claims {
-            let executions = self.executions.get(&id.terminal).map_or(&[][..], Vec::as_slice);
+            let executions =
+                self.executions.get(&(id.terminal, id.nonce)).map_or(&[][..], Vec::as_slice);
             if executions.binary_search(&id.created_at).is_ok() != must_have_executed {
                 violations.add_violation(
                     ViolationKind::WrongOutcome,

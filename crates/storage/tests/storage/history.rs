@@ -2,7 +2,7 @@
 
 use tempfile::tempdir;
 use wulan_storage::{HistoryReader, StorageError};
-use wulan_types::{Store, encode};
+use wulan_types::{Digest, Store, encode};
 
 use crate::chain::Chain;
 use crate::harness::{Harness, corrupt_bytes, create_config, find_files, flip_byte, read_heights};
@@ -27,6 +27,25 @@ fn a_fetched_snapshot_leaves_a_gap_that_survives_restarts_until_it_is_filled() {
     harness.fill_blocks(&chain, 10..=310);
     assert_eq!(harness.store.find_missing_heights(u64::MAX), None);
     harness.assert_stored(&chain, 1..=610);
+}
+
+#[test]
+fn requests_are_read_by_digest_and_are_absent_where_their_batch_is_unreadable() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(50), create_config(8192));
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_blocks(&chain, 1..=60);
+    harness.commit_snapshot(60);
+    drop(harness);
+    corrupt_bytes(directory.path(), "log", chain.create_batch(1, 5).get_bytes());
+
+    let harness = Harness::open(directory.path(), &config);
+    for (height, is_readable) in [(4, true), (5, false)] {
+        let [first, second] =
+            [0, 1].map(|lane| chain.create_batch(lane, height).requests[1].clone());
+        let digests = [second.digest, Digest::default(), first.digest];
+        let requests = harness.store.read_requests(&chain.create_block(height).block, &digests);
+        assert_eq!(requests, [is_readable.then_some(second), None, Some(first)]);
+    }
 }
 
 #[test]
