@@ -1,4 +1,4 @@
-//! The query for receipts with remittances, against scripted replicas.
+//! Queries for receipts, against scripted replicas that lack or forge them.
 #![allow(clippy::unwrap_used)]
 
 mod support;
@@ -67,4 +67,23 @@ fn a_forged_or_empty_answer_moves_the_query_to_another_replica() {
         });
         assert!(matches!((completion, asked_count), (Completion::Answer(_), 2)));
     }
+}
+
+#[test]
+fn pruned_replicas_do_not_end_a_lookup_that_another_has_not_decided() {
+    let keys = TestCluster::new(4);
+    let cluster = Cluster::with_scheme(keys.genesis.clone(), Arc::clone(&keys.committee.scheme));
+    let mut terminal = Terminal::new(cluster.unwrap(), keys.create_signer("terminal", 0, 0), 0);
+    let id = terminal.sign_request(1, READ, &[]).unwrap().id;
+    terminal.submit_query(1, 2, QueryKind::Lookup { id }, SECOND);
+    let completion = loop {
+        let (replica, message) = match terminal.drain_outputs().last().unwrap() {
+            Output::Complete { completion, .. } => break completion,
+            Output::Send { replica, message } => (replica, message),
+        };
+        let digest = message.compute_digest(&keys.committee.cluster_id);
+        let reason = if replica == 0 { Refusal::Undecided } else { Refusal::TooOld };
+        terminal.handle_message(1, replica, ServerMessage::Refusal { digest, reason });
+    };
+    assert_eq!(completion, Completion::Refused(Refusal::Undecided));
 }

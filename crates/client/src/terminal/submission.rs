@@ -100,6 +100,13 @@ impl Submission {
             // After one absence, further replicas may complete the proof.
             absences.is_empty() && count_reason(&reason) >= committee.get_weak_quorum()
         };
-        is_refused.then_some(Completion::Refused(reason))
+        // Replicas reach a request's expiry at different times, and those that have pruned its
+        // window refuse first. One that is still undecided may yet answer.
+        let is_premature = reason == Refusal::TooOld && refusals.contains(&Refusal::Undecided);
+        is_refused.then_some(Completion::Refused(if is_premature {
+            Refusal::Undecided
+        } else {
+            reason
+        }))
     }
 }
