@@ -6,10 +6,11 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator
+from dataclasses import replace
 from functools import partial
 
 from .connection import Connection
-from .encoding import Signer, encode_list
+from .encoding import Signer, compute_hash, encode_list
 from .genesis import Genesis
 from .messages import (
     Page,
@@ -20,7 +21,15 @@ from .messages import (
     encode_statement_query,
     sign_query,
 )
-from .operations import Account, Operation, Request, RequestId, encode_account, encode_request_id
+from .operations import (
+    Account,
+    Operation,
+    Request,
+    RequestId,
+    Transfer,
+    encode_account,
+    encode_request_id,
+)
 from .operations import sign_request as sign_request_body
 from .receipts import (
     Absence,
@@ -48,6 +57,12 @@ def iterate_retry_delays() -> Iterator[float]:
     while True:
         yield delay_s
         delay_s = min(1.5 * delay_s, MAX_RETRY_DELAY_S)
+
+
+def add_reference(transfer: Transfer, reference: bytes) -> Transfer:
+    """Commits to the remittance that `Client.sign_under_id` sends with `reference`."""
+    digest = compute_hash("remittance", REMITTANCE_PREFIX + reference)
+    return replace(transfer, reference=reference, remittance_digest=digest)
 
 
 class Client:
@@ -109,7 +124,8 @@ class Client:
 
     def sign_under_id(self, request_id: RequestId, operation: Operation) -> Request:
         signer = self.signers[request_id.terminal]
-        remittance = REMITTANCE_PREFIX + self.generator.randbytes(4)
+        reference = operation.reference if isinstance(operation, Transfer) else b""
+        remittance = REMITTANCE_PREFIX + (reference or self.generator.randbytes(4))
         request = sign_request_body(
             self.genesis.cluster_id, signer, request_id.created_at, operation, remittance
         )

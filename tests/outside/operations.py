@@ -29,6 +29,9 @@ class Transfer:
     source: Account
     target: Account
     amount: int
+    reference: bytes = b""
+    remittance_digest: bytes = b""
+    """Present only with a reference."""
 
 
 @dataclass(frozen=True)
@@ -99,9 +102,11 @@ def read_request_id(reader: Reader) -> RequestId:
 
 def encode_operation(operation: Operation) -> bytes:
     match operation:
-        case Transfer(source, target, amount):
-            accounts = encode_account(source) + encode_account(target)
-            return b"\x00" + accounts + encode_integer(amount, 8)
+        case Transfer(source, target, amount, reference, remittance_digest):
+            fields = encode_account(source) + encode_account(target) + encode_integer(amount, 8)
+            if reference:
+                return b"\x04" + fields + encode_bytes(reference) + remittance_digest
+            return b"\x00" + fields
         case ReadBalance(account):
             return b"\x01" + encode_account(account)
         case OpenAccount(account):
@@ -116,7 +121,7 @@ def encode_operation(operation: Operation) -> bytes:
 
 def read_operation(reader: Reader) -> Operation:
     tags = [reader.read_integer(1)]
-    if tags[0] >= 2:
+    if tags[0] in (2, 3):
         tags.append(reader.read_integer(1))
     match tags:
         case [0]:
@@ -135,6 +140,9 @@ def read_operation(reader: Reader) -> Operation:
             amount, nonce, expires_at = (reader.read_integer(8) for _ in range(3))
             approvals = reader.read_list(lambda source: source.read_fixed(96))
             return Issue(account, amount, nonce, expires_at, approvals)
+        case [4]:
+            fields = read_account(reader), read_account(reader), reader.read_integer(8)
+            return Transfer(*fields, reader.read_bytes(), reader.read_digest())
     raise DecodeError(f"this client sends no operation with tags {tags}")
 
 

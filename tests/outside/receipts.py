@@ -21,6 +21,7 @@ class OutcomeKind(IntEnum):
     BALANCE = 1
     APPLIED = 2
     REJECTED = 3
+    ALREADY_SETTLED = 4
 
 
 class Rejection(IntEnum):
@@ -39,12 +40,14 @@ class Rejection(IntEnum):
     PROPOSAL_EXPIRED = 12
     LIMIT_REACHED = 13
     PROOF_REQUIRED = 14
+    REFERENCE_CONFLICT = 15
+    REFERENCE_TABLE_FULL = 16
 
 
 class Outcome(NamedTuple):
     kind: OutcomeKind
     value: int = 0
-    """The balance, or the number of the rejection."""
+    """The balance, the number of the rejection, or an encoded position."""
 
     def get_name(self) -> str:
         is_rejected = self.kind == OutcomeKind.REJECTED
@@ -55,7 +58,7 @@ SETTLED = Outcome(OutcomeKind.SETTLED)
 APPLIED = Outcome(OutcomeKind.APPLIED)
 CONFLICT = Outcome(OutcomeKind.REJECTED, Rejection.CONFLICT)
 EXPIRED = Outcome(OutcomeKind.REJECTED, Rejection.EXPIRED)
-OUTCOME_VALUE_BYTES = (0, 8, 0, 1)
+OUTCOME_VALUE_BYTES = (0, 8, 0, 1, 12)
 
 
 class Position(NamedTuple):

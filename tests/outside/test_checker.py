@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from .client import add_reference
 from .conftest import LIARS, Run
 from .encoding import encode_list
 from .history import History
@@ -196,3 +197,15 @@ def test_rejects_record_without_final_balances(tampered: TamperedRun) -> None:
     source, target, *_ = get_accounts(tampered)
     tampered.append_receipt(tampered.append_request(Transfer(source, target, 1), SETTLED))
     assert "no balance read after the last transfer" in tampered.find_violations("coverage")
+
+
+@pytest.mark.parametrize(("extra_amount", "expected"), [(0, "ALREADY_SETTLED"), (1, "CONFLICT")])
+def test_rejects_second_settlement_of_a_reference(
+    tampered: TamperedRun, extra_amount: int, expected: str
+) -> None:
+    source, target, *_ = get_accounts(tampered)
+    transfer = add_reference(Transfer(source, target, 1), b"INV-1")
+    for age_us, amount in enumerate((1, 1 + extra_amount)):
+        operation = replace(transfer, amount=amount)
+        tampered.append_receipt(tampered.append_request(operation, SETTLED, age_us))
+    assert expected in tampered.find_violations("linearizability").partition("model allows")[2]

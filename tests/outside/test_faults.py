@@ -10,6 +10,8 @@ def test_promises_hold_under_faults(run: Run) -> None:
     verdict = check_record(run.record, run.audits, LIARS)
     assert verdict.has_passed(), verdict.format_text()
     assert verdict.counts["invalid_replies"] > 0, "the liar sent no forgery to this client"
+    assert verdict.counts["already_settled"] > 0
+    assert verdict.counts["reference_conflict"] > 0
     assert verdict.counts["pruned_at_end"] == 0
 
 

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Iterator
 from dataclasses import replace
 
-from .client import Client
+from .client import Client, add_reference
 from .encoding import Signer, compute_hash, derive_lab_signer
 from .genesis import Genesis
 from .operations import (
@@ -49,6 +49,7 @@ class Traffic:
         self.unopened_account = Account(0, first_number + 2)
         self.terminals = {bank: Signer(self.generator.randbytes(32)) for bank in banks}
         self.end_us = 0
+        self.payments: list[Transfer] = []
 
     async def execute_operation(self, signer: Signer, operation: Operation) -> None:
         """Signs `operation` again whenever its request is proven never to have executed."""
@@ -152,6 +153,17 @@ class Traffic:
         await asyncio.gather(*map(self.client.submit_request, (first, second)))
         await asyncio.gather(*map(self.send_later, (first, second)))
 
+    async def repeat_payment(self) -> None:
+        """Sends a new and an earlier reference, each under two keys and for another amount."""
+        transfer = self.draw_transfer(self.generator.choice(self.accounts))
+        self.payments.append(add_reference(transfer, self.generator.randbytes(16).hex().encode()))
+        operations: list[tuple[Signer, Operation]] = []
+        for payment in (self.payments[-1], self.generator.choice(self.payments)):
+            terminal, admin = self.terminals[payment.source.bank], self.admins[payment.source.bank]
+            other_payment = replace(payment, amount=payment.amount + 1)
+            operations += [(terminal, payment), (admin, payment), (terminal, other_payment)]
+        await self.execute_operations(operations)
+
     async def race_expiry(self) -> None:
         """Sends a request at about its expiry while lookups ask for its absence, then resends."""
         margin_us = self.generator.randint(-400_000, 400_000)
@@ -183,6 +195,7 @@ class Traffic:
             *[self.read_balance] * 8,
             *[self.retry_transfer] * 3,
             *[self.reuse_id, self.race_expiry] * 2,
+            self.repeat_payment,
             self.send_invalid_transfer,
             self.send_expired,
             self.send_too_early,
