@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    BlockCertificate, Cut, Digest, Environment, EpochConfiguration, Evidence, Height, Keyring,
-    MILLISECOND, Micros, Observation, Recipients, ReplicaId, Signed, Slot, View, Vote,
+    Availability, BlockCertificate, Cut, Digest, Environment, EpochConfiguration, Evidence, Height,
+    Keyring, MILLISECOND, Micros, Observation, Recipients, ReplicaId, Signed, Slot, View, Vote,
 };
 
 use crate::Message;
@@ -21,7 +21,7 @@ pub enum Output {
     Send { to: Recipients, message: Message },
     /// Sends a message that promises nothing, so it waits for no sync.
     SendAtOnce { to: Recipients, message: Message },
-    /// A proposal was accepted. Slots arrive in any order, and again after a view change.
+    /// A valid proposal arrived. Slots arrive in any order, and again after a view change.
     Proposed { slot: Slot, cut: Arc<Cut> },
     /// The cut may be executed now, and is rolled back if another commits. Follows `Proposed`.
     Speculate { slot: Slot, cut: Arc<Cut> },
@@ -60,9 +60,9 @@ pub trait Host {
     /// Returns whether a fresh `cut` for `slot` is one that a correct leader could propose by now.
     /// If not, later polls ask again.
     fn permits_cut(&self, slot: Slot, cut: &Cut) -> bool;
-    /// Returns whether the cut's batches are synced here and valid. If not, the host fetches them,
-    /// and later polls ask again.
-    fn holds_cut(&mut self, cut: &Cut, status: CutStatus) -> bool;
+    /// Returns where the cut's batches are. The host fetches those that it lacks, and later polls
+    /// ask again.
+    fn check_batches(&mut self, cut: &Cut, status: CutStatus) -> Availability;
     /// Returns when the oldest tip that no committed cut covers was certified.
     fn get_oldest_uncommitted_at(&self) -> Option<Micros>;
     /// Returns when the oldest tip with payload that no proposal covers was certified.

@@ -12,8 +12,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchHeader, BatchId, Digest, Evidence, Micros, ReplicaId, SECOND, Signed, Tip,
-    get_incarnation,
+    Availability, Batch, BatchHeader, BatchId, Digest, Evidence, Micros, ReplicaId, SECOND, Signed,
+    Tip, get_incarnation,
 };
 
 pub use self::missing::{MissingBatch, Need, Response};
@@ -311,17 +311,20 @@ impl Lane {
         forks.filter_map(|held| held.acked_at).min().map_or(0, |time| now.saturating_sub(time))
     }
 
-    /// Returns whether a vote may cover `tip`: its pending chain is synced here, and is valid.
-    pub fn is_votable(&self, tip: Tip) -> bool {
-        !self.is_pending(tip) || self.batches.get(&tip).is_some_and(|held| held.is_acked)
+    /// An own ack shows that the whole pending chain of `tip` is synced here, and is valid.
+    pub fn get_availability(&self, tip: Tip) -> Availability {
+        match self.batches.get(&tip) {
+            _ if !self.is_pending(tip) => Availability::Stored,
+            Some(held) if held.is_acked => Availability::Stored,
+            Some(held) if held.is_vouched => Availability::Vouched,
+            None if self.get_need(tip) >= Some(Need::Vouched) => Availability::Vouched,
+            _ => Availability::Unknown,
+        }
     }
 
-    /// Fetches the chain of `tip` beyond all limits, if a correct replica vouches for it.
+    /// Fetches the chain of `tip` beyond all limits. Requires that it is vouched.
     pub fn require_vouched_chain(&mut self, context: &Context, tip: Tip) {
-        if let Err(missing) = self.collect_chain(tip, self.executed.position, &mut Vec::new())
-            && self.get_need(missing) == Some(Need::Vouched)
-            && self.batches.get(&tip).is_none_or(|held| held.is_vouched)
-        {
+        if let Err(missing) = self.collect_chain(tip, self.executed.position, &mut Vec::new()) {
             self.require_batch(context, missing, Need::Blocking);
         }
     }
@@ -386,9 +389,8 @@ impl Lane {
     /// Notes a proposal of `tip`. If it is the first to cover some requests or controls, returns how
     /// long ago the oldest of them was certified.
     pub fn record_proposal(&mut self, now: Micros, tip: Tip) -> Option<Micros> {
-        let is_known = !self.is_pending(tip)
-            || self.batches.contains_key(&tip)
-            || self.get_need(tip) >= Some(Need::Vouched);
+        let is_known =
+            self.get_availability(tip) >= Availability::Vouched || self.batches.contains_key(&tip);
         let above_position = self.ordering.record_proposal(now, tip, is_known)?;
         let mut covered = self.batches.range(get_tip_range(above_position + 1, tip.position));
         let (oldest, _) = covered.find(|(_, held)| has_payload(&held.batch))?;

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output};
 use wulan_mempool::Mempool;
 use wulan_types::{
-    Cut, Environment, EpochConfiguration, MILLISECOND, Micros, ProtocolKind, ReplicaId, Slot,
+    Availability, Cut, Environment, EpochConfiguration, MILLISECOND, Micros, ProtocolKind,
+    ReplicaId, Slot,
 };
 
 use crate::Hooks;
@@ -136,18 +137,16 @@ impl Host for InstanceHost<'_> {
         slot <= self.get_last_paced_slot() && !self.is_censoring(cut)
     }
 
-    fn holds_cut(&mut self, cut: &Cut, status: CutStatus) -> bool {
+    fn check_batches(&mut self, cut: &Cut, status: CutStatus) -> Availability {
         let now = self.context.now;
-        if self.mempool.check_cut(now, cut) {
-            return true;
-        }
         if status.is_vouched {
             self.mempool.vouch_for_cut(now, cut);
         }
-        if status.is_next {
+        let availability = self.mempool.check_cut(now, cut);
+        if status.is_next && availability != Availability::Stored {
             self.mempool.require_cut(now, cut);
         }
-        false
+        availability
     }
 
     fn get_oldest_uncommitted_at(&self) -> Option<Micros> {

@@ -53,6 +53,16 @@ impl Cut {
     }
 }
 
+/// What a replica knows of the batches that a cut advances, from least to most.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Availability {
+    Unknown,
+    /// A correct replica has found them valid, so they are at most one fetch away.
+    Vouched,
+    /// They are valid and synced here, so the replica may vote.
+    Stored,
+}
+
 /// The step of a protocol that a vote belongs to.
 #[derive(
     Debug,

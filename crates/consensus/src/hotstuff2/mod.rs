@@ -23,8 +23,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_types::{
-    BlockCertificate, Cut, Digest, Micros, Observation, Recipients, ReplicaId, Signed, Slot, View,
-    Vote, VoteKind, decode,
+    Availability, BlockCertificate, Cut, Digest, Micros, Observation, Recipients, ReplicaId,
+    Signed, Slot, View, Vote, VoteKind, decode,
 };
 
 use self::chain::Chain;
@@ -269,7 +269,8 @@ impl HotStuff2 {
         }
         let (cut, status) = (&block.cut, CutStatus { is_vouched: false, is_next: true });
         let is_acceptable = cut.tips.is_empty()
-            || (host.holds_cut(cut, status) && host.permits_cut(block.vote.value.slot, cut));
+            || (host.check_batches(cut, status) == Availability::Stored
+                && host.permits_cut(block.vote.value.slot, cut));
         if !is_acceptable {
             return;
         }

@@ -69,6 +69,8 @@ pub struct SlotState {
     pub decision: Option<Decision>,
     /// When the first message for this slot arrived, in the current view.
     pub opened_at: Micros,
+    /// The view whose proposal was output as `Proposed`.
+    pub proposed_view: Option<View>,
     /// The view whose proposal passed all checks.
     pub accepted_view: Option<View>,
     /// Whether an own vote of the current view was withheld or sent to a subset of the peers.

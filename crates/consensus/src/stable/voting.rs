@@ -1,6 +1,6 @@
 //! The normal case of one slot: accept, prepare, lock, commit and decide.
 
-use wulan_types::{Cut, Micros, Recipients, Slot, View, VoteKind};
+use wulan_types::{Availability, Cut, Micros, Recipients, Slot, View, VoteKind};
 
 use super::rules::Rules;
 use super::safe_value::ViewPlan;
@@ -75,23 +75,31 @@ impl SlotVoter<'_> {
             self.wait.is_proposal_invalid = true;
             return false;
         }
-        let has_voted = self.state.get_prepared_ballot() == Some(ballot);
-        if !has_voted && !self.check_cut(cut, &ballot, forced_digest.is_some()) {
+        let availability = match self.state.get_prepared_ballot() == Some(ballot) {
+            true => Availability::Stored,
+            false => self.check_cut(cut, &ballot, forced_digest.is_some()),
+        };
+        let is_open = self.slot > self.context.committed_slot;
+        // A lane's owner can cause the fetch of a vouched batch, so it does not make the leader late.
+        if availability >= Availability::Vouched
+            && self.state.proposed_view.replace(self.view) != Some(self.view)
+            && is_open
+        {
+            self.host.emit(Output::Proposed { slot: self.slot, cut: cut.clone() });
+        }
+        if availability != Availability::Stored {
             self.wait.needs_batches = true;
             return false;
         }
         self.state.accepted_view = Some(self.view);
-        if self.slot > self.context.committed_slot {
-            self.host.emit(Output::Proposed { slot: self.slot, cut: cut.clone() });
-            if self.rules.is_speculative() {
-                self.host.emit(Output::Speculate { slot: self.slot, cut: cut.clone() });
-            }
+        if is_open && self.rules.is_speculative() {
+            self.host.emit(Output::Speculate { slot: self.slot, cut: cut.clone() });
         }
         true
     }
 
     /// A cut that is forced or has a quorum may have committed, so only its batches can be awaited.
-    fn check_cut(&mut self, cut: &Cut, ballot: &Ballot, is_forced: bool) -> bool {
+    fn check_cut(&mut self, cut: &Cut, ballot: &Ballot, is_forced: bool) -> Availability {
         let vote_count = self.state.prepares.get_count(ballot);
         let is_binding = is_forced
             || vote_count >= self.context.get_quorum()
@@ -103,7 +111,8 @@ impl SlotVoter<'_> {
         let is_permitted = is_binding
             || (!is_deposed(self.context, self.host, self.view)
                 && self.host.permits_cut(self.slot, cut));
-        self.host.holds_cut(cut, status) && is_permitted
+        let availability = self.host.check_batches(cut, status);
+        if is_permitted { availability } else { Availability::Unknown }
     }
 
     fn send_vote(&mut self, kind: VoteKind, ballot: &Ballot, message: Message) {

@@ -1,7 +1,7 @@
 //! A host whose lanes always have new data.
 
 use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output};
-use wulan_types::{Cut, Environment, Micros, ReplicaId, Slot, Tip};
+use wulan_types::{Availability, Cut, Environment, Micros, ReplicaId, Slot, Tip};
 
 #[derive(Default)]
 pub struct TestHost {
@@ -65,8 +65,11 @@ impl Host for TestHost {
         true
     }
 
-    fn holds_cut(&mut self, cut: &Cut, _status: CutStatus) -> bool {
-        cut.tips.is_empty() || self.now >= self.batches_arrive_at
+    fn check_batches(&mut self, cut: &Cut, _status: CutStatus) -> Availability {
+        match cut.tips.is_empty() || self.now >= self.batches_arrive_at {
+            true => Availability::Stored,
+            false => Availability::Vouched,
+        }
     }
 
     fn get_oldest_uncommitted_at(&self) -> Option<Micros> {

@@ -211,3 +211,19 @@ fn ten_silent_leaders_in_a_row_stall_31_replicas_for_under_three_seconds() {
     let gap_ms = outcome.summary.phases[0].longest_gap_ms;
     assert!((2_000.0..3_000.0).contains(&gap_ms), "gap of {gap_ms} ms");
 }
+
+/// Every correct replica has to fetch before each vote, which is no fault of the leader.
+#[test]
+fn lanes_that_withhold_their_batches_get_no_correct_leader_accused() {
+    let byzantine = [7, 8, 9];
+    let mut plan = create_attack_plan(10, PBFT, &byzantine);
+    plan.scenario.phases[0].rate = Rate::Constant(600.0);
+    plan.scenario.phases[0].rtt_ms = 40.0;
+    plan.scenario.phases[0].duration_s = 4.0;
+    let outcome = run_scripted(&plan, |transit| {
+        let is_batch = matches!(transit.message, PeerMessage::Batch(_));
+        let is_excluded = transit.to != 0 && transit.to < 7 && transit.to % 3 == transit.from % 3;
+        transit.drop_if(is_batch && is_excluded && byzantine.contains(&transit.from));
+    });
+    assert_eq!(list_accused(&outcome), [].into());
+}

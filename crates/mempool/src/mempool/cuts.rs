@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, Cut, MILLISECOND, Micros, Observation, Tip, TipMode, get_incarnation,
+    Availability, Batch, BatchId, Cut, MILLISECOND, Micros, Observation, Tip, TipMode,
+    get_incarnation,
 };
 
 use super::Mempool;
@@ -60,21 +61,20 @@ impl Mempool {
             .any(|(lane, &tip)| lane.covers_payload(lane.ordering.proposed_position, tip))
     }
 
-    /// Returns whether this replica has acked every tip that `cut` advances, so that its vote
-    /// promises a synced and valid copy. If not, it fetches what is missing.
-    pub fn check_cut(&mut self, now: Micros, cut: &Cut) -> bool {
+    /// Returns the least availability of the tips of `cut`, and fetches those that are not stored.
+    pub fn check_cut(&mut self, now: Micros, cut: &Cut) -> Availability {
         self.context.set_time(now);
-        if cut.tips.len() != self.lanes.len() {
-            return cut.tips.is_empty();
+        if cut.tips.len() != self.lanes.len() && !cut.tips.is_empty() {
+            return Availability::Unknown;
         }
-        let mut is_available = true;
-        for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
-            if !lane.is_votable(tip) {
+        let check_tip = |(lane, &tip): (&mut Lane, _)| {
+            let availability = lane.get_availability(tip);
+            if availability != Availability::Stored {
                 lane.await_tip(&mut self.context, tip);
-                is_available = false;
             }
-        }
-        is_available
+            availability
+        };
+        self.lanes.iter_mut().zip(&cut.tips).map(check_tip).min().unwrap_or(Availability::Stored)
     }
 
     /// Records that a correct replica has voted for `cut`, which vouches for its batches without acks.
@@ -90,7 +90,7 @@ impl Mempool {
     pub fn require_cut(&mut self, now: Micros, cut: &Cut) {
         self.context.set_time(now);
         for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
-            if !lane.is_votable(tip) {
+            if lane.get_availability(tip) == Availability::Vouched {
                 lane.require_vouched_chain(&self.context, tip);
             }
         }

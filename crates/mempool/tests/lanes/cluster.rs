@@ -340,7 +340,10 @@ impl Cluster {
             replica.noted_count += 1;
         }
         for slot in &mut self.slots[replica.committed_count..replica.noted_count] {
-            if !slot.voters.contains(&id) && replica.mempool.check_cut(self.now, &slot.cut) {
+            if !slot.voters.contains(&id)
+                && replica.mempool.check_cut(self.now, &slot.cut)
+                    == wulan_types::Availability::Stored
+            {
                 slot.voters.insert(id);
                 if slot.voters.len() == self.keys.committee.get_quorum() {
                     slot.committed_at = Some(self.now + self.round_trip);
