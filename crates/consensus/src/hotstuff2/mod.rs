@@ -45,6 +45,7 @@ const REPEATED_VOTE_COUNT: usize = 2;
 
 pub struct HotStuff2 {
     context: Context,
+    started_at: Micros,
     pacemaker: Pacemaker,
     chain: Chain,
     /// Votes for the views above the highest certificate.
@@ -74,6 +75,7 @@ impl HotStuff2 {
         let mut instance = Self {
             pacemaker: Pacemaker::new(&context, setup.now),
             context,
+            started_at: setup.now,
             chain: Chain::default(),
             tallies: BTreeMap::new(),
             own_votes: VecDeque::new(),
@@ -183,17 +185,25 @@ impl HotStuff2 {
             let ballot = tally.find_ballot(quorum)?;
             tally.create_certificate(&mut self.context, VoteKind::Prepare, ballot, quorum)
         });
-        let Some(certificate) = certificates.next() else { return };
+        if let Some(certificate) = certificates.next() {
+            self.adopt_early_certificate(host, &certificate);
+        }
+    }
+
+    /// Adopts a verified certificate that did not come with a block, and times the next leader.
+    fn adopt_early_certificate(&mut self, host: &mut dyn Host, certificate: &Certificate) {
         let previous_view = self.get_view();
-        self.adopt_certificate(host.get_time(), &certificate);
-        if self.get_view() > previous_view && !self.context.is_leader(self.get_view()) {
+        self.adopt_certificate(host.get_time(), certificate);
+        let (view, leader) = (self.get_view(), self.get_leader());
+        if view > previous_view && !self.context.is_leader(view) {
             // Faulty voters may have withheld their votes from the leader.
-            self.send_status(host, Recipients::One(self.get_leader()), false);
-            // Faulty members can keep a leader in the previous epoch for a while.
-            let leader = self.get_leader();
-            let has_started = self.context.get_newest_vote(leader).is_some()
+            self.send_status(host, Recipients::One(leader), false);
+            // They can also keep it in the previous epoch for a while.
+            let has_started = host.get_time()
+                > self.started_at + self.context.timeouts.get_proposal_timeout()
+                || self.context.get_newest_vote(leader).is_some()
                 || certificate.signatures.iter().any(|&(signer, _)| signer == leader);
-            self.timed_view = has_started.then_some(self.get_view());
+            self.timed_view = has_started.then_some(view);
         }
     }
 

@@ -32,7 +32,7 @@ impl HotStuff2 {
             if !self.context.verify_certificate(VoteKind::Prepare, certificate) {
                 return self.context.ban_peer(from);
             }
-            self.adopt_certificate(host.get_time(), certificate);
+            self.adopt_early_certificate(host, certificate);
         }
         for vote in status.votes.iter().take(REPEATED_VOTE_COUNT) {
             if vote.signer == from && self.context.is_proposal(vote) {

@@ -17,7 +17,7 @@ const MIN_WINDOW_US: Micros = 150 * MILLISECOND;
 const MAX_LANE_SAMPLES: usize = 256;
 /// Scheduling and processing on an idle machine.
 const BASE_SLACK_US: Micros = 15 * MILLISECOND;
-/// What a lane's owner can add by withholding a batch from the leader, besides round trips.
+/// What a lane's owner can add by withholding a batch from the leader, besides round trips and syncs.
 const FETCH_SLACK_US: Micros = 50 * MILLISECOND;
 /// A single late lane needs this many windows in a row. f + 1 late lanes need one.
 const LATE_LANE_WINDOWS: u8 = 3;
@@ -156,7 +156,8 @@ impl LeaderWatch {
             }
             Some(leader) => {
                 let bound = compute_bound(leader);
-                let is_slow = self.check_lanes(now, bound, round_trip, configuration);
+                let fetch_time = 2 * round_trip + 4 * environment.sync_us + FETCH_SLACK_US;
+                let is_slow = self.check_lanes(now, bound, fetch_time, configuration);
                 Vec::from_iter(is_slow.then_some(leader))
             }
             None => (0..)
@@ -189,10 +190,9 @@ impl LeaderWatch {
         &mut self,
         now: Micros,
         bound: Micros,
-        round_trip: Micros,
+        fetch_time: Micros,
         configuration: &EpochConfiguration,
     ) -> bool {
-        let fetch_time = 2 * round_trip + FETCH_SLACK_US;
         let (mut late_lane_count, mut stalled_lane_count) = (0, 0);
         let lanes = self.lane_delays.iter_mut().zip(&mut self.late_window_counts);
         for (lane, (delays, late_window_count)) in (0..).zip(lanes) {

@@ -17,7 +17,7 @@ const WITHHOLDING_DURATION: Micros = SECOND / 2;
 const BACKLOG_DURATION: Micros = SECOND / 5;
 /// Allows for streams that share a backlog, but are not equally late.
 const POSTPONEMENT_MARGIN: Micros = SECOND / 2;
-/// How many headers of forks one peer can make this replica verify.
+/// How many headers of forks one owner can make this replica verify.
 const FORK_CHECKS_PER_S: u64 = 100;
 /// What a fetch is charged for each range, even if it finds nothing.
 const RANGE_OVERHEAD_BYTES: usize = 256;
@@ -65,7 +65,7 @@ impl Mempool {
         }
         if !lane.is_pending(tip) {
             if from == id.lane {
-                self.check_forks(from, &batch);
+                self.check_owners_fork(&batch);
             }
             return;
         }
@@ -91,8 +91,8 @@ impl Mempool {
         if is_relayed && need < Some(min_need) {
             return false;
         }
-        // A vouched batch is valid, and its lane must advance whatever its sender has used up.
-        if !self.check_forks(from, batch) && need < Some(Need::Vouched) {
+        // A vouched batch is valid, and its lane must advance whatever its owner has used up.
+        if !is_relayed && !self.check_owners_fork(batch) && need < Some(Need::Vouched) {
             return false;
         }
         let (context, lane) = (&mut self.context, &mut self.lanes[usize::from(owner)]);
@@ -109,6 +109,9 @@ impl Mempool {
             }
         }
         if is_relayed {
+            // The batch is about to be stored, so these checks happen once.
+            let rivals = lane.list_rival_headers(context.now, batch, None);
+            lane.report_fork(context, &batch.header, rivals);
             self.fetcher.record_delivery(context, from, batch);
             lane.stream.newest_fetched_position =
                 lane.stream.newest_fetched_position.max(tip.position);
@@ -122,9 +125,9 @@ impl Mempool {
     }
 
     /// Outputs evidence if `batch` conflicts with a known one. Returns false for a fork that is
-    /// forged, or that exceeds the sender's quota of checks. Such a fork is not stored, so invalid
+    /// forged, or that exceeds its owner's quota of checks. Such a fork is not stored, so invalid
     /// forks cannot hide a real one.
-    fn check_forks(&mut self, from: ReplicaId, batch: &Batch) -> bool {
+    fn check_owners_fork(&mut self, batch: &Batch) -> bool {
         let (context, lane) = (&mut self.context, &mut self.lanes[usize::from(batch.id.lane)]);
         let executed_batch = self.executed_batches.find_at_position(&batch.id);
         let rivals = lane.list_rival_headers(context.now, batch, executed_batch);
@@ -132,7 +135,7 @@ impl Mempool {
             return true;
         }
         let cost = compute_cost(1 + rivals.len(), FORK_CHECKS_PER_S);
-        let is_signed = self.quotas[usize::from(from)].forks.admit_cost(context.now, cost)
+        let is_signed = self.quotas[usize::from(batch.id.lane)].forks.admit_cost(context.now, cost)
             && context.keyring.committee.verify_signed(&batch.header);
         if is_signed {
             lane.report_fork(context, &batch.header, rivals);
