@@ -2,34 +2,49 @@
 
 ## Problem
 
-A request's id is a key and a creation time, and it expires after 30 s. So a row cannot carry a permanent id that the ledger
-deduplicates, and a rerun an hour later must learn from somewhere what was paid.
+A request expires after 30 s, so a rerun an hour later must learn from somewhere what was paid. Release 0.1.0 synced each
+signed request to a journal beside the file, and matched rows with it by content. Used as a bank would, that paid 300 for a
+file of 100 that was copied and moved, 201 for 101 after the journal was restored from a backup, and reported a second
+invoice with the same amount as settled. All three have one cause: a path and a local file decided what was paid.
 
-## Options
+Now each row carries a reference, and the ledger decides. A run first reads the rows' statuses, 100 to a query, and verifies
+the receipts of the settled ones. Submitting every row again would be simpler, but it writes 100,000 entries for each rerun,
+and a dry run needs the queries anyway.
 
-| Option | Verdict |
+## Deriving a reference from a batch id
+
+| Derived from the batch id and | Verdict |
 |---|---|
-| Derive the creation time from the row | Impossible: it must be near the ledger's time. |
-| Search the bank's feed for equal transfers | One replica's word, and it cannot tell today's rent from last month's. |
-| Record the number of the last paid line | Wrong with requests in flight, and after any edit. |
-| Sync each signed request to a journal before sending it | Chosen. What the journal lacks cannot have executed, and the ledger can prove the fate of what it holds. |
+| The line number | Delete a rejected row, and the paid row below it takes a free reference and is paid again. |
+| The accounts, and the row's number among those | Catches a changed amount, but has the same fault within one pair of accounts. |
+| All cells | A spreadsheet that saves a date in another format pays the whole file again. |
+| The accounts, amount and remittance, and the number among equal rows | Chosen. Sorting, inserting and deleting keep it. |
 
-One sync covers 512 requests. Results are not synced before they are used, because a lost one is looked up again.
+The choice has two gaps.
 
-## Matching rows
+- A row that differs only in an unsent cell, such as `invoice`, looks paid. Sending the cells would disclose them, so the upper
+  half of the request's nonce is a checksum of them. A receipt then shows a difference, and the row is neither paid nor
+  reported as settled. The payee sees those 32 bits, salted with the batch id.
+- A changed amount is a new reference. So is the survivor of two equal rows of which only the second settled. The ledger cannot
+  list a batch, so only the previous results can reveal these, and they stop the run. They never mark a row as paid.
+  Paying equal rows in waves of doubling size would close the second case without the results; it was not built.
 
-Line numbers break when a user sorts the sheet, and a digest of the whole file breaks when a spreadsheet saves it. Rows
-therefore match by content, as a multiset. That alone pays twice when someone corrects the amount or the remittance of a
-row that was paid, because the corrected row looks new. The sign of a correction is a paid row that has left the file
-together with a similar unpaid one, and that stops the run. Refusing every file from which a paid row had gone was simpler,
-but deleting the paid rows and running the rest is what people do. A row whose payee and amount both change counts as new.
+## After the reference window
+
+Searching history for 100,000 references would read a bank's whole past for each run. Two cheap facts cover the usual cases:
+the results name each settlement's position, where a receipt can be verified at any age; and a file that was written within
+the window cannot have been paid before it. A fresh copy without results remains undetectable.
+
+## Journals of 0.1.0
+
+Their rows have no reference, so the journal must still count. Matching it by content in every run would report next month's
+equal rows at that path as settled for ever. The first run therefore binds each settled request to one reference.
+Continuing a run that was killed with its replicas stopped with `too_old` in 2 of 12 trials. The likely cause: the lookup went
+out at the wall-clock expiry, and two replicas that had pruned the window reached it before the one with the history. A
+lookup now stays undecided while any replica is.
 
 ## Mistakes found on the way
 
-- The first version sent every unresolved request again on a rerun, also those whose rows the user had just deleted. Those
-  now wait for their expiry and are only looked up.
-- A first run with a key that was not enrolled blocked the file for good. Its requests were refused, a refusal is not final,
-  and replicas would not look up the ids of a key that no bank owns. They now do.
 - A results file has the columns `from`, `to` and `amount`, so it would have been a valid list of payments under a new name.
   Its `wulan_request_id` column now makes it an error.
 - `--amount-format` first took any decimals. A user with `1250.0` for minor units, as pandas writes them, would have passed
@@ -41,8 +56,11 @@ Two samples were saved in 61 ways each. No variant was read as another amount. S
 marks and line endings give the clean file's payments. `1.250E+03` stays an error although it is exact here: a spreadsheet
 exports the rounded digits that it displays.
 
+Saving the files in about 60 ways each after they were paid found one double payment: a remittance in decomposed Unicode gave
+a batch row another reference. The derivation now normalizes it, and the row is a `reference_conflict`.
+
 ## Speed
 
-100,000 rows take 3.3 to 4.2 s against four local replicas on a shared machine. One thread signs and syncs while two send
-and verify. That is well inside the aim of 10 s, so nothing was tuned. A replica queues 64 reads of its disk, so at most 32
-lookups run at once. A rerun after a SIGKILL halfway, with all requests expired, takes 2.8 to 4.1 s.
+Four local replicas on a shared machine, 100,000 rows with 800-byte remittances, one run each. Normalizing ASCII text and
+writing JSON through the 1 KiB buffer of standard output were the waste: without them a dry run went from 4.4 to 1.8 s, and a
+rerun, which prints little, from 6.2 to 3.4 s.

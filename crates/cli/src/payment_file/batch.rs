@@ -44,7 +44,7 @@ impl BatchId {
     ) -> Result<Reference> {
         let (from, to, amount, remittance) = payment.get_identity();
         let remittance: String =
-            if remittance.is_ascii() { remittance.into() } else { remittance.nfc().collect() };
+            if remittance.is_ascii() { remittance.into() } else { remittance.nfkc().collect() };
         let digest = hash_value("batch-row", &(&self.0, from, to, amount, remittance));
         let count = occurrence_counts.entry(digest).or_default();
         *count += 1;

@@ -115,6 +115,10 @@ fn parse_reference(text: &str) -> Result<Reference> {
         unicode_normalization::is_nfc(text),
         "reference {text:?} is not in Unicode form NFC, so it differs from text that looks the same"
     );
+    ensure!(
+        !text.contains(|symbol: char| symbol.is_whitespace() && symbol != ' '),
+        "reference {text:?} has white space other than plain spaces"
+    );
     Ok(text.parse()?)
 }
 

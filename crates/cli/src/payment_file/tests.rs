@@ -154,6 +154,7 @@ fn every_row_needs_its_own_valid_reference() {
         (",reference\n0-1,1-1,5,a\n0-1,1-1,5,a", "line 3: reference \"a\" is also on line 2"),
         (",reference\n0-1,1-1,5,1.23457E+15", "rounded"),
         (",reference\n0-1,1-1,5,e\u{301}", "NFC"),
+        (",reference\n0-1,1-1,5,a\u{a0}b", "plain spaces"),
         (&long_row, "36 characters"),
     ] {
         let message = format!("{:#}", parse_text(&format!("from,to,amount{text}")).unwrap_err());
@@ -171,7 +172,7 @@ fn a_batch_row_keeps_its_reference_when_the_file_changes() {
     let edited =
         "To;From;Amount;Remittance;Note\n1-3;0-1;9;;\n1-2;0-1;7;b;x\n1-1;0-1;5;a\n1-1;0-1;5;a";
     assert_eq!(list_references(&parse_rows(edited))[1..], [first[2], first[0], first[1]]);
-    let accents = parse_rows("from,to,amount,remittance\n0-1,1-1,5,é\n0-1,1-1,5,e\u{301}");
+    let accents = parse_rows("from,to,amount,remittance\n0-1,1-1,5,é a\n0-1,1-1,5,e\u{301}\u{a0}a");
     assert!(accents[1].reference.as_str().ends_with("-2"), "both forms are one payment");
     let other_batch = create_parser(Some("june")).parse_table(edited.as_bytes()).unwrap();
     assert!(list_references(&other_batch.rows).iter().all(|reference| !first.contains(reference)));
