@@ -117,17 +117,24 @@ class Client:
     def sign_request(self, signer: Signer, operation: Operation, offset_us: int = 0) -> Request:
         """Signs a request under a new id, created `offset_us` from now."""
         created_at = self.get_time_us() + offset_us
-        while RequestId(signer.public_key, created_at) in self.request_ids:
+        # Requests of both versions are mixed.
+        nonce = self.generator.getrandbits(64) if created_at % 2 else 0
+        while RequestId(signer.public_key, created_at, nonce) in self.request_ids:
             created_at += 1
         self.signers[signer.public_key] = signer
-        return self.sign_under_id(RequestId(signer.public_key, created_at), operation)
+        return self.sign_under_id(RequestId(signer.public_key, created_at, nonce), operation)
 
     def sign_under_id(self, request_id: RequestId, operation: Operation) -> Request:
         signer = self.signers[request_id.terminal]
         reference = operation.reference if isinstance(operation, Transfer) else b""
         remittance = REMITTANCE_PREFIX + (reference or self.generator.randbytes(4))
         request = sign_request_body(
-            self.genesis.cluster_id, signer, request_id.created_at, operation, remittance
+            self.genesis.cluster_id,
+            signer,
+            request_id.created_at,
+            operation,
+            remittance,
+            request_id.nonce,
         )
         self.request_ids.add(request_id)
         self.requests[request.digest] = request

@@ -22,6 +22,7 @@ class Account(NamedTuple):
 class RequestId(NamedTuple):
     terminal: bytes
     created_at: int
+    nonce: int = 0
 
 
 @dataclass(frozen=True)
@@ -93,11 +94,17 @@ def read_account(reader: Reader) -> Account:
 
 
 def encode_request_id(request_id: RequestId) -> bytes:
-    return request_id.terminal + encode_integer(request_id.created_at, 8)
+    terminal, created_at, nonce = request_id
+    if nonce == 0:
+        return terminal + encode_integer(created_at, 8)
+    return terminal + encode_integer(2**63 + created_at, 8) + encode_integer(nonce, 8)
 
 
 def read_request_id(reader: Reader) -> RequestId:
-    return RequestId(reader.read_fixed(32), reader.read_integer(8))
+    terminal, time = reader.read_fixed(32), reader.read_integer(8)
+    if time >> 56 != 0x80:
+        return RequestId(terminal, time)
+    return RequestId(terminal, time - 2**63, reader.read_integer(8))
 
 
 def encode_operation(operation: Operation) -> bytes:
@@ -152,11 +159,16 @@ def sign_enrolment(cluster_id: bytes, signer: Signer, bank: int) -> EnrolTermina
 
 
 def sign_request(
-    cluster_id: bytes, signer: Signer, created_at: int, operation: Operation, remittance: bytes
+    cluster_id: bytes,
+    signer: Signer,
+    created_at: int,
+    operation: Operation,
+    remittance: bytes,
+    nonce: int = 0,
 ) -> Request:
-    request_id = RequestId(signer.public_key, created_at)
+    request_id = RequestId(signer.public_key, created_at, nonce)
     body = (
-        b"\x01"
+        (b"\x02" if nonce else b"\x01")
         + cluster_id
         + encode_request_id(request_id)
         + encode_operation(operation)
