@@ -29,3 +29,5 @@ request when a home replica goes silent at a latency of 25 ms.
 Waiting for f + 1 refusals would multiply an overload by 11, and accepting one lets a liar end any request. Three
 answers end a request, and one does when f + 1 replicas have just refused this process, since one of those is correct.
 With every replica busy, 10,000 requests cause fewer than 100 extra transmissions.
+
+Three answers also let three liars end a request. `client-failover.md` replaces that rule.

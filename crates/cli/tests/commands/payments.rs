@@ -142,3 +142,22 @@ fn history_is_paged_and_survives_a_restart() {
         assert_eq!(run_wulan(path, &arguments, 0)["positions"], expected);
     }
 }
+
+#[test]
+fn enrolment_serves_only_the_bank_that_the_terminal_signed_for() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let _testnet = Testnet::start_cluster(path);
+    let key = run_wulan(path, "keygen --terminal new.key", 0)["public_key"].clone();
+    expect_error(path, "admin request-enrolment --bank 4 --key new.key", "bank 4 does not exist");
+    let result = run_wulan(path, "admin request-enrolment --bank 1 --key new.key", 0);
+    let enrolment = result["enrolment"].as_str().unwrap();
+    let create_arguments =
+        |text: &str, bank| format!("admin enrol {text} --key bank-{bank}/admin.key");
+    run_wulan(path, &create_arguments(key.as_str().unwrap(), 1), 2);
+    let altered = enrolment.replacen("1:", "0:", 1);
+    expect_error(path, &create_arguments(&altered, 0), "the proof is not the signature");
+    assert_eq!(run_wulan(path, &create_arguments(enrolment, 0), 3)["code"], "not_authorized");
+    run_wulan(path, &create_arguments(enrolment, 1), 0);
+    run_wulan(path, "balance 1-1 --key new.key", 0);
+}
