@@ -185,7 +185,7 @@ impl Router {
                 {
                     health.record_failure(now);
                 }
-                // This process may have run out of failover connections, which is no fault of the replica.
+                // This process may have run out of file descriptors, which is no fault of the replica.
                 AttemptState::Failed if loser.replica != self.home_replica => {}
                 _ if health.is_suspected(now) => {}
                 _ => health.add_penalty(now),
