@@ -33,6 +33,9 @@ In the first run p99 jumped in the ninth second, when by arithmetic the 8,192nd 
 `client-retries.md` had rejected sharing because the lab should model separate machines. `connection_group` keeps that in part:
 the lab groups 38 terminals at n = 31, so two of them share a connection on average. That is about the old number of connections.
 
+With all changes on this page, three runs of `recovery.toml` at `--rate-scale 0.25` on a quiet 32-core machine, with data on
+tmpfs and `--retention-bytes 1000000000`, saved all 2,706,541 requests each. p99 of phase `down` was 317, 277 and 264 ms.
+
 ## The other ways to starve
 
 The old tests made fixed replicas faulty, so a terminal met one or two. The new ones make the first ten that it contacts
