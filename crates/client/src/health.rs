@@ -162,8 +162,9 @@ impl ReplicaHealth {
             // A replica that refused everything was faulty, so its answers say nothing of its capacity.
             (self.recovered_at, self.shed) = (Some(now), None);
         }
-        // Late receipts must not raise the timeout that a replica has when its suspicion ends.
-        if !self.is_suspected(now) {
+        // Late receipts must not raise the timeout that a replica has when its suspicion ends. A
+        // retry may have caused the receipt, and the sample would then measure the timeout itself.
+        if !self.is_suspected(now) && !was_retried {
             let sample = now.saturating_sub(sent_at).min(MAX_TIMEOUT);
             // The estimate rises fast and falls slowly, so it lies near the upper tail.
             self.latency = Some(match self.latency {

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, RunOutcome, Transit};
+use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, RunOutcome, Traffic, Transit};
 use wulan_replica::PeerMessage;
 use wulan_types::{
-    AccountId, Batch, MAX_REQUEST_BYTES, MILLISECOND, Micros, Operation, Policy, ProtocolKind,
-    Request, SECOND, TRANSFER_OVERHEAD_BYTES, Tip,
+    AccountId, Batch, MAX_REQUEST_BYTES, MILLISECOND, Micros, Operation, Parameters, Policy,
+    ProtocolKind, Request, SECOND, TRANSFER_OVERHEAD_BYTES, Tip,
 };
 
 use crate::support::*;
@@ -162,4 +162,16 @@ fn latency_beside_a_dead_replica_settles_near_its_healthy_value() {
             }
         }
     }
+}
+
+/// Replica 9 still executes blocks, so it delivers each receipt once a retry has ordered the request.
+#[test]
+fn timeout_of_a_home_replica_whose_batches_are_lost_does_not_grow() {
+    let policy = Policy::Fixed(ProtocolKind::Pbft);
+    let mut plan = create_plan(10, policy, 20 * SECOND);
+    plan.parameters = Parameters { policy, ..Parameters::default() };
+    let partition = create_partition(&[9], &Vec::from_iter(0..9), Traffic::Batches);
+    add_disruption(&mut plan, SECOND..20 * SECOND, partition);
+    let worst_p99_ms = run_checked(&plan).summary.phases[0].worst_bank_p99_ms.unwrap();
+    assert!(worst_p99_ms < 1_500.0, "p99 of {worst_p99_ms} ms");
 }
