@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use wulan_consensus::{Message, Proposal};
+use wulan_consensus::{ChainStatus, Message, Proposal};
 use wulan_lab::scenario::Rate;
 use wulan_lab::simulation::{Plan, RunOutcome, Transit};
 use wulan_replica::PeerMessage;
@@ -195,7 +195,8 @@ fn ten_silent_leaders_in_a_row_stall_31_replicas_for_under_three_seconds() {
     let mut plan = create_attack_plan(31, PBFT, &[]);
     plan.noise.tick_us = 2 * MILLISECOND;
     plan.scenario.phases[0].rate = Rate::Constant(20.0);
-    plan.scenario.phases[0].duration_s = 4.0;
+    // A gap is measured within the phase, which must therefore outlast the limit.
+    plan.scenario.phases[0].duration_s = 5.0;
     // Each leader in turn becomes Byzantine as it first tries to propose.
     let mut byzantine = Vec::new();
     let outcome = run_scripted(&plan, |transit| {
@@ -226,4 +227,70 @@ fn lanes_that_withhold_their_batches_get_no_correct_leader_accused() {
         transit.drop_if(is_batch && is_excluded && byzantine.contains(&transit.from));
     });
     assert_eq!(list_accused(&outcome), [].into());
+}
+
+/// No voter has to certify the previous view itself if the leader sends the certificate at once.
+#[test]
+fn slow_rotating_leader_is_accused_although_it_announces_the_parent_certificate() {
+    let byzantine = [1, 4, 7];
+    let outcome = run_scripted(&create_attack_plan(10, HOTSTUFF2, &byzantine), |transit| {
+        if is_proposal_of(transit, &byzantine)
+            && let PeerMessage::Consensus { epoch, message: Message::Block(block) } =
+                &transit.message
+            && block.vote.signer == transit.from
+        {
+            let message = Message::ChainStatus(Arc::new(ChainStatus {
+                requested_view: 0,
+                highest_certificate: block.parent.clone(),
+                votes: Vec::new(),
+                committed_slot: 0,
+                requests_reply: false,
+            }));
+            let message = PeerMessage::Consensus { epoch: *epoch, message };
+            transit.injections.push((transit.from, transit.to, message));
+            transit.delay = Some(130 * MILLISECOND);
+        }
+    });
+    assert_eq!(list_accused(&outcome), byzantine.into());
+}
+
+/// Member 9 sends a chain to the leader alone. Every voter gets an unconnected batch with an
+/// invalid signature at each of those positions, and must still fetch the chain in time.
+#[test]
+fn forged_forks_do_not_depose_a_correct_leader() {
+    const OWNER: ReplicaId = 9;
+    let (mut tip, mut has_attacked) = (Tip::default(), false);
+    let outcome = run_scripted(&create_attack_plan(10, PBFT, &[OWNER]), |transit| {
+        let own_tip = match &transit.message {
+            PeerMessage::Batch(batch) if batch.id.lane == OWNER => Some(batch.id.get_tip()),
+            _ => None,
+        };
+        if transit.time < ATTACK_START {
+            tip = tip.max(own_tip.unwrap_or_default());
+            return;
+        }
+        let is_lane_message =
+            matches!(transit.message, PeerMessage::Batch(_) | PeerMessage::Mempool(_));
+        transit.drop_if(transit.from == OWNER && is_lane_message);
+        transit.drop_if(transit.to == OWNER && own_tip.is_some());
+        if std::mem::replace(&mut has_attacked, true) {
+            return;
+        }
+        let (owner, mut forger) =
+            (transit.keys.create_keyring(OWNER), transit.keys.create_keyring(0));
+        forger.own_id = OWNER;
+        for _ in 0..120 {
+            let sign_batch = |keyring, parent| {
+                Arc::new(Batch::sign(keyring, parent, transit.unix_time, Vec::new(), Vec::new()))
+            };
+            let forgery = sign_batch(&forger, Tip { digest: Digest([7; 32]), ..tip });
+            let batch = sign_batch(&owner, tip);
+            tip = batch.id.get_tip();
+            let forgeries = (1..OWNER).map(|to| (OWNER, to, PeerMessage::Batch(forgery.clone())));
+            transit.injections.extend(forgeries);
+            transit.injections.push((OWNER, 0, PeerMessage::Batch(batch)));
+        }
+    });
+    assert!(outcome.chain.iter().any(|block| block.cut.tips.contains(&tip)));
+    assert!(outcome.chain.iter().all(|block| block.cut.proposer == 0));
 }
