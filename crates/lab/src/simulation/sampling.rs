@@ -18,8 +18,11 @@ use crate::scenario::{
     Fault, FaultKind, FaultTargets, LieStrategy, LinkOverride, Phase, Rate, Scenario, WorkloadMix,
 };
 
-/// The shares of runs with the adversary, and of the others that end on a stable network.
+/// The share of runs with the adversary.
 const ADVERSARY_FRACTION: f64 = 0.4;
+/// Zero while Byzantine members can still get a correct leader barred, in about 1 run of 700, so
+/// only `--adversary` checks a stable network. Then set it to a third, and check every run that has
+/// the adversary. See `journal/adversary.md`.
 const STABLE_FRACTION: f64 = 0.0;
 
 const BYZANTINE_FAULTS: [FaultKind; 15] = [
