@@ -39,7 +39,7 @@ the window cannot have been paid before it. A fresh copy without results remains
 
 Their rows have no reference, so the journal must still count. Matching it by content in every run would report next month's
 equal rows at that path as settled for ever. The first run therefore binds each settled request to one reference.
-Continuing a run that was killed with its replicas was refused, with `too_old` where the code was kept, in 2 of 12 trials. The likely cause: the lookup went
+Continuing a run that was killed with its replicas was refused in 2 of 12 trials; the one whose output was kept said `too_old`. The likely cause: the lookup went
 out at the wall-clock expiry, and two replicas that had pruned the window reached it before the one with the history. A
 lookup now stays undecided while any replica is, and 9 of 9 further trials passed.
 
