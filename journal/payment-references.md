@@ -63,5 +63,10 @@ add up to; we did not trace the rest. A restart grew by 2.5 s, of which the inde
 Settling 50 million references would take longer than the measurement, hence `synthetic_reference_count`. Its first snapshot
 writes all 2.6 GB at once, which took 11 to 18 s and raised p99 from about 73 to 82 ms. A real table never does that.
 
+In one run on a busy machine with tmpfs and 2,000 transfers a second, a wiped replica fetched the 2.6 GB from three peers in 34 s
+and installed them in 9 s. By then its peers had moved on; the next snapshot took 4 s, nearly all of it the installation, since
+its pages were linked. The replica's memory peaked at 7.7 GB, with the synthetic table and the fetched one. A first attempt
+tested nothing of this: the peers had pruned no block, so the replica executed them all before its fetch ended.
+
 `find-payment` scans blocks. An index of the archive would need a file for every 256 blocks, for a search that is rare and
 usually has a date.
