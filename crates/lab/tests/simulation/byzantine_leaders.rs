@@ -294,3 +294,37 @@ fn forged_forks_do_not_depose_a_correct_leader() {
     assert!(outcome.chain.iter().any(|block| block.cut.tips.contains(&tip)));
     assert!(outcome.chain.iter().all(|block| block.cut.proposer == 0));
 }
+
+/// Member 0 gives three lanes stale tips for 500 ms of every 750 ms.
+fn run_periodic_censorship(policy: Policy) -> RunOutcome {
+    const PERIOD: Micros = 750 * MILLISECOND;
+    let (mut stale_tips, mut replacements) = (BTreeMap::new(), BTreeMap::new());
+    run_scripted(&create_attack_plan(10, policy, &[0]), |transit| {
+        let PeerMessage::Consensus { message: Message::Proposal(proposal), .. } =
+            &mut transit.message
+        else {
+            return;
+        };
+        let (time, vote) = (transit.time, proposal.vote.value);
+        if transit.from != 0 || proposal.vote.signer != 0 || time < SECOND {
+            return;
+        }
+        let replacement = replacements.entry((vote.epoch, vote.view, vote.slot));
+        let replacement = replacement.or_insert_with(|| {
+            let mut proposal = proposal.clone();
+            for lane in (4..7).filter(|_| time % PERIOD < 500 * MILLISECOND) {
+                let tip = &mut Arc::make_mut(&mut proposal.cut).tips[lane];
+                *tip = *stale_tips.entry((lane, time / PERIOD)).or_insert(*tip);
+            }
+            let vote = Vote { digest: proposal.cut.compute_digest(), ..vote };
+            proposal.vote = transit.keys.create_keyring(0).sign_value(vote);
+            proposal
+        });
+        *proposal = replacement.clone();
+    })
+}
+
+#[test]
+fn leader_that_censors_three_lanes_periodically_is_replaced() {
+    assert_leader_is_replaced(&run_periodic_censorship(PBFT));
+}

@@ -28,6 +28,18 @@ const COMPLAINT_MEMORY_US: Micros = 30 * SECOND;
 /// The same with rotating leaders, where one disturbance draws complaints about many.
 const ROTATING_COMPLAINT_MEMORY_US: Micros = 2 * SECOND;
 
+#[derive(Clone, Default)]
+struct StallTimes(VecDeque<Micros>);
+
+impl StallTimes {
+    /// Records a window that ends `now`, and returns whether it completes a series of stalls.
+    fn record_window(&mut self, now: Micros, is_stalled: bool, epoch_duration: Micros) -> bool {
+        self.0.retain(|&time| time + 2 * REPEATED_STALL_COUNT as Micros * epoch_duration > now);
+        self.0.extend(is_stalled.then_some(now));
+        self.0.len() >= REPEATED_STALL_COUNT
+    }
+}
+
 pub(super) struct LeaderWatch {
     /// The leader whose delays the window holds.
     watched_leader: Option<ReplicaId>,
@@ -38,7 +50,9 @@ pub(super) struct LeaderWatch {
     lane_delays: Vec<Vec<Micros>>,
     late_window_counts: Vec<u8>,
     /// The ends of the recent windows in which the watched leader stalled more than f lanes.
-    stall_times: VecDeque<Micros>,
+    stall_times: StallTimes,
+    /// The same for each lane alone, whose owner can explain a shorter stall.
+    lane_stall_times: Vec<StallTimes>,
     /// The leader of the newest proposal.
     newest_proposer: Option<ReplicaId>,
     /// For rotating leaders: the longest delay of each one's proposals.
@@ -59,7 +73,8 @@ impl LeaderWatch {
             initial_round_trip_us: 0,
             lane_delays: vec![Vec::new(); replica_count],
             late_window_counts: vec![0; replica_count],
-            stall_times: VecDeque::new(),
+            stall_times: StallTimes::default(),
+            lane_stall_times: vec![StallTimes::default(); replica_count],
             newest_proposer: None,
             rotation_delays: vec![0; replica_count],
             replaced_leaders: Vec::new(),
@@ -151,7 +166,8 @@ impl LeaderWatch {
         let slow_leaders = match leader {
             _ if !is_same_leader || !is_steady => {
                 self.late_window_counts.fill(0);
-                self.stall_times.clear();
+                self.stall_times = StallTimes::default();
+                self.lane_stall_times.fill(StallTimes::default());
                 Vec::new()
             }
             Some(leader) => {
@@ -194,6 +210,7 @@ impl LeaderWatch {
         configuration: &EpochConfiguration,
     ) -> bool {
         let (mut late_lane_count, mut stalled_lane_count) = (0, 0);
+        let (epoch_duration, mut is_lane_stalling) = (configuration.max_duration_us, false);
         let lanes = self.lane_delays.iter_mut().zip(&mut self.late_window_counts);
         for (lane, (delays, late_window_count)) in (0..).zip(lanes) {
             if delays.is_empty() {
@@ -201,8 +218,14 @@ impl LeaderWatch {
             }
             let is_delayed = configuration.delayed_lanes.contains(&lane);
             let bound = bound + if is_delayed { fetch_time } else { 0 };
-            stalled_lane_count +=
-                usize::from(delays.iter().any(|&delay| delay > bound + fetch_time));
+            let longest_delay = delays.iter().copied().max().unwrap_or(0);
+            stalled_lane_count += usize::from(longest_delay > bound + fetch_time);
+            let is_stalled = longest_delay > bound + 3 * fetch_time;
+            is_lane_stalling |= self.lane_stall_times[usize::from(lane)].record_window(
+                now,
+                is_stalled,
+                epoch_duration,
+            );
             // The lower quartile ignores a single stall, of the leader or of this replica.
             let delay = select_percentile(delays, 25);
             late_lane_count += usize::from(delay > bound && delays.len() > 1);
@@ -210,11 +233,9 @@ impl LeaderWatch {
                 if delay > bound + fetch_time { late_window_count.saturating_add(1) } else { 0 };
         }
         let fault_bound = get_fault_bound(self.lane_delays.len());
-        let memory = 2 * REPEATED_STALL_COUNT as Micros * configuration.max_duration_us;
-        self.stall_times.retain(|&time| time + memory > now);
-        self.stall_times.extend((stalled_lane_count > fault_bound).then_some(now));
-        late_lane_count > fault_bound
-            || self.stall_times.len() >= REPEATED_STALL_COUNT
+        self.stall_times.record_window(now, stalled_lane_count > fault_bound, epoch_duration)
+            || is_lane_stalling
+            || late_lane_count > fault_bound
             || self.late_window_counts.iter().any(|&count| count >= LATE_LANE_WINDOWS)
     }
 
