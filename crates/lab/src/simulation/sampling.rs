@@ -23,7 +23,7 @@ const ADVERSARY_FRACTION: f64 = 0.4;
 /// Zero while Byzantine members can still get a correct leader barred, in about 1 run of 700, so
 /// only `--adversary` checks a stable network. Then set it to a third, and check every run that has
 /// the adversary. See `journal/adversary.md`.
-const STABLE_FRACTION: f64 = 0.0;
+const STABLE_FRACTION: f64 = 1.0 / 3.0;
 
 const BYZANTINE_FAULTS: [FaultKind; 15] = [
     FaultKind::Equivocate,
@@ -99,7 +99,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     if let Some(strategy) = &adversary {
         sampler.extend_for_steps(&mut scenario, strategy);
     }
-    let is_stable = options.has_adversary || sampler.rng.random_bool(STABLE_FRACTION);
+    let is_stable = has_adversary || sampler.rng.random_bool(STABLE_FRACTION);
     let stable_duration_us = is_stable.then(|| sampler.add_stable_phase(&mut scenario));
     // The last phase's links stay after the healing, and must carry the protocols' own traffic.
     scenario.phases.last_mut().into_iter().for_each(|phase| phase.bandwidth_mbit = None);
