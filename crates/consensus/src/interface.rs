@@ -67,6 +67,8 @@ pub trait Host {
     fn get_oldest_uncommitted_at(&self) -> Option<Micros>;
     /// Returns when the oldest tip with payload that no proposal covers was certified.
     fn get_oldest_unproposed_at(&self) -> Option<Micros>;
+    /// Returns since when no lane's owner can have caused the wait of such a tip. It may be in the future.
+    fn get_leader_overdue_at(&self) -> Option<Micros>;
     /// Takes one output. Outputs take effect in order.
     fn emit(&mut self, output: Output);
 }

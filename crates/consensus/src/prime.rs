@@ -4,6 +4,7 @@
 //! Departures from Amir et al. (2011):
 //! - The lanes are the preordering and reconciliation, and a cut replaces the summary matrix.
 //!   The turnaround time runs from the certification of a tip to a proposal that covers it.
+//!   While at most f lanes wait, it starts later, because their owners can make the leader fetch.
 //! - Round trips and turnaround times are maxima over sliding windows, not extremes over the
 //!   whole view, so a slower network does not evict a correct leader.
 //! - One periodic message carries the ping, its echoes, the bound and the measurement.
@@ -99,7 +100,7 @@ impl Prime {
             self.turnarounds = WindowMaximum::default();
         }
         let now = host.get_time();
-        let wait = pacemaker.measure_wait(now, host.get_oldest_unproposed_at());
+        let wait = pacemaker.measure_wait(now, host.get_leader_overdue_at());
         self.turnarounds.add_sample(now, TURNAROUND_WINDOW, wait)
     }
 

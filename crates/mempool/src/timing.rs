@@ -128,6 +128,12 @@ impl Timing {
         self.round_trip + self.get_ack_delay()
     }
 
+    /// Returns how much later than here a withheld tip can be certified at a correct leader: the
+    /// other ackers and the leader may fetch it in turn, each after asking the owner in vain.
+    pub fn get_withholding_allowance(&self) -> Micros {
+        2 * (self.get_fetch_delay() + self.get_fetch_timeout(0) + self.get_fetch_duration())
+    }
+
     pub fn get_fetch_timeout(&self, attempt_count: u32) -> Micros {
         let back_off = (10 * MILLISECOND) << attempt_count.min(6);
         self.round_trip * 3 / 2 + 2 * self.get_ack_delay() + back_off

@@ -159,6 +159,11 @@ impl Host for InstanceHost<'_> {
         Some(oldest_at.max(self.voided_at))
     }
 
+    fn get_leader_overdue_at(&self) -> Option<Micros> {
+        let overdue_at = self.mempool.get_leader_overdue_at().filter(|_| !self.is_closing)?;
+        Some(overdue_at.max(self.voided_at))
+    }
+
     fn emit(&mut self, output: Output) {
         self.outputs.push(output);
     }

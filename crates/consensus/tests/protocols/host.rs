@@ -80,6 +80,10 @@ impl Host for TestHost {
         self.oldest_unproposed_at
     }
 
+    fn get_leader_overdue_at(&self) -> Option<Micros> {
+        self.oldest_unproposed_at
+    }
+
     fn emit(&mut self, output: Output) {
         self.outputs.push(output);
     }

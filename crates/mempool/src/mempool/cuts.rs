@@ -138,18 +138,36 @@ impl Mempool {
 
     /// Returns when the oldest certified tip that no committed cut covers became due for proposal.
     pub fn get_oldest_uncommitted_at(&self) -> Option<Micros> {
-        self.find_oldest_due_at(|lane| {
+        self.list_due_times(|lane| {
             lane.ordering
                 .list_certified_above(lane.ordering.committed_position)
                 .next()
                 .map(|entry| entry.certified_at)
         })
+        .min()
     }
 
     /// Returns when the oldest certified tip with requests or controls that no proposal covers
     /// became due for proposal.
     pub fn get_oldest_unproposed_at(&self) -> Option<Micros> {
-        self.find_oldest_due_at(|lane| {
+        self.list_unproposed_times().min()
+    }
+
+    /// Returns since when the leader alone is to blame for an unproposed tip. A lane's owner can
+    /// make it fetch first, but of f + 1 owners one is correct.
+    pub fn get_leader_overdue_at(&self) -> Option<Micros> {
+        let mut times: Vec<_> = self.list_unproposed_times().collect();
+        times.sort_unstable();
+        let fetched_at = times.first()? + self.context.timing.get_withholding_allowance();
+        Some(
+            times
+                .get(self.context.weak_quorum - 1)
+                .map_or(fetched_at, |&time| time.min(fetched_at)),
+        )
+    }
+
+    fn list_unproposed_times(&self) -> impl Iterator<Item = Micros> {
+        self.list_due_times(|lane| {
             let mut previous_position = lane.ordering.proposed_position;
             let mut certified = lane.ordering.list_certified_above(previous_position);
             let oldest = certified.find(|entry| {
@@ -161,11 +179,14 @@ impl Mempool {
         })
     }
 
-    fn find_oldest_due_at(&self, find_in_lane: impl Fn(&Lane) -> Option<Micros>) -> Option<Micros> {
+    fn list_due_times(
+        &self,
+        find_in_lane: impl Fn(&Lane) -> Option<Micros>,
+    ) -> impl Iterator<Item = Micros> {
         let open_lanes = self.lanes.iter().filter(|lane| !lane.is_closed);
-        let due_times =
-            open_lanes.filter_map(|lane| Some(find_in_lane(lane)? + self.get_lane_delay(lane)));
-        due_times.filter(|&due_at| due_at <= self.context.now).min()
+        let due_times = open_lanes
+            .filter_map(move |lane| Some(find_in_lane(lane)? + self.get_lane_delay(lane)));
+        due_times.filter(|&due_at| due_at <= self.context.now)
     }
 
     /// Returns the chains from the tips of `cut` down to just above `executed`, by lane and then by
