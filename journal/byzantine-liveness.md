@@ -69,3 +69,23 @@ Voting on f + 1 acks let a cut commit with one correct holder. A voter now holds
 - A tip that stays certified on retracted acks would be demanded of every leader. So a rejoin also withdraws certification.
 
 A leader may still propose a certified tip that it lacks. A quorum of current acks implies a correct holder.
+
+## What the adversary and a review found next
+
+With the checks of a stable network, 23 of 3,000 seeds failed at first. Most were false accusations, and several came from the fixes above.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| One lane stays 300 ms late | A void proposal suppressed the sample of the real one | Each live proposal is sampled |
+| A correct successor is barred | It inherited the delay of its predecessor's forced and void cuts | Delays count from the takeover |
+| A correct leader loses its view at the start of an epoch | A faulty voter let only some replicas commit, and the others waited 200 to 400 ms to fetch | Fetch after 20 ms + a round trip; time a leader once it has started |
+| A deposed leader is chosen in seven epochs in a row | All other members ranked lower | It ranks last for two epochs |
+| Withholding lanes get the leader barred | Votes now wait for a fetch, and so did the sample | A vouched cut counts as proposed |
+| Prime deposes a correct leader | Its bound had no room for one fetch | It waits for f + 1 late lanes, or allows for the fetch |
+| A slow rotating leader is never timed | It announced the parent's certificate, so nobody formed it | Any early certificate starts the timer |
+| Forged forks depose a correct leader | Their checks used up the quota of the peer that relayed the real batch | The owner pays |
+| A forwarded request vanishes | Its vouched batch lost to a fork | It is taken back |
+| Two of four replicas rejoin at once | One reported that it votes before that was synced, and then lost power | It reports after the sync |
+
+Still open: a leader that serves only a minority on time keeps a median of 113 ms against 41 at n = 10. Fetching late
+proposals bounds its gain, but also removes the delay that would have raised an alarm in that schedule.

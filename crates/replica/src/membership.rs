@@ -26,6 +26,8 @@ pub(crate) struct Membership {
     /// How many of them know the cluster to have begun under rules version 1.
     pub version_1_answer_count: usize,
     is_rejoining: bool,
+    /// The record count that makes the end of a rejoin durable.
+    rejoin_record_count: u64,
     /// The newest position that this replica knows it has signed.
     pub signed_position: u64,
     send_at: Micros,
@@ -39,6 +41,7 @@ impl Membership {
             answered_peers: Some(BTreeSet::new()),
             version_1_answer_count: 0,
             is_rejoining: false,
+            rejoin_record_count: 0,
             signed_position: 0,
             send_at: 0,
             attempt_count: 0,
@@ -60,6 +63,11 @@ impl Membership {
         } else {
             Epoch::MAX
         }
+    }
+
+    /// Returns whether a power loss now would make the replica rejoin again.
+    pub fn is_rejoin_volatile(&self, context: &Context) -> bool {
+        !context.is_synced(self.rejoin_record_count)
     }
 
     pub fn restore_standing(&mut self, is_rejoining: bool) {
@@ -137,7 +145,8 @@ impl Membership {
         let position = member.executed.position;
         if self.is_rejoining && member.rejoin_nonce == self.nonce {
             tracing::info!(first_voting_epoch = member.first_voting_epoch, "rejoined");
-            context.append_record(Record::Standing { is_rejoining: false });
+            self.rejoin_record_count =
+                context.append_record(Record::Standing { is_rejoining: false });
             self.is_rejoining = false;
             self.signed_position = position;
             self.nonce = hash_value("nonce", &self.nonce);

@@ -93,7 +93,9 @@ impl Replica {
         let first_voting_epoch = self.membership.get_first_voting_epoch(&self.context, state);
         if self.membership.is_starting() || self.upgrade.is_some() {
             Standing::Starting
-        } else if first_voting_epoch > state.configuration.epoch {
+        } else if first_voting_epoch > state.configuration.epoch
+            || self.membership.is_rejoin_volatile(&self.context)
+        {
             Standing::Rejoining
         } else if self.is_behind {
             Standing::CatchingUp
