@@ -7,12 +7,19 @@ from typing import Any
 from .encoding import compute_hash, encode_bytes, encode_integer, encode_list
 
 PROTOCOLS = ("pbft", "zyzzyva", "sbft", "cheapbft", "prime", "hotstuff2")
+REPLICATION_MODES = ("full", "partial")
 POLICY_ENCODINGS = {
     "learned": b"\x00",
     "forest": b"\x01",
     "rotate": b"\x02",
     **{f"fixed:{name}": bytes([3, number]) for number, name in enumerate(PROTOCOLS)},
     "fixed:zyzzyva-wait": b"\x04",
+    **{
+        f"fixed:{name}:{mode}": bytes([5, number, mode_number])
+        for number, name in enumerate(PROTOCOLS)
+        for mode_number, mode in enumerate(REPLICATION_MODES)
+    },
+    **{f"fixed:zyzzyva-wait:{mode}": bytes([6, tag]) for tag, mode in enumerate(REPLICATION_MODES)},
 }
 DURATION_FIELDS = (
     "validity_before_us",

@@ -44,7 +44,7 @@ pub struct GenesisArguments {
     /// The cluster's name
     #[arg(long)]
     name: String,
-    /// How protocols are chosen: learned, forest, rotate or fixed:PROTOCOL
+    /// How protocols are chosen: learned, forest, rotate or fixed:PROTOCOL[:full|:partial]
     #[arg(long, default_value_t = Policy::DEFAULT)]
     policy: Policy,
     #[arg(long, value_name = "FILE", default_value = "genesis.json")]

@@ -38,7 +38,7 @@ pub struct TestnetArguments {
     /// The size of a new cluster [default: 4]
     #[arg(long, value_name = "COUNT")]
     replicas: Option<usize>,
-    /// The policy of a new cluster: learned, forest, rotate or fixed:PROTOCOL
+    /// The policy of a new cluster: learned, forest, rotate or fixed:PROTOCOL[:full|:partial]
     #[arg(long)]
     policy: Option<Policy>,
 }

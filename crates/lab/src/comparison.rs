@@ -65,8 +65,7 @@ pub fn compare_summaries(summaries: &[Summary]) -> Vec<PolicyResult> {
             seconds.map(|second| second.p99_ms.unwrap_or(INFINITE_LATENCY_MS).ln()).collect();
         (logarithms.iter().sum::<f64>() / logarithms.len() as f64).exp()
     };
-    let is_fixed =
-        |summary: &&Summary| matches!(summary.policy, Policy::Fixed(_) | Policy::WaitingZyzzyva);
+    let is_fixed = |summary: &&Summary| summary.policy.is_fixed();
     let best_fixed_ms = summaries.iter().filter(is_fixed).map(compute_mean).reduce(f64::min);
     let results = summaries.iter().map(|summary| PolicyResult {
         policy: summary.policy,

@@ -4,7 +4,8 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    CandidateScore, EpochConfiguration, Micros, ProtocolKind, ProtocolRules, ReplicaId, TipMode,
+    CandidateScore, EpochConfiguration, Micros, ProtocolKind, ProtocolRules, ReplicaId,
+    Replication, TipMode,
 };
 
 /// The order in which protocols replace a barred one, and in which ties are broken.
@@ -22,6 +23,7 @@ const PREFERRED_PROTOCOLS: [ProtocolKind; 6] = [
 pub(crate) struct Arm {
     pub protocol: ProtocolKind,
     pub tip_mode: TipMode,
+    pub replication: Replication,
     /// Only for `zyzzyva`: the two-round path starts late, which saves its messages.
     pub waits_for_fast_path: bool,
 }
@@ -33,21 +35,22 @@ impl Arm {
             ProtocolKind::Prime => TipMode::Certified,
             _ => TipMode::Optimistic,
         };
-        Self { protocol, tip_mode, waits_for_fast_path: false }
+        Self { protocol, tip_mode, replication: Replication::Full, waits_for_fast_path: false }
     }
 
     pub fn from_configuration(configuration: &EpochConfiguration) -> Self {
         Self {
             protocol: configuration.protocol,
             tip_mode: configuration.tip_mode,
+            replication: configuration.replication,
             waits_for_fast_path: configuration.protocol == ProtocolKind::Zyzzyva
                 && configuration.fast_path_wait_us > 0,
         }
     }
 
     pub fn from_score(score: &CandidateScore) -> Self {
-        let CandidateScore { protocol, tip_mode, waits_for_fast_path, .. } = *score;
-        Self { protocol, tip_mode, waits_for_fast_path }
+        let CandidateScore { protocol, tip_mode, replication, waits_for_fast_path, .. } = *score;
+        Self { protocol, tip_mode, replication, waits_for_fast_path }
     }
 
     /// Lists every arm that `rules` allow. Arms that differ only in `tip_mode` are adjacent.
@@ -91,8 +94,16 @@ impl Arm {
         predicted_us: Micros,
         score_us: Micros,
     ) -> CandidateScore {
-        let Self { protocol, tip_mode, waits_for_fast_path } = self;
-        CandidateScore { protocol, tip_mode, waits_for_fast_path, leader, predicted_us, score_us }
+        let Self { protocol, tip_mode, replication, waits_for_fast_path } = self;
+        CandidateScore {
+            protocol,
+            tip_mode,
+            replication,
+            waits_for_fast_path,
+            leader,
+            predicted_us,
+            score_us,
+        }
     }
 }
 

@@ -56,7 +56,7 @@ pub fn explain_version_1_decision(genesis: &Genesis, record: &version_1::Decisio
     };
     let scores = decision.scores.iter().map(|score| {
         let version_1::CandidateScore { protocol, tip_mode, waits_for_fast_path, .. } = *score;
-        let arm = Arm { protocol, tip_mode, waits_for_fast_path };
+        let arm = Arm { tip_mode, waits_for_fast_path, ..Arm::from_protocol(protocol) };
         arm.create_score(score.leader, score.predicted_us, score.score_us)
     });
     let converted = Decision { configuration, reasons: Vec::new(), scores: scores.collect() };

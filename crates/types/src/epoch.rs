@@ -51,14 +51,21 @@ impl FromStr for ProtocolKind {
     type Err = DecodeError;
 
     fn from_str(text: &str) -> Result<Self, DecodeError> {
-        Self::ALL
-            .into_iter()
-            .find(|protocol| protocol.to_string().eq_ignore_ascii_case(text))
-            .ok_or_else(|| {
-                let names = Self::ALL.map(|protocol| protocol.to_string()).join(", ");
-                DecodeError(format!("unknown protocol {text:?}, expected one of {names}"))
-            })
+        parse_variant("protocol", &Self::ALL, text)
     }
+}
+
+/// Returns the element of `variants` whose name is `text`, in any letter case.
+fn parse_variant<T: Copy + fmt::Display>(
+    kind: &str,
+    variants: &[T],
+    text: &str,
+) -> Result<T, DecodeError> {
+    let names: Vec<_> = variants.iter().map(T::to_string).collect();
+    let index = names.iter().position(|name| name.eq_ignore_ascii_case(text));
+    index.map(|index| variants[index]).ok_or_else(|| {
+        DecodeError(format!("unknown {kind} {text:?}, expected one of {}", names.join(", ")))
+    })
 }
 
 /// Which tips a correct leader proposes.
@@ -84,6 +91,49 @@ pub enum TipMode {
     Optimistic,
 }
 
+/// Which members receive and store a batch's payloads.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum Replication {
+    /// Every member gets every request in full.
+    #[default]
+    Full,
+    /// A few holders get the full form, and all others only what execution reads.
+    Partial,
+}
+
+impl Replication {
+    pub const ALL: [Self; 2] = [Self::Full, Self::Partial];
+}
+
+impl fmt::Display for Replication {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl FromStr for Replication {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        parse_variant("replication", &Self::ALL, text)
+    }
+}
+
 /// Everything that replicas must agree on to run one epoch.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct EpochConfiguration {
@@ -107,6 +157,10 @@ pub struct EpochConfiguration {
     pub block_interval_us: Micros,
     pub batch_interval_us: Micros,
     pub tip_mode: TipMode,
+    /// The mode of the batches that lanes seal in this epoch.
+    pub replication: Replication,
+    /// The lanes for which a round without a leader waits, in ascending order.
+    pub active_lanes: Vec<ReplicaId>,
     /// How long the two-round path waits for the fast path. Zero races them.
     pub fast_path_wait_us: Micros,
     /// The agreed lower bound on the progress timeout.
@@ -167,6 +221,7 @@ pub struct DecisionInput {
 pub struct CandidateScore {
     pub protocol: ProtocolKind,
     pub tip_mode: TipMode,
+    pub replication: Replication,
     /// Whether `zyzzyva`'s two-round path waits for its fast path.
     pub waits_for_fast_path: bool,
     pub leader: ReplicaId,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Committee, DecodeError, Digest, Hasher, Micros, ProtocolKind, PublicKey, ReferenceLimits,
-    ReplicaId, SECOND, SignatureScheme,
+    ReplicaId, Replication, SECOND, SignatureScheme,
 };
 
 /// The fewest members that tolerate a fault.
@@ -27,9 +27,14 @@ pub enum Policy {
     Learned,
     Forest,
     Rotate,
+    /// With full replication.
     Fixed(ProtocolKind),
     /// `zyzzyva` whose two-round path waits for the fast path, as published. `Fixed` races them.
     WaitingZyzzyva,
+    /// `Fixed` with an explicit replication mode.
+    FixedWith(ProtocolKind, Replication),
+    /// `WaitingZyzzyva` with an explicit replication mode.
+    WaitingZyzzyvaWith(Replication),
 }
 
 const NAMED_POLICIES: [(&str, Policy); 4] = [
@@ -42,16 +47,25 @@ const NAMED_POLICIES: [(&str, Policy); 4] = [
 impl Policy {
     /// The policy of a cluster whose genesis was created without naming one.
     pub const DEFAULT: Self = Self::Learned;
+
+    /// Returns whether the policy runs one protocol and one replication mode.
+    pub fn is_fixed(self) -> bool {
+        !matches!(self, Self::Learned | Self::Forest | Self::Rotate)
+    }
 }
 
 impl fmt::Display for Policy {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Self::Fixed(protocol) = self {
-            return formatter.pad(&format!("fixed:{protocol}"));
-        }
-        formatter.pad(
-            NAMED_POLICIES.iter().find(|(_, policy)| policy == self).map_or("", |(name, _)| name),
-        )
+        let text = match *self {
+            Self::Fixed(protocol) => format!("fixed:{protocol}"),
+            Self::FixedWith(protocol, replication) => format!("fixed:{protocol}:{replication}"),
+            Self::WaitingZyzzyvaWith(replication) => {
+                format!("{}:{replication}", Self::WaitingZyzzyva)
+            }
+            _ => (NAMED_POLICIES.iter().find(|(_, policy)| policy == self))
+                .map_or_else(String::new, |(name, _)| name.to_string()),
+        };
+        formatter.pad(&text)
     }
 }
 
@@ -64,10 +78,17 @@ impl FromStr for Policy {
         {
             return Ok(*policy);
         }
-        match text.strip_prefix("fixed:") {
-            Some(protocol) => protocol.parse().map(Self::Fixed),
-            None => Err(DecodeError(format!(
-                "unknown policy {text:?}, expected learned, forest, rotate or fixed:<protocol>"
+        match text.split(':').collect::<Vec<_>>()[..] {
+            ["fixed", protocol] => protocol.parse().map(Self::Fixed),
+            ["fixed", "zyzzyva-wait", replication] => {
+                replication.parse().map(Self::WaitingZyzzyvaWith)
+            }
+            ["fixed", protocol, replication] => {
+                Ok(Self::FixedWith(protocol.parse()?, replication.parse()?))
+            }
+            _ => Err(DecodeError(format!(
+                "unknown policy {text:?}, expected learned, forest, rotate or \
+                 fixed:<protocol>[:full|:partial]"
             ))),
         }
     }

@@ -8,7 +8,7 @@ mod rewards;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     CandidateScore, DecisionInput, Digest, Epoch, EpochConfiguration, Policy, ProtocolKind, Reason,
-    ReplicaId,
+    ReplicaId, Replication,
 };
 
 use crate::arm::Arm;
@@ -81,8 +81,13 @@ fn get_rotation_arm(epoch: Epoch) -> Arm {
 impl PolicyState {
     pub fn new(policy: Policy) -> Self {
         match policy {
-            Policy::Fixed(protocol) => Self::Fixed(Arm::from_protocol(protocol)),
-            Policy::WaitingZyzzyva => Self::Fixed(Arm {
+            Policy::Fixed(protocol) => Self::new(Policy::FixedWith(protocol, Replication::Full)),
+            Policy::WaitingZyzzyva => Self::new(Policy::WaitingZyzzyvaWith(Replication::Full)),
+            Policy::FixedWith(protocol, replication) => {
+                Self::Fixed(Arm { replication, ..Arm::from_protocol(protocol) })
+            }
+            Policy::WaitingZyzzyvaWith(replication) => Self::Fixed(Arm {
+                replication,
                 waits_for_fast_path: true,
                 ..Arm::from_protocol(ProtocolKind::Zyzzyva)
             }),

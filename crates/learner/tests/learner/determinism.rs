@@ -34,7 +34,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["dcb0a82e5f21a5a2", "bd0aa5445f8f1d41", "d435e4203e9079a9"]);
+        assert_eq!(digests, ["6a316793e92007e3", "3e3316f5cfcd606d", "4c69a215b2ab2963"]);
     }
 }
 

@@ -99,6 +99,8 @@ pub fn create_configuration(protocol: ProtocolKind, replica_count: usize) -> Epo
         block_interval_us: 10 * MILLISECOND,
         batch_interval_us: 10 * MILLISECOND,
         tip_mode: TipMode::Certified,
+        replication: wulan_types::Replication::Full,
+        active_lanes: (0..replica_count as ReplicaId).collect(),
         fast_path_wait_us: 0,
         view_timeout_us: 200 * MILLISECOND,
         delayed_lanes: Vec::new(),
