@@ -14,6 +14,7 @@ pub const IDLE_INTERVAL: Micros = 100 * MILLISECOND;
 
 /// What an instance asks the replica to do.
 #[derive(Debug, Clone)]
+#[allow(clippy::large_enum_variant, reason = "outputs are consumed at once")]
 pub enum Output {
     /// Every later `Send`, and the effect of every later `Committed`, waits until this is synced.
     Persist(Vec<u8>),

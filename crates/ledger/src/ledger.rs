@@ -1,11 +1,12 @@
 //! Block execution, commit and rollback.
 
+use std::borrow::Borrow;
 use std::collections::VecDeque;
 
 use wulan_types::{
-    AccountId, Digest, Entry, EntryPosition, Genesis, Height, Micros, Outcome, Parameters,
-    ProtocolRules, PublicKey, Reference, ReferenceLimits, ReferenceStatus, ReferencedTransfer,
-    Refusal, Rejection, ReplicaId, Request, RequestId, RulesVersion,
+    AccountId, CompactRequest, Digest, Entry, EntryPosition, Genesis, Height, Micros, Outcome,
+    Parameters, ProtocolRules, PublicKey, Reference, ReferenceLimits, ReferenceStatus,
+    ReferencedTransfer, Refusal, Rejection, ReplicaId, RequestId, RulesVersion,
 };
 
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
@@ -77,16 +78,16 @@ impl Ledger {
     }
 
     /// Executes verified requests as an uncommitted block, above all earlier heights.
-    pub fn execute_block<'a>(
+    pub fn execute_block<'a, R: Borrow<CompactRequest> + 'a>(
         &mut self,
         height: Height,
         ledger_time: Micros,
-        requests: impl Iterator<Item = &'a Request>,
+        requests: impl Iterator<Item = &'a R>,
     ) -> BlockExecution {
         let previous_totals = self.state.totals.clone();
         let ledger_time = ledger_time.max(previous_totals.ledger_time);
         self.state.totals.ledger_time = ledger_time;
-        let requests: Vec<_> = requests.collect();
+        let requests: Vec<_> = requests.map(R::borrow).collect();
         self.state.undo_log.reserve(2 * requests.len());
         let mut entries = Vec::with_capacity(requests.len());
         let mut refusals = Vec::new();
@@ -124,7 +125,7 @@ impl Ledger {
     }
 
     /// Reads what `requests` will need in short independent loops, so that cache misses overlap.
-    fn prefetch_state(&self, requests: &[&Request]) {
+    fn prefetch_state(&self, requests: &[&CompactRequest]) {
         let key_rows =
             self.state.keys.prefetch_rows(requests.iter().map(|request| &request.id.terminal));
         for (request, key_row) in requests.iter().zip(key_rows) {
@@ -140,7 +141,7 @@ impl Ledger {
     fn execute_request(
         &mut self,
         position: EntryPosition,
-        request: &Request,
+        request: &CompactRequest,
     ) -> Result<Option<Outcome>, Refusal> {
         let (key_row, authority) = match self.classify_request(request)? {
             IdStatus::Unused { key_row, authority } => (key_row, authority),
@@ -167,7 +168,7 @@ impl Ledger {
         Ok(Some(result.unwrap_or_else(Outcome::Rejected)))
     }
 
-    fn classify_request(&self, request: &Request) -> Result<IdStatus, Refusal> {
+    fn classify_request(&self, request: &CompactRequest) -> Result<IdStatus, Refusal> {
         let (key_row, authority) =
             self.state.keys.find_row(&request.id.terminal).ok_or(Refusal::UnknownTerminal)?;
         if request.id.created_at < self.get_horizon() {
@@ -206,7 +207,7 @@ impl Ledger {
     }
 
     /// Classifies a request before it is ordered. The caller checks `TooEarly` by its own clock.
-    pub fn check_admission(&self, request: &Request) -> Admission {
+    pub fn check_admission(&self, request: &CompactRequest) -> Admission {
         match self.classify_request(request) {
             Ok(IdStatus::Unused { .. } | IdStatus::Conflict) => Admission::New,
             Ok(IdStatus::Executed { height }) => Admission::Executed { height },

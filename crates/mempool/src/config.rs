@@ -1,8 +1,10 @@
 //! Settings, and the limits for one lane that follow from them.
 
+use std::borrow::Borrow;
+
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Batch, MAX_BATCH_BYTES, MAX_REQUEST_BYTES, MILLISECOND, Micros, Request, SECOND,
+    Batch, CompactRequest, MAX_BATCH_BYTES, MAX_REQUEST_BYTES, MILLISECOND, Micros, Request, SECOND,
 };
 
 use crate::rate::{Nanos, compute_cost};
@@ -125,20 +127,21 @@ impl Limits {
     }
 
     pub fn compute_batch_cost(&self, batch: &Batch) -> Nanos {
-        self.compute_payload_cost(batch.get_bytes().len(), count_signatures(&batch.requests))
+        self.compute_payload_cost(batch.get_full_length(), count_signatures(&batch.requests))
             .max(self.min_batch_cost)
     }
 }
 
 /// The request rate limits verification, so every approval counts as one more request.
-fn count_signatures(requests: &[Request]) -> usize {
-    requests.iter().map(Request::count_signatures).sum()
+fn count_signatures(requests: &[impl Borrow<CompactRequest>]) -> usize {
+    requests.iter().map(|request| request.borrow().count_signatures()).sum()
 }
 
 pub(crate) fn compute_request_weight(request: &Request) -> usize {
     request.get_bytes().len() + size_of::<Request>()
 }
 
+/// Both forms have the weight of the full one, which may replace the compact one at any time.
 pub(crate) fn compute_batch_weight(batch: &Batch) -> usize {
-    batch.get_bytes().len() + batch.requests.len() * size_of::<Request>() + BATCH_OVERHEAD_BYTES
+    batch.get_full_length() + batch.requests.len() * size_of::<Request>() + BATCH_OVERHEAD_BYTES
 }

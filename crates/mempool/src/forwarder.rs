@@ -2,7 +2,7 @@
 //!
 //! A *load* is a cost for each second: `NANOS_PER_SECOND` is a lane at its rate limits.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, Request, SECOND, Tip};
 
@@ -58,10 +58,10 @@ struct Target {
     outstanding: VecDeque<Forward>,
     outstanding_cost: Nanos,
     /// Fingerprints of the outstanding requests that no vouched batch holds.
-    unconfirmed: HashSet<u64, FixedHasher>,
-    /// When each pending batch was vouched, and the indexes of the requests that this confirmed.
+    unconfirmed: HashMap<u64, Request, FixedHasher>,
+    /// When each pending batch was vouched, and the requests that this confirmed.
     /// The batch may still lose to a fork, or never be certified.
-    confirmed: BTreeMap<Tip, (Micros, Vec<usize>)>,
+    confirmed: BTreeMap<Tip, (Micros, Vec<Request>)>,
 }
 
 pub struct Forwarder {
@@ -99,7 +99,7 @@ impl Forwarder {
             quota: Throttle::new(QUOTA_BURST / 4),
             outstanding: VecDeque::new(),
             outstanding_cost: 0,
-            unconfirmed: HashSet::default(),
+            unconfirmed: HashMap::default(),
             confirmed: BTreeMap::new(),
         });
         let mut forwarder = Self {
@@ -232,7 +232,9 @@ impl Forwarder {
             .send_message(peer, Message::Forward { sequence_number, requests: requests.clone() });
         let target = &mut self.targets[usize::from(peer)];
         target.quota.charge_cost(context.now, cost * QUOTA_DIVISOR);
-        target.unconfirmed.extend(requests.iter().map(compute_fingerprint));
+        target
+            .unconfirmed
+            .extend(requests.iter().map(|request| (compute_fingerprint(request), request.clone())));
         target.outstanding_cost += cost;
         target.outstanding.push_back(forward);
     }
@@ -243,16 +245,15 @@ impl Forwarder {
         let peer = batch.id.lane;
         let target = &mut self.targets[usize::from(peer)];
         let cost =
-            context.limits.compute_payload_cost(batch.get_bytes().len(), batch.requests.len());
+            context.limits.compute_payload_cost(batch.get_full_length(), batch.requests.len());
         target.load.add_amount(context.now, cost);
         target.progressed_at = Some(context.now);
         if !target.unconfirmed.is_empty() {
-            let is_confirmed = |&index: &usize| {
-                target.unconfirmed.remove(&compute_fingerprint(&batch.requests[index]))
-            };
-            let indexes: Vec<_> = (0..batch.requests.len()).filter(is_confirmed).collect();
-            if !indexes.is_empty() {
-                target.confirmed.insert(batch.id.get_tip(), (context.now, indexes));
+            let requests: Vec<_> = (batch.requests.iter())
+                .filter_map(|request| target.unconfirmed.remove(&compute_fingerprint(request)))
+                .collect();
+            if !requests.is_empty() {
+                target.confirmed.insert(batch.id.get_tip(), (context.now, requests));
             }
             self.remove_confirmed(context, peer);
         }
@@ -270,12 +271,11 @@ impl Forwarder {
         let target = &mut self.targets[usize::from(peer)];
         let mut has_lost_requests = false;
         for batch in removed.iter().rev().map(|held| &held.batch) {
-            let indexes = target.confirmed.remove(&batch.id.get_tip());
+            let confirmed = target.confirmed.remove(&batch.id.get_tip());
             if batch.id.get_tip() == executed {
                 executed = get_parent_tip(batch);
-            } else if let Some((_, indexes)) = indexes {
-                self.declined
-                    .extend(indexes.into_iter().map(|index| batch.requests[index].clone()));
+            } else if let Some((_, requests)) = confirmed {
+                self.declined.extend(requests);
                 has_lost_requests = true;
             }
         }
@@ -298,11 +298,8 @@ impl Forwarder {
         let mut times = target.confirmed.range(uncertified.clone()).map(|(_, (time, _))| time);
         if times.next().is_some_and(|vouched_at| context.now > vouched_at + timeout) {
             // The later batches depend on the late one.
-            for (tip, (_, indexes)) in target.confirmed.split_off(&uncertified.start) {
-                let Some(held) = lane.batches.get(&tip) else { continue };
-                self.declined
-                    .extend(indexes.into_iter().map(|index| held.batch.requests[index].clone()));
-            }
+            let late = target.confirmed.split_off(&uncertified.start);
+            self.declined.extend(late.into_values().flat_map(|(_, requests)| requests));
             target.record_loss(context.now);
         }
     }
@@ -323,7 +320,9 @@ impl Forwarder {
     fn remove_forward(&mut self, peer: ReplicaId, index: usize) -> Option<Forward> {
         let target = &mut self.targets[usize::from(peer)];
         let mut forward = target.outstanding.remove(index)?;
-        forward.requests.retain(|request| target.unconfirmed.remove(&compute_fingerprint(request)));
+        forward
+            .requests
+            .retain(|request| target.unconfirmed.remove(&compute_fingerprint(request)).is_some());
         target.outstanding_cost -= forward.cost;
         self.outstanding_weight -= forward.weight;
         Some(forward)
@@ -423,7 +422,7 @@ impl Target {
             !forward
                 .requests
                 .iter()
-                .any(|request| self.unconfirmed.contains(&compute_fingerprint(request)))
+                .any(|request| self.unconfirmed.contains_key(&compute_fingerprint(request)))
         })
     }
 }

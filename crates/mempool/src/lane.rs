@@ -12,14 +12,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Availability, Batch, BatchHeader, BatchId, Digest, Evidence, Micros, ReplicaId, SECOND, Signed,
-    Tip, get_incarnation,
+    Availability, Batch, BatchHeader, BatchId, Digest, Evidence, Micros, ReplicaId, ReplicaSet,
+    SECOND, Signed, Tip, get_incarnation,
 };
 
 pub use self::missing::{MissingBatch, Need, Response};
 pub use self::ordering::OrderingState;
 pub use self::pipeline::{Durability, Validity};
-use crate::ack_set::AckSet;
 use crate::config::compute_batch_weight;
 use crate::context::Context;
 use crate::ingress::DirectStream;
@@ -40,7 +39,7 @@ pub struct HeldBatch {
     pub batch: Arc<Batch>,
     /// A copy from the header, which saves each ack a cache miss.
     parent_digest: Digest,
-    pub acks: AckSet,
+    pub acks: ReplicaSet,
     pub durability: Durability,
     pub validity: Validity,
     pub is_vouched: bool,
@@ -207,7 +206,7 @@ impl Lane {
         let held = HeldBatch {
             parent_digest: batch.header.value.parent,
             batch,
-            acks: AckSet::default(),
+            acks: ReplicaSet::default(),
             durability: Durability::Volatile,
             validity: Validity::Unknown,
             is_vouched: false,

@@ -5,7 +5,6 @@
 //! turn, and carries out the [`Output`]s.
 
 mod ack_queue;
-mod ack_set;
 mod config;
 mod congestion;
 mod context;

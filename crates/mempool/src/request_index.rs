@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasherDefault, DefaultHasher};
 
-use wulan_types::{ReplicaId, Request};
+use wulan_types::{CompactRequest, ReplicaId, Request};
 
 use crate::lane::{Lane, get_tip_range};
 
@@ -14,7 +14,7 @@ pub type FixedHasher = BuildHasherDefault<DefaultHasher>;
 const STALE_ENTRY_SLACK: usize = 4096;
 
 /// Returns 64 bits of the digest. A false match costs one retry, so that is enough.
-pub fn compute_fingerprint(request: &Request) -> u64 {
+pub fn compute_fingerprint(request: &CompactRequest) -> u64 {
     request.digest.0.first_chunk().copied().map_or(0, u64::from_le_bytes)
 }
 

@@ -143,7 +143,7 @@ impl ChainState {
             self.input.lane_batch_counts[lane] =
                 self.input.lane_batch_counts[lane].saturating_add(1);
             self.input.request_count += batch.requests.len() as u64;
-            self.input.request_bytes += batch.get_bytes().len() as u64;
+            self.input.request_bytes += batch.get_full_length() as u64;
         }
     }
 

@@ -94,6 +94,7 @@ impl ChainState {
     pub fn is_evidence_new(&self, evidence: &Evidence) -> bool {
         self.members.get(usize::from(evidence.get_offender())).is_some_and(
             |member| match evidence {
+                Evidence::Version1Batches(..) => false,
                 Evidence::Batches(first, _) => {
                     member.closed_until <= self.ledger_time
                         && get_incarnation(first.value.position)
@@ -117,7 +118,7 @@ impl ChainState {
         member.offence_count = member.offence_count.saturating_add(1);
         member.barred_until = self.ledger_time.saturating_add(parameters.lane_closure_us);
         match evidence {
-            Evidence::Batches(..) => {
+            Evidence::Batches(..) | Evidence::Version1Batches(..) => {
                 member.closed_until = member.barred_until;
                 member.start_incarnation();
             }

@@ -59,6 +59,11 @@ impl Committee {
         self.get_fault_bound() + 1
     }
 
+    /// Returns f + 3, the number of holders of a partially replicated batch, its owner included.
+    pub fn get_holder_count(&self) -> usize {
+        self.get_fault_bound() + 3
+    }
+
     /// Returns all member indexes.
     pub fn get_ids(&self) -> std::ops::Range<ReplicaId> {
         0..self.keys.len() as ReplicaId

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchHeader, Committee, Digest, Epoch, Micros, ReplicaId, Report, Signable, Signed, Vote,
+    version_1,
 };
 
 /// A record for the replicated state machine. Execution ignores an invalid one.
@@ -42,14 +43,17 @@ impl Signable for Rejoin {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Evidence {
-    Batches(Signed<BatchHeader>, Signed<BatchHeader>),
+    /// Occurs in stored batches only. It proves nothing under later rules.
+    Version1Batches(Signed<version_1::BatchHeader>, Signed<version_1::BatchHeader>),
     Votes(Signed<Vote>, Signed<Vote>),
+    Batches(Signed<BatchHeader>, Signed<BatchHeader>),
 }
 
 impl Evidence {
     /// Returns the accused member.
     pub fn get_offender(&self) -> ReplicaId {
         match self {
+            Self::Version1Batches(first, _) => first.signer,
             Self::Batches(first, _) => first.signer,
             Self::Votes(first, _) => first.signer,
         }
@@ -58,6 +62,7 @@ impl Evidence {
     /// Returns whether the statements conflict and the accused member signed both.
     pub fn verify_conflict(&self, committee: &Committee) -> bool {
         match self {
+            Self::Version1Batches(..) => false,
             Self::Batches(first, second) => {
                 first.value.position == second.value.position
                     && verify_pair(committee, first, second)

@@ -4,6 +4,7 @@
 
 mod administration;
 mod batch;
+mod batch_header;
 mod batch_verification;
 mod block;
 mod client_message;
@@ -22,6 +23,7 @@ mod query;
 mod reason;
 mod reference;
 mod remittance;
+mod replica_set;
 mod request;
 mod request_id;
 mod signature;
@@ -33,6 +35,7 @@ pub mod version_1;
 
 pub use administration::*;
 pub use batch::*;
+pub use batch_header::*;
 pub use batch_verification::verify_batch_with_avx2;
 pub use block::*;
 pub use client_message::*;
@@ -50,6 +53,7 @@ pub use query::*;
 pub use reason::*;
 pub use reference::*;
 pub use remittance::*;
+pub use replica_set::*;
 pub use request::*;
 pub use request_id::*;
 pub use signature::*;

@@ -1,6 +1,8 @@
 //! Signed client requests.
 
+use std::borrow::Borrow;
 use std::fmt;
+use std::ops::Deref;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,7 +13,7 @@ use crate::encoding::implement_borsh_as_bytes;
 use crate::{
     BankAction, ConsortiumRequest, DecodeError, Digest, MAX_REFERENCE_CHARACTERS, Micros,
     NONCE_BYTES, PublicKey, Reference, ReferencedTransfer, ReplicaId, RequestId, Signable,
-    Signature, SignatureCheck, Signer, encode_into, hash_bytes, hash_each, hash_remittance,
+    Signature, SignatureCheck, Signer, encode, encode_into, hash_bytes, hash_each, hash_remittance,
     hash_value,
 };
 
@@ -150,15 +152,114 @@ impl Operation {
     }
 }
 
+/// All that execution reads of a request. It cannot be verified without the request's bytes.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CompactRequest {
+    pub id: RequestId,
+    /// Covers every byte of the request but the signature.
+    pub digest: Digest,
+    pub operation: Operation,
+}
+
+impl CompactRequest {
+    /// Parses and hashes the encodings of whole requests.
+    pub(crate) fn parse_each(encodings: &[&[u8]]) -> Result<Vec<Self>, DecodeError> {
+        encodings.iter().try_for_each(|encoding| check_size(encoding.len()))?;
+        let bodies: Vec<_> = encodings.iter().map(|encoding| get_body(encoding)).collect();
+        let mut requests = Vec::with_capacity(encodings.len());
+        for (body, digest) in bodies.iter().zip(hash_each("request", &bodies)) {
+            requests.push(Self::parse_body(body, digest)?);
+        }
+        Ok(requests)
+    }
+
+    fn parse_body(mut rest: &[u8], digest: Digest) -> Result<Self, DecodeError> {
+        let (version, _): (u8, Digest) = BorshDeserialize::deserialize(&mut rest)?;
+        let id = if version == 1 {
+            // Stored batches may hold any creation time, so none of its bits is a flag here.
+            let (terminal, created_at): (PublicKey, Micros) =
+                BorshDeserialize::deserialize(&mut rest)?;
+            RequestId::new(terminal, created_at)
+        } else {
+            BorshDeserialize::deserialize(&mut rest)?
+        };
+        if version != get_version(&id) {
+            return Err(DecodeError(format!(
+                "request version is {version}, expected 1 without a nonce or 2 with one"
+            )));
+        }
+        let (operation, remittance_length): (Operation, u32) =
+            BorshDeserialize::deserialize(&mut rest)?;
+        if rest.len() != remittance_length as usize {
+            return Err(DecodeError(format!(
+                "remittance has {} bytes, expected {remittance_length}",
+                rest.len()
+            )));
+        }
+        operation.check_remittance(rest)?;
+        Ok(Self { id, digest, operation })
+    }
+
+    /// Returns how many signatures [`Request::add_checks`] appends.
+    pub fn count_signatures(&self) -> usize {
+        match &self.operation {
+            Operation::Consortium(request) => 1 + request.approvals.len(),
+            Operation::Bank(action) if matches!(**action, BankAction::Enrol(_)) => 2,
+            _ => 1,
+        }
+    }
+
+    /// See [`Request::add_checks`]. `encoding` is that of the whole request.
+    pub(crate) fn add_signature_checks(
+        &self,
+        encoding: &[u8],
+        cluster_id: &Digest,
+        checks: &mut Vec<SignatureCheck>,
+    ) -> bool {
+        if encoding[CLUSTER_ID_RANGE] != cluster_id.0 {
+            return false;
+        }
+        checks.push(SignatureCheck {
+            key: self.id.terminal,
+            digest: self.digest,
+            signature: get_signature(encoding),
+        });
+        if let Operation::Consortium(request) = &self.operation {
+            let digest = request.proposal.compute_digest(cluster_id);
+            checks.extend(request.approvals.iter().map(|approval| SignatureCheck {
+                key: approval.key,
+                digest,
+                signature: approval.signature,
+            }));
+        }
+        if let Operation::Bank(action) = &self.operation
+            && let BankAction::Enrol(enrolment) = &**action
+        {
+            checks.push(enrolment.create_check(cluster_id));
+        }
+        true
+    }
+}
+
 /// A parsed request that shares its encoding. Its signature is not necessarily verified.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Request {
-    pub id: RequestId,
-    /// Covers every byte but the signature.
-    pub digest: Digest,
-    pub operation: Operation,
+    compact: CompactRequest,
     bytes: Bytes,
-    remittance_offset: u32,
+}
+
+impl Deref for Request {
+    type Target = CompactRequest;
+
+    fn deref(&self) -> &CompactRequest {
+        &self.compact
+    }
+}
+
+impl Borrow<CompactRequest> for Request {
+    fn borrow(&self) -> &CompactRequest {
+        &self.compact
+    }
 }
 
 implement_borsh_as_bytes!(Request);
@@ -196,61 +297,21 @@ impl Request {
             Vec::with_capacity(TRANSFER_OVERHEAD_BYTES + NONCE_BYTES + remittance.len());
         encode_into(&mut bytes, &create_body(cluster_id, &id, &operation, remittance));
         check_size(bytes.len() + SIGNATURE_BYTES)?;
-        let remittance_offset = (bytes.len() - remittance.len()) as u32;
         let digest = hash_bytes("request", &bytes);
         bytes.extend_from_slice(&signer.sign_digest(&digest).0);
-        Ok(Self { id, digest, operation, bytes: bytes.into(), remittance_offset })
+        Ok(Self { compact: CompactRequest { id, digest, operation }, bytes: bytes.into() })
     }
 
     /// Parses and hashes a request without copying it.
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
         check_size(bytes.len())?;
-        let digest = hash_bytes("request", get_body(&bytes));
-        Self::parse_fields(bytes, digest)
-    }
-
-    /// Like [`Self::decode`] for each of `encodings`, which are slices of `buffer`.
-    pub(crate) fn decode_each(
-        buffer: &Bytes,
-        encodings: &[&[u8]],
-    ) -> Result<Vec<Self>, DecodeError> {
-        encodings.iter().try_for_each(|encoding| check_size(encoding.len()))?;
-        let bodies: Vec<_> = encodings.iter().map(|encoding| get_body(encoding)).collect();
-        let mut requests = Vec::with_capacity(encodings.len());
-        for (encoding, digest) in encodings.iter().zip(hash_each("request", &bodies)) {
-            requests.push(Self::parse_fields(buffer.slice_ref(encoding), digest)?);
-        }
-        Ok(requests)
-    }
-
-    fn parse_fields(bytes: Bytes, digest: Digest) -> Result<Self, DecodeError> {
         let body = get_body(&bytes);
-        let mut rest = body;
-        let (version, _): (u8, Digest) = BorshDeserialize::deserialize(&mut rest)?;
-        let id = if version == 1 {
-            // Stored batches may hold any creation time, so none of its bits is a flag here.
-            let (terminal, created_at): (PublicKey, Micros) =
-                BorshDeserialize::deserialize(&mut rest)?;
-            RequestId::new(terminal, created_at)
-        } else {
-            BorshDeserialize::deserialize(&mut rest)?
-        };
-        if version != get_version(&id) {
-            return Err(DecodeError(format!(
-                "request version is {version}, expected 1 without a nonce or 2 with one"
-            )));
-        }
-        let (operation, remittance_length): (Operation, u32) =
-            BorshDeserialize::deserialize(&mut rest)?;
-        if rest.len() != remittance_length as usize {
-            return Err(DecodeError(format!(
-                "remittance has {} bytes, expected {remittance_length}",
-                rest.len()
-            )));
-        }
-        operation.check_remittance(rest)?;
-        let remittance_offset = (body.len() - rest.len()) as u32;
-        Ok(Self { id, digest, operation, bytes, remittance_offset })
+        Ok(Self { compact: CompactRequest::parse_body(body, hash_bytes("request", body))?, bytes })
+    }
+
+    /// Requires that `compact` was parsed from `bytes`.
+    pub(crate) fn from_parts(compact: CompactRequest, bytes: Bytes) -> Self {
+        Self { compact, bytes }
     }
 
     /// Returns the encoding.
@@ -260,49 +321,20 @@ impl Request {
 
     /// Returns the opaque remittance information.
     pub fn get_remittance(&self) -> &[u8] {
-        &self.bytes[self.remittance_offset as usize..self.bytes.len() - SIGNATURE_BYTES]
+        let fields = encode(&create_body(&Digest::default(), &self.id, &self.operation, &[]));
+        &get_body(&self.bytes)[fields.len()..]
     }
 
     /// Returns the terminal's signature.
     pub fn get_signature(&self) -> Signature {
-        Signature(*self.bytes.last_chunk().expect("a decoded request ends with a signature"))
-    }
-
-    /// Returns how many signatures [`Self::add_checks`] appends.
-    pub fn count_signatures(&self) -> usize {
-        match &self.operation {
-            Operation::Consortium(request) => 1 + request.approvals.len(),
-            Operation::Bank(action) if matches!(**action, BankAction::Enrol(_)) => 2,
-            _ => 1,
-        }
+        get_signature(&self.bytes)
     }
 
     /// Appends every signature that makes this request valid, approvals and proofs of possession
     /// included, so that execution verifies none. Returns false if the request names another cluster.
     #[must_use]
     pub fn add_checks(&self, cluster_id: &Digest, checks: &mut Vec<SignatureCheck>) -> bool {
-        if self.bytes[CLUSTER_ID_RANGE] != cluster_id.0 {
-            return false;
-        }
-        checks.push(SignatureCheck {
-            key: self.id.terminal,
-            digest: self.digest,
-            signature: self.get_signature(),
-        });
-        if let Operation::Consortium(request) = &self.operation {
-            let digest = request.proposal.compute_digest(cluster_id);
-            checks.extend(request.approvals.iter().map(|approval| SignatureCheck {
-                key: approval.key,
-                digest,
-                signature: approval.signature,
-            }));
-        }
-        if let Operation::Bank(action) = &self.operation
-            && let BankAction::Enrol(enrolment) = &**action
-        {
-            checks.push(enrolment.create_check(cluster_id));
-        }
-        true
+        self.compact.add_signature_checks(&self.bytes, cluster_id, checks)
     }
 }
 
@@ -333,6 +365,11 @@ pub fn compute_request_digest(
 /// Returns the part of an encoded request that its digest covers.
 fn get_body(encoding: &[u8]) -> &[u8] {
     &encoding[..encoding.len().saturating_sub(SIGNATURE_BYTES)]
+}
+
+/// Requires that `encoding` has been parsed.
+pub(crate) fn get_signature(encoding: &[u8]) -> Signature {
+    Signature(*encoding.last_chunk().expect("a decoded request ends with a signature"))
 }
 
 fn check_size(byte_count: usize) -> Result<(), DecodeError> {

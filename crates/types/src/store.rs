@@ -121,8 +121,9 @@ pub trait Store: Send + Sync {
             && let Some(id) = batch_ids.next()
         {
             let Some(batch) = self.read_batch(block.header.height, id) else { continue };
-            let requests = batch.requests.iter().filter(|request| missing.remove(&request.digest));
-            found.extend(requests.map(|request| (request.digest, request.clone())));
+            let requests =
+                batch.list_full_requests().filter(|request| missing.remove(&request.digest));
+            found.extend(requests.map(|request| (request.digest, request)));
         }
         digests.iter().map(|digest| found.get(digest).cloned()).collect()
     }

@@ -15,6 +15,18 @@ pub const RELEASE: &str = "0.1.0";
 /// ran at most 512 blocks ahead of its certificates, so no version 1 vote has such an epoch.
 pub const EPOCH_GAP: Epoch = 1_000;
 
+/// See [`crate::BatchHeader`], which decodes this encoding unless `position` is 0. No stored batch
+/// has that position, but a header inside stored evidence may.
+#[derive(
+    Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, serde::Deserialize,
+)]
+pub struct BatchHeader {
+    pub position: u64,
+    pub parent: Digest,
+    pub timestamp: Micros,
+    pub payload_digest: Digest,
+}
+
 /// See [`crate::EpochConfiguration`].
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct EpochConfiguration {

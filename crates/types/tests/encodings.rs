@@ -76,26 +76,78 @@ fn the_largest_remittance_fits_the_largest_transfer() {
     assert_eq!(request.unwrap().get_bytes().len(), MAX_REQUEST_BYTES);
 }
 
+fn sign_batch(cluster: &TestCluster, remittance: &[u8], holders: Option<ReplicaSet>) -> Batch {
+    let requests = (0..3).flat_map(|created_at| sign_transfer(cluster, created_at, remittance));
+    let (keyring, controls) =
+        (cluster.create_keyring(2), vec![Control::Complaint { epoch: 3, leader: 1 }]);
+    Batch::sign_with_holders(&keyring, Tip::default(), 11, controls, requests.collect(), holders)
+}
+
+fn assign_holders(holders: impl IntoIterator<Item = ReplicaId>) -> Option<ReplicaSet> {
+    Some(holders.into_iter().collect())
+}
+
 #[test]
 fn no_byte_of_a_batch_can_change_unnoticed() {
-    let cluster = TestCluster::new(4);
-    let requests =
-        (0..3).map(|created_at| sign_transfer(&cluster, created_at, b"text").unwrap()).collect();
-    let controls = vec![Control::Complaint { epoch: 3, leader: 1 }];
-    let batch = Batch::sign(&cluster.create_keyring(2), Tip::default(), 11, controls, requests);
-    assert_eq!(Batch::decode(batch.get_bytes().clone()).as_ref(), Ok(&batch));
-    assert!(batch.verify_signatures(&cluster.committee));
-    for index in 0..batch.get_bytes().len() {
-        let mut bytes = batch.get_bytes().to_vec();
-        bytes[index] ^= 1;
-        for altered in [Bytes::from(bytes), batch.get_bytes().slice(..index)] {
-            if let Ok(altered) = Batch::decode(altered) {
-                assert!(
-                    altered.id != batch.id && !altered.verify_signatures(&cluster.committee),
-                    "byte {index}"
-                );
+    let cluster = TestCluster::new(7);
+    let batches =
+        [None, assign_holders(0..5)].map(|holders| sign_batch(&cluster, b"text", holders));
+    for batch in batches.iter().chain(&batches[1].create_compact_form()) {
+        assert_eq!(Batch::decode(batch.get_bytes().clone()).as_ref(), Ok(batch));
+        assert_eq!(batch.verify_signatures(&cluster.committee), batch.is_full());
+        for index in 0..batch.get_bytes().len() {
+            let mut bytes = batch.get_bytes().to_vec();
+            bytes[index] ^= 1;
+            for altered in [Bytes::from(bytes), batch.get_bytes().slice(..index)] {
+                if let Ok(altered) = Batch::decode(altered) {
+                    assert!(
+                        altered.id != batch.id && !altered.verify_signatures(&cluster.committee),
+                        "byte {index} of {batch:?}"
+                    );
+                }
             }
         }
+    }
+}
+
+#[test]
+fn both_forms_of_a_batch_have_the_same_execution_input() {
+    let cluster = TestCluster::new(7);
+    let full = sign_batch(&cluster, &[7; 862], assign_holders(0..5));
+    let compact = Batch::decode(full.create_compact_form().unwrap().get_bytes().clone()).unwrap();
+    assert_eq!((compact.id, compact.get_full_length()), (full.id, full.get_bytes().len()));
+    assert_eq!((&compact.controls, &compact.requests), (&full.controls, &full.requests));
+    let saved_bytes = 3 * (4 + 1_024 - (COMPACT_TRANSFER_BYTES - NONCE_BYTES));
+    assert_eq!(compact.get_bytes().len(), full.get_full_length() - saved_bytes);
+    assert_eq!(compact.list_full_requests().count(), 0);
+    let expected = (0..3).flat_map(|created_at| sign_transfer(&cluster, created_at, &[7; 862]));
+    assert!(full.list_full_requests().eq(expected));
+    assert_eq!(sign_batch(&cluster, b"", None).create_compact_form(), None);
+}
+
+#[test]
+fn full_form_that_disagrees_with_its_signed_compact_form_does_not_decode() {
+    let cluster = TestCluster::new(7);
+    let batch = sign_batch(&cluster, b"text", assign_holders(0..5));
+    let partial = batch.header.value.partial.unwrap();
+    let other = sign_batch(&cluster, b"next", assign_holders(0..5)).header.value.partial.unwrap();
+    let shorter = PartialReplication { request_bytes: partial.request_bytes - 1, ..partial };
+    for (partial, is_decodable) in [(partial, true), (other, false), (shorter, false)] {
+        let header = BatchHeader { partial: Some(partial), ..batch.header.value.clone() };
+        let mut bytes = encode(&cluster.create_keyring(2).sign_value(header));
+        bytes.extend_from_slice(&batch.get_bytes()[bytes.len()..]);
+        assert_eq!(Batch::decode(bytes.into()).is_ok(), is_decodable);
+    }
+}
+
+#[test]
+fn holders_must_be_f_plus_3_members_that_include_the_owner() {
+    let cluster = TestCluster::new(7);
+    for holders in
+        [vec![0, 1, 2, 3], vec![0, 1, 2, 3, 4, 5], vec![0, 1, 3, 4, 5], vec![0, 1, 2, 3, 7]]
+    {
+        let batch = sign_batch(&cluster, b"", assign_holders(holders));
+        assert!(!batch.verify_signatures(&cluster.committee), "{:?}", batch.header);
     }
 }
 
@@ -107,7 +159,7 @@ fn merkle_path_proves_one_entry_at_one_index() {
         Entry {
             id: request.id,
             request_digest: request.digest,
-            operation: request.operation,
+            operation: request.operation.clone(),
             outcome: Outcome::Settled,
         }
     };

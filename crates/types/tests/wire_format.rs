@@ -27,7 +27,7 @@ fn create_vectors() -> Vec<(&'static str, String)> {
     let entries = [1, 0, 2].map(sign_request).map(|request| Entry {
         id: request.id,
         request_digest: request.digest,
-        operation: request.operation,
+        operation: request.operation.clone(),
         outcome: Outcome::Settled,
     });
     let tree = MerkleTree::new(&entries);

@@ -33,7 +33,7 @@ pub fn read_logged_requests(cluster: &Cluster) -> Vec<Request> {
     let mut requests = BTreeMap::new();
     let mut collect_requests = |record| {
         if let Record::Batch(batch) = record {
-            requests.extend(batch.requests.iter().map(|request| (request.digest, request.clone())));
+            requests.extend(batch.list_full_requests().map(|request| (request.digest, request)));
         }
     };
     cluster.open_disk(0).replay_records(&mut collect_requests).unwrap();

@@ -223,13 +223,13 @@ fn corrupt_batch(attacker: &mut Attacker, batch: &Batch) -> Batch {
     let header = &batch.header.value;
     let mut parent = Tip { position: header.position.saturating_sub(1), digest: header.parent };
     let (mut timestamp, mut controls, mut requests) =
-        (header.timestamp, batch.controls.clone(), batch.requests.clone());
+        (header.timestamp, batch.controls.clone(), Vec::from_iter(batch.list_full_requests()));
     match attacker.rng.random_range(0..7) {
         0 => parent.position = corrupt_number(attacker, parent.position).min(u64::MAX - 1),
         1 => parent.digest = attacker.sample_digest(),
         2 => timestamp = corrupt_number(attacker, timestamp),
         3 => controls = vec![create_false_control(attacker, batch)],
-        4 => requests.extend(batch.requests.first().cloned()),
+        4 => requests.extend(batch.list_full_requests().next()),
         _ => requests.push(attacker.create_request(0, false)),
     }
     Batch::sign(&attacker.keyring, parent, timestamp, controls, requests)

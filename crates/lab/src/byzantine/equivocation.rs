@@ -179,7 +179,8 @@ impl Equivocator {
                 }
             };
             if attacker.rng.random_bool(probability) {
-                let requests = batch.requests.iter().rev().cloned().collect();
+                let mut requests: Vec<_> = batch.list_full_requests().collect();
+                requests.reverse();
                 let fork = Batch::sign(
                     &attacker.keyring,
                     parent,

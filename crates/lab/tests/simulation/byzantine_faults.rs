@@ -127,7 +127,7 @@ fn correct_lanes_carry_no_forwards_that_cannot_execute() {
     let mut junk_counts = [0; 4];
     run_scripted(&plan, |transit| {
         if let PeerMessage::Batch(batch) = &transit.message {
-            let junk = batch.requests.iter().filter(|request| request.get_bytes().len() > 900);
+            let junk = batch.list_full_requests().filter(|request| request.get_bytes().len() > 900);
             junk_counts[usize::from(batch.id.lane)] += junk.count();
         }
     });

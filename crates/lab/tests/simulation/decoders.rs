@@ -45,7 +45,7 @@ static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
         let keys = keys.get_or_insert_with(|| transit.keys.clone());
         match &transit.message {
             PeerMessage::Batch(batch) => {
-                request = request.take().or(batch.requests.first().cloned())
+                request = request.take().or(batch.list_full_requests().next())
             }
             PeerMessage::TransferResponse { response: TransferResponse::Chunk(chunk), .. }
                 if Ledger::restore(&keys.genesis, [Chunk::new(chunk.clone())].into_iter())

@@ -58,7 +58,7 @@ fn request_that_is_ordered_again_after_every_kind_of_recovery_executes_once() {
     let outcome = run_with_injected_batch(
         &mut plan,
         3_500 * MILLISECOND,
-        |batch| batch.requests.iter().for_each(|request| _ = early_request.set(request.clone())),
+        |batch| batch.list_full_requests().for_each(|request| _ = early_request.set(request)),
         |_| early_request.get().cloned().into_iter().collect(),
     );
     assert!(outcome.coverage.counts["snapshot_jumps"] > 0);

@@ -121,7 +121,11 @@ fn a_rollback_across_a_page_boundary_leaves_no_trace() {
     let (snapshot, chunks) = (fixture.ledger.create_snapshot(), encode_ledger(&fixture.ledger));
     let requests = create_payments(&fixture, PAGE_LENGTH - 10..PAGE_LENGTH + 10);
     fixture.ledger.execute_block(2, fixture.time, requests.iter());
-    fixture.ledger.execute_block(3, fixture.time + MAX_REFERENCE_WINDOW, [].iter());
+    fixture.ledger.execute_block(
+        3,
+        fixture.time + MAX_REFERENCE_WINDOW,
+        std::iter::empty::<&wulan_types::Request>(),
+    );
     assert!(snapshot.encode_chunks().map(|chunk| chunk.bytes).eq(chunks.clone()));
     fixture.ledger.roll_back();
     assert!(encode_ledger(&fixture.ledger) == chunks);

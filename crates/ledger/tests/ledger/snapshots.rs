@@ -49,7 +49,11 @@ fn large_snapshot_is_isolated_chunked_and_restorable() {
 
     fixture.time += SECOND;
     let later_requests = create_transfers(&fixture, 5_000);
-    fixture.ledger.execute_block(2, fixture.time + 34 * SECOND, [].iter());
+    fixture.ledger.execute_block(
+        2,
+        fixture.time + 34 * SECOND,
+        std::iter::empty::<&wulan_types::Request>(),
+    );
     fixture.ledger.roll_back();
     fixture.ledger.execute_block(2, fixture.time, later_requests.iter());
     assert!(

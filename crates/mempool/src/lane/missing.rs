@@ -1,9 +1,8 @@
 //! Batches that are known by digest but not held.
 
-use wulan_types::{Batch, Micros, ReplicaId, Tip};
+use wulan_types::{Batch, Micros, ReplicaId, ReplicaSet, Tip};
 
 use super::{Lane, get_parent_tip, get_tip_range};
-use crate::ack_set::AckSet;
 use crate::config::{MAX_RESPONSE_WEIGHT, compute_batch_weight};
 use crate::context::Context;
 
@@ -32,7 +31,7 @@ pub struct Response {
 }
 
 pub struct MissingBatch {
-    pub acks: AckSet,
+    pub acks: ReplicaSet,
     pub need: Option<Need>,
     pub has_child: bool,
     pub fetch_at: Micros,
@@ -81,7 +80,7 @@ impl Lane {
 
     fn track_missing(&mut self, tip: Tip) -> &mut MissingBatch {
         self.missing.entry(tip).or_insert_with(|| MissingBatch {
-            acks: AckSet::default(),
+            acks: ReplicaSet::default(),
             need: None,
             has_child: false,
             fetch_at: Micros::MAX,

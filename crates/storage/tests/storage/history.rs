@@ -40,8 +40,8 @@ fn requests_are_read_by_digest_and_are_absent_where_their_batch_is_unreadable() 
 
     let harness = Harness::open(directory.path(), &config);
     for (height, is_readable) in [(4, true), (5, false)] {
-        let [first, second] =
-            [0, 1].map(|lane| chain.create_batch(lane, height).requests[1].clone());
+        let [first, second] = [0, 1]
+            .map(|lane| chain.create_batch(lane, height).list_full_requests().nth(1).unwrap());
         let digests = [second.digest, Digest::default(), first.digest];
         let requests = harness.store.read_requests(&chain.create_block(height).block, &digests);
         assert_eq!(requests, [is_readable.then_some(second), None, Some(first)]);

@@ -35,9 +35,9 @@ impl Terminals {
 
     pub fn observe_message(&mut self, message: &PeerMessage) {
         if let PeerMessage::Batch(batch) = message
-            && let Some(request) = batch.requests.first()
+            && let Some(request) = batch.list_full_requests().next()
         {
-            self.observed_requests.push_front(request.clone());
+            self.observed_requests.push_front(request);
             self.observed_requests.truncate(MAX_OBSERVED_COUNT);
         }
     }
