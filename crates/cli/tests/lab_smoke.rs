@@ -23,6 +23,11 @@ fn smoke_scenario_passes_with_every_request_saved() {
     let mut saved_count = 0;
     for phase in summary["phases"].as_array().unwrap() {
         assert_eq!(phase["saved"], phase["offered"], "{text}");
+        let stages = phase["stages"].as_array().unwrap();
+        for name in ["to_entry", "seal", "commit", "certificate", "to_terminal"] {
+            let stage = stages.iter().find(|stage| stage["name"] == name).unwrap();
+            assert!(stage["mean_ms"].as_f64().unwrap() > 0.0, "{text}");
+        }
         saved_count += phase["saved"].as_u64().unwrap();
     }
     assert!((17_000..19_000).contains(&saved_count), "{text}");

@@ -49,15 +49,20 @@ impl HostSummary {
     /// Returns gzipped JSON of at most `max_bytes`, with as much precision as fits.
     pub fn encode_within(&self, max_bytes: usize) -> Result<Vec<u8>> {
         let mut summary = self.clone();
-        for _ in 0..MAX_PRECISION_STEPS {
+        let mut step_count = 0;
+        while step_count < MAX_PRECISION_STEPS {
             let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
             serde_json::to_writer(BufWriter::new(&mut encoder), &summary)?;
             let bytes = encoder.finish()?;
             if bytes.len() <= max_bytes {
                 return Ok(bytes);
             }
-            summary.witness.reduce_precision();
-            summary.statistics.reduce_precision();
+            // The traces go first, so that they never weaken the check.
+            if !summary.statistics.traces.halve_samples() {
+                summary.witness.reduce_precision();
+                summary.statistics.reduce_precision();
+                step_count += 1;
+            }
         }
         bail!("the host summary exceeds {max_bytes} bytes at its lowest precision")
     }

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use serde::Serialize;
-use wulan_types::{Block, BlockHeader, Entry, Micros, ProtocolKind, Refusal, SECOND};
+use wulan_types::{Block, BlockHeader, Entry, Micros, ProtocolKind, Refusal, ReplicaId, SECOND};
 
 use crate::switches::SwitchLog;
+use crate::trace::{Milestone, RequestTrace, Tracer};
 use crate::{get_code, get_unix_time};
 
 const MAX_SAMPLES: usize = 300;
@@ -90,13 +91,15 @@ struct Samples {
 pub(crate) struct Activity {
     pub counters: Arc<Counters>,
     pub receipt_latency: Histogram,
+    pub stage_durations: Family<[(&'static str, &'static str); 1], Histogram>,
+    pub tracer: Arc<Tracer>,
     started_at: Micros,
     samples: Mutex<Samples>,
     switches: Mutex<SwitchLog>,
 }
 
 impl Activity {
-    pub fn new() -> Arc<Self> {
+    pub fn new(own_id: ReplicaId) -> Arc<Self> {
         let latencies =
             hdrhistogram::Histogram::new_with_max(MAX_LATENCY, 2).expect("the bounds are valid");
         let started_at = get_unix_time();
@@ -104,6 +107,10 @@ impl Activity {
         Arc::new(Self {
             counters: Arc::default(),
             receipt_latency: Histogram::new(LATENCY_BUCKETS_S),
+            stage_durations: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(0.00025, 2.0, 14))
+            }),
+            tracer: Arc::new(Tracer::new(own_id)),
             started_at,
             samples: Mutex::new(Samples { finished: VecDeque::new(), current, latencies }),
             switches: Mutex::default(),
@@ -122,7 +129,19 @@ impl Activity {
             let latency = now.saturating_sub(entry.id.created_at);
             samples.latencies.saturating_record(latency);
             self.receipt_latency.observe(latency as f64 / SECOND as f64);
+            self.tracer.record_reply(now, entry);
         }
+    }
+
+    /// Adds the finished traces of this replica's terminals to the metrics, and returns all.
+    pub fn collect_traces(&self) -> Vec<RequestTrace> {
+        let traces = self.tracer.take_traces();
+        let answered = traces.iter().filter(|trace| trace.times[Milestone::Replied as usize] != 0);
+        for (name, duration) in answered.flat_map(RequestTrace::list_stages) {
+            let histogram = self.stage_durations.get_or_create(&[("stage", name)]);
+            histogram.observe(duration as f64 / SECOND as f64);
+        }
+        traces
     }
 
     pub fn record_block(&self, block: &Block, certified_at: Micros) {

@@ -46,6 +46,9 @@ pub struct NodeConfig {
     /// Adds each block's entries to `history_file`, so that a checker can replay them. It is off
     /// because it writes about 95 bytes for each request. See `journal/driver.md`.
     pub export_entries: bool,
+    /// Exports the milestones of one request in 16, which the lab joins across replicas. It is off
+    /// because the file is never pruned. See `journal/stage-trace.md`.
+    pub trace_file: Option<PathBuf>,
     pub client_port: ClientPortConfig,
     pub api: ApiConfig,
     pub network: NetworkOptions,
@@ -66,6 +69,7 @@ impl Default for NodeConfig {
             link_conditions_file: None,
             history_file: None,
             export_entries: false,
+            trace_file: None,
             client_port: ClientPortConfig::default(),
             api: ApiConfig::default(),
             network: NetworkOptions::default(),

@@ -17,6 +17,7 @@ use crate::pacing::{CpuPressure, Pacer};
 use crate::peers::Peers;
 use crate::status::StatusSource;
 use crate::terminals::Reply;
+use crate::trace::Tracer;
 use crate::verifier::{MemberWork, Verifier, Work};
 use crate::workers::{JobQueues, Recorder};
 
@@ -99,6 +100,7 @@ pub(crate) struct CoreLoop {
     pub outputs: Outputs,
     pub pressure: Arc<CpuPressure>,
     pub status: Arc<StatusSource>,
+    pub tracer: Arc<Tracer>,
     pub clock: Clock,
 }
 
@@ -127,10 +129,12 @@ impl CoreLoop {
         let mut event_count = backlog.completions.len() as u64;
         let mut cpu_permille = None;
         let mut now = self.clock.get_time();
+        let unix_offset = get_unix_time().saturating_sub(now);
         for event in backlog.completions.drain(..) {
             if let Event::Environment(environment) = &event {
                 cpu_permille = Some(environment.cpu_permille);
             }
+            self.tracer.observe_event(now + unix_offset, &event);
             self.core.handle_event(now, event);
         }
         now = self.clock.get_time();
@@ -142,12 +146,18 @@ impl CoreLoop {
             while now < slice_end
                 && let Some(event) = events.pop_front()
             {
+                self.tracer.observe_event(now + unix_offset, &event);
                 self.core.handle_event(now, event);
                 now = self.clock.get_time();
                 event_count += 1;
             }
         }
-        self.outputs.dispatch_actions(self.core.poll(now));
+        let actions = self.core.poll(now);
+        let polled_at = self.clock.get_time();
+        for action in &actions {
+            self.tracer.observe_action(now + unix_offset, polled_at + unix_offset, action);
+        }
+        self.outputs.dispatch_actions(actions);
         self.outputs.counters.core_events.inc_by(event_count);
         if let Some(cpu_permille) = cpu_permille {
             self.status.publish_status(self.core.get_status(now), cpu_permille, now);

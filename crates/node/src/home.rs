@@ -119,6 +119,7 @@ impl Home {
             &mut config.data_directory,
             &mut config.link_conditions_file,
             &mut config.history_file,
+            &mut config.trace_file,
             &mut config.api.tls_certificate_file,
             &mut config.api.tls_key_file,
             &mut config.storage.archive_directory,

@@ -32,6 +32,7 @@ mod switches;
 mod terminals;
 #[cfg(test)]
 mod tests;
+pub mod trace;
 mod verifier;
 mod workers;
 

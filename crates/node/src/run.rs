@@ -1,5 +1,6 @@
 //! Starts a node's parts, connects them, and stops them on a signal.
 
+use std::fs::OpenOptions;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -118,10 +119,10 @@ impl Node {
         let committee = keyring.committee.clone();
         let cluster_id = committee.cluster_id;
         let inbox = Arc::new(Inbox::new(committee.get_size()));
-        let activity = Activity::new();
+        let activity = Activity::new(home.replica_id);
         activity.open_switch_log(home.data_directory.join("switches.json"));
-        let counters = activity.counters.clone();
-        let verifier = Verifier::new(committee, inbox.clone(), pressure.clone(), counters, clock);
+        let verifier =
+            Verifier::new(committee, inbox.clone(), pressure.clone(), activity.clone(), clock);
         let gateway =
             Gateway::new(limits.client, cluster_id, verifier.clone(), activity.clone(), clock);
         let status = Arc::new(StatusSource {
@@ -252,6 +253,11 @@ impl Node {
                 .with_context(|| format!("cannot open history_file {}", path.display()))
         };
         let history = config.history_file.as_deref().map(open_history).transpose()?;
+        let open_traces = |path: &Path| {
+            let file = OpenOptions::new().create(true).append(true).open(path);
+            file.with_context(|| format!("cannot open trace_file {}", path.display()))
+        };
+        let trace_file = config.trace_file.as_deref().map(open_traces).transpose()?;
         Ok(CoreLoop {
             core,
             inbox: self.inbox.clone(),
@@ -262,11 +268,12 @@ impl Node {
                 verifier: self.verifier.clone(),
                 replies,
                 jobs: JobQueues::start_threads(&self.storage, &self.inbox)?,
-                recorder: Recorder::start_thread(self.activity.clone(), history)?,
+                recorder: Recorder::start_thread(self.activity.clone(), history, trace_file)?,
                 counters,
             },
             pressure: self.pressure.clone(),
             status: self.status.clone(),
+            tracer: self.activity.tracer.clone(),
             clock: self.clock,
         })
     }

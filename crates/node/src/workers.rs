@@ -1,6 +1,7 @@
 //! Threads that take slow work from the core: jobs, large messages, and the record of blocks.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -8,7 +9,7 @@ use std::time::Instant;
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 use wulan_replica::{Event, Job, PeerMessage};
 use wulan_storage::Storage;
-use wulan_types::{Block, Micros, Recipients};
+use wulan_types::{Block, Micros, Recipients, encode_into};
 
 use crate::activity::Activity;
 use crate::history::HistoryWriter;
@@ -85,7 +86,7 @@ pub(crate) fn start_encoder(peers: Peers) -> io::Result<Sender<(Recipients, Peer
     Ok(sender)
 }
 
-/// Feeds certified blocks to the metrics and the history file.
+/// Feeds certified blocks and finished traces to the metrics and their files.
 pub(crate) struct Recorder {
     blocks: Sender<(Arc<Block>, Micros)>,
     thread: JoinHandle<()>,
@@ -95,6 +96,7 @@ impl Recorder {
     pub fn start_thread(
         activity: Arc<Activity>,
         mut history: Option<HistoryWriter>,
+        mut trace_file: Option<File>,
     ) -> io::Result<Self> {
         let (blocks, receiver) = bounded::<(Arc<Block>, Micros)>(RECORDER_QUEUE_LENGTH);
         let thread = spawn_thread("recorder", move || {
@@ -104,6 +106,14 @@ impl Recorder {
                     && let Err(error) = history.append_block(&block, certified_at)
                 {
                     stop_process("a write to history_file failed", error);
+                }
+                let traces = activity.collect_traces();
+                if let Some(file) = &mut trace_file {
+                    let mut bytes = Vec::new();
+                    traces.iter().for_each(|trace| encode_into(&mut bytes, trace));
+                    if let Err(error) = file.write_all(&bytes) {
+                        stop_process("a write to trace_file failed", error);
+                    }
                 }
             }
         })?;

@@ -9,7 +9,8 @@ use serde::de::DeserializeOwned;
 use crate::scenario::ScenarioOptions;
 
 /// Faults and the checker depend on these keys of `config.toml`.
-const RESERVED_KEYS: [&str; 3] = ["data_directory", "history_file", "link_conditions_file"];
+const RESERVED_KEYS: [&str; 4] =
+    ["data_directory", "history_file", "link_conditions_file", "trace_file"];
 
 /// The arguments of `lab run`.
 #[derive(Debug, Clone, clap::Args)]

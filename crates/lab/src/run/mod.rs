@@ -177,7 +177,7 @@ fn check_history(plan: &Plan, run_record: RunRecord) -> Result<HostSummary> {
         requests.push(Box::new(read_request_records(BufReader::with_capacity(1 << 18, file))));
     }
     let host_index = plan.placement.host_index;
-    let summary = HostSummary::new(
+    let mut summary = HostSummary::new(
         &run,
         &plan.genesis,
         host_index,
@@ -185,6 +185,12 @@ fn check_history(plan: &Plan, run_record: RunRecord) -> Result<HostSummary> {
         requests,
         run_record.observations,
     );
+    for replica_id in plan.placement.list_local_replicas() {
+        // A replica that never started has no file.
+        if let Ok(file) = File::open(plan.get_trace_file(replica_id)) {
+            summary.statistics.traces.read_traces(BufReader::new(file));
+        }
+    }
     let bytes = summary.encode_within(MAX_HOST_SUMMARY_BYTES)?;
     write_output(&plan.arguments.output_directory, &get_host_summary_name(host_index), bytes)?;
     Ok(summary)

@@ -116,6 +116,10 @@ impl Plan {
         self.history_directory.join(format!("replica-{replica_id}.blocks"))
     }
 
+    pub fn get_trace_file(&self, replica_id: ReplicaId) -> PathBuf {
+        self.get_host_directory().join(format!("replica-{replica_id}.traces"))
+    }
+
     /// Returns the directory of this host's genesis, request records and logs.
     pub fn get_host_directory(&self) -> PathBuf {
         self.history_directory.join(format!("host-{}", self.placement.host_index))
@@ -166,6 +170,7 @@ impl Plan {
             thread_count: Some((count_cores() / replica_count).max(1)),
             link_conditions_file: Some(self.get_link_file(replica_id)),
             history_file: Some(self.get_block_file(replica_id)),
+            trace_file: Some(self.get_trace_file(replica_id)),
             export_entries: self.exports_entries(replica_id),
             ..NodeConfig::default()
         };

@@ -73,6 +73,7 @@ impl World<'_> {
         let replica_count = self.plan.scenario.replicas;
         machine.process = Some(Process {
             core,
+            tracer: wulan_node::trace::Tracer::new(machine.id),
             started_at: self.queue.now,
             wake_at: 0,
             appended_count: 0,
@@ -241,6 +242,7 @@ impl World<'_> {
                 return Ok(());
             }
         };
+        process.tracer.observe_event(now, &event);
         process.core.handle_event(now - process.started_at, event);
         machine.cpu.charge_core(now, EVENT_COST);
         machine.needs_poll = true;
@@ -252,6 +254,7 @@ impl World<'_> {
         let (now, machine) = (self.queue.now, &mut self.machines[index]);
         let Some(process) = &mut machine.process else { return Ok(()) };
         let mut actions = process.core.poll(now - process.started_at);
+        machine.traces.extend(process.trace_actions(now, &actions));
         machine.cpu.charge_poll(now);
         let deadline = process.started_at + process.core.get_deadline();
         let needs_timer =

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_node::Offenders;
-use wulan_replica::{Core, ReplicaStatus};
+use wulan_node::trace::{RequestTrace, Tracer};
+use wulan_replica::{Action, Core, ReplicaStatus};
 use wulan_types::{Block, LinkMeasurement, Micros, ReplicaId};
 
 use super::cpu::Cpu;
@@ -16,6 +17,7 @@ use crate::workload::TerminalIndex;
 /// What a crash loses.
 pub(super) struct Process {
     pub core: Box<dyn Core>,
+    pub tracer: Tracer,
     /// The zero of the process's monotonic clock.
     pub started_at: Micros,
     pub wake_at: Micros,
@@ -31,6 +33,22 @@ pub(super) struct Process {
     pub deferred_events: Vec<ProcessEvent>,
     /// The open connections, with the time at which each completes its handshake.
     pub connections: BTreeMap<TerminalIndex, Micros>,
+}
+
+impl Process {
+    /// Observes the actions of one poll, and returns the traces that they finish.
+    pub fn trace_actions(&self, now: Micros, actions: &[Action]) -> Vec<RequestTrace> {
+        actions.iter().for_each(|action| self.tracer.observe_action(now, now, action));
+        for action in actions {
+            if let Action::Receipts { block, recipients } = action {
+                let entries = &block.block.entries;
+                let entries =
+                    recipients.iter().filter_map(|&(_, index)| entries.get(index as usize));
+                entries.for_each(|entry| self.tracer.record_reply(now, entry));
+            }
+        }
+        self.tracer.take_traces()
+    }
 }
 
 /// A crash that waits for a write.
@@ -72,6 +90,7 @@ pub(super) struct Machine {
     pub needs_poll: bool,
     /// Every certified block, with its time.
     pub history: Vec<(Micros, Arc<Block>)>,
+    pub traces: Vec<RequestTrace>,
     /// The totals of the processes that have crashed.
     pub past_view_change_count: u64,
     pub past_rollback_count: u64,

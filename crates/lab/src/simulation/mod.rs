@@ -32,3 +32,4 @@ pub use sampling::{SampleOptions, sample_plan};
 pub use script::Transit;
 pub use stability::Bounds;
 pub use sweep::{Sweep, run_sweep};
+pub(crate) use world::UNIX_START;

@@ -128,7 +128,7 @@ impl World<'_> {
         };
         let requests: RecordStream<_> = Box::new(self.terminals.records.iter().cloned().map(Ok));
         let observations = self.observations.clone();
-        let host = HostSummary::new(
+        let mut host = HostSummary::new(
             &run,
             &self.keys.genesis,
             0,
@@ -136,6 +136,8 @@ impl World<'_> {
             vec![requests],
             observations,
         );
+        let traces = self.machines.iter().flat_map(|machine| &machine.traces);
+        traces.for_each(|trace| host.statistics.traces.add_trace(trace));
         Summary::from_hosts(vec![host]).expect("a simulation is the only host of its run")
     }
 

@@ -24,7 +24,7 @@ use crate::records::Observations;
 use crate::workload::Workload;
 
 /// The Unix time at which every simulation starts.
-pub(super) const UNIX_START: Micros = 1_800_000_000 * SECOND;
+pub(crate) const UNIX_START: Micros = 1_800_000_000 * SECOND;
 
 /// A violated property, described in one line.
 pub(super) type CheckResult = Result<(), String>;

@@ -1,6 +1,7 @@
 //! Counts and latency histograms of requests. Those of several hosts merge without loss.
 
 mod histogram;
+mod traces;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,6 +12,7 @@ use wulan_types::{MILLISECOND, Micros, Outcome, Rejection, ReplicaId, SECOND};
 use crate::records::{Answer, RequestRecord, RunDescription};
 
 pub use histogram::Histogram;
+pub use traces::{StageDurations, Traces};
 
 const IS_WAITING: u8 = 1;
 const HAS_SAVED: u8 = 2;
@@ -68,6 +70,8 @@ pub struct SecondStatistics {
 pub struct LoadStatistics {
     pub phases: Vec<PhaseStatistics>,
     pub seconds: Vec<SecondStatistics>,
+    #[serde(default)]
+    pub traces: Traces,
     /// For each millisecond, whether a request was waiting and whether one was saved.
     activity: Vec<u8>,
 }
@@ -93,6 +97,7 @@ impl LoadStatistics {
             own.arrived_count += other.arrived_count;
         });
         merge_elements(&mut self.activity, &other.activity, |own, other| *own |= other);
+        self.traces.merge_traces(&other.traces);
     }
 
     /// Halves the resolution of each second's histogram. The phases keep theirs.
@@ -151,6 +156,7 @@ impl LoadCounter {
             statistics: LoadStatistics {
                 phases: vec![phase; scenario.phases.len()],
                 seconds: vec![SecondStatistics::default(); second_count],
+                traces: Traces::new(run),
                 activity: vec![0; millisecond_count],
             },
             waiting_until: vec![None; millisecond_count],
@@ -167,6 +173,9 @@ impl LoadCounter {
         let answered = record.answered_at.saturating_sub(self.started_at);
         let Some(phase_index) = self.find_phase(due).filter(|_| !record.is_retry) else { return };
         let latency_us = get_saved_latency(record);
+        if latency_us.is_some() {
+            self.statistics.traces.add_record(record);
+        }
         let phase = &mut self.statistics.phases[phase_index];
         phase.banks[usize::from(bank)].count_request(latency_us);
         phase.send_lags.count_request(Some(record.sent_at.saturating_sub(record.due_at)));

@@ -1,6 +1,7 @@
 //! `summary.json`: the verdict and the figures of a whole run.
 
 mod phase;
+mod stages;
 mod table;
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +15,7 @@ use crate::scenario::FaultTargets;
 use crate::statistics::LoadStatistics;
 
 pub use phase::PhaseSummary;
+pub use stages::StageSummary;
 pub use table::{format_milliseconds, format_table};
 
 /// The result of a run. An infinite latency is `None`.

@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use wulan_types::ProtocolKind;
 
+use super::stages::{StageSummary, summarize_stages};
 use super::{EpochSummary, convert_to_seconds, find_worst_latency};
 use crate::records::ProcessUsage;
 use crate::scenario::Scenario;
@@ -48,6 +49,10 @@ pub struct PhaseSummary {
     pub refusal_reasons: BTreeMap<String, u64>,
     pub protocol_time_shares: BTreeMap<ProtocolKind, f64>,
     pub bank_p99_ms: Vec<Option<f64>>,
+    #[serde(default)]
+    pub traced_requests: usize,
+    #[serde(default)]
+    pub stages: Vec<StageSummary>,
 }
 
 pub(super) fn summarize_phases(
@@ -58,11 +63,14 @@ pub(super) fn summarize_phases(
 ) -> Vec<PhaseSummary> {
     let phases = scenario.phases.iter().zip(scenario.list_phase_intervals()).enumerate();
     let summaries = phases.map(|(index, (phase, interval))| {
+        let durations = statistics.traces.list_durations(index);
         let mut summary = PhaseSummary {
             name: phase.name.clone(),
             start_s: convert_to_seconds(interval.start),
             end_s: convert_to_seconds(interval.end),
             longest_gap_ms: statistics.find_longest_gap_ms(&interval) as f64,
+            traced_requests: durations.len(),
+            stages: summarize_stages(durations),
             ..PhaseSummary::default()
         };
         summary.add_requests(&statistics.phases.get(index).cloned().unwrap_or_default());

@@ -6,6 +6,8 @@ use super::{PhaseSummary, Summary};
 
 /// Threads that use fewer cores than this are left out of the text.
 const MIN_THREAD_CORES: f64 = 0.005;
+/// More phases than this continue in another table of stages.
+const PHASES_PER_STAGE_TABLE: usize = 5;
 
 /// Formats a latency, of which `None` is infinite.
 pub fn format_milliseconds(latency_ms: Option<f64>) -> String {
@@ -57,6 +59,20 @@ const RESOURCE_COLUMNS: &[Column] = &[
     ("send lag p99 ms", |phase| format!("{:.1}", phase.send_lag_p99_ms)),
 ];
 
+/// Returns a row for each stage, with a column for each of `phases`.
+fn create_stage_table(phases: &[&PhaseSummary]) -> Vec<Vec<String>> {
+    let mut rows = vec![vec!["stage ms: p50 p99 slowest 1%".to_string()]];
+    rows.extend(phases[0].stages.iter().map(|stage| vec![stage.name.clone()]));
+    for phase in phases {
+        let cells = phase.stages.iter().map(|stage| {
+            format!("{:7.1}{:7.1}{:7.1}", stage.p50_ms, stage.p99_ms, stage.tail_mean_ms)
+        });
+        let cells = std::iter::once(phase.name.clone()).chain(cells);
+        rows.iter_mut().zip(cells).for_each(|(row, cell)| row.push(cell));
+    }
+    rows
+}
+
 impl Summary {
     /// Returns the tables of the phases, each with a header row. A simulation has no resource table.
     pub fn list_phase_tables(&self) -> Vec<Vec<Vec<String>>> {
@@ -66,10 +82,12 @@ impl Summary {
             std::iter::once(header).chain(self.phases.iter().map(create_row)).collect()
         };
         let table_count = if self.simulated { 1 } else { 2 };
+        let traced: Vec<_> = self.phases.iter().filter(|phase| !phase.stages.is_empty()).collect();
         [REQUEST_COLUMNS, RESOURCE_COLUMNS]
             .into_iter()
             .take(table_count)
             .map(create_table)
+            .chain(traced.chunks(PHASES_PER_STAGE_TABLE).map(create_stage_table))
             .collect()
     }
 

@@ -69,6 +69,11 @@ fn register_activity(registry: &mut Registry, activity: &Activity) {
         "Time from a request's creation, by its terminal's clock, to its receipt",
         activity.receipt_latency.clone(),
     );
+    registry.register(
+        "stage_seconds",
+        "Time that a sample of this replica's requests spent in each stage",
+        activity.stage_durations.clone(),
+    );
 }
 
 fn register_status(registry: &mut Registry, status: &NodeStatus) {

@@ -32,12 +32,12 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let cluster = TestCluster::new(4);
-        let (inbox, activity) = (Arc::new(Inbox::new(4)), Activity::new());
+        let (inbox, activity) = (Arc::new(Inbox::new(4)), Activity::new(0));
         let verifier = Verifier::new(
             cluster.committee.clone(),
             inbox.clone(),
             Arc::default(),
-            activity.counters.clone(),
+            activity.clone(),
             Clock::new(),
         );
         Self { cluster, inbox, activity, verifier }

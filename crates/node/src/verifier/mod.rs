@@ -15,13 +15,14 @@ use wulan_types::{ClientMessage, Committee, Digest, Refusal, ReplicaId, Signatur
 
 pub use self::member_work::MemberWork;
 use self::pool::Pool;
-use crate::activity::Counters;
-use crate::clock::Clock;
+use crate::activity::Activity;
+use crate::clock::{Clock, get_unix_time};
 use crate::inbox::{Inbox, MESSAGE_OVERHEAD_BYTES};
 use crate::offenders::Offenders;
 use crate::pacing::{CpuPressure, Pacer};
 use crate::process::spawn_thread;
 use crate::terminals::Session;
+use crate::trace::Milestone;
 
 /// Something whose signatures are not yet verified.
 pub(crate) enum Work {
@@ -71,7 +72,6 @@ impl Work {
     }
 }
 
-/// Returns the digest that a refusal of `message` names.
 /// Returns whether each element of `group` is valid. Valid input costs one batch verification.
 fn verify_group(committee: &Committee, group: &[Work]) -> Vec<bool> {
     let mut checks = Vec::with_capacity(group.iter().map(Work::get_signature_count).sum());
@@ -101,7 +101,7 @@ pub(crate) struct Verifier {
     committee: Arc<Committee>,
     inbox: Arc<Inbox>,
     pressure: Arc<CpuPressure>,
-    counters: Arc<Counters>,
+    activity: Arc<Activity>,
     clock: Clock,
 }
 
@@ -110,7 +110,7 @@ impl Verifier {
         committee: Arc<Committee>,
         inbox: Arc<Inbox>,
         pressure: Arc<CpuPressure>,
-        counters: Arc<Counters>,
+        activity: Arc<Activity>,
         clock: Clock,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -121,7 +121,7 @@ impl Verifier {
             committee,
             inbox,
             pressure,
-            counters,
+            activity,
             clock,
         })
     }
@@ -157,17 +157,24 @@ impl Verifier {
             (false, false) => &self.new_pool,
         };
         session.start_verification();
-        let refused = pool.push_terminal_work(Work::Terminal { session: session.clone(), message });
-        if let Some(Work::Terminal { message, .. }) = refused {
+        let work = Work::Terminal { session: session.clone(), message };
+        self.trace_work(Milestone::Received, &work);
+        if let Some(Work::Terminal { message, .. }) = pool.push_terminal_work(work) {
             session.finish_verification(true);
             let digest = message.compute_digest(&self.committee.cluster_id);
             session.send_refusal(digest, Refusal::Busy);
         }
     }
 
+    fn trace_work(&self, milestone: Milestone, work: &Work) {
+        if let Work::Terminal { message: ClientMessage::Request(request), .. } = work {
+            self.activity.tracer.record_request(milestone, &request.digest, get_unix_time);
+        }
+    }
+
     fn record_offence(&self, member: ReplicaId) {
         if let Some(duration_us) = self.offenders.record_offence(self.clock.get_time(), member) {
-            self.counters.peer_suspensions.inc();
+            self.activity.counters.peer_suspensions.inc();
             tracing::warn!(member, duration_us, "suspending the link after an invalid signature");
         }
     }
@@ -188,14 +195,15 @@ impl Verifier {
     /// Verifies and empties `group`, and hands the results to the core.
     fn process_group(&self, group: &mut Vec<Work>) {
         let signature_count: usize = group.iter().map(Work::get_signature_count).sum();
-        self.counters.verified_signatures.inc_by(signature_count as u64);
-        self.counters.signature_groups.inc();
+        self.activity.counters.verified_signatures.inc_by(signature_count as u64);
+        self.activity.counters.signature_groups.inc();
         let verdicts = verify_group(&self.committee, group);
         let mut results = GroupResults::default();
         for (work, is_valid) in group.drain(..).zip(verdicts) {
             if !is_valid && let Some(member) = work.get_member() {
                 self.record_offence(member);
             }
+            self.trace_work(Milestone::Verified, &work);
             results.add_result(&self.committee, work, is_valid);
         }
         results.deliver_events(&self.inbox);
