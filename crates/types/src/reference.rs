@@ -55,11 +55,31 @@ impl TryFrom<String> for Reference {
     }
 }
 
+/// The soft hyphen, zero-width spaces and directional marks that copying text leaves behind.
+fn is_invisible(character: char) -> bool {
+    matches!(character, '\u{ad}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{feff}')
+        || matches!(character, '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}')
+}
+
+/// Parses a user's input. It also refuses text that renders like another reference, which would pay
+/// again. Decoding does not, because replicas must not depend on a version of Unicode.
 impl FromStr for Reference {
     type Err = DecodeError;
 
     fn from_str(text: &str) -> Result<Self, DecodeError> {
-        text.to_owned().try_into()
+        let reference = text.to_owned().try_into()?;
+        let cause = if !unicode_normalization::is_nfc(text) {
+            "is not in Unicode form NFC"
+        } else if text.contains(|character: char| character.is_whitespace() && character != ' ') {
+            "has white space other than plain spaces"
+        } else if text.contains(is_invisible) {
+            "has an invisible character"
+        } else {
+            return Ok(reference);
+        };
+        Err(DecodeError(format!(
+            "reference {text:?} {cause}, so it differs from text that looks the same"
+        )))
     }
 }
 

@@ -50,3 +50,12 @@ fn the_cluster_id_covers_reference_limits_only_if_the_genesis_names_them() {
     genesis.parameters.references = Some(ReferenceLimits { window_us: 0, capacity: 1 });
     assert!(genesis.validate_contents().is_err());
 }
+
+#[test]
+fn text_that_renders_like_another_reference_is_refused_as_input_but_decodes() {
+    assert!("Caf\u{e9} 1".parse::<Reference>().is_ok());
+    for text in ["Cafe\u{301} 1", "Caf\u{e9}\u{a0}1", "Caf\u{e9} 1\u{200b}", "\u{202a}A"] {
+        assert!(text.parse::<Reference>().unwrap_err().0.contains("looks the same"), "{text:?}");
+        assert!(decode::<Reference>(&encode(text)).is_ok(), "{text:?}");
+    }
+}

@@ -111,14 +111,6 @@ fn parse_reference(text: &str) -> Result<Reference> {
         !(text.to_uppercase().contains("E+") && text.replace(',', ".").parse::<f64>().is_ok()),
         "reference {text:?} is a number that a spreadsheet has rounded; format the column as text"
     );
-    ensure!(
-        unicode_normalization::is_nfc(text),
-        "reference {text:?} is not in Unicode form NFC, so it differs from text that looks the same"
-    );
-    ensure!(
-        !text.contains(|symbol: char| symbol.is_whitespace() && symbol != ' '),
-        "reference {text:?} has white space other than plain spaces"
-    );
     Ok(text.parse()?)
 }
 
