@@ -16,10 +16,10 @@ use crate::files::{
     SYNC_INTERVAL_BYTES, allow_missing, commit_file, create_directory, create_temporary_file,
     list_numbered_entries, replace_file,
 };
-use crate::frame::{FrameGroup, FrameKind, Marker, decode_batch, read_frame, read_header};
+use crate::frame::{FrameGroup, FrameKind, Marker, decode_batch, read_frame};
 use crate::full_block::FullBlock;
 use crate::layout::{BucketId, get_bucket, get_sharded_path};
-use crate::segment_scan::find_frames;
+use crate::segment_scan::{FileFrames, list_file_frames};
 
 /// Ends with the version of the archive format.
 const MARKER: Marker = *b"WULANAR1";
@@ -62,28 +62,11 @@ impl ArchiveFile {
         let Some(file) = allow_missing(File::open(&path)).with_path(&path)? else {
             return Ok(None);
         };
-        let mut opened =
-            Self { bucket, path, file, blocks: BTreeMap::new(), has_invalid_frames: false };
-        let frames = opened.list_frames().or_else(|_| opened.search_frames())?;
+        let FileFrames { frames, has_invalid_bytes: has_invalid_frames } =
+            list_file_frames(&file, MARKER).with_path(&path)?;
+        let mut opened = Self { bucket, path, file, blocks: BTreeMap::new(), has_invalid_frames };
         opened.group_frames(frames);
         Ok(Some(opened))
-    }
-
-    fn list_frames(&self) -> io::Result<Vec<(FrameKind, u64)>> {
-        let (mut frames, mut offset, length) = (Vec::new(), 0, self.file.metadata()?.len());
-        while offset < length {
-            let header = read_header(&self.file, MARKER, offset)?;
-            frames.push((header.kind, offset));
-            offset += header.get_frame_length() as u64;
-        }
-        Ok(frames)
-    }
-
-    /// Finds the valid frames of a file that has an invalid frame header.
-    fn search_frames(&mut self) -> io::Result<Vec<(FrameKind, u64)>> {
-        self.has_invalid_frames = true;
-        let (frames, _) = find_frames(&fs::read(&self.path).with_path(&self.path)?, MARKER);
-        Ok(frames.iter().map(|frame| (frame.kind, frame.range.start as u64)).collect())
     }
 
     fn group_frames(&mut self, frames: Vec<(FrameKind, u64)>) {

@@ -88,22 +88,6 @@ pub(crate) fn read_certificate(
     borsh::from_slice(&layout.read_payload(location, FrameKind::Certificate)?)
 }
 
-/// Reads the block at `location`, which must have `height`.
-pub(crate) fn read_block(
-    layout: &Layout,
-    location: Location,
-    height: Height,
-) -> io::Result<Arc<Block>> {
-    let block: Arc<Block> = borsh::from_slice(&layout.read_payload(location, FrameKind::Block)?)?;
-    if block.header.height != height {
-        let found = block.header.height;
-        return Err(create_data_error(format!(
-            "{location:?} has height {found}, expected {height}"
-        )));
-    }
-    Ok(block)
-}
-
 /// A height that is known to be certified. Its block may not be stored.
 pub(crate) struct CertifiedHeight {
     pub height: Height,

@@ -17,6 +17,7 @@ use wulan_types::{Batch, BatchId, BlockCertificate, Record, encode, encode_into}
 
 use crate::error::create_data_error;
 use crate::layout::Location;
+use crate::packed_block::{CompactFrame, encode_block};
 
 pub(crate) const HEADER_BYTES: usize = 29;
 const CHECKED_HEADER_BYTES: usize = HEADER_BYTES - 4;
@@ -37,6 +38,8 @@ pub(crate) enum FrameKind {
     Seal,
     Chunk,
     Version1Tip,
+    PackedBlock,
+    Payload,
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -100,20 +103,30 @@ pub(crate) fn read_header(file: &File, marker: Marker, offset: u64) -> io::Resul
         .ok_or_else(|| create_data_error(format!("invalid frame header at offset {offset}")))
 }
 
-/// Reads and verifies the payload of the frame at `offset`.
+/// Reads and verifies the frame at `offset`.
+pub(crate) fn read_any_frame(file: &File, marker: Marker, offset: u64) -> io::Result<(FrameKind, Bytes)> {
+    let header = read_header(file, marker, offset)?;
+    let mut payload = vec![0; header.payload_length as usize];
+    file.read_exact_at(&mut payload, offset + HEADER_BYTES as u64)?;
+    if !header.verify_payload(&payload) {
+        return Err(create_data_error(format!("invalid {:?} frame at offset {offset}", header.kind)));
+    }
+    Ok((header.kind, payload.into()))
+}
+
+/// Reads and verifies the payload of the frame at `offset`, which must be of `kind`.
 pub(crate) fn read_frame(
     file: &File,
     marker: Marker,
     offset: u64,
     kind: FrameKind,
 ) -> io::Result<Bytes> {
-    let header = read_header(file, marker, offset)?;
-    let mut payload = vec![0; header.payload_length as usize];
-    file.read_exact_at(&mut payload, offset + HEADER_BYTES as u64)?;
-    if header.kind != kind || !header.verify_payload(&payload) {
-        return Err(create_data_error(format!("invalid {kind:?} frame at offset {offset}")));
+    match read_any_frame(file, marker, offset)? {
+        (found, payload) if found == kind => Ok(payload),
+        (found, _) => Err(create_data_error(format!(
+            "the frame at offset {offset} has kind {found:?}, expected {kind:?}"
+        ))),
     }
-    Ok(payload.into())
 }
 
 /// Consecutive frames that are not written yet. Payloads are shared, not copied.
@@ -184,18 +197,16 @@ impl FrameGroup {
     }
 }
 
-/// Returns the frame of `record`. `locations` belong to a certificate's block.
+/// Returns the frame of `record`. `locations` belong to a certificate's block, and
+/// `compact_frames` to a block.
 pub(crate) fn encode_record(
     record: &Record,
     locations: Option<&BlockLocations>,
+    compact_frames: &[CompactFrame],
 ) -> (FrameKind, Bytes) {
     match record {
         Record::Batch(batch) => (FrameKind::Batch, batch.get_bytes().clone()),
-        Record::Block(block) => {
-            let mut bytes = Vec::with_capacity(4096 + 96 * block.entries.len());
-            encode_into(&mut bytes, block);
-            (FrameKind::Block, bytes.into())
-        }
+        Record::Block(block) => encode_block(block, compact_frames),
         Record::Certificate(certificate) => {
             (FrameKind::Certificate, encode(&(certificate, locations)).into())
         }
@@ -211,7 +222,7 @@ pub(crate) fn decode_batch(payload: Bytes) -> io::Result<Arc<Batch>> {
     Batch::decode(payload).map(Arc::new).map_err(|error| create_data_error(error.0))
 }
 
-/// Returns the record in a frame, if frames of `kind` hold one.
+/// Returns the record in a frame, if frames of `kind` hold a whole one.
 pub(crate) fn decode_record(kind: FrameKind, payload: &[u8]) -> io::Result<Option<Record>> {
     Ok(Some(match kind {
         FrameKind::Batch => Record::Batch(decode_batch(Bytes::copy_from_slice(payload))?),
@@ -225,6 +236,6 @@ pub(crate) fn decode_record(kind: FrameKind, payload: &[u8]) -> io::Result<Optio
         }
         FrameKind::Standing => Record::Standing { is_rejoining: borsh::from_slice(payload)? },
         FrameKind::Version1Tip => Record::Version1Tip(borsh::from_slice(payload)?),
-        FrameKind::SyncPoint | FrameKind::Seal | FrameKind::Chunk => return Ok(None),
+        FrameKind::SyncPoint | FrameKind::Seal | FrameKind::Chunk | FrameKind::PackedBlock | FrameKind::Payload => return Ok(None),
     }))
 }

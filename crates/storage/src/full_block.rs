@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use wulan_types::{Batch, Block, BlockCertificate, Height};
 
-use crate::catalog::{read_block, read_certificate};
+use crate::catalog::read_certificate;
+use crate::packed_block::read_block;
 use crate::error::create_data_error;
-use crate::frame::{FrameKind, decode_batch};
 use crate::layout::{Layout, Location};
 
 /// A block, its certificate and its batches, which are known to belong together. Signatures and the
@@ -42,12 +42,12 @@ impl FullBlock {
         let mut stored = read_certificate(layout, certificate)?;
         let locations = stored.take_locations()?;
         let batches = locations.batches.iter().map(|&(id, location)| {
-            let batch = decode_batch(layout.read_payload(location, FrameKind::Batch)?)?;
+            let batch = layout.read_batch(location)?;
             let create_error = || create_data_error(format!("{location:?} does not hold {id:?}"));
             (batch.id == id).then_some(batch).ok_or_else(create_error)
         });
         let batches = batches.collect::<io::Result<_>>()?;
-        Self::new(read_block(layout, locations.block, height)?, stored.certificate, batches)
+        Self::new(read_block(layout, locations.block, height)?.block, stored.certificate, batches)
     }
 
     pub fn estimate_bytes(&self) -> u64 {

@@ -8,14 +8,15 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use wulan_types::{Batch, BatchId, Block, BlockCertificate, Height, Record};
+use wulan_types::{Batch, BatchId, Block, BlockCertificate, BlockInventory, Height, Record};
 
 use crate::catalog::{self, Catalog, CertifiedHeight, Coverage, Slot};
 use crate::error::PathContext;
 use crate::files::{SYNC_INTERVAL_BYTES, open_for_writing};
-use crate::frame::{BlockLocations, FrameGroup, FrameKind, decode_batch, encode_record};
+use crate::frame::{BlockLocations, FrameGroup, encode_record};
 use crate::full_block::FullBlock;
 use crate::layout::{FileId, Layout, Location, get_bucket};
+use crate::packed_block::read_block;
 use crate::usage::DiskUsage;
 
 /// Each read returns `None` unless the height is stored. A failed read marks it as damaged.
@@ -60,13 +61,18 @@ impl History {
     }
 
     pub fn read_block_only(&self, height: Height) -> Option<Arc<Block>> {
-        self.read_stored(height, |slot| catalog::read_block(&self.layout, slot.block, height))
+        self.read_inventory(height).map(|inventory| inventory.block)
+    }
+
+    /// Lists the batches that were compact when the block was written.
+    pub fn read_inventory(&self, height: Height) -> Option<BlockInventory> {
+        self.read_stored(height, |slot| read_block(&self.layout, slot.block, height))
     }
 
     pub fn read_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)> {
         self.read_stored(height, |slot| {
             let stored = catalog::read_certificate(&self.layout, slot.certificate)?;
-            Ok((catalog::read_block(&self.layout, slot.block, height)?, stored.certificate))
+            Ok((read_block(&self.layout, slot.block, height)?.block, stored.certificate))
         })
     }
 
@@ -77,7 +83,7 @@ impl History {
             let Some((_, location)) = batches.iter().find(|(stored, _)| stored == id) else {
                 return Ok(None);
             };
-            self.layout.read_payload(*location, FrameKind::Batch).and_then(decode_batch).map(Some)
+            self.layout.read_batch(*location).map(Some)
         })?
     }
 
@@ -98,17 +104,19 @@ impl History {
         let file = open_for_writing(&path)?;
         let start_offset = file.metadata().with_path(&path)?.len();
         let mut group = FrameGroup::new(self.layout.get_marker(file_id), start_offset);
-        let mut push_record = |record: Record, locations: Option<&BlockLocations>| {
-            let (kind, payload) = encode_record(&record, locations);
+        let mut push_frame = |(kind, payload)| {
             io::Result::Ok(Location { file: file_id, offset: group.push_frame(kind, payload)? })
         };
-        let batches = batches
-            .iter()
-            .map(|batch| Ok((batch.id, push_record(Record::Batch(batch.clone()), None)?)));
-        let batches = batches.collect::<io::Result<_>>()?;
-        let locations =
-            BlockLocations { block: push_record(Record::Block(block.clone()), None)?, batches };
-        let certificate = push_record(Record::Certificate(certificate), Some(&locations))?;
+        let (mut batch_locations, mut compact_frames) = (Vec::new(), Vec::new());
+        for batch in batches {
+            let location = push_frame(encode_record(&Record::Batch(batch.clone()), None, &[]))?;
+            batch_locations.push((batch.id, location));
+            compact_frames.extend((!batch.is_full()).then_some((batch, location)));
+        }
+        let frame = encode_record(&Record::Block(block.clone()), None, &compact_frames);
+        let locations = BlockLocations { block: push_frame(frame)?, batches: batch_locations };
+        let certificate =
+            push_frame(encode_record(&Record::Certificate(certificate), Some(&locations), &[]))?;
 
         group.write_frames(&file).with_path(&path)?;
         if start_offset / SYNC_INTERVAL_BYTES != group.end_offset / SYNC_INTERVAL_BYTES {

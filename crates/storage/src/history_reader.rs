@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rangemap::RangeInclusiveSet;
-use wulan_types::{Block, BlockCertificate, BlockHeader, Digest, Height, SnapshotCertificate};
+use wulan_types::{Batch, ReplicaId, Request, Block, BlockCertificate, BlockHeader, Digest, Height, SnapshotCertificate};
 
 use crate::StorageError;
 use crate::archive_file::{ArchiveFile, list_archived_buckets};
@@ -18,6 +18,7 @@ use crate::frame::{FrameKind, StoredCertificate};
 use crate::full_block::FullBlock;
 use crate::layout::{FileId, Layout, Location, SegmentId, get_bucket, get_bucket_heights};
 use crate::manifest::Manifest;
+use crate::payload_files::PayloadFiles;
 use crate::segment_scan::SegmentScan;
 
 /// One stored copy of a block. Its batches have been read, and match the ids that it lists. The
@@ -26,13 +27,17 @@ use crate::segment_scan::SegmentScan;
 pub struct StoredBlock {
     pub block: Arc<Block>,
     pub certificate: BlockCertificate,
+    /// The batches whose full form this replica does not store.
+    pub compact_batches: Vec<Arc<Batch>>,
     /// The file that holds the certificate.
     pub path: PathBuf,
 }
 
 impl StoredBlock {
-    fn new(full_block: FullBlock, path: PathBuf) -> Self {
-        Self { block: full_block.block, certificate: full_block.certificate, path }
+    fn new(full_block: FullBlock, path: PathBuf, payloads: &PayloadFiles) -> Self {
+        let FullBlock { block, certificate, mut batches } = full_block;
+        batches.retain(|batch| !payloads.has_full_form(block.header.height, batch));
+        Self { block, certificate, compact_batches: batches, path }
     }
 }
 
@@ -46,6 +51,7 @@ pub struct HistoryReader {
     manifest: Manifest,
     archive_directory: Option<PathBuf>,
     archive_file: Option<ArchiveFile>,
+    payloads: PayloadFiles,
     /// Certificates after the snapshot, whose slots may not be written.
     recent_certificates: BTreeMap<Height, Location>,
     damaged_segment: Option<SegmentId>,
@@ -67,8 +73,10 @@ impl HistoryReader {
             std::fs::read_dir(directory).with_path(directory)?;
         }
         let manifest = Manifest::load_file(data_directory)?;
+        let layout = Layout { root: data_directory.into(), secret: manifest.secret };
         let mut reader = Self {
-            layout: Layout { root: data_directory.into(), secret: manifest.secret },
+            payloads: PayloadFiles::new(layout.clone(), archive_directory.map(Path::to_path_buf)),
+            layout,
             archive_directory: archive_directory.map(Path::to_path_buf),
             archive_file: None,
             recent_certificates: BTreeMap::new(),
@@ -111,6 +119,16 @@ impl HistoryReader {
     /// Returns the digest of the genesis that the directory belongs to.
     pub fn get_cluster_id(&self) -> Digest {
         self.manifest.cluster_id
+    }
+
+    /// Returns the member that the directory belongs to. Release 0.1.0 did not record it.
+    pub fn get_owner(&self) -> Option<ReplicaId> {
+        self.manifest.owner
+    }
+
+    /// Reads the requests at `height` that are stored without the rest of their batch.
+    pub fn read_added_requests(&self, height: Height) -> Vec<Request> {
+        self.payloads.read_requests(height)
     }
 
     /// Returns the newest height that the data directory should hold.
@@ -178,7 +196,7 @@ impl HistoryReader {
                 (slot.certificate, slot.read_full_block(&self.layout, height)?)
             }
         };
-        Ok(StoredBlock::new(block, self.layout.get_file_path(location.file)))
+        Ok(StoredBlock::new(block, self.layout.get_file_path(location.file), &self.payloads))
     }
 
     fn read_live_block(&mut self, height: Height) -> Result<Option<StoredBlock>, StorageError> {
@@ -214,7 +232,7 @@ impl HistoryReader {
         let read_block = |file: &ArchiveFile| {
             Ok(file
                 .read_full_block(height)?
-                .map(|block| StoredBlock::new(block, file.get_path().into())))
+                .map(|block| StoredBlock::new(block, file.get_path().into(), &self.payloads)))
         };
         if is_open && let Some(block) = self.archive_file.as_ref().map_or(Ok(None), read_block)? {
             return Ok(Some(block));

@@ -6,14 +6,15 @@ use std::fs::File;
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use wulan_types::{Digest, Height, hash_value};
+use wulan_types::{Batch, Digest, Height, hash_value};
 
 use crate::error::PathContext;
 use crate::files::list_numbered_entries;
-use crate::frame::{FrameKind, Marker, read_frame};
+use crate::frame::{FrameKind, Marker, decode_batch, read_any_frame, read_frame};
 
 /// The number of a log segment. Numbers increase and are never reused.
 pub(crate) type SegmentId = u64;
@@ -114,13 +115,27 @@ impl Layout {
         self.derive_seed(file).to_le_bytes()
     }
 
-    /// Reads and verifies the payload of the frame at `location`.
+    fn read_at<T>(
+        &self,
+        location: Location,
+        read: impl FnOnce(&File, Marker, u64) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let (path, marker) = (self.get_file_path(location.file), self.get_marker(location.file));
+        File::open(&path).and_then(|file| read(&file, marker, location.offset)).with_path(&path)
+    }
+
+    /// Reads and verifies the frame at `location`.
+    pub fn read_frame(&self, location: Location) -> io::Result<(FrameKind, Bytes)> {
+        self.read_at(location, read_any_frame)
+    }
+
+    /// Like [`Self::read_frame`], for a frame that must be of `kind`.
     pub fn read_payload(&self, location: Location, kind: FrameKind) -> io::Result<Bytes> {
-        let path = self.get_file_path(location.file);
-        let marker = self.get_marker(location.file);
-        File::open(&path)
-            .and_then(|file| read_frame(&file, marker, location.offset, kind))
-            .with_path(&path)
+        self.read_at(location, |file, marker, offset| read_frame(file, marker, offset, kind))
+    }
+
+    pub fn read_batch(&self, location: Location) -> io::Result<Arc<Batch>> {
+        decode_batch(self.read_payload(location, FrameKind::Batch)?)
     }
 
     /// Returns the highest existing segment that is at least `first_segment`.

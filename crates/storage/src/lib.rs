@@ -21,6 +21,8 @@ mod layout;
 mod log;
 mod log_queue;
 mod manifest;
+mod packed_block;
+mod payload_files;
 mod queries;
 mod recovery;
 mod reference_search;

@@ -176,11 +176,12 @@ impl LogWriter {
     }
 
     fn push_record(&mut self, record: &Record) -> io::Result<()> {
-        let locations = match record {
-            Record::Certificate(certificate) => self.tracker.get_locations(certificate),
-            _ => None,
+        let (locations, compact_frames) = match record {
+            Record::Certificate(certificate) => (self.tracker.get_locations(certificate), Vec::new()),
+            Record::Block(block) => (None, self.tracker.list_compact_frames(block)),
+            _ => (None, Vec::new()),
         };
-        let (kind, payload) = encode_record(record, locations);
+        let (kind, payload) = encode_record(record, locations, &compact_frames);
         let segment = self.active.segment;
         let offset = self.active.group.push_frame(kind, payload)?;
         let location = Location { file: FileId::Segment(segment), offset };

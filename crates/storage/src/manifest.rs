@@ -56,6 +56,8 @@ pub(crate) struct Manifest {
     pub archive_gaps: Vec<RangeInclusive<Height>>,
     /// Where the scrub continues.
     pub scrub_height: Height,
+    /// Peers may still need this replica's payloads above this height.
+    pub pruning_limit: Option<Height>,
 }
 
 fn get_manifest_path(root: &Path) -> PathBuf {

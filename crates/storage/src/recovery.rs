@@ -14,6 +14,7 @@ use crate::files::{open_for_writing, restrict_permissions, sync_parent, sync_pat
 use crate::frame::{FrameGroup, FrameKind, decode_record};
 use crate::layout::{FileId, Location, SegmentId};
 use crate::manifest::ManifestFile;
+use crate::packed_block::PackedBlock;
 use crate::segment_scan::{ScannedFrame, SegmentScan};
 use crate::tracker::Tracker;
 use crate::{Log, Storage, StorageConfig, StorageError};
@@ -169,10 +170,20 @@ impl Recovery {
         scan: &SegmentScan,
         visit: &mut dyn FnMut(Record),
     ) -> io::Result<()> {
-        let records =
-            decode_frames(scan).with_path(&self.storage.layout.get_segment_path(segment))?;
+        let layout = &self.storage.layout;
+        let records = decode_frames(scan).with_path(&layout.get_segment_path(segment))?;
         let snapshot = self.snapshot.as_ref().map(|snapshot| &snapshot.manifest);
-        for (frame, record) in scan.frames.iter().zip(records) {
+        for (frame, mut record) in scan.frames.iter().zip(records) {
+            if frame.kind == FrameKind::PackedBlock {
+                let packed: PackedBlock = borsh::from_slice(scan.get_payload(frame))?;
+                // The batches of a block that the snapshot covers may be pruned.
+                if snapshot.is_none_or(|snapshot| packed.get_height() > snapshot.height) {
+                    match packed.unpack_entries(layout) {
+                        Ok(inventory) => record = Some(Record::Block(inventory.block)),
+                        Err(error) => replay.report_damage(segment, &error.to_string()),
+                    }
+                }
+            }
             let is_needed =
                 |record: &Record| snapshot.is_none_or(|snapshot| record.is_needed_after(snapshot));
             let Some(record) = record.filter(is_needed) else { continue };

@@ -19,6 +19,7 @@ use crate::layout::{
     BucketId, Layout, SHARD_SIZE, SegmentId, get_bucket, get_bucket_heights, get_shard_path,
 };
 use crate::manifest::{Manifest, ManifestFile};
+use crate::payload_files::{self, PayloadFiles};
 use crate::snapshots::Snapshots;
 use crate::usage::DiskUsage;
 
@@ -49,6 +50,7 @@ pub(crate) struct PrunedParts {
     pub archive: Option<Arc<Archive>>,
     pub snapshots: Arc<Snapshots>,
     pub allocator: Arc<Allocator>,
+    pub payloads: Arc<PayloadFiles>,
     pub usage: Arc<DiskUsage>,
 }
 
@@ -100,6 +102,12 @@ impl Pruner {
         }
         let (previous, coverage) = (manifest.get_manifest(), self.parts.catalog.get_coverage());
         let Some(plan) = self.plan_pruning(&previous, &coverage) else { return Ok(false) };
+        let is_needed_by_peers = previous.pruning_limit.is_some_and(|limit| {
+            plan.oldest_height > previous.oldest_height.max(limit.saturating_add(1))
+        });
+        if is_needed_by_peers && !usage.is_disk_full() {
+            return Ok(false);
+        }
         if let Some(archive) = archive {
             archive.prepare_pruning(previous.oldest_height..plan.oldest_height)?;
         }
@@ -176,11 +184,13 @@ impl Pruner {
         }
         for shard in start_bucket / SHARD_SIZE..=end_bucket / SHARD_SIZE {
             let shard_path = get_shard_path(&self.parts.layout.get_history_directory(), shard);
-            for (_, path) in list_numbered_entries(&shard_path)?
+            for (bucket, path) in list_numbered_entries(&shard_path)?
                 .iter()
                 .filter(|(bucket, _)| *bucket < end_bucket)
             {
-                if path
+                if path.extension() == Some(payload_files::EXTENSION.as_ref()) {
+                    self.parts.usage.subtract_settled_bytes(self.parts.payloads.prune_bucket(*bucket)?);
+                } else if path
                     .extension()
                     .is_some_and(|extension| extension == "keys" || extension == "fill")
                 {

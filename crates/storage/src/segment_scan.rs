@@ -3,12 +3,13 @@
 //! A power loss may keep any subset of the unsynced pages, so valid frames after an invalid one
 //! prove nothing by themselves. They prove damage only if their `synced_offset` lies past it.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
 use std::ops::Range;
 
 use crate::error::PathContext;
 use crate::files::allow_missing;
-use crate::frame::{FrameHeader, FrameKind, HEADER_BYTES, Marker};
+use crate::frame::{FrameHeader, FrameKind, HEADER_BYTES, Marker, read_header};
 use crate::layout::{FileId, Layout, SegmentId};
 
 pub(crate) struct ScannedFrame {
@@ -82,7 +83,7 @@ impl SegmentScan {
 }
 
 /// Returns every valid frame, and the highest `synced_offset` of any valid header.
-pub(crate) fn find_frames(bytes: &[u8], marker: Marker) -> (Vec<ScannedFrame>, usize) {
+fn find_frames(bytes: &[u8], marker: Marker) -> (Vec<ScannedFrame>, usize) {
     let finder = memchr::memmem::Finder::new(&marker);
     let (mut frames, mut synced_offset, mut offset) = (Vec::new(), 0, 0);
     while let Some(distance) = finder.find(&bytes[offset..]) {
@@ -102,4 +103,29 @@ pub(crate) fn find_frames(bytes: &[u8], marker: Marker) -> (Vec<ScannedFrame>, u
         }
     }
     (frames, synced_offset)
+}
+
+/// The kind and the offset of each frame of a file.
+pub(crate) struct FileFrames {
+    pub frames: Vec<(FrameKind, u64)>,
+    pub has_invalid_bytes: bool,
+}
+
+/// Follows the frame headers of a newly opened `file`, and reads all of it only if one is invalid.
+pub(crate) fn list_file_frames(mut file: &File, marker: Marker) -> io::Result<FileFrames> {
+    let (mut frames, mut offset, length) = (Vec::new(), 0, file.metadata()?.len());
+    while offset < length
+        && let Ok(header) = read_header(file, marker, offset)
+    {
+        frames.push((header.kind, offset));
+        offset += header.get_frame_length() as u64;
+    }
+    let has_invalid_bytes = offset != length;
+    if has_invalid_bytes {
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        let (valid, _) = find_frames(&bytes, marker);
+        frames = valid.iter().map(|frame| (frame.kind, frame.range.start as u64)).collect();
+    }
+    Ok(FileFrames { frames, has_invalid_bytes })
 }

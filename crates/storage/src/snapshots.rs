@@ -9,7 +9,7 @@ use wulan_types::{Height, ReplicaId, SnapshotCertificate, SnapshotLeases, Snapsh
 
 use crate::catalog::{Catalog, CertifiedHeight, clip_ranges};
 use crate::chunks::ChunkStore;
-use crate::frame::{FrameKind, decode_batch};
+use crate::payload_files::PayloadFiles;
 use crate::key_index::KeyIndex;
 use crate::layout::{Layout, SegmentId};
 use crate::log_queue::{Command, LogQueue};
@@ -24,6 +24,7 @@ pub(crate) struct CommittedParts {
     pub key_index: Arc<KeyIndex>,
     pub chunks: Arc<ChunkStore>,
     pub log_queue: Arc<LogQueue>,
+    pub payloads: Arc<PayloadFiles>,
     pub usage: Arc<DiskUsage>,
 }
 
@@ -110,6 +111,9 @@ impl Snapshots {
         manifest.save_change(record_snapshot, |manifest| {
             self.damaged_heights.lock().clear();
             chunks.advance_scrub();
+            if manifest.missing_heights.is_empty() {
+                self.parts.payloads.delete_skipped_batches()?;
+            }
             usage.measure_live_bytes(manifest.get_replay_segment())?;
             self.delete_snapshots(manifest, height)
         })
@@ -136,9 +140,17 @@ impl Snapshots {
             self.parts.log_queue.send_command(Command::Checkpoint(snapshot.clone(), reply))?;
             replies.recv().map_err(|_| io::Error::other("the log has stopped"))
         };
-        for location in request_checkpoint()?.stale_batches {
+        let checkpoint = request_checkpoint()?;
+        // This replica may have the only correct copy of a batch that it acknowledged in full.
+        for location in checkpoint.skipped_batches {
+            let batch = self.parts.layout.read_batch(location)?;
+            if batch.is_full() && batch.header.value.partial.is_some() {
+                self.parts.payloads.add_skipped_batch(batch)?;
+            }
+        }
+        for location in checkpoint.stale_batches {
             // A failure means that an acknowledged batch is lost. The next start reports that as damage.
-            let batch = decode_batch(self.parts.layout.read_payload(location, FrameKind::Batch)?)?;
+            let batch = self.parts.layout.read_batch(location)?;
             self.parts.log_queue.send_command(Command::Relocate(batch))?;
         }
         Ok(request_checkpoint()?.replay_segment)

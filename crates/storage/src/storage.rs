@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, Chunk, Digest, EntryPosition, Height, Micros, Page,
+    Batch, BatchId, Block, BlockCertificate, BlockInventory, Payload, Request, Chunk, Digest, EntryPosition, Height, Micros, Page,
     PageScope, ReplicaId, RequestId, RequestSearch, SnapshotCertificate, Store,
 };
 
@@ -25,6 +25,7 @@ use crate::key_index::KeyIndex;
 use crate::layout::Layout;
 use crate::log_queue::LogQueue;
 use crate::manifest::ManifestFile;
+use crate::payload_files::PayloadFiles;
 use crate::queries::Queries;
 use crate::retention::{PrunedParts, Pruner};
 use crate::scrub::Scrubber;
@@ -78,6 +79,7 @@ pub struct Storage {
     pub(crate) archive: Option<Arc<Archive>>,
     pub(crate) pruner: Pruner,
     history: Arc<History>,
+    payloads: Arc<PayloadFiles>,
     chunks: Arc<ChunkStore>,
     scrub_pass_count: Arc<AtomicU64>,
     lock_file: File,
@@ -112,6 +114,7 @@ impl Storage {
                 manifest.clone(),
             ))
         });
+        let payloads = Arc::new(PayloadFiles::new(layout.clone(), config.archive_directory.clone()));
         let snapshots = Arc::new(Snapshots::new(CommittedParts {
             layout: layout.clone(),
             manifest: manifest.clone(),
@@ -119,6 +122,7 @@ impl Storage {
             key_index: key_index.clone(),
             chunks: chunks.clone(),
             log_queue: log_queue.clone(),
+            payloads: payloads.clone(),
             usage: usage.clone(),
         }));
         let pruned_parts = PrunedParts {
@@ -129,6 +133,7 @@ impl Storage {
             archive: archive.clone(),
             snapshots: snapshots.clone(),
             allocator: allocator.clone(),
+            payloads: payloads.clone(),
             usage: usage.clone(),
         };
         Ok(Self {
@@ -145,6 +150,7 @@ impl Storage {
             snapshots,
             archive,
             history,
+            payloads,
             chunks,
             lock_file,
         })
@@ -208,9 +214,39 @@ impl Store for Storage {
 
     fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
         self.catalog.wait_for_height(height);
-        self.history
-            .read_batch(height, id)
+        (self.payloads.read_batch(height, id))
+            .or_else(|| self.history.read_batch(height, id))
             .or_else(|| self.archive.as_ref()?.read_batch(height, id))
+            .or_else(|| self.payloads.read_skipped_batch(id))
+    }
+
+    fn read_inventory(&self, height: Height) -> Option<BlockInventory> {
+        self.catalog.wait_for_height(height);
+        let mut inventory = self.history.read_inventory(height).or_else(|| {
+            let FullBlock { block, batches, .. } = self.archive.as_ref()?.read_full_block(height)?;
+            Some(BlockInventory { block, compact_batches: batches })
+        })?;
+        inventory.compact_batches.retain(|batch| !self.payloads.has_full_form(height, batch));
+        Some(inventory)
+    }
+
+    fn read_added_requests(&self, height: Height) -> Vec<Request> {
+        self.payloads.read_requests(height)
+    }
+
+    fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<()> {
+        let get_oldest_height = || self.catalog.get_coverage().oldest_height;
+        self.usage.add_settled_bytes(self.payloads.add_payloads(payloads, get_oldest_height)?);
+        Ok(())
+    }
+
+    fn get_oldest_height(&self) -> Height {
+        let archived_height = self.archive.as_ref().map(|_| self.config.archive_start_height.max(1));
+        self.catalog.get_coverage().oldest_height.min(archived_height.unwrap_or(Height::MAX))
+    }
+
+    fn set_pruning_limit(&self, height: Height) {
+        self.manifest.stage_change(|manifest| manifest.pruning_limit = Some(height));
     }
 
     fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch {
@@ -238,7 +274,18 @@ impl Store for Storage {
         certificate: BlockCertificate,
         batches: Vec<Arc<Batch>>,
     ) -> io::Result<()> {
-        let block = FullBlock::new(block, certificate, batches)?;
+        let mut block = FullBlock::new(block, certificate, batches)?;
+        // A filled block is durable only with the next snapshot, but a full copy counts at once.
+        let (height, mut payloads) = (block.get_height(), Vec::new());
+        for batch in &mut block.batches {
+            let full_form = match batch.is_full() {
+                true => batch.create_compact_form().map(|form| std::mem::replace(batch, form.into())),
+                false => self.payloads.read_skipped_batch(&batch.id),
+            };
+            let full_form = full_form.filter(|_| !self.payloads.has_full_form(height, batch));
+            payloads.extend(full_form.map(|batch| (height, Payload::Batch(batch))));
+        }
+        self.add_payloads(payloads)?;
         if block.get_height() >= self.catalog.get_coverage().oldest_height {
             return self.history.fill_block(block);
         }

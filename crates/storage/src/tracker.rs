@@ -5,12 +5,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_types::{
-    BatchId, Block, BlockCertificate, Digest, Epoch, Height, Record, SnapshotManifest,
+    Batch, BatchId, Block, BlockCertificate, Digest, Epoch, Height, Record, SnapshotManifest,
 };
 
 use crate::catalog::{CertifiedHeight, Slot};
 use crate::frame::BlockLocations;
 use crate::layout::{Location, SegmentId};
+use crate::packed_block::CompactFrame;
+
+struct LoggedBatch {
+    location: Location,
+    /// `None` if the frame holds the full form.
+    compact_form: Option<Arc<Batch>>,
+}
 
 /// A block whose batches are all in the log, and whose certificate is not yet.
 struct PendingBlock {
@@ -24,12 +31,14 @@ pub(crate) struct Checkpoint {
     pub replay_segment: SegmentId,
     /// Unexecuted batches that alone hold back `replay_segment`. Some never execute.
     pub stale_batches: Vec<Location>,
+    /// Batches that the snapshot covers and that no stored block refers to.
+    pub skipped_batches: Vec<Location>,
 }
 
 #[derive(Default)]
 pub(crate) struct Tracker {
     /// Batches that no block has executed or superseded.
-    batches: BTreeMap<BatchId, Location>,
+    batches: BTreeMap<BatchId, LoggedBatch>,
     blocks: BTreeMap<Height, PendingBlock>,
     /// The first segment with a record of each height, its batches included.
     height_segments: BTreeMap<Height, SegmentId>,
@@ -40,6 +49,11 @@ pub(crate) struct Tracker {
 impl Tracker {
     pub fn holds_batch(&self, id: &BatchId) -> bool {
         self.batches.contains_key(id)
+    }
+
+    pub fn list_compact_frames(&self, block: &Block) -> Vec<CompactFrame> {
+        let batches = block.batches.iter().filter_map(|id| self.batches.get(id));
+        batches.filter_map(|batch| Some((batch.compact_form.clone()?, batch.location))).collect()
     }
 
     pub fn get_locations(&self, certificate: &BlockCertificate) -> Option<&BlockLocations> {
@@ -55,7 +69,7 @@ impl Tracker {
         location: Location,
     ) -> Option<CertifiedHeight> {
         match record {
-            Record::Batch(batch) => drop(self.batches.insert(batch.id, location)),
+            Record::Batch(batch) => self.track_batch(batch, location),
             Record::Block(block) => self.track_block(block, segment, location),
             Record::Certificate(certificate) => {
                 return Some(self.track_certificate(certificate, segment, location));
@@ -70,9 +84,16 @@ impl Tracker {
         None
     }
 
+    fn track_batch(&mut self, batch: &Arc<Batch>, location: Location) {
+        let compact_form = (!batch.is_full()).then(|| batch.clone());
+        if batch.is_full() || self.batches.get(&batch.id).is_none_or(|old| old.compact_form.is_some()) {
+            self.batches.insert(batch.id, LoggedBatch { location, compact_form });
+        }
+    }
+
     fn track_block(&mut self, block: &Arc<Block>, segment: SegmentId, location: Location) {
         let batches: Vec<_> =
-            block.batches.iter().filter_map(|id| self.batches.remove_entry(id)).collect();
+            block.batches.iter().filter_map(|id| Some((*id, self.batches.remove(id)?.location))).collect();
         let first_segment = batches
             .iter()
             .filter_map(|(_, location)| location.get_segment())
@@ -125,19 +146,22 @@ impl Tracker {
         snapshot: &SnapshotManifest,
         synced_segment: SegmentId,
     ) -> Checkpoint {
-        self.batches.retain(|id, _| {
+        let covered = self.batches.extract_if(.., |id, _| {
             let executed = snapshot.lane_positions.get(usize::from(id.lane));
-            executed.is_some_and(|&executed| id.position > executed)
+            executed.is_none_or(|&executed| id.position <= executed)
         });
-        self.blocks.retain(|&height, _| height > snapshot.height);
+        let mut skipped_batches: Vec<_> = covered.map(|(_, batch)| batch.location).collect();
+        for (_, pending) in self.blocks.extract_if(..=snapshot.height, |_, _| true) {
+            skipped_batches.extend(pending.locations.batches.iter().map(|&(_, location)| location));
+        }
         self.height_segments.retain(|&height, _| height > snapshot.height);
         self.epoch_segments.retain(|&epoch, _| epoch >= snapshot.next_epoch);
         let needed_segments = self.height_segments.values().chain(self.epoch_segments.values());
         let needed_segment = needed_segments.copied().fold(synced_segment, u64::min);
         let is_stale = |location: &Location| location.get_segment() < Some(needed_segment);
-        let stale_batches: Vec<_> = self.batches.values().copied().filter(is_stale).collect();
+        let stale_batches: Vec<_> = self.batches.values().map(|batch| batch.location).filter(is_stale).collect();
         let replay_segment =
             stale_batches.iter().filter_map(Location::get_segment).fold(needed_segment, u64::min);
-        Checkpoint { replay_segment, stale_batches }
+        Checkpoint { replay_segment, stale_batches, skipped_batches }
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Height, Operation, Reference, ReplicaId, RequestId};
+use crate::{CompactRequest, Digest, Height, Operation, Reference, ReplicaId, RequestId};
 
 /// The final result of a request. No later execution contradicts it.
 #[derive(
@@ -125,6 +125,11 @@ pub struct Entry {
 }
 
 impl Entry {
+    pub fn new(request: &CompactRequest, outcome: Outcome) -> Self {
+        let CompactRequest { id, digest: request_digest, operation } = request.clone();
+        Self { id, request_digest, operation, outcome }
+    }
+
     /// Returns whether this is the one execution of its id. Conflicts and expired requests
     /// consume no id, so they may appear again, with the same outcome.
     pub fn is_execution(&self) -> bool {

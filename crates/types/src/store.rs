@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    AccountId, Batch, BatchId, Block, BlockCertificate, Chunk, Digest, EntryPosition, Epoch,
+    AccountId, Batch, BatchId, Block, BlockCertificate, BlockInventory, Payload, Chunk, Digest, EntryPosition, Epoch,
     Height, Micros, Page, ReplicaId, Request, RequestId, SnapshotCertificate, SnapshotManifest,
     Tip,
 };
@@ -17,6 +17,7 @@ use crate::{
 /// An entry of the write-ahead log. Records become durable in order, and may repeat.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
+    /// A batch may be logged in both forms, in either order. The full form counts.
     Batch(Arc<Batch>),
     /// Follows the records of its batches.
     Block(Arc<Block>),
@@ -109,14 +110,32 @@ pub trait Store: Send + Sync {
     /// Reads a block whose certificate has been appended to the log.
     fn read_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)>;
 
-    /// Reads one batch that the stored block at `height` executed.
+    /// Reads one batch that the stored block at `height` executed, in full if that form is stored.
     fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>>;
+
+    /// Reads a stored block with the batches that lack their full form.
+    fn read_inventory(&self, height: Height) -> Option<BlockInventory>;
+
+    /// Reads the single requests that [`Self::add_payloads`] stored for `height`.
+    fn read_added_requests(&self, height: Height) -> Vec<Request>;
+
+    /// Stores verified payloads, each with the height that executed it. Batches are synced.
+    fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<()>;
+
+    /// Returns the lowest height that the data directory or the archive is to hold.
+    fn get_oldest_height(&self) -> Height;
+
+    /// Keeps the blocks above `height` whatever the retention, unless the disk is full.
+    fn set_pruning_limit(&self, height: Height);
 
     /// Reads the requests with `digests` that the stored `block` executed. An element is `None` if
     /// this replica does not hold that request's bytes; another replica may.
     fn read_requests(&self, block: &Block, digests: &[Digest]) -> Vec<Option<Request>> {
         let mut missing: BTreeSet<_> = digests.iter().collect();
-        let (mut found, mut batch_ids) = (BTreeMap::new(), block.batches.iter());
+        let added = self.read_added_requests(block.header.height).into_iter();
+        let added = added.filter(|request| missing.remove(&request.digest));
+        let mut found: BTreeMap<_, _> = added.map(|request| (request.digest, request)).collect();
+        let mut batch_ids = block.batches.iter();
         while !missing.is_empty()
             && let Some(id) = batch_ids.next()
         {
