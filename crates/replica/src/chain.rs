@@ -13,6 +13,7 @@ use wulan_types::{
 };
 
 use crate::complaints::Complaints;
+use crate::custody::CustodyState;
 use crate::ledger_time::LaneClocks;
 
 /// Returns whether `position` starts an incarnation, so that no batch has it.
@@ -64,6 +65,7 @@ pub(crate) struct ChainState {
     /// The next decision's input, as far as it is known.
     pub input: DecisionInput,
     pub complaints: Complaints,
+    pub custody: CustodyState,
     pub decided_at: Micros,
     pub snapshot_at: Micros,
 }
@@ -91,6 +93,7 @@ impl ChainState {
             learner,
             input: create_empty_input(genesis.members.len()),
             complaints: Complaints::new(genesis.members.len()),
+            custody: CustodyState::new(genesis.members.len()),
             decided_at: 0,
             snapshot_at: 0,
         }
@@ -130,6 +133,8 @@ impl ChainState {
         if self.ledger_time == 0 {
             (self.decided_at, self.snapshot_at) = (ledger_time, ledger_time);
         }
+        let has_partial_batch = batches.iter().any(|batch| batch.header.value.partial.is_some());
+        self.custody.begin_block(self.height, ledger_time - self.ledger_time, has_partial_batch);
         self.ledger_time = ledger_time;
         if !cut.tips.is_empty()
             && let Some(count) = self.input.proposal_counts.get_mut(usize::from(cut.proposer))

@@ -4,12 +4,16 @@ use std::sync::Arc;
 
 use wulan_types::{
     Committee, Digest, Environment, Genesis, Keyring, Micros, Recipients, Record, Refusal,
-    ReplicaId, ServerMessage,
+    ReplicaId, SECOND, ServerMessage,
 };
 
 use crate::job::Task;
 use crate::peers::Peers;
 use crate::{Action, ConnectionId, Job, PeerMessage, ReplicaConfig, Setup};
+
+/// The utilisation from which background transfers get a fraction of their rate.
+const LOADED_PERMILLE: u16 = 750;
+const LOADED_RATE_DIVISOR: u64 = 8;
 
 pub(crate) struct Context {
     pub now: Micros,
@@ -52,6 +56,16 @@ impl Context {
 
     pub fn get_committee(&self) -> &Committee {
         &self.keyring.committee
+    }
+
+    pub fn is_peer_live(&self, id: ReplicaId) -> bool {
+        self.now < self.peers.get_peer(id).heard_at + SECOND
+    }
+
+    /// Returns the bytes a second for each kind of background transfer. They yield to payments.
+    pub fn get_background_rate(&self) -> u64 {
+        let is_loaded = self.environment.is_congested || self.environment.cpu_permille >= LOADED_PERMILLE;
+        (self.config.history_fill_bytes_per_s / if is_loaded { LOADED_RATE_DIVISOR } else { 1 }).max(1)
     }
 
     pub fn get_unix_time(&self) -> Micros {

@@ -35,6 +35,8 @@ impl ChainState {
                 self.members[usize::from(lane)].advertised_rules_version = version
             }
             Control::Report(_) | Control::TerminalTime(_) => {}
+            &Control::CustodyAck(ack) => self.custody.apply_ack(lane, ack),
+            &Control::CustodyAccusation { holder } => self.custody.apply_accusation(lane, holder, self.ledger_time),
             Control::Complaint { epoch, leader } => self.apply_complaint(lane, *epoch, *leader),
             Control::Evidence(evidence) => {
                 if self.is_evidence_new(evidence)
@@ -145,5 +147,6 @@ impl ChainState {
         // No epoch decided after a fresh nonce was ordered can hold a forgotten vote.
         member.first_voting_epoch = newest_epoch + 1;
         member.rejoin_nonce = rejoin.value.nonce;
+        self.custody.apply_rejoin(rejoin.signer);
     }
 }

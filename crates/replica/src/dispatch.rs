@@ -2,7 +2,7 @@
 
 use wulan_ledger::Admission;
 use wulan_mempool::Message as MempoolMessage;
-use wulan_types::{Control, MILLISECOND, Micros, Observation, Recipients, ReplicaId, Request};
+use wulan_types::{Control, MILLISECOND, Micros, Observation, Recipients, ReplicaId, Replication, Request};
 
 use crate::gateway::GatewayInputs;
 use crate::job::TaskResult;
@@ -46,6 +46,9 @@ impl Replica {
                 self.context.environment = environment;
             }
             Event::Request { connection, request } => {
+                if self.executor.state.configuration.replication == Replication::Partial {
+                    self.custody.add_submitted_request(&request);
+                }
                 if self.gateway.handle_request(
                     &mut self.context,
                     &mut self.mempool,
@@ -198,6 +201,7 @@ impl Replica {
                 self.transfer_server.handle_request(
                     context,
                     self.snapshots.committed.as_deref(),
+                    self.custody.get_recent_blocks(),
                     from,
                     id,
                     request,
@@ -249,6 +253,8 @@ impl Replica {
                 .handle_response(context, from, id, response, |id| self.mempool.holds_batch(id));
         } else if self.history_fill.downloader.has_request(from, id) {
             self.history_fill.handle_response(context, from, id, response);
+        } else if self.custody.has_request(from, id) {
+            self.custody.handle_response(context, from, id, response);
         } else if self.snapshot_fetch.has_request(from, id) {
             self.snapshot_fetch.handle_response(
                 context,
@@ -278,6 +284,11 @@ impl Replica {
                 self.gateway.finish_read();
                 context.send_reply(connection, message);
             }
+            TaskResult::IncompleteRead(receipts) => {
+                self.gateway.finish_read();
+                self.custody.complete_receipts(context, receipts);
+            }
+            TaskResult::Custody(result) => self.custody.handle_result(context, &self.executor.state.custody, *result),
             TaskResult::Served { peer, id, response, byte_count } => {
                 self.transfer_server.handle_served(context, peer, id, response, byte_count)
             }
@@ -306,7 +317,8 @@ impl Replica {
             TaskResult::MissingHeights(heights) => {
                 self.history_fill.handle_missing_heights(context.now, heights)
             }
-            TaskResult::HistoryFilled { peer, is_valid } => {
+            TaskResult::HistoryFilled { peer, height, is_valid } => {
+                self.custody.add_filled_heights(&self.executor.state.custody, height..=height);
                 self.history_fill.handle_filled(context, peer, is_valid)
             }
         }

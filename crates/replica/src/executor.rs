@@ -44,6 +44,7 @@ impl Frontier {
 /// A committed and executed block.
 pub(crate) struct ExecutedBlock {
     pub block: Arc<Block>,
+    pub batches: Vec<Arc<Batch>>,
     pub header_digest: Digest,
     pub tree: MerkleTree,
     pub refusals: Vec<(Digest, Refusal)>,
@@ -132,6 +133,7 @@ impl Executor {
                 state.apply_control(committee, parameters, batch.id.lane, control)
             });
         }
+        state.custody.review_holders(committee, state.ledger_time);
         state.input.rules_version = state.select_rules_version(execution.approved_rules_version);
         let (decision, ends_epoch) = state.finish_block(&cut, execution.protocol_rules);
 
@@ -167,6 +169,7 @@ impl Executor {
         };
         Some(ExecutedBlock {
             block: Arc::new(block),
+            batches,
             header_digest,
             tree,
             refusals: execution.refusals,

@@ -10,8 +10,9 @@ use wulan_types::{
     SnapshotCertificate, SnapshotManifest, Store,
 };
 
+use crate::custody::{CustodyResult, CustodyTask, RecentBlocks};
 use crate::executor::Executor;
-use crate::queries::Read;
+use crate::queries::{IncompleteReceipts, Read};
 use crate::snapshots::{LoadError, SnapshotDraft, load_snapshot};
 use crate::transfer::{
     DownloadedBlock, find_missing_heights, link_chunks, read_response, store_block,
@@ -30,6 +31,7 @@ pub(crate) enum Task {
         peer: ReplicaId,
         id: u64,
         request: TransferRequest,
+        recent_blocks: RecentBlocks,
     },
     WriteSnapshot(Box<SnapshotDraft>),
     CommitSnapshot(Arc<SnapshotCertificate>),
@@ -45,6 +47,7 @@ pub(crate) enum Task {
     /// Holds the heights to skip.
     FindMissingHeights(Option<RangeInclusive<Height>>),
     FillHistory(Box<DownloadedBlock>),
+    Custody(Box<CustodyTask>, Keyring),
 }
 
 pub(crate) enum TaskResult {
@@ -56,7 +59,9 @@ pub(crate) enum TaskResult {
     SnapshotInstalled(Arc<SnapshotCertificate>, Result<Box<Executor>, LoadError>),
     ChunksLinked { height: Height, missing: BTreeSet<u32> },
     MissingHeights(Option<RangeInclusive<Height>>),
-    HistoryFilled { peer: ReplicaId, is_valid: bool },
+    HistoryFilled { peer: ReplicaId, height: Height, is_valid: bool },
+    IncompleteRead(Box<IncompleteReceipts>),
+    Custody(Box<CustodyResult>),
 }
 
 impl Job {
@@ -76,12 +81,10 @@ impl Job {
     /// Does the work. An error is a failed write, after which the replica must stop.
     pub fn run(self, store: &dyn Store) -> io::Result<JobResult> {
         Ok(JobResult(match self.0 {
-            Task::Read(read, keyring) => TaskResult::Read {
-                connection: read.connection,
-                message: read.create_reply(store, &keyring),
-            },
-            Task::Serve { peer, id, request } => {
-                let (response, byte_count) = read_response(store, peer, request);
+            Task::Read(read, keyring) => read.run_read(store, &keyring),
+            Task::Custody(task, keyring) => TaskResult::Custody(task.run_task(store, &keyring)?.into()),
+            Task::Serve { peer, id, request, recent_blocks } => {
+                let (response, byte_count) = read_response(store, &recent_blocks, peer, request);
                 TaskResult::Served { peer, id, response, byte_count }
             }
             Task::WriteSnapshot(draft) => TaskResult::SnapshotWritten(draft.write_chunks(store)?),
@@ -114,6 +117,7 @@ impl Job {
             }
             Task::FillHistory(block) => TaskResult::HistoryFilled {
                 peer: block.source,
+                height: block.outline.certificate.header.height,
                 is_valid: store_block(store, *block)?,
             },
         }))

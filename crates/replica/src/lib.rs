@@ -10,6 +10,7 @@ mod complaints;
 mod config;
 mod context;
 mod controls;
+mod custody;
 mod dispatch;
 mod epochs;
 mod executor;

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
     Batch, BatchHeader, BatchId, BlockCertificate, BlockDecision, BlockHeader, Cut, DecodeError,
-    Digest, Epoch, Height, Micros, Outcome, Rejoin, Signature, Signed, SnapshotCertificate, Tip,
+    Digest, Epoch, Height, Micros, Outcome, Payload, Rejoin, Signature, Signed, SnapshotCertificate, Tip,
     Vote, decode, get_leading_variant,
 };
 
@@ -78,6 +78,7 @@ impl PeerMessage {
             Self::TransferResponse { response: TransferResponse::SnapshotLease, .. } => {
                 Urgency::Control
             }
+            Self::TransferRequest { request: TransferRequest::Payloads(_), .. } |
             Self::TransferResponse { .. } | Self::Ancestry(_) => Urgency::Bulk,
             _ => Urgency::Control,
         }
@@ -146,8 +147,9 @@ pub enum TransferRequest {
         count: u32,
         with_results: bool,
     },
-    /// Each batch with the height that executed it.
+    /// Each batch with the height that executed it. Only a batch's holders get its full form.
     Batches(Vec<(Height, BatchId)>),
+    Payloads(Vec<PayloadKey>),
     SnapshotCertificate,
     /// A piece of a chunk. A response of less than `max_bytes` ends the chunk.
     Chunk {
@@ -162,11 +164,21 @@ pub enum TransferRequest {
     },
 }
 
+/// Names a payload of the block at `height`.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct PayloadKey {
+    pub height: Height,
+    pub batch: BatchId,
+    /// In ascending order. None stands for the whole batch.
+    pub request_indexes: Vec<u32>,
+}
+
 /// Stored data. A list may be only a prefix of what was requested.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum TransferResponse {
     Outlines(Vec<BlockOutline>),
     Batches(Vec<Arc<Batch>>),
+    Payloads(Vec<Option<Payload>>),
     SnapshotCertificate(Box<SnapshotCertificate>),
     Chunk(Vec<u8>),
     Unavailable,

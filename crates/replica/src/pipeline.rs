@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Block, Cut, Height, MILLISECOND, Micros, Observation, Record, SnapshotCertificate,
+    Block, Control, Cut, Height, MILLISECOND, Micros, Observation, Record, SnapshotCertificate,
 };
 
 use crate::certifier::Certifier;
@@ -126,8 +126,9 @@ impl Replica {
         true
     }
 
-    pub(crate) fn add_executed_block(&mut self, executed: ExecutedBlock, record_count: u64) {
-        let now = self.context.now;
+    pub(crate) fn add_executed_block(&mut self, mut executed: ExecutedBlock, record_count: u64) {
+        let (now, batches) = (self.context.now, std::mem::take(&mut executed.batches));
+        self.custody.add_block(&self.context, &self.executor.state.custody, &executed.block, batches);
         self.epochs.handle_executed(
             now,
             &mut self.mempool,
@@ -249,6 +250,17 @@ impl Replica {
         }
     }
 
+    /// Repairs and acknowledges the payloads that this replica is to hold.
+    pub(crate) fn advance_custody(&mut self) {
+        let (context, state) = (&mut self.context, &self.executor.state);
+        let certified_height = self.certifier.certified_height;
+        let mut controls = self.custody.poll(context, state, certified_height);
+        if self.membership.is_admitted() && !self.is_behind {
+            controls.extend(self.custody.create_ack(context, &state.custody, certified_height).map(Control::CustodyAck));
+            controls.into_iter().for_each(|control| self.mempool.submit_control(context.now, control));
+        }
+    }
+
     /// Replaces the state with that of a fetched snapshot, which is already durable.
     pub(crate) fn install_snapshot(
         &mut self,
@@ -261,9 +273,11 @@ impl Replica {
         }
         tracing::info!(height = executor.state.height, "installed a snapshot");
         let now = self.context.now;
-        self.certifier = Certifier::new(executor.state.height, now);
         self.epochs.skip_to_boundary(now, &executor.state);
         self.mempool.set_configuration(&executor.state.configuration);
+        let skipped_heights = self.certifier.certified_height + 1..=executor.state.height;
+        self.custody.skip_heights(&executor.state.custody, skipped_heights);
+        self.certifier = Certifier::new(executor.state.height, now);
         self.executor = executor;
         self.follow_state();
         self.skip_upgrade_to(&certificate.block);

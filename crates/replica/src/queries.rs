@@ -11,9 +11,11 @@ use wulan_types::{
     ServerMessage, Store, UNDISCLOSED_POSITION,
 };
 
-use self::receipts::{is_party, plan_receipts, read_receipts};
+pub(crate) use self::receipts::IncompleteReceipts;
+use self::receipts::plan_receipts;
 use crate::ConnectionId;
 use crate::context::Context;
+use crate::job::TaskResult;
 use crate::gateway::{Gateway, GatewayInputs};
 
 /// How far a query's creation time may be from the replica's clock.
@@ -89,9 +91,9 @@ fn find_receipt(block: &CertifiedBlock, id: &RequestId) -> Option<Box<Receipt>> 
 }
 
 impl Read {
-    /// Returns the reply to the terminal.
-    pub fn create_reply(self, store: &dyn Store, keyring: &Keyring) -> ServerMessage {
-        let digest = self.digest;
+    /// Returns the reply to the terminal, or the part of it that this replica stores.
+    pub fn run_read(self, store: &dyn Store, keyring: &Keyring) -> TaskResult {
+        let Self { connection, digest, .. } = self;
         let create_answer = |answer| ServerMessage::Answer { digest, answer };
         let read_receipt = |height, id| {
             store.read_block(height).and_then(|(block, certificate)| {
@@ -128,24 +130,27 @@ impl Read {
                 .read_block(height)
                 .map(|(block, _)| create_answer(create_positions_answer(&block, only_bank))),
             ReadKind::Receipts { bank, positions } => {
-                Some(read_receipts(store, bank, &positions).map_or_else(
-                    |reason| ServerMessage::Refusal { digest, reason },
-                    |receipts| create_answer(QueryAnswer::Receipts(receipts)),
-                ))
+                let mut receipts = IncompleteReceipts::new(connection, digest);
+                Some(match receipts.read_positions(store, bank, &positions) {
+                    Err(reason) => ServerMessage::Refusal { digest, reason },
+                    Ok(()) if receipts.is_complete() => receipts.create_reply(&[], false),
+                    Ok(()) => return TaskResult::IncompleteRead(receipts.into()),
+                })
             }
             ReadKind::Credit { bank, lookup } => {
-                Some(match (Self { kind: *lookup, ..self }).create_reply(store, keyring) {
-                    ServerMessage::Answer { answer: QueryAnswer::Receipt(receipt), .. }
-                        if is_party(&receipt.proof.entry, bank) =>
+                Some(match (Self { kind: *lookup, ..self }).run_read(store, keyring) {
+                    TaskResult::Read { message: ServerMessage::Answer { answer: QueryAnswer::Receipt(receipt), .. }, .. }
+                        if receipt.proof.entry.has_party(bank) =>
                     {
                         create_answer(QueryAnswer::Receipt(receipt))
                     }
-                    refusal @ ServerMessage::Refusal { .. } => refusal,
+                    TaskResult::Read { message: refusal @ ServerMessage::Refusal { .. }, .. } => refusal,
                     _ => ServerMessage::Refusal { digest, reason: Refusal::NotAuthorized },
                 })
             }
         };
-        reply.unwrap_or(ServerMessage::Refusal { digest, reason: Refusal::TooOld })
+        let message = reply.unwrap_or(ServerMessage::Refusal { digest, reason: Refusal::TooOld });
+        TaskResult::Read { connection, message }
     }
 }
 

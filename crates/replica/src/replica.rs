@@ -12,6 +12,7 @@ use wulan_types::{
 use crate::certifier::Certifier;
 use crate::chain::ChainState;
 use crate::context::Context;
+use crate::custody::Custody;
 use crate::epochs::Epochs;
 use crate::executor::Executor;
 use crate::gateway::Gateway;
@@ -54,6 +55,7 @@ pub struct Replica {
     pub(crate) downloader: Downloader,
     pub(crate) snapshot_fetch: SnapshotFetch,
     pub(crate) history_fill: HistoryFill,
+    pub(crate) custody: Custody,
     pub(crate) transfer_server: TransferServer,
     /// Present while the state is of rules version 1.
     pub(crate) upgrade: Option<Upgrade>,
@@ -95,6 +97,7 @@ impl Replica {
             downloader: Downloader::new(false, DOWNLOAD_REQUEST_COUNT),
             snapshot_fetch: SnapshotFetch::default(),
             history_fill: HistoryFill::new(),
+            custody: Custody::new(&setup.keyring, &setup.nonce, state),
             transfer_server: TransferServer::default(),
             sealed_batches: VecDeque::new(),
             unsynced_batches: VecDeque::new(),
@@ -281,6 +284,7 @@ impl Core for Replica {
             }
             self.advance_pipeline();
             self.catch_up();
+            self.advance_custody();
             self.route_outputs();
             self.mempool.poll(now);
             self.route_outputs();
@@ -296,7 +300,8 @@ impl Core for Replica {
             return progress_at;
         }
         let backlog_at = self.has_backlog.then_some(self.context.now);
-        let deadline = [backlog_at, self.mempool.get_deadline(), self.epochs.get_deadline()]
+        let custody_at = self.custody.get_deadline(self.certifier.certified_height);
+        let deadline = [backlog_at, custody_at, self.mempool.get_deadline(), self.epochs.get_deadline()]
             .into_iter()
             .flatten()
             .fold(progress_at, Micros::min);

@@ -131,11 +131,7 @@ impl PayloadFiles {
     pub fn read_requests(&self, height: Height) -> Vec<Request> {
         let key = (height, Digest::default());
         let payloads = self.list_paths(height).flat_map(|path| self.read_payloads(&path, key));
-        let list_requests = |payload| match payload {
-            Payload::Requests(requests) => requests,
-            Payload::Batch(_) => Vec::new(),
-        };
-        payloads.flat_map(list_requests).collect()
+        payloads.flat_map(|payload| payload.get_single_requests().to_vec()).collect()
     }
 
     /// Returns the bytes appended. The caller holds `write_lock`.

@@ -143,7 +143,10 @@ impl Snapshots {
         let checkpoint = request_checkpoint()?;
         // This replica may have the only correct copy of a batch that it acknowledged in full.
         for location in checkpoint.skipped_batches {
-            let batch = self.parts.layout.read_batch(location)?;
+            let batch = match self.parts.layout.read_batch(location) {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => continue,
+                result => result?,
+            };
             if batch.is_full() && batch.header.value.partial.is_some() {
                 self.parts.payloads.add_skipped_batch(batch)?;
             }

@@ -328,6 +328,11 @@ impl Batch {
         })
     }
 
+    /// Returns the holders that the header names. A fully replicated batch names none.
+    pub fn get_holders(&self) -> ReplicaSet {
+        self.header.value.partial.map(|partial| partial.holders).unwrap_or_default()
+    }
+
     /// Returns the form that the header assigns to `member`.
     pub fn get_assigned_form(&self, member: ReplicaId) -> BatchForm {
         match self.header.value.partial {
@@ -348,6 +353,13 @@ impl Batch {
         self.list_encodings().map(|(request, encoding)| {
             Request::from_parts(request.clone(), self.bytes.slice_ref(encoding))
         })
+    }
+
+    /// Like [`Self::list_full_requests`], for the ascending `indexes` only.
+    pub fn select_requests(&self, indexes: &[u32]) -> Vec<Request> {
+        let mut indexes = indexes.iter().peekable();
+        let selected = (0..).zip(self.list_encodings()).filter(|(index, _)| indexes.next_if_eq(&index).is_some());
+        selected.map(|(_, (request, encoding))| Request::from_parts(request.clone(), self.bytes.slice_ref(encoding))).collect()
     }
 
     /// Appends the owner's and the requests' signatures. Returns false if the batch is invalid

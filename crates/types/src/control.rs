@@ -25,6 +25,9 @@ pub enum Control {
     TerminalTime(Micros),
     /// The newest rules version that the lane's owner can execute.
     SupportedRules(crate::RulesVersion),
+    CustodyAck(crate::CustodyAck),
+    /// `holder` has failed the spot checks of the lane's owner.
+    CustodyAccusation { holder: ReplicaId },
 }
 
 /// Restarts the signer's lane after it has lost its disk.

@@ -17,6 +17,13 @@ pub enum Payload {
 }
 
 impl Payload {
+    pub fn get_single_requests(&self) -> &[Request] {
+        match self {
+            Self::Batch(_) => &[],
+            Self::Requests(requests) => requests,
+        }
+    }
+
     pub fn count_bytes(&self) -> usize {
         match self {
             Self::Batch(batch) => batch.get_bytes().len(),

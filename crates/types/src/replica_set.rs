@@ -38,6 +38,18 @@ impl ReplicaSet {
         self.0.count_ones() as usize
     }
 
+    pub fn unite(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub fn intersect(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    pub fn subtract(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     /// Lists the members in increasing order.
     pub fn list_members(self) -> impl Iterator<Item = ReplicaId> {
         (0..(u128::BITS - self.0.leading_zeros()) as ReplicaId).filter(move |&id| self.contains(id))

@@ -2,7 +2,7 @@
 
 use crate::{
     AccountId, BankAction, Block, ConsortiumAction, Entry, EntryPosition, Operation, Outcome, Page,
-    PageScope, StatementRow,
+    PageScope, ReplicaId, StatementRow,
 };
 
 impl Entry {
@@ -34,6 +34,11 @@ impl Entry {
             },
         };
         [debited, credited].into_iter().flatten().filter(move |_| has_effect)
+    }
+
+    /// Returns whether this entry debited or credited an account of `bank`.
+    pub fn has_party(&self, bank: ReplicaId) -> bool {
+        self.is_in_scope(PageScope::Bank(bank))
     }
 
     fn is_in_scope(&self, scope: PageScope) -> bool {

@@ -8,16 +8,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, Chunk, Digest, EntryPosition, Height, Micros, Page,
+    Batch, BatchId, Block, BlockCertificate, BlockInventory, Payload, Request, Chunk, Digest, EntryPosition, Height, Micros, Page,
     PageScope, Record, ReplicaId, RequestId, RequestSearch, SnapshotCertificate, SnapshotLeases,
     Store,
 };
 
-/// A certified block with its batches.
+/// A certified block with its batches, in the form that every member stores.
 pub(super) struct StoredBlock {
-    block: Arc<Block>,
+    pub block: Arc<Block>,
     certificate: BlockCertificate,
     pub batches: Vec<Arc<Batch>>,
+}
+
+/// Returns the form of `batch` that every member stores.
+fn get_common_form(batch: &Arc<Batch>) -> Arc<Batch> {
+    let compact_form = batch.is_full().then(|| batch.create_compact_form()).flatten();
+    compact_form.map_or_else(|| batch.clone(), Arc::new)
 }
 
 /// One copy of each certified block for all disks, which bounds the memory of long runs.
@@ -31,11 +37,16 @@ pub(super) struct DiskContents {
     pub synced_height: Height,
     /// Every start reports damage until a snapshot above this height replaces the log.
     pub damaged_height: Option<Height>,
+    /// A Byzantine disk that reports every payload as stored, and returns none.
+    pub discards_payloads: bool,
     unsynced_records: VecDeque<Record>,
     /// Logged batches and blocks that no certificate covers yet.
     open_batches: BTreeMap<BatchId, Arc<Batch>>,
     open_blocks: BTreeMap<Height, Arc<Block>>,
     history: Archive,
+    /// The full forms of partially replicated batches that have executed, or that a snapshot skipped.
+    full_batches: BTreeMap<BatchId, Arc<Batch>>,
+    added_requests: BTreeMap<Height, Vec<Request>>,
     chunks: BTreeMap<(Height, u32), Chunk>,
     leases: SnapshotLeases,
 }
@@ -53,7 +64,11 @@ impl DiskContents {
 
     fn open_record(&mut self, record: &Record) {
         match record {
-            Record::Batch(batch) => drop(self.open_batches.insert(batch.id, batch.clone())),
+            Record::Batch(batch) => {
+                if batch.is_full() || !self.open_batches.contains_key(&batch.id) {
+                    self.open_batches.insert(batch.id, batch.clone());
+                }
+            }
             Record::Block(block) => {
                 drop(self.open_blocks.insert(block.header.height, block.clone()))
             }
@@ -74,11 +89,27 @@ impl DiskContents {
             (self.open_batches.remove(id))
                 .ok_or_else(|| format!("logged block {height} without its batch {id:?}"))
         };
-        let batches = block.batches.iter().map(take_batch).collect::<Result<_, _>>()?;
-        let create_block =
-            || Arc::new(StoredBlock { block, certificate: certificate.clone(), batches });
+        let batches = block.batches.iter().map(take_batch).collect::<Result<Vec<_>, _>>()?;
+        self.add_full_batches(&batches);
+        let create_block = || {
+            let batches = batches.iter().map(get_common_form).collect();
+            Arc::new(StoredBlock { block, certificate: certificate.clone(), batches })
+        };
         self.history.insert(height, archive.entry(height).or_insert_with(create_block).clone());
         Ok(())
+    }
+
+    fn add_full_batches(&mut self, batches: &[Arc<Batch>]) {
+        let partial = batches.iter().filter(|batch| batch.is_full() && batch.header.value.partial.is_some());
+        self.full_batches.extend(partial.map(|batch| (batch.id, batch.clone())));
+    }
+
+    /// Returns whether the full form of the partially replicated batch `id` is durable.
+    pub fn has_synced_full_form(&self, id: &BatchId) -> bool {
+        let is_full_form = |record: &Record| matches!(record, Record::Batch(batch) if batch.id == *id && batch.is_full());
+        !self.discards_payloads
+            && (self.full_batches.contains_key(id) || self.open_batches.get(id).is_some_and(|batch| batch.is_full()))
+            && (!self.has_unsynced_record(is_full_form) || self.synced_records.iter().any(is_full_form))
     }
 
     pub fn get_unsynced_count(&self) -> usize {
@@ -109,7 +140,7 @@ impl DiskContents {
     pub fn drop_unsynced_records(&mut self) {
         for record in std::mem::take(&mut self.unsynced_records) {
             if let Record::Certificate(certificate) = record {
-                self.history.remove(&certificate.header.height);
+                self.remove_block(certificate.header.height);
             }
         }
         self.open_batches.clear();
@@ -119,13 +150,19 @@ impl DiskContents {
         self.synced_records = records;
     }
 
+    fn remove_block(&mut self, height: Height) {
+        for id in self.history.remove(&height).iter().flat_map(|stored| &stored.block.batches) {
+            self.full_batches.remove(id);
+        }
+    }
+
     /// Destroys the synced records at `indexes`. The real log keeps several copies of the standing.
     pub fn damage_records(&mut self, indexes: Range<usize>) {
         self.damaged_height = Some(self.synced_height);
         let is_exposed = |record: &mut Record| !matches!(record, Record::Standing { .. });
-        for record in self.synced_records.extract_if(indexes, is_exposed) {
+        for record in self.synced_records.extract_if(indexes, is_exposed).collect::<Vec<_>>() {
             if let Record::Block(block) = record {
-                self.history.remove(&block.header.height);
+                self.remove_block(block.header.height);
             }
         }
         self.drop_unsynced_records();
@@ -165,8 +202,41 @@ impl Store for Disk {
     }
 
     fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
-        self.0.lock().history.get(&height)?.batches.iter().find(|batch| batch.id == *id).cloned()
+        let contents = self.0.lock();
+        let find_common_form = || contents.history.get(&height)?.batches.iter().find(|batch| batch.id == *id);
+        contents.full_batches.get(id).filter(|_| !contents.discards_payloads).or_else(find_common_form).cloned()
     }
+
+    fn read_inventory(&self, height: Height) -> Option<BlockInventory> {
+        let contents = self.0.lock();
+        let stored = contents.history.get(&height)?;
+        let compact_batches = stored.batches.iter().filter(|batch| {
+            !batch.is_full() && !contents.full_batches.contains_key(&batch.id) && !contents.discards_payloads
+        });
+        Some(BlockInventory { block: stored.block.clone(), compact_batches: compact_batches.cloned().collect() })
+    }
+
+    fn read_added_requests(&self, height: Height) -> Vec<Request> {
+        self.0.lock().added_requests.get(&height).cloned().unwrap_or_default()
+    }
+
+    fn add_payloads(&self, payloads: Vec<(Height, Payload)>) -> io::Result<()> {
+        let mut contents = self.0.lock();
+        for (height, payload) in payloads {
+            match payload {
+                Payload::Batch(batch) => contents.add_full_batches(&[batch]),
+                Payload::Requests(requests) => contents.added_requests.entry(height).or_default().extend(requests),
+            }
+        }
+        Ok(())
+    }
+
+    fn get_oldest_height(&self) -> Height {
+        1
+    }
+
+    // This disk prunes nothing.
+    fn set_pruning_limit(&self, _: Height) {}
 
     fn find_request(&self, id: &RequestId, window: RangeInclusive<Micros>) -> RequestSearch {
         let (mut previous_height, mut is_covered) = (0, true);
@@ -221,7 +291,10 @@ impl Store for Disk {
         batches: Vec<Arc<Batch>>,
     ) -> io::Result<()> {
         let height = block.header.height;
-        self.0.lock().history.insert(height, Arc::new(StoredBlock { block, certificate, batches }));
+        let mut contents = self.0.lock();
+        contents.add_full_batches(&batches);
+        let batches = batches.iter().map(get_common_form).collect();
+        contents.history.insert(height, Arc::new(StoredBlock { block, certificate, batches }));
         Ok(())
     }
 
@@ -259,6 +332,9 @@ impl Store for Disk {
         let retained = contents.leases.record_commit([previous_height, height].into_iter());
         contents.chunks.retain(|&(owner, _), _| owner >= height || retained.contains(&owner));
         contents.damaged_height.take_if(|damaged_height| *damaged_height < height);
+        let is_skipped = |batch: &&Arc<Batch>| !Record::Batch((*batch).clone()).is_needed_after(&certificate.manifest);
+        let skipped: Vec<_> = contents.open_batches.values().filter(is_skipped).cloned().collect();
+        contents.add_full_batches(&skipped);
         // The real log also replays some records that the snapshot covers.
         if let Some(previous) = contents.snapshot.replace(certificate.clone()) {
             contents.synced_records.retain(|record| record.is_needed_after(&previous.manifest));

@@ -1,14 +1,17 @@
 //! Reads the receipts and remittances of a bank's debits and credits.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_types::{
-    BlockReceipts, CertifiedBlock, Entry, EntryPosition, MAX_PAGE_ROWS, MAX_SERVER_MESSAGE_BYTES,
-    Refusal, Remittance, ReplicaId, Store, encode,
+    BlockCertificate, BlockInventory, BlockReceipts, CertifiedBlock, Digest, EntryPosition, EntryProof, MAX_PAGE_ROWS, MAX_SERVER_MESSAGE_BYTES,
+    QueryAnswer, Refusal, Remittance, ReplicaId, Request, ServerMessage, Store,
 };
 
 use super::ReadKind;
+use crate::ConnectionId;
+use crate::context::Context;
 use crate::gateway::GatewayInputs;
+use crate::transfer::{FetchedPayload, MissingPayload};
 
 /// An answer ends after the block that reaches this many entries. Reading a block hashes all its
 /// entries and requests, so the limit bounds the time of one query.
@@ -18,11 +21,6 @@ const MAX_ANSWER_BLOCKS: usize = 128;
 /// An answer ends after the receipt that reaches this size, which leaves room for that receipt
 /// and for the certificates.
 const MAX_PROOF_BYTES: usize = MAX_SERVER_MESSAGE_BYTES / 4;
-
-/// Returns whether `entry` debited or credited an account of `bank`.
-pub(super) fn is_party(entry: &Entry, bank: ReplicaId) -> bool {
-    entry.get_moved_accounts().any(|account| account.bank == bank)
-}
 
 pub(super) fn plan_receipts(
     inputs: &GatewayInputs,
@@ -40,41 +38,105 @@ pub(super) fn plan_receipts(
     Ok(ReadKind::Receipts { bank, positions: positions.into_iter().collect() })
 }
 
-/// Returns at least one of the receipts at `positions`, which are sorted and certified. It omits
-/// those whose block or request this replica does not hold, and those beyond the limits.
-pub(super) fn read_receipts(
-    store: &dyn Store,
-    bank: ReplicaId,
-    positions: &[EntryPosition],
-) -> Result<Vec<BlockReceipts>, Refusal> {
-    let (mut answer, mut entry_count, mut byte_count) = (Vec::new(), 0, 0);
-    for group in positions.chunk_by(|left, right| left.height == right.height) {
-        let is_full = entry_count >= MAX_READ_ENTRIES || byte_count >= MAX_PROOF_BYTES;
-        if is_full || answer.len() == MAX_ANSWER_BLOCKS {
-            break;
-        }
-        let Some((block, certificate)) = store.read_block(group[0].height) else { continue };
-        let get_digest = |position: &EntryPosition| {
-            let entry = block.entries.get(position.index as usize);
-            entry.filter(|entry| is_party(entry, bank)).map(|entry| entry.request_digest)
-        };
-        let digests: Option<Vec<_>> = group.iter().map(get_digest).collect();
-        let digests = digests.ok_or(Refusal::NotAuthorized)?;
-        entry_count += block.entries.len();
-        let requests = store.read_requests(&block, &digests);
-        let (block, mut proofs) = (CertifiedBlock::new(block, certificate), Vec::new());
-        for (position, request) in group.iter().zip(requests) {
-            if byte_count < MAX_PROOF_BYTES
-                && let Some((proof, request)) = block.create_proof(position.index).zip(request)
-            {
-                let item = (proof, Remittance(request.get_remittance().to_vec()));
-                byte_count += encode(&item).len();
-                proofs.push(item);
-            }
-        }
-        if !proofs.is_empty() {
-            answer.push(BlockReceipts { certificate: block.certificate, proofs });
-        }
+/// The answer to a `Receipts` query, while other replicas may have some of its remittances.
+pub(crate) struct IncompleteReceipts {
+    connection: ConnectionId,
+    digest: Digest,
+    blocks: Vec<(BlockCertificate, Vec<EntryProof>)>,
+    /// By request digest.
+    remittances: BTreeMap<Digest, Remittance>,
+    missing_payloads: Vec<MissingPayload>,
+}
+
+fn copy_remittance(request: &Request) -> (Digest, Remittance) {
+    (request.digest, Remittance(request.get_remittance().to_vec()))
+}
+
+impl IncompleteReceipts {
+    pub(super) fn new(connection: ConnectionId, digest: Digest) -> Self {
+        Self { connection, digest, blocks: Vec::new(), remittances: BTreeMap::new(), missing_payloads: Vec::new() }
     }
-    if answer.is_empty() { Err(Refusal::TooOld) } else { Ok(answer) }
+
+    /// Reads the receipts at `positions`, which are sorted and certified. It omits those whose block
+    /// this replica does not hold, and those beyond the limits.
+    pub(super) fn read_positions(&mut self, store: &dyn Store, bank: ReplicaId, positions: &[EntryPosition]) -> Result<(), Refusal> {
+        let (mut entry_count, mut byte_count) = (0, 0);
+        for group in positions.chunk_by(|left, right| left.height == right.height) {
+            let is_full = entry_count >= MAX_READ_ENTRIES || byte_count >= MAX_PROOF_BYTES;
+            if is_full || self.blocks.len() == MAX_ANSWER_BLOCKS {
+                break;
+            }
+            let height = group[0].height;
+            let Some((block, certificate)) = store.read_block(height) else { continue };
+            let get_digest = |position: &EntryPosition| {
+                let entry = block.entries.get(position.index as usize);
+                entry.filter(|entry| entry.has_party(bank)).map(|entry| entry.request_digest)
+            };
+            let digests: Option<Vec<_>> = group.iter().map(get_digest).collect();
+            let digests = digests.ok_or(Refusal::NotAuthorized)?;
+            entry_count += block.entries.len();
+            let mut missing_digests = BTreeSet::new();
+            for (digest, request) in digests.iter().zip(store.read_requests(&block, &digests)) {
+                match request {
+                    _ if byte_count >= MAX_PROOF_BYTES => break,
+                    Some(request) => {
+                        byte_count += request.get_bytes().len();
+                        self.remittances.extend([copy_remittance(&request)]);
+                    }
+                    None => _ = missing_digests.insert(*digest),
+                }
+            }
+            if !missing_digests.is_empty()
+                && let Some(BlockInventory { compact_batches, .. }) = store.read_inventory(height)
+            {
+                for batch in compact_batches {
+                    let is_allowed = byte_count < MAX_PROOF_BYTES;
+                    let missing = MissingPayload::for_requests(height, &batch, |digest| is_allowed && missing_digests.remove(digest));
+                    byte_count += missing.as_ref().map_or(0, MissingPayload::estimate_bytes);
+                    self.missing_payloads.extend(missing);
+                }
+            }
+            let block = CertifiedBlock::new(block, certificate);
+            let proofs = group.iter().filter_map(|position| block.create_proof(position.index)).collect();
+            self.blocks.push((block.certificate, proofs));
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        self.missing_payloads.is_empty()
+    }
+
+    pub fn take_missing_payloads(&mut self) -> Vec<MissingPayload> {
+        std::mem::take(&mut self.missing_payloads)
+    }
+
+    /// Returns the receipts that have their remittance, or a refusal if none has. `is_busy` means
+    /// that not every holder was asked.
+    pub(super) fn create_reply(mut self, fetched: &[FetchedPayload], is_busy: bool) -> ServerMessage {
+        let requests = fetched.iter().flat_map(|item| item.payload.get_single_requests());
+        self.remittances.extend(requests.map(copy_remittance));
+        let (digest, mut answer, mut byte_count) = (self.digest, Vec::new(), 0);
+        for (certificate, entry_proofs) in self.blocks {
+            let mut proofs = Vec::new();
+            for proof in entry_proofs {
+                if byte_count < MAX_PROOF_BYTES
+                    && let Some(remittance) = self.remittances.remove(&proof.entry.request_digest)
+                {
+                    let item = (proof, remittance);
+                    byte_count += borsh::object_length(&item).unwrap_or(MAX_PROOF_BYTES);
+                    proofs.push(item);
+                }
+            }
+            answer.extend((!proofs.is_empty()).then_some(BlockReceipts { certificate, proofs }));
+        }
+        if answer.is_empty() {
+            return ServerMessage::Refusal { digest, reason: if is_busy { Refusal::Busy } else { Refusal::TooOld } };
+        }
+        ServerMessage::Answer { digest, answer: QueryAnswer::Receipts(answer) }
+    }
+
+    pub fn send_reply(self, context: &mut Context, fetched: &[FetchedPayload], is_busy: bool) {
+        context.send_reply(self.connection, self.create_reply(fetched, is_busy));
+    }
 }

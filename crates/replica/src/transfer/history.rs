@@ -108,7 +108,7 @@ impl HistoryFill {
         self.bytes.charge_amount(
             context.now,
             byte_count as u64,
-            context.config.history_fill_bytes_per_s,
+            context.get_background_rate(),
         );
         if byte_count > 0 {
             self.search_at = context.now + STALL_TIMEOUT;
@@ -162,12 +162,7 @@ pub(crate) fn rebuild_block(
     let mut requests = batches.iter().flat_map(|batch| &batch.requests);
     let entries = results.outcomes.into_iter().map_while(|(prefix, outcome)| {
         let request = requests.find(|request| get_digest_prefix(&request.digest) == prefix)?;
-        Some(Entry {
-            id: request.id,
-            request_digest: request.digest,
-            operation: request.operation.clone(),
-            outcome,
-        })
+        Some(Entry::new(request, outcome))
     });
     let block = Block {
         header: outline.certificate.header.clone(),

@@ -1,9 +1,10 @@
-//! State transfer: serving and fetching certified blocks and snapshots.
+//! State transfer: serving and fetching certified blocks, their payloads, and snapshots.
 
 mod ancestry;
 mod chunks;
 mod download;
 mod history;
+mod payloads;
 mod requests;
 mod server;
 mod snapshot;
@@ -11,11 +12,13 @@ mod snapshot;
 pub(crate) use ancestry::Ancestry;
 pub(crate) use download::{DownloadedBlock, Downloader};
 pub(crate) use history::{HistoryFill, find_missing_heights, rebuild_block, store_block};
+pub(crate) use payloads::{FetchPolicy, FetchedPayload, FinishedFetch, MissingPayload, PayloadFetcher};
 pub(crate) use server::{TransferServer, read_response};
 pub(crate) use snapshot::{SnapshotFetch, link_chunks};
 
 /// The most outlines, and batches, in one request.
 const MAX_ITEM_COUNT: usize = 64;
+const MAX_PAYLOAD_COUNT: usize = 512;
 
 /// Returns the part of a request's digest that [`crate::BlockResults`] lists.
 fn get_digest_prefix(digest: &wulan_types::Digest) -> [u8; 16] {

@@ -6,7 +6,7 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use wulan_types::{MAX_CHUNK_BYTES, MILLISECOND, Micros, ReplicaId, SECOND};
+use wulan_types::{MAX_CHUNK_BYTES, MILLISECOND, Micros, ReplicaId, ReplicaSet, SECOND};
 
 use crate::context::Context;
 use crate::peers::Peer;
@@ -134,6 +134,11 @@ impl<T: Clone> Requests<T> {
         self.find_best_peer(context, |id, peer| is_eligible(peer) && self.is_idle(id))
     }
 
+    /// Like [`Self::choose_idle_peer`], among `members`.
+    pub fn choose_idle_member(&self, context: &Context, members: ReplicaSet) -> Option<ReplicaId> {
+        self.find_best_peer(context, |id, _| members.contains(id) && self.is_idle(id))
+    }
+
     fn find_best_peer(
         &self,
         context: &Context,
@@ -148,7 +153,7 @@ impl<T: Clone> Requests<T> {
             let peer = context.peers.get_peer(id);
             id != context.keyring.own_id
                 && is_eligible(id, peer)
-                && context.now < peer.heard_at + SECOND
+                && context.is_peer_live(id)
                 && (is_fallback_due || find_backoff(id).is_none())
         });
         let slow_peers = LazyCell::new(|| self.find_slow_peers(context));
@@ -215,12 +220,16 @@ impl<T: Clone> Requests<T> {
             .into_iter()
             .map(|(id, request)| {
                 let (peer, tag) = (request.peer, request.tag.clone());
-                self.add_failures(now, peer, TIMEOUT_WEIGHT).has_timed_out = true;
+                self.record_timeout(now, peer);
                 self.set_byte_budget(peer, self.get_byte_budget(peer) / 4);
                 self.timed_out.insert(id, request);
                 tag
             })
             .collect()
+    }
+
+    pub fn record_timeout(&mut self, now: Micros, peer: ReplicaId) {
+        self.add_failures(now, peer, TIMEOUT_WEIGHT).has_timed_out = true;
     }
 
     pub fn record_result(&mut self, now: Micros, peer: ReplicaId, is_useful: bool) {

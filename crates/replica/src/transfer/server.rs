@@ -1,14 +1,16 @@
 //! Serves stored blocks and snapshots to peers, which share one byte rate evenly.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use wulan_types::{Block, BlockCertificate, ReplicaId, SnapshotCertificate, Store};
+use wulan_types::{Batch, Block, BlockCertificate, Payload, ReplicaId, SnapshotCertificate, Store};
 
-use super::{MAX_ITEM_COUNT, get_digest_prefix};
+use super::{MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};
 use crate::context::Context;
+use crate::custody::RecentBlocks;
 use crate::job::Task;
 use crate::rate_limit::RateLimit;
-use crate::{BlockOutline, BlockResults, PeerMessage, TransferRequest, TransferResponse};
+use crate::{BlockOutline, BlockResults, PayloadKey, PeerMessage, TransferRequest, TransferResponse};
 
 /// The most reads at a time for one peer.
 const MAX_JOB_COUNT: usize = 4;
@@ -20,6 +22,9 @@ const REQUEST_COST_BYTES: usize = 32 * 1024;
 /// long as serving this many bytes of batches.
 const ENTRY_BYTES: usize = 100;
 const OUTLINE_BYTES: usize = 16 * 1024;
+/// What it costs to find a batch on the disk, and to pass over one request of a batch in memory.
+const BATCH_LOOKUP_BYTES: usize = 4 * 1024;
+const SKIPPED_REQUEST_BYTES: usize = 8;
 /// A piece costs at least this fraction of its chunk, all of which is read to verify the checksum.
 const CHUNK_READ_DIVISOR: usize = 4;
 
@@ -50,6 +55,7 @@ impl TransferServer {
         &mut self,
         context: &mut Context,
         snapshot: Option<&SnapshotCertificate>,
+        recent_blocks: &RecentBlocks,
         peer: ReplicaId,
         id: u64,
         request: TransferRequest,
@@ -65,7 +71,7 @@ impl TransferServer {
             })
         } else {
             quota.job_count += 1;
-            return context.run_task(Task::Serve { peer, id, request });
+            return context.run_task(Task::Serve { peer, id, request, recent_blocks: recent_blocks.clone() });
         };
         context.send_to_peer(peer, PeerMessage::TransferResponse { id, response });
     }
@@ -113,7 +119,7 @@ fn read_prefix<K, T>(
     read_item: impl Fn(K) -> Option<(T, usize)>,
 ) -> (Vec<T>, usize) {
     let (mut items, mut byte_count) = (Vec::new(), 0);
-    for (item, size) in keys.take(MAX_ITEM_COUNT).map_while(read_item) {
+    for (item, size) in keys.map_while(read_item) {
         items.push(item);
         byte_count += size;
         if byte_count >= READ_BYTE_LIMIT {
@@ -123,16 +129,35 @@ fn read_prefix<K, T>(
     (items, byte_count)
 }
 
+/// Returns the payload if this replica holds its batch in full, and the bytes read.
+fn read_payload(store: &dyn Store, recent_blocks: &RecentBlocks, key: &PayloadKey) -> (Option<Payload>, usize) {
+    let select_payload = |batch: Arc<Batch>| {
+        if key.request_indexes.is_empty() {
+            return Payload::Batch(batch);
+        }
+        Payload::Requests(batch.select_requests(&key.request_indexes))
+    };
+    if let Some(batch) = recent_blocks.find_full_batch(key.height, &key.batch) {
+        let (request_count, payload) = (batch.requests.len(), select_payload(batch));
+        let byte_count = payload.count_bytes().max(SKIPPED_REQUEST_BYTES * request_count);
+        return (Some(payload), byte_count);
+    }
+    let batch = store.read_batch(key.height, &key.batch);
+    let byte_count = BATCH_LOOKUP_BYTES + batch.as_ref().map_or(0, |batch| batch.get_bytes().len());
+    (batch.filter(|batch| batch.is_full()).map(select_payload), byte_count)
+}
+
 /// Returns the response to `request`, and the bytes read for it.
 pub(crate) fn read_response(
     store: &dyn Store,
+    recent_blocks: &RecentBlocks,
     peer: ReplicaId,
     request: TransferRequest,
 ) -> (TransferResponse, usize) {
     match request {
         TransferRequest::Outlines { first_height, count, with_results } => {
             let (outlines, byte_count) =
-                read_prefix(first_height..first_height.saturating_add(count.into()), |height| {
+                read_prefix((first_height..first_height.saturating_add(count.into())).take(MAX_ITEM_COUNT), |height| {
                     let (block, certificate) = store.read_block(height)?;
                     Some((
                         create_outline(&block, certificate, with_results),
@@ -142,12 +167,18 @@ pub(crate) fn read_response(
             (TransferResponse::Outlines(outlines), byte_count)
         }
         TransferRequest::Batches(ids) => {
-            let (batches, byte_count) = read_prefix(ids.into_iter(), |(height, id)| {
+            let (batches, byte_count) = read_prefix(ids.into_iter().take(MAX_ITEM_COUNT), |(height, id)| {
                 let batch = store.read_batch(height, &id)?;
                 let size = batch.get_bytes().len();
-                Some((batch, size))
+                let is_compact = batch.get_assigned_form(peer) < batch.get_form();
+                Some((if is_compact { batch.create_compact_form()?.into() } else { batch }, size))
             });
             (TransferResponse::Batches(batches), byte_count)
+        }
+        TransferRequest::Payloads(keys) => {
+            let read_item = |key| Some(read_payload(store, recent_blocks, key));
+            let (payloads, byte_count) = read_prefix(keys.iter().take(MAX_PAYLOAD_COUNT), read_item);
+            (TransferResponse::Payloads(payloads), byte_count)
         }
         TransferRequest::Chunk { height, index, offset, max_bytes } => {
             store.lease_snapshot(peer, height);

@@ -1,0 +1,174 @@
+//! The disk work of custody: finding the payloads that are missing, and storing fetched ones.
+
+use std::io;
+use std::ops::RangeInclusive;
+
+use foldhash::HashSet;
+use rangemap::RangeInclusiveSet;
+use wulan_types::{BlockInventory, Digest, Height, Keyring, Payload, ReplicaId, Store};
+
+use super::queue::Duty;
+use super::recent::RecentBlocks;
+use super::spot_check::Sample;
+use super::state::{Replacements};
+use crate::transfer::{FetchedPayload, MissingPayload};
+
+/// A scan ends after the block that reaches one of these sizes.
+const MAX_READ_BYTES: usize = 4 << 20;
+const MAX_MISSING_BYTES: usize = 16 << 20;
+/// What reading a block costs besides its entries.
+const BLOCK_COST_BYTES: usize = 8 << 10;
+const MAX_ABSENT_RUNS: usize = 64;
+
+pub(crate) enum CustodyTask {
+    /// Sets the pruning limit, and lists the absent blocks.
+    Survey { pruning_limit: Height, first_height: Height },
+    Scan(Scan),
+    Store(Duty, Vec<FetchedPayload>),
+    Sample(Sample),
+}
+
+pub(crate) enum CustodyResult {
+    Surveyed { oldest_height: Height, absent_heights: RangeInclusiveSet<Height> },
+    Scanned(Duty, ScanResult),
+    /// Holds the height and the source of each payload with an invalid signature.
+    Stored(Duty, Vec<(Height, ReplicaId)>),
+    Sampled(ReplicaId, Option<MissingPayload>),
+}
+
+pub(crate) struct Scan {
+    pub duty: Duty,
+    pub heights: Vec<Height>,
+    pub replacements: Replacements,
+    pub recent_blocks: RecentBlocks,
+}
+
+#[derive(Default)]
+pub(crate) struct ScanResult {
+    /// Only a scrub lists other duties than its own.
+    pub missing_payloads: Vec<(Duty, MissingPayload)>,
+    pub absent_heights: Vec<Height>,
+    /// The heights beyond the limits of one scan.
+    pub unscanned_heights: Vec<Height>,
+    pub read_bytes: usize,
+}
+
+impl CustodyTask {
+    pub fn run_task(self, store: &dyn Store, keyring: &Keyring) -> io::Result<CustodyResult> {
+        Ok(match self {
+            Self::Survey { pruning_limit, first_height } => {
+                store.set_pruning_limit(pruning_limit);
+                CustodyResult::Surveyed {
+                    absent_heights: list_absent_heights(store, first_height),
+                    oldest_height: store.get_oldest_height(),
+                }
+            }
+            Self::Scan(scan) => CustodyResult::Scanned(scan.duty, scan.scan_blocks(store, keyring)?),
+            Self::Store(duty, fetched) => CustodyResult::Stored(duty, store_payloads(store, keyring, fetched)?),
+            Self::Sample(sample) => CustodyResult::Sampled(sample.holder, sample.choose_request(store, &keyring.committee)),
+        })
+    }
+}
+
+/// Beyond [`MAX_ABSENT_RUNS`], all lower heights count as absent.
+fn list_absent_heights(store: &dyn Store, first_height: Height) -> RangeInclusiveSet<Height> {
+    let find_next_run = |run: &RangeInclusive<Height>| store.find_missing_heights(run.start() - 1);
+    let runs = std::iter::successors(store.find_missing_heights(Height::MAX), find_next_run);
+    let mut runs = runs.take_while(|run| *run.end() >= first_height);
+    let mut heights: RangeInclusiveSet<_> = runs.by_ref().take(MAX_ABSENT_RUNS).collect();
+    heights.extend(runs.next().map(|run| first_height..=*run.end()));
+    heights
+}
+
+impl Scan {
+    fn scan_blocks(&self, store: &dyn Store, keyring: &Keyring) -> io::Result<ScanResult> {
+        let (mut result, mut local_payloads, mut missing_bytes) = (ScanResult::default(), Vec::new(), 0);
+        for &height in &self.heights {
+            if result.read_bytes >= MAX_READ_BYTES || missing_bytes >= MAX_MISSING_BYTES {
+                result.unscanned_heights.push(height);
+                continue;
+            }
+            // A block in memory does not show the full forms that were added to it.
+            let recent = self.recent_blocks.find_block(height).filter(|_| self.duty == Duty::Party);
+            let inventory = recent.map(|recent| recent.create_inventory());
+            let Some(inventory) = inventory.or_else(|| store.read_inventory(height)) else {
+                result.absent_heights.push(height);
+                continue;
+            };
+            if recent.is_none() {
+                result.read_bytes += BLOCK_COST_BYTES + size_of_val(&inventory.block.entries[..]);
+            }
+            let mut digests = HashSet::default();
+            if matches!(self.duty, Duty::Party | Duty::Scrub) && !inventory.compact_batches.is_empty() {
+                let entries = inventory.block.entries.iter();
+                digests.extend(entries.filter(|entry| entry.has_party(keyring.own_id)).map(|entry| entry.request_digest));
+                for request in store.read_added_requests(height) {
+                    result.read_bytes += request.get_bytes().len();
+                    digests.remove(&request.digest);
+                }
+                let requests = inventory.compact_batches.iter().flat_map(|batch| &batch.requests);
+                digests = requests.map(|request| request.digest).filter(|digest| digests.contains(digest)).collect();
+                let submitted = recent.iter().flat_map(|recent| &recent.submitted_requests);
+                let requests: Vec<_> = submitted.filter(|request| digests.remove(&request.digest)).cloned().collect();
+                local_payloads.extend((!requests.is_empty()).then_some((height, Payload::Requests(requests))));
+            }
+            for (duty, payload) in self.list_missing_payloads(keyring, &inventory, digests) {
+                missing_bytes += payload.estimate_bytes();
+                result.missing_payloads.push((duty, payload));
+            }
+        }
+        store.add_payloads(local_payloads)?;
+        Ok(result)
+    }
+
+    /// `digests` are those of the own bank's requests that the replica lacks.
+    fn list_missing_payloads(
+        &self,
+        keyring: &Keyring,
+        inventory: &BlockInventory,
+        mut digests: HashSet<Digest>,
+    ) -> Vec<(Duty, MissingPayload)> {
+        let (height, own_id, mut missing) = (inventory.block.header.height, keyring.own_id, Vec::new());
+        for batch in &inventory.compact_batches {
+            let substitutes = self.replacements.get_substitutes(&keyring.committee, height, batch);
+            if batch.get_holders().contains(own_id) {
+                let duty = if self.duty == Duty::NewShare { self.duty } else { Duty::LostShare };
+                missing.push((duty, MissingPayload::for_batch(height, batch)));
+            } else if substitutes.contains(own_id) {
+                missing.push((Duty::Substitute, MissingPayload::for_batch(height, batch)));
+            }
+            // A substitute's duty may end before it has fetched the batch.
+            if !batch.get_holders().contains(own_id) {
+                let requests = MissingPayload::for_requests(height, batch, |digest| digests.remove(digest));
+                missing.extend(requests.map(|payload| (Duty::Party, payload)));
+            }
+        }
+        missing.retain(|(duty, _)| [*duty, Duty::Scrub].contains(&self.duty));
+        missing
+    }
+}
+
+/// A batch's id covers its requests' signatures, but a request's digest does not cover its own.
+fn store_payloads(store: &dyn Store, keyring: &Keyring, mut fetched: Vec<FetchedPayload>) -> io::Result<Vec<(Height, ReplicaId)>> {
+    let (committee, mut valid, mut invalid) = (&keyring.committee, Vec::new(), Vec::new());
+    fetched.sort_by_key(|item| item.source);
+    for items in fetched.chunk_by(|left, right| left.source == right.source) {
+        let mut checks = Vec::new();
+        let mut requests = items.iter().flat_map(|item| item.payload.get_single_requests());
+        if requests.all(|request| request.add_checks(&committee.cluster_id, &mut checks)) && committee.scheme.verify_all(&checks) {
+            valid.extend(items.iter().map(|item| (item.height, item.payload.clone())));
+        } else {
+            invalid.extend(items.iter().map(|item| (item.height, item.source)));
+        }
+    }
+    // One frame for all requests of a block is one read for each later query.
+    valid.sort_by_key(|(height, payload)| (*height, payload.get_single_requests().is_empty()));
+    valid.dedup_by(|next, previous| match (next, previous) {
+        ((height, Payload::Requests(next)), (previous_height, Payload::Requests(requests))) if height == previous_height => {
+            requests.append(next);
+            true
+        }
+        _ => false,
+    });
+    store.add_payloads(valid).map(|()| invalid)
+}

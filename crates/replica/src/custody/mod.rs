@@ -1,0 +1,337 @@
+//! Keeps the payloads of partially replicated batches available after they have executed.
+//!
+//! A replica fetches the payloads that it is to hold, acknowledges them in its lane, and checks
+//! other holders. Execution waits for none of this. See `docs/payload-custody.md`.
+
+mod jobs;
+mod queue;
+mod recent;
+mod spot_check;
+mod state;
+#[cfg(test)]
+mod state_tests;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use rangemap::RangeInclusiveSet;
+use wulan_types::{
+    Batch, Block, Control, CustodyAck, Digest, Height, Keyring, MILLISECOND, Micros, ReplicaId, Request, SECOND, hash_value,
+};
+
+use self::jobs::{Scan, ScanResult};
+pub(crate) use self::jobs::{CustodyResult, CustodyTask};
+use self::queue::{Duty, RepairQueue};
+pub(crate) use self::recent::RecentBlocks;
+use self::recent::SubmittedRequests;
+use self::spot_check::SpotChecker;
+pub(crate) use self::state::CustodyState;
+use self::state::{Replacements};
+use crate::TransferResponse;
+use crate::chain::ChainState;
+use crate::context::Context;
+use crate::job::Task;
+use crate::queries::IncompleteReceipts;
+use crate::rate_limit::IntervalLimit;
+use crate::transfer::{FetchPolicy, FinishedFetch, PayloadFetcher};
+
+const POLL_INTERVAL: Micros = 10 * MILLISECOND;
+const SURVEY_INTERVAL: Micros = SECOND;
+const ACK_INTERVAL: Micros = SECOND;
+const SCRUB_INTERVAL: Micros = 3_600 * SECOND;
+/// Each holds up to 1 MiB of an answer.
+const MAX_WAITING_QUERIES: usize = 32;
+
+enum Purpose {
+    Repair(Duty),
+    Query(Box<IncompleteReceipts>),
+    SpotCheck(ReplicaId),
+}
+
+pub(crate) struct Custody {
+    queues: [RepairQueue; Duty::ALL.len()],
+    /// Blocks that the history fill has yet to store.
+    absent_heights: RangeInclusiveSet<Height>,
+    /// The lowest height that is not pruned here. `None` until the first survey has ended.
+    oldest_height: Option<Height>,
+    /// The replacements whose heights have been queued.
+    replacements: Replacements,
+    recent_blocks: RecentBlocks,
+    submitted_requests: SubmittedRequests,
+    fetcher: PayloadFetcher<Purpose>,
+    spot_checker: SpotChecker,
+    controls: Vec<Control>,
+    poll_at: Micros,
+    /// `None` while a survey runs.
+    survey_at: Option<Micros>,
+    ack_limit: IntervalLimit,
+    scrub_limit: IntervalLimit,
+}
+
+fn run_task(context: &mut Context, task: CustodyTask) {
+    context.run_task(Task::Custody(Box::new(task), context.keyring.clone()));
+}
+
+impl Custody {
+    /// Starts from the snapshot's state `chain`. The own acks in it are this disk's.
+    pub fn new(keyring: &Keyring, nonce: &Digest, chain: &ChainState) -> Self {
+        // Peers learn the nonce, but not this signature.
+        let seed = keyring.signer.sign_digest(&hash_value("spot-check-seed", nonce));
+        let mut custody = Self {
+            queues: Default::default(),
+            absent_heights: RangeInclusiveSet::new(),
+            oldest_height: None,
+            replacements: chain.custody.get_replacements().clone(),
+            recent_blocks: RecentBlocks::default(),
+            submitted_requests: SubmittedRequests::default(),
+            fetcher: PayloadFetcher::default(),
+            spot_checker: SpotChecker::new(hash_value("spot-check-seed", &seed)),
+            controls: Vec::new(),
+            poll_at: 0,
+            survey_at: Some(0),
+            ack_limit: IntervalLimit::default(),
+            scrub_limit: IntervalLimit::default(),
+        };
+        if let Some(heights) = chain.custody.get_partial_heights() {
+            let ack = chain.custody.get_ack(keyring.own_id);
+            custody.get_queue(Duty::LostShare).add_heights(ack.named_height + 1..=*heights.end());
+            custody.get_queue(Duty::Substitute).add_heights(ack.substitute_height + 1..=*heights.end());
+        }
+        custody
+    }
+
+    fn get_queue(&mut self, duty: Duty) -> &mut RepairQueue {
+        &mut self.queues[duty as usize]
+    }
+
+    pub fn get_recent_blocks(&self) -> &RecentBlocks {
+        &self.recent_blocks
+    }
+
+    /// Returns the count of blocks in which a payload may be missing, once for each duty.
+    pub fn count_backlog(&self) -> u64 {
+        self.queues[..Duty::Scrub as usize].iter().map(RepairQueue::count_heights).sum()
+    }
+
+    /// Keeps a terminal's request until it executes.
+    pub fn add_submitted_request(&mut self, request: &Request) {
+        self.submitted_requests.add_request(request);
+    }
+
+    /// Queues what the replica lacks of an executed block.
+    pub fn add_block(&mut self, context: &Context, state: &CustodyState, block: &Arc<Block>, batches: Vec<Arc<Batch>>) {
+        let (height, own_id) = (block.header.height, context.keyring.own_id);
+        self.follow_replacements(state);
+        let submitted_requests = self.submitted_requests.take_requests(block, own_id);
+        let list_compact = || batches.iter().filter(|batch| !batch.is_full());
+        let get_substitutes = |batch| self.replacements.get_substitutes(context.get_committee(), height, batch);
+        let duties = [
+            (Duty::NewShare, list_compact().any(|batch| batch.get_holders().contains(own_id))),
+            (Duty::Substitute, list_compact().any(|batch| get_substitutes(batch).contains(own_id))),
+            (Duty::Party, list_compact().next().is_some() && block.entries.iter().any(|entry| entry.has_party(own_id))),
+        ];
+        for (duty, _) in duties.into_iter().filter(|&(_, is_due)| is_due) {
+            self.get_queue(duty).add_heights(height..=height);
+        }
+        if batches.iter().any(|batch| batch.header.value.partial.is_some()) {
+            self.recent_blocks.add_block(context.now, block.clone(), batches, submitted_requests);
+        }
+    }
+
+    /// Notes `heights` that a snapshot with `state` has skipped.
+    pub fn skip_heights(&mut self, state: &CustodyState, heights: RangeInclusive<Height>) {
+        self.follow_replacements(state);
+        self.absent_heights.insert(heights);
+    }
+
+    /// Queues blocks that have been stored without being executed.
+    pub fn add_filled_heights(&mut self, state: &CustodyState, heights: RangeInclusive<Height>) {
+        self.absent_heights.remove(heights.clone());
+        let Some((first, last)) = state.get_partial_heights().map(RangeInclusive::into_inner) else { return };
+        for duty in [Duty::LostShare, Duty::Substitute, Duty::Party] {
+            self.get_queue(duty).add_heights(first.max(*heights.start())..=last.min(*heights.end()));
+        }
+    }
+
+    fn follow_replacements(&mut self, state: &CustodyState) {
+        if self.replacements == *state.get_replacements() {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.replacements, state.get_replacements().clone());
+        if let Some((first, heights)) = self.replacements.find_first_addition(&previous).zip(state.get_partial_heights()) {
+            self.get_queue(Duty::Substitute).add_heights(first..=*heights.end());
+        }
+    }
+
+    /// Fetches the remittances that a query's answer lacks, and then replies.
+    pub fn complete_receipts(&mut self, context: &mut Context, mut receipts: Box<IncompleteReceipts>) {
+        let is_query = |purpose: &&Purpose| matches!(purpose, Purpose::Query(_));
+        if self.fetcher.list_tags().filter(is_query).count() >= MAX_WAITING_QUERIES {
+            return receipts.send_reply(context, &[], true);
+        }
+        let missing = receipts.take_missing_payloads();
+        self.fetcher.start_fetch(context.now, Purpose::Query(receipts), FetchPolicy::Interactive, missing);
+        self.poll_at = 0;
+    }
+
+    pub fn get_deadline(&self, certified_height: Height) -> Option<Micros> {
+        let rounds = self.queues.iter().filter_map(|queue| queue.get_deadline(certified_height));
+        let deadline = rounds.chain(self.fetcher.list_tags().next().map(|_| 0)).min();
+        deadline.map(|deadline| deadline.max(self.poll_at))
+    }
+
+    /// Starts the work that is due, and returns the records to order in the own lane.
+    pub fn poll(&mut self, context: &mut Context, chain: &ChainState, certified_height: Height) -> Vec<Control> {
+        let now = context.now;
+        if now >= self.poll_at {
+            self.poll_at = now + POLL_INTERVAL;
+            self.submitted_requests.expire_requests(now);
+            self.recent_blocks.expire_blocks(now);
+            for fetch in self.fetcher.advance_fetches(context) {
+                self.finish_fetch(context, &chain.custody, fetch);
+            }
+            if let Some(partial_heights) = chain.custody.get_partial_heights() {
+                self.start_jobs(context, chain, partial_heights, certified_height);
+            }
+        }
+        std::mem::take(&mut self.controls)
+    }
+
+    fn start_jobs(&mut self, context: &mut Context, chain: &ChainState, partial_heights: RangeInclusive<Height>, certified_height: Height) {
+        let (now, state, (first_height, last_height)) = (context.now, &chain.custody, partial_heights.into_inner());
+        if self.survey_at.take_if(|time| *time <= now).is_some() {
+            let pruning_limit = state.get_pruning_limit(context.get_committee(), chain.height);
+            run_task(context, CustodyTask::Survey { pruning_limit, first_height });
+        }
+        let Some(oldest_height) = self.oldest_height else { return };
+        let stored_heights = first_height.max(oldest_height)..=last_height.min(certified_height);
+        let pruned_heights = 0..=stored_heights.start() - 1;
+        self.queues.iter_mut().for_each(|queue| queue.remove_heights(pruned_heights.clone()));
+        self.absent_heights.remove(pruned_heights);
+        let first_replaced = self.replacements.find_first_addition(&Replacements::default());
+        self.get_queue(Duty::Substitute).remove_heights(0..=first_replaced.map_or(last_height, |first| first - 1));
+        // A full disk hides the absent blocks, and repair must not use up its reserve.
+        if context.environment.is_disk_full {
+            return;
+        }
+        let is_accused = state.has_failed_spot_checks(context.get_committee(), context.keyring.own_id);
+        if self.get_queue(Duty::Scrub).count_heights() == 0
+            && (is_accused || self.scrub_limit.try_pass(now, SCRUB_INTERVAL))
+        {
+            self.get_queue(Duty::Scrub).add_heights(stored_heights.clone());
+        }
+        for duty in Duty::ALL {
+            if let Some(heights) = self.get_queue(duty).start_round(now, certified_height) {
+                let (replacements, recent_blocks) = (self.replacements.clone(), self.recent_blocks.clone());
+                run_task(context, CustodyTask::Scan(Scan { duty, heights, replacements, recent_blocks }));
+            }
+        }
+        if let Some(sample) = self.spot_checker.start_check(context, chain, stored_heights) {
+            run_task(context, CustodyTask::Sample(sample));
+        }
+    }
+
+    /// Returns the own ack if it differs from the ordered one. The batch that carries it is synced
+    /// after the blocks up to `certified_height`.
+    pub fn create_ack(&mut self, context: &Context, state: &CustodyState, certified_height: Height) -> Option<CustodyAck> {
+        let (oldest_height, last_height) = (self.oldest_height?, *state.get_partial_heights()?.end());
+        if context.environment.is_disk_full || !self.ack_limit.try_pass(context.now, ACK_INTERVAL) {
+            return None;
+        }
+        let required_heights = state.get_retained_height(context.get_committee())..=Height::MAX;
+        let first_absent = self.absent_heights.overlapping(&required_heights).next();
+        let first_absent = first_absent.map(|run| *run.start().max(required_heights.start()));
+        let find_complete_height = |duties: &[Duty]| {
+            let queues = duties.iter().map(|&duty| &self.queues[duty as usize]);
+            let lowest = queues.filter_map(|queue| queue.find_first_height(*required_heights.start()));
+            lowest.chain(first_absent).fold(last_height.min(certified_height), |limit, height| limit.min(height - 1))
+        };
+        let ack = CustodyAck {
+            oldest_height: oldest_height.min(last_height + 1),
+            named_height: find_complete_height(&[Duty::NewShare, Duty::LostShare]),
+            substitute_height: find_complete_height(&[Duty::Substitute]),
+            revision: state.get_revision(),
+        };
+        (ack != state.get_ack(context.keyring.own_id)).then_some(ack)
+    }
+
+    pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
+        self.fetcher.has_request(from, id)
+    }
+
+    pub fn handle_response(&mut self, context: &Context, from: ReplicaId, id: u64, response: TransferResponse) {
+        self.fetcher.handle_response(context, from, id, response);
+        self.poll_at = 0;
+    }
+
+    fn finish_fetch(&mut self, context: &mut Context, state: &CustodyState, fetch: FinishedFetch<Purpose>) {
+        let now = context.now;
+        match fetch.tag {
+            Purpose::Repair(duty) => {
+                let retained_height = state.get_retained_height(context.get_committee());
+                for height in fetch.failed_heights.into_iter().filter(|&height| height >= retained_height) {
+                    self.get_queue(duty).defer_height(now, height);
+                }
+                run_task(context, CustodyTask::Store(duty, fetch.payloads));
+            }
+            Purpose::Query(receipts) => receipts.send_reply(context, &fetch.payloads, fetch.has_timed_out),
+            Purpose::SpotCheck(holder) => {
+                if self.spot_checker.finish_check(now, holder, fetch.payloads.is_empty()) {
+                    tracing::warn!(holder, "a member does not serve payloads that it has acknowledged");
+                    self.controls.push(Control::CustodyAccusation { holder });
+                }
+            }
+        }
+    }
+
+    pub fn handle_result(&mut self, context: &Context, state: &CustodyState, result: CustodyResult) {
+        let now = context.now;
+        match result {
+            CustodyResult::Surveyed { oldest_height, absent_heights } => {
+                (self.survey_at, self.oldest_height) = (Some(now + SURVEY_INTERVAL), Some(oldest_height));
+                for run in std::mem::take(&mut self.absent_heights) {
+                    absent_heights.gaps(&run).for_each(|filled| self.add_filled_heights(state, filled));
+                }
+                for run in absent_heights.iter() {
+                    self.queues.iter_mut().for_each(|queue| queue.remove_heights(run.clone()));
+                }
+                self.absent_heights = absent_heights;
+            }
+            CustodyResult::Scanned(duty, result) => self.handle_scan(context, duty, result),
+            CustodyResult::Stored(duty, invalid) => {
+                for (height, source) in invalid {
+                    self.fetcher.penalize_peer(now, source);
+                    self.get_queue(duty).defer_height(now, height);
+                }
+                self.get_queue(duty).finish_round();
+            }
+            CustodyResult::Sampled(holder, Some(request)) => {
+                self.fetcher.start_fetch(now, Purpose::SpotCheck(holder), FetchPolicy::OnlyFrom(holder), vec![request])
+            }
+            CustodyResult::Sampled(holder, None) => _ = self.spot_checker.finish_check(now, holder, false),
+        }
+    }
+
+    fn handle_scan(&mut self, context: &Context, duty: Duty, result: ScanResult) {
+        let (now, queue) = (context.now, self.get_queue(duty));
+        result.unscanned_heights.iter().for_each(|&height| queue.add_heights(height..=height));
+        if duty != Duty::NewShare {
+            queue.delay_round(now + result.read_bytes as u64 * SECOND / context.get_background_rate());
+        }
+        self.absent_heights.extend(result.absent_heights.iter().map(|&height| height..=height));
+        if duty == Duty::Scrub || result.missing_payloads.is_empty() {
+            for (missing_duty, payload) in result.missing_payloads {
+                let height = payload.get_height();
+                let is_new = missing_duty == Duty::LostShare && self.get_queue(Duty::NewShare).contains_height(height);
+                if !is_new && !self.get_queue(missing_duty).contains_height(height) {
+                    self.get_queue(missing_duty).add_heights(height..=height);
+                }
+            }
+            return self.get_queue(duty).finish_round();
+        }
+        // A new share is what its owner should have sent, so it adds no load.
+        let policy = if duty == Duty::NewShare { FetchPolicy::Immediate } else { FetchPolicy::Background };
+        let missing = result.missing_payloads.into_iter().map(|(_, payload)| payload).collect();
+        self.fetcher.start_fetch(now, Purpose::Repair(duty), policy, missing);
+    }
+}

@@ -1,0 +1,123 @@
+//! The heights at which one kind of payload may be missing. They are repaired in rounds, highest
+//! first: a scan, a fetch, and a write.
+
+use std::ops::RangeInclusive;
+
+use rangemap::RangeInclusiveSet;
+use wulan_types::{Height, MILLISECOND, Micros, SECOND};
+
+/// Collects the payloads of many blocks into a few messages.
+const ROUND_INTERVAL: Micros = 200 * MILLISECOND;
+const MAX_ROUND_HEIGHTS: usize = 512;
+/// The delay before heights with an unavailable payload are tried again.
+const RETRY_DELAY: Micros = SECOND;
+/// Beyond this many runs, a new one is joined to the previous one.
+const MAX_RUN_COUNT: usize = 4_096;
+
+/// Why a replica is to hold a payload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Duty {
+    /// A batch that has just executed names it, and the owner did not send the full form.
+    NewShare,
+    /// An older batch names it.
+    LostShare,
+    /// It stands in for a replaced holder.
+    Substitute,
+    /// Its bank is the payer or the payee of a request.
+    Party,
+    /// Any of the others. A scrub only moves heights to their queues.
+    Scrub,
+}
+
+impl Duty {
+    pub const ALL: [Self; 5] = [Self::NewShare, Self::LostShare, Self::Substitute, Self::Party, Self::Scrub];
+}
+
+#[derive(Default)]
+pub(super) struct RepairQueue {
+    waiting: RangeInclusiveSet<Height>,
+    /// The heights of the running round.
+    active: Vec<Height>,
+    deferred: RangeInclusiveSet<Height>,
+    next_round_at: Micros,
+    retry_at: Micros,
+}
+
+fn insert_run(set: &mut RangeInclusiveSet<Height>, heights: RangeInclusive<Height>) {
+    let (first, last) = heights.into_inner();
+    let previous = (set.len() >= MAX_RUN_COUNT).then(|| set.overlapping(0..=first).next_back());
+    let start = previous.flatten().map_or(first, |run| *run.start());
+    set.insert(start..=last);
+}
+
+impl RepairQueue {
+    pub fn add_heights(&mut self, heights: RangeInclusive<Height>) {
+        if !heights.is_empty() {
+            self.deferred.remove(heights.clone());
+            insert_run(&mut self.waiting, heights);
+        }
+    }
+
+    pub fn defer_height(&mut self, now: Micros, height: Height) {
+        insert_run(&mut self.deferred, height..=height);
+        self.retry_at = if self.retry_at <= now { now + RETRY_DELAY } else { self.retry_at };
+    }
+
+    /// Removes `heights`, except from the running round.
+    pub fn remove_heights(&mut self, heights: RangeInclusive<Height>) {
+        self.waiting.remove(heights.clone());
+        self.deferred.remove(heights);
+    }
+
+    pub fn contains_height(&self, height: Height) -> bool {
+        self.waiting.contains(&height) || self.deferred.contains(&height) || self.active.contains(&height)
+    }
+
+    /// Returns the lowest height that is at least `min_height`.
+    pub fn find_first_height(&self, min_height: Height) -> Option<Height> {
+        let sets = [&self.waiting, &self.deferred].into_iter();
+        let runs = sets.filter_map(|set| set.overlapping(min_height..=Height::MAX).next());
+        let active = self.active.iter().copied().filter(|&height| height >= min_height);
+        runs.map(|run| min_height.max(*run.start())).chain(active).min()
+    }
+
+    pub fn count_heights(&self) -> u64 {
+        let runs = self.waiting.iter().chain(self.deferred.iter());
+        runs.map(|run| run.end() - run.start() + 1).sum::<u64>() + self.active.len() as u64
+    }
+
+    /// Returns when the next round over heights up to `max_height` may start.
+    pub fn get_deadline(&self, max_height: Height) -> Option<Micros> {
+        let is_waiting = self.waiting.first().is_some_and(|run| *run.start() <= max_height);
+        let retry_at = (!self.deferred.is_empty()).then_some(self.retry_at);
+        let due_at = if is_waiting { Some(0) } else { retry_at };
+        due_at.filter(|_| self.active.is_empty()).map(|time| time.max(self.next_round_at))
+    }
+
+    /// Returns the heights of a new round, if one is due.
+    pub fn start_round(&mut self, now: Micros, max_height: Height) -> Option<Vec<Height>> {
+        self.get_deadline(max_height).filter(|&deadline| deadline <= now)?;
+        self.next_round_at = now + ROUND_INTERVAL;
+        // Deferred heights only fill up a round, so that they cannot starve the lower ones.
+        let retried = (self.retry_at <= now).then_some(&mut self.deferred);
+        for set in [Some(&mut self.waiting), retried].into_iter().flatten() {
+            let runs = set.overlapping(0..=max_height).rev();
+            let heights = runs.flat_map(|run| (*run.start()..=max_height.min(*run.end())).rev());
+            let heights: Vec<_> = heights.take(MAX_ROUND_HEIGHTS - self.active.len()).collect();
+            if let Some(&lowest) = heights.last() {
+                set.remove(lowest..=max_height);
+            }
+            self.active.extend(heights);
+        }
+        Some(self.active.clone()).filter(|heights| !heights.is_empty())
+    }
+
+    /// Holds back the next round until `time`.
+    pub fn delay_round(&mut self, time: Micros) {
+        self.next_round_at = self.next_round_at.max(time);
+    }
+
+    pub fn finish_round(&mut self) {
+        self.active.clear();
+    }
+}

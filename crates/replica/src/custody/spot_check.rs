@@ -1,0 +1,108 @@
+//! Asks random holders for a random request that they have acknowledged.
+
+use std::ops::RangeInclusive;
+
+use wulan_types::{Committee, Digest, Height, Micros, ReplicaId, SECOND, Store, hash_value};
+
+use super::state::{ACCUSATION_LIFETIME, Replacements};
+use crate::chain::ChainState;
+use crate::context::Context;
+use crate::transfer::MissingPayload;
+
+const CHECK_INTERVAL: Micros = SECOND;
+/// One failure may be a lost message, or one damaged block that the holder repairs by itself.
+const MAX_FAILURE_COUNT: u32 = 3;
+/// The most blocks that one sample reads.
+const MAX_SAMPLED_BLOCKS: usize = 8;
+
+/// Pseudorandom numbers from a secret seed.
+#[derive(Clone, Copy)]
+struct Random(Digest);
+
+impl Random {
+    fn generate_below(&mut self, limit: u64) -> u64 {
+        self.0 = hash_value("spot-check", &self.0);
+        u64::from_le_bytes(std::array::from_fn(|index| self.0.0[index])) % limit.max(1)
+    }
+}
+
+/// The search for a request that `holder` has acknowledged.
+pub(crate) struct Sample {
+    pub holder: ReplicaId,
+    heights: RangeInclusive<Height>,
+    substitute_height: Height,
+    replacements: Replacements,
+    random: Random,
+}
+
+impl Sample {
+    pub fn choose_request(&self, store: &dyn Store, committee: &Committee) -> Option<MissingPayload> {
+        let (mut random, (first, last)) = (self.random, self.heights.clone().into_inner());
+        (0..MAX_SAMPLED_BLOCKS).find_map(|_| {
+            let height = first + random.generate_below(last - first + 1);
+            let mut ids = store.read_block(height)?.0.batches.clone();
+            let first_index = random.generate_below(ids.len() as u64);
+            ids.rotate_left(first_index as usize);
+            let batch = ids.iter().filter_map(|id| store.read_batch(height, id)).find(|batch| {
+                batch.get_holders().contains(self.holder)
+                    || (height <= self.substitute_height
+                        && self.replacements.get_substitutes(committee, height, batch).contains(self.holder))
+            })?;
+            let request = batch.requests.get(random.generate_below(batch.requests.len() as u64) as usize)?;
+            MissingPayload::for_requests(height, &batch, |digest| *digest == request.digest)
+        })
+    }
+}
+
+pub(super) struct SpotChecker {
+    random: Random,
+    /// `None` while a check runs.
+    next_check_at: Option<Micros>,
+    /// The holder that failed the previous check, with its count of consecutive failures.
+    suspect: Option<(ReplicaId, u32)>,
+}
+
+impl SpotChecker {
+    pub fn new(seed: Digest) -> Self {
+        Self { random: Random(seed), next_check_at: Some(0), suspect: None }
+    }
+
+    /// Returns the next sample, if a check is due. This replica stores `stored_heights`.
+    pub fn start_check(&mut self, context: &Context, chain: &ChainState, stored_heights: RangeInclusive<Height>) -> Option<Sample> {
+        self.next_check_at.filter(|&time| time <= context.now)?;
+        self.next_check_at = Some(context.now + CHECK_INTERVAL);
+        let (state, own_id) = (&chain.custody, context.keyring.own_id);
+        // A silent holder becomes overdue instead.
+        let is_candidate = |&id: &ReplicaId| {
+            context.is_peer_live(id)
+                && state.get_accusation_expiry(id, own_id) < chain.ledger_time + ACCUSATION_LIFETIME / 2
+        };
+        let candidates: Vec<_> = context.keyring.get_peers().filter(is_candidate).collect();
+        let index = self.random.generate_below(candidates.len() as u64) as usize;
+        let suspect = self.suspect.take().filter(|(id, _)| is_candidate(id));
+        let holder = suspect.map(|(id, _)| id).or(candidates.get(index).copied())?;
+        let (ack, retained_height) = (state.get_ack(holder), state.get_retained_height(context.get_committee()));
+        // Equal retentions in bytes cover unequal heights. Less than a quarter counts as discarding.
+        let max_oldest_height = chain.height - chain.height.saturating_sub(retained_height) / 4;
+        let first = ack.oldest_height.min(max_oldest_height).max(retained_height).max(*stored_heights.start());
+        let heights = Some(first..=ack.named_height.min(*stored_heights.end())).filter(|heights| !heights.is_empty())?;
+        (self.next_check_at, self.suspect) = (None, suspect);
+        Some(Sample {
+            holder,
+            heights,
+            substitute_height: ack.substitute_height,
+            replacements: state.get_replacements().clone(),
+            random: Random(hash_value("spot-check-sample", &self.random.0)),
+        })
+    }
+
+    /// Ends the check of `holder`. Returns whether to accuse it.
+    pub fn finish_check(&mut self, now: Micros, holder: ReplicaId, has_failed: bool) -> bool {
+        self.next_check_at = Some(now + CHECK_INTERVAL);
+        let failure_count = 1 + self.suspect.take().map_or(0, |(_, count)| count);
+        if has_failed && failure_count < MAX_FAILURE_COUNT {
+            self.suspect = Some((holder, failure_count));
+        }
+        has_failed && failure_count == MAX_FAILURE_COUNT
+    }
+}

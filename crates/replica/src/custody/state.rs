@@ -1,0 +1,220 @@
+//! Who is to hold which payloads, and who has acknowledged them. It is replicated state.
+//!
+//! The f + 3 members that a batch names always hold it. Replacing one of them only adds a
+//! substitute, so no accusation removes a copy.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{
+    Batch, Committee, CustodyAck, Height, Micros, ReplicaId, ReplicaSet, SECOND, hash_value,
+};
+
+/// A member is overdue one to two intervals after a block that it has not acknowledged.
+pub(crate) const REVIEW_INTERVAL: Micros = 3 * SECOND;
+/// What one block adds to the interval at most, so that a stall makes no member overdue.
+const MAX_BLOCK_DURATION: Micros = SECOND;
+/// After an hour an overdue member is replaced in the blocks that it acknowledged too.
+const MAX_OVERDUE_REVIEWS: u32 = 1_200;
+pub(crate) const ACCUSATION_LIFETIME: Micros = 600 * SECOND;
+
+/// The replaced members, each with the first height at which it is replaced.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Replacements(BTreeMap<ReplicaId, Height>);
+
+impl Replacements {
+    /// Returns the members that are replaced at `height`.
+    pub fn get_members(&self, height: Height) -> ReplicaSet {
+        self.0.iter().filter(|(_, first)| **first <= height).map(|(&member, _)| member).collect()
+    }
+
+    /// Returns the lowest height at which a member is replaced that `previous` did not replace.
+    pub fn find_first_addition(&self, previous: &Self) -> Option<Height> {
+        let is_added = |member, first| previous.0.get(member).is_none_or(|&old| first < old);
+        self.0.iter().filter(|&(member, &first)| is_added(member, first)).map(|(_, &first)| first).min()
+    }
+
+    /// Returns the members that hold `batch` besides those that it names. Among both, f + 3 are
+    /// not replaced. A further replacement never removes a member from the result.
+    pub fn get_substitutes(&self, committee: &Committee, height: Height, batch: &Batch) -> ReplicaSet {
+        let (replaced, mut substitutes) = (self.get_members(height), ReplicaSet::default());
+        let named = batch.get_holders();
+        let mut missing_count = replaced.list_members().filter(|&id| named.contains(id)).count();
+        if missing_count > 0 {
+            let mut candidates: Vec<_> = committee.get_ids().filter(|&id| !named.contains(id)).collect();
+            let ranks = hash_value("substitutes", &batch.id.digest).0;
+            candidates.sort_by_key(|&id| ranks[usize::from(id) % 32] ^ batch.id.digest.0[usize::from(id) / 32]);
+            for candidate in candidates {
+                if missing_count > 0 {
+                    substitutes.insert(candidate);
+                    missing_count -= usize::from(!replaced.contains(candidate));
+                }
+            }
+        }
+        substitutes
+    }
+}
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Holder {
+    ack: CustodyAck,
+    overdue_review_count: u32,
+    /// The ledger time at which each accuser's accusation expires.
+    accusations: BTreeMap<ReplicaId, Micros>,
+}
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CustodyState {
+    /// The first and the last block with a partially replicated batch, or 0.
+    first_height: Height,
+    last_height: Height,
+    holders: Vec<Holder>,
+    since_review_us: Micros,
+    /// What the previous review required of every member, and what the next one will.
+    due_height: Height,
+    next_due_height: Height,
+    /// Every member that was not replaced has acknowledged this height at a review.
+    repaired_height: Height,
+    replacements: Replacements,
+    revision: u64,
+}
+
+impl CustodyState {
+    pub fn new(replica_count: usize) -> Self {
+        Self { holders: vec![Holder::default(); replica_count], ..Self::default() }
+    }
+
+    /// Returns the heights that span all partially replicated batches.
+    pub fn get_partial_heights(&self) -> Option<RangeInclusive<Height>> {
+        (self.last_height > 0).then_some(self.first_height..=self.last_height)
+    }
+
+    pub fn get_replacements(&self) -> &Replacements {
+        &self.replacements
+    }
+
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn get_ack(&self, member: ReplicaId) -> CustodyAck {
+        self.holders[usize::from(member)].ack
+    }
+
+    pub fn get_accusation_expiry(&self, holder: ReplicaId, accuser: ReplicaId) -> Micros {
+        self.holders[usize::from(holder)].accusations.get(&accuser).copied().unwrap_or(0)
+    }
+
+    /// Returns whether f + 1 members, and so a correct one, have seen `member` fail spot checks.
+    pub fn has_failed_spot_checks(&self, committee: &Committee, member: ReplicaId) -> bool {
+        self.holders[usize::from(member)].accusations.len() >= committee.get_weak_quorum()
+    }
+
+    pub fn is_overdue(&self, member: ReplicaId) -> bool {
+        self.get_ack(member).named_height < self.due_height
+    }
+
+    /// Returns the height below which f + 1 members have pruned. No copy is required there.
+    pub fn get_retained_height(&self, committee: &Committee) -> Height {
+        let mut heights: Vec<_> = self.holders.iter().map(|holder| holder.ack.oldest_height).collect();
+        let index = heights.len() - committee.get_weak_quorum();
+        self.first_height.max(*heights.select_nth_unstable(index).1)
+    }
+
+    fn find_lowest_ack(&self, get_height: impl Fn(CustodyAck) -> Height) -> Height {
+        let holders = (0..).zip(&self.holders).filter(|(id, _)| !self.replacements.0.contains_key(id));
+        holders.map(|(_, holder)| get_height(holder.ack)).min().unwrap_or(0)
+    }
+
+    /// Extends `height` over the following blocks, up to `executed_height`, if none is partial.
+    fn extend_height(&self, height: Height, executed_height: Height) -> Height {
+        if height >= self.last_height { executed_height } else { height.max(self.first_height - 1) }
+    }
+
+    /// Returns the height up to which f + 3 members have acknowledged each batch.
+    pub fn get_replicated_height(&self, executed_height: Height) -> Height {
+        let height = self.find_lowest_ack(|ack| ack.named_height.min(ack.substitute_height));
+        // A replaced member still counts as a copy below its first replaced height.
+        let replaced = self.replacements.0.iter();
+        let shortfalls = replaced.filter_map(|(&id, &first)| {
+            Some(self.get_ack(id).named_height).filter(|&acked| acked.max(self.first_height - 1) + 1 < first)
+        });
+        self.extend_height(shortfalls.fold(height, Height::min), executed_height)
+    }
+
+    /// Returns the height above which a holder may still have to fetch its first copy.
+    pub fn get_pruning_limit(&self, committee: &Committee, executed_height: Height) -> Height {
+        let pruned_height = self.get_retained_height(committee).saturating_sub(1);
+        self.extend_height(self.repaired_height.max(pruned_height), executed_height)
+    }
+
+    pub fn apply_ack(&mut self, member: ReplicaId, ack: CustodyAck) {
+        let stored = &mut self.holders[usize::from(member)].ack;
+        // An ack that precedes a replacement says nothing of the copies which that adds.
+        let substitute_limit =
+            if ack.revision == self.revision { self.last_height } else { stored.substitute_height };
+        *stored = CustodyAck {
+            oldest_height: ack.oldest_height.min(self.last_height + 1),
+            named_height: ack.named_height.min(self.last_height),
+            substitute_height: ack.substitute_height.min(substitute_limit),
+            revision: self.revision,
+        };
+    }
+
+    pub fn apply_accusation(&mut self, accuser: ReplicaId, holder: ReplicaId, ledger_time: Micros) {
+        if let Some(holder) = self.holders.get_mut(usize::from(holder)) {
+            holder.accusations.insert(accuser, ledger_time.saturating_add(ACCUSATION_LIFETIME));
+        }
+    }
+
+    /// Withdraws the acks of `member`, whose disk is old, empty or damaged.
+    pub fn apply_rejoin(&mut self, member: ReplicaId) {
+        let ack = &mut self.holders[usize::from(member)].ack;
+        (ack.named_height, ack.substitute_height) = (0, 0);
+    }
+
+    /// Counts a block that advances ledger time by `duration_us`, before its controls execute.
+    pub fn begin_block(&mut self, height: Height, duration_us: Micros, has_partial_batch: bool) {
+        if has_partial_batch {
+            self.first_height = if self.last_height == 0 { height } else { self.first_height };
+            self.last_height = height;
+        }
+        self.since_review_us += duration_us.min(MAX_BLOCK_DURATION);
+    }
+
+    /// Replaces and reinstates holders, if a review is due.
+    pub fn review_holders(&mut self, committee: &Committee, ledger_time: Micros) {
+        if self.since_review_us < REVIEW_INTERVAL || self.last_height == 0 {
+            return;
+        }
+        self.since_review_us = 0;
+        self.due_height = std::mem::replace(&mut self.next_due_height, self.last_height);
+        let mut candidates = Vec::new();
+        for id in committee.get_ids() {
+            let is_overdue = self.is_overdue(id);
+            let holder = &mut self.holders[usize::from(id)];
+            holder.accusations.retain(|_, expires_at| *expires_at > ledger_time);
+            holder.overdue_review_count =
+                if is_overdue { holder.overdue_review_count.saturating_add(1) } else { 0 };
+            if holder.overdue_review_count > MAX_OVERDUE_REVIEWS || self.has_failed_spot_checks(committee, id) {
+                candidates.push((self.first_height, id));
+            } else if is_overdue {
+                candidates.push((self.first_height.max(self.get_ack(id).named_height + 1), id));
+            }
+        }
+        // Under overload many may be late, and copies for all of them would make that worse.
+        candidates.sort_unstable();
+        candidates.truncate(committee.get_fault_bound());
+        let replacements = Replacements(candidates.iter().map(|&(first, id)| (id, first)).collect());
+        if let Some(first_height) = replacements.find_first_addition(&self.replacements) {
+            self.revision += 1;
+            for Holder { ack, .. } in &mut self.holders {
+                ack.substitute_height = ack.substitute_height.min(first_height.saturating_sub(1));
+                ack.revision = self.revision;
+            }
+        }
+        self.replacements = replacements;
+        self.repaired_height = self.repaired_height.max(self.find_lowest_ack(|ack| ack.named_height));
+    }
+}

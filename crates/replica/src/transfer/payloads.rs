@@ -1,0 +1,268 @@
+//! Fetches full batches and single requests of executed blocks, from their holders first.
+
+use std::collections::BTreeMap;
+
+use wulan_types::{Batch, Digest, Height, MILLISECOND, Micros, Payload, ReplicaId, ReplicaSet, SECOND};
+
+use super::MAX_PAYLOAD_COUNT;
+use super::requests::Requests;
+use crate::context::Context;
+use crate::rate_limit::RateLimit;
+use crate::{PayloadKey, TransferRequest, TransferResponse};
+
+/// With [`BURST_DURATION`], this bounds the time for which responses occupy the own link.
+const MAX_RESPONSE_BYTES: usize = 256 * 1024;
+const BURST_DURATION: Micros = 10 * MILLISECOND;
+/// After this many failures any peer is asked: under a faulty owner no holder may have the batch.
+const MAX_HOLDER_FAILURES: usize = 2;
+const INTERACTIVE_TIMEOUT: Micros = 4 * SECOND;
+
+/// A payload to fetch, with what verifies it.
+pub(crate) struct MissingPayload {
+    key: PayloadKey,
+    /// One for each of the key's request indexes.
+    request_digests: Vec<Digest>,
+    holders: ReplicaSet,
+    byte_count: usize,
+}
+
+impl MissingPayload {
+    pub fn for_batch(height: Height, batch: &Batch) -> Self {
+        Self {
+            key: PayloadKey { height, batch: batch.id, request_indexes: Vec::new() },
+            request_digests: Vec::new(),
+            holders: batch.get_holders(),
+            byte_count: batch.get_full_length(),
+        }
+    }
+
+    /// Names the requests of `batch` whose digests satisfy `is_missing`, if any do.
+    pub fn for_requests(height: Height, batch: &Batch, mut is_missing: impl FnMut(&Digest) -> bool) -> Option<Self> {
+        let mut missing = Self::for_batch(height, batch);
+        let digests = (0..).zip(batch.requests.iter().map(|request| request.digest));
+        (missing.key.request_indexes, missing.request_digests) = digests.filter(|(_, digest)| is_missing(digest)).unzip();
+        missing.byte_count = missing.byte_count / batch.requests.len().max(1) * missing.request_digests.len();
+        Some(missing).filter(|missing| !missing.request_digests.is_empty())
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.key.height
+    }
+
+    pub fn estimate_bytes(&self) -> usize {
+        self.byte_count
+    }
+
+    fn is_satisfied_by(&self, payload: &Payload) -> bool {
+        match payload {
+            Payload::Batch(batch) => self.request_digests.is_empty() && batch.id == self.key.batch && batch.is_full(),
+            Payload::Requests(requests) => {
+                !requests.is_empty() && requests.iter().map(|request| &request.digest).eq(&self.request_digests)
+            }
+        }
+    }
+}
+
+/// A payload that matches its digests. The signatures of single requests are not verified.
+pub(crate) struct FetchedPayload {
+    pub height: Height,
+    pub payload: Payload,
+    pub source: ReplicaId,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FetchPolicy {
+    Immediate,
+    /// Shares the background rate, ahead of the other fetches, and has a deadline.
+    Interactive,
+    Background,
+    /// Asks this peer once, and no other.
+    OnlyFrom(ReplicaId),
+}
+
+/// A fetch in which each payload has arrived, or every live peer has failed to supply it.
+pub(crate) struct FinishedFetch<T> {
+    pub tag: T,
+    pub payloads: Vec<FetchedPayload>,
+    pub failed_heights: Vec<Height>,
+    /// Whether the deadline came first.
+    pub has_timed_out: bool,
+}
+
+struct Item {
+    missing: MissingPayload,
+    asked_peers: ReplicaSet,
+    failure_count: usize,
+}
+
+impl Item {
+    fn count_in_flight(&self) -> usize {
+        self.asked_peers.get_count() - self.failure_count
+    }
+
+    /// Returns those of `peers` that may be asked now. Each failure allows one more request at a
+    /// time, so a single copy is found in a few round trips.
+    fn list_candidates(&self, peers: ReplicaSet) -> ReplicaSet {
+        let unasked = peers.subtract(self.asked_peers);
+        let holders = unasked.intersect(self.missing.holders);
+        if self.count_in_flight() >= self.failure_count.max(1) {
+            ReplicaSet::default()
+        } else if self.failure_count < MAX_HOLDER_FAILURES && holders.get_count() > 0 {
+            holders
+        } else {
+            unasked
+        }
+    }
+}
+
+struct Fetch<T> {
+    tag: T,
+    policy: FetchPolicy,
+    deadline: Micros,
+    /// When a request was last sent, so that fetches take turns.
+    served_at: Micros,
+    items: BTreeMap<usize, Item>,
+    payloads: Vec<FetchedPayload>,
+}
+
+impl<T> Fetch<T> {
+    fn get_sources(&self, live_peers: ReplicaSet) -> ReplicaSet {
+        match self.policy {
+            FetchPolicy::OnlyFrom(peer) => [peer].into_iter().collect::<ReplicaSet>().intersect(live_peers),
+            _ => live_peers,
+        }
+    }
+
+    fn is_exhausted(&self, live_peers: ReplicaSet) -> bool {
+        let sources = self.get_sources(live_peers);
+        self.items.values().all(|item| item.count_in_flight() == 0 && item.list_candidates(sources).get_count() == 0)
+    }
+}
+
+/// Runs fetches that each remember a `T`.
+pub(crate) struct PayloadFetcher<T> {
+    fetches: BTreeMap<u64, Fetch<T>>,
+    next_fetch_id: u64,
+    /// Each remembers its fetch and its items.
+    requests: Requests<(u64, Vec<usize>)>,
+    bytes: RateLimit,
+}
+
+impl<T> Default for PayloadFetcher<T> {
+    fn default() -> Self {
+        Self { fetches: BTreeMap::new(), next_fetch_id: 0, requests: Requests::default(), bytes: RateLimit::default() }
+    }
+}
+
+impl<T> PayloadFetcher<T> {
+    pub fn start_fetch(&mut self, now: Micros, tag: T, policy: FetchPolicy, missing: Vec<MissingPayload>) {
+        let create_item = |missing| Item { missing, asked_peers: ReplicaSet::default(), failure_count: 0 };
+        let items = missing.into_iter().map(create_item).enumerate().collect();
+        let deadline = if policy == FetchPolicy::Interactive { now + INTERACTIVE_TIMEOUT } else { Micros::MAX };
+        self.next_fetch_id += 1;
+        self.fetches.insert(self.next_fetch_id, Fetch { tag, policy, deadline, served_at: 0, items, payloads: Vec::new() });
+    }
+
+    pub fn list_tags(&self) -> impl Iterator<Item = &T> {
+        self.fetches.values().map(|fetch| &fetch.tag)
+    }
+
+    pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
+        self.requests.has_request(from, id)
+    }
+
+    /// Makes `peer` the last resort.
+    pub fn penalize_peer(&mut self, now: Micros, peer: ReplicaId) {
+        self.requests.record_timeout(now, peer);
+    }
+
+    /// Sends the requests that are due, and returns the fetches that have ended.
+    pub fn advance_fetches(&mut self, context: &mut Context) -> Vec<FinishedFetch<T>> {
+        for (fetch_id, indexes) in self.requests.take_expired(context.now) {
+            self.update_items(fetch_id, indexes, |item| item.failure_count += 1);
+        }
+        let live_peers = context.keyring.get_peers().filter(|&id| context.is_peer_live(id)).collect();
+        let mut order: Vec<_> = self.fetches.iter().map(|(&id, fetch)| (fetch.policy == FetchPolicy::Background, fetch.served_at, id)).collect();
+        order.sort_unstable();
+        for (.., fetch_id) in order {
+            while self.send_request(context, fetch_id, live_peers).is_some() {}
+        }
+        let now = context.now;
+        let ended = self.fetches.extract_if(.., |_, fetch| now >= fetch.deadline || fetch.is_exhausted(live_peers));
+        let finish_fetch = |(_, fetch): (u64, Fetch<T>)| FinishedFetch {
+            tag: fetch.tag,
+            payloads: fetch.payloads,
+            failed_heights: fetch.items.values().map(|item| item.missing.key.height).collect(),
+            has_timed_out: now >= fetch.deadline,
+        };
+        ended.map(finish_fetch).collect()
+    }
+
+    fn send_request(&mut self, context: &mut Context, fetch_id: u64, live_peers: ReplicaSet) -> Option<()> {
+        let fetch = self.fetches.get_mut(&fetch_id)?;
+        let is_paced = matches!(fetch.policy, FetchPolicy::Interactive | FetchPolicy::Background);
+        if is_paced && self.bytes.is_busy(context.now + BURST_DURATION) {
+            return None;
+        }
+        let sources = fetch.get_sources(live_peers);
+        let candidates = fetch.items.values().map(|item| item.list_candidates(sources)).fold(ReplicaSet::default(), ReplicaSet::unite);
+        let peer = self.requests.choose_idle_member(context, candidates)?;
+        let byte_budget = self.requests.get_byte_budget(peer).min(MAX_RESPONSE_BYTES);
+        let (mut indexes, mut keys, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        for (&index, item) in &mut fetch.items {
+            if byte_count >= byte_budget || keys.len() == MAX_PAYLOAD_COUNT {
+                break;
+            }
+            if item.list_candidates(sources).contains(peer) {
+                item.asked_peers.insert(peer);
+                byte_count += item.missing.byte_count;
+                indexes.push(index);
+                keys.push(item.missing.key.clone());
+            }
+        }
+        if is_paced {
+            self.bytes.charge_amount(context.now, byte_count as u64, context.get_background_rate());
+        }
+        fetch.served_at = context.now;
+        self.requests.send_request(context, peer, TransferRequest::Payloads(keys), (fetch_id, indexes));
+        Some(())
+    }
+
+    fn update_items(&mut self, fetch_id: u64, indexes: impl IntoIterator<Item = usize>, update: impl Fn(&mut Item)) {
+        let Some(fetch) = self.fetches.get_mut(&fetch_id) else { return };
+        for index in indexes {
+            fetch.items.get_mut(&index).map(&update);
+        }
+    }
+
+    pub fn handle_response(&mut self, context: &Context, from: ReplicaId, id: u64, response: TransferResponse) {
+        let is_late = self.requests.has_timed_out(id);
+        let Some((fetch_id, mut indexes)) = self.requests.take_request(context.now, id) else { return };
+        let Some(fetch) = self.fetches.get_mut(&fetch_id) else { return };
+        let payloads = match response {
+            TransferResponse::Payloads(payloads) if !payloads.is_empty() => payloads,
+            _ => vec![None; indexes.len()],
+        };
+        let unanswered = indexes.split_off(payloads.len().min(indexes.len()));
+        let (mut byte_count, mut has_failed_as_holder) = (0, false);
+        for (index, payload) in indexes.into_iter().zip(payloads) {
+            let Some(item) = fetch.items.get_mut(&index) else { continue };
+            if let Some(payload) = payload.filter(|payload| item.missing.is_satisfied_by(payload)) {
+                byte_count += payload.count_bytes();
+                fetch.payloads.push(FetchedPayload { height: item.missing.key.height, payload, source: from });
+                fetch.items.remove(&index);
+            } else {
+                has_failed_as_holder |= item.missing.holders.contains(from);
+                // The timeout has counted a late response already.
+                item.failure_count += usize::from(!is_late);
+            }
+        }
+        if !is_late {
+            self.update_items(fetch_id, unanswered, |item| item.asked_peers.remove(from));
+        }
+        self.requests.record_throughput(context, from, byte_count);
+        if byte_count > 0 || has_failed_as_holder {
+            self.requests.record_result(context.now, from, byte_count > 0);
+        }
+    }
+}
