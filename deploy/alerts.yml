@@ -56,6 +56,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Member {{ $labels.member }} counts as a fault. `wulan status` names the cause."}
+      - alert: WulanPayloadsUnderReplicated
+        expr: wulan_replicated_height < wulan_certified_height offset 1m
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Some payloads above height {{ $value }} have fewer than f + 3 acknowledged copies."}
       - alert: WulanMemberClockSkewed
         expr: abs(wulan_member_clock_offset_seconds) > 2
         for: 2m

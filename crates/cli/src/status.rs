@@ -122,6 +122,10 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
                 .pending_rules_version
                 .map_or(String::new(), |version| format!(", {version} is pending"))
         ),
+        format!(
+            "  payloads   replicated up to height {}; {} blocks to check or fetch here",
+            replica.replicated_height, replica.payload_backlog_blocks
+        ),
         format!("  faults     {} more tolerated", replica.fault_margin.max(0)),
         format!(
             "  terminals  {} connected, {} requests pending",

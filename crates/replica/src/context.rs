@@ -64,8 +64,10 @@ impl Context {
 
     /// Returns the bytes a second for each kind of background transfer. They yield to payments.
     pub fn get_background_rate(&self) -> u64 {
-        let is_loaded = self.environment.is_congested || self.environment.cpu_permille >= LOADED_PERMILLE;
-        (self.config.history_fill_bytes_per_s / if is_loaded { LOADED_RATE_DIVISOR } else { 1 }).max(1)
+        let is_loaded =
+            self.environment.is_congested || self.environment.cpu_permille >= LOADED_PERMILLE;
+        (self.config.history_fill_bytes_per_s / if is_loaded { LOADED_RATE_DIVISOR } else { 1 })
+            .max(1)
     }
 
     pub fn get_unix_time(&self) -> Micros {

@@ -36,7 +36,9 @@ impl ChainState {
             }
             Control::Report(_) | Control::TerminalTime(_) => {}
             &Control::CustodyAck(ack) => self.custody.apply_ack(lane, ack),
-            &Control::CustodyAccusation { holder } => self.custody.apply_accusation(lane, holder, self.ledger_time),
+            &Control::CustodyAccusation { holder } => {
+                self.custody.apply_accusation(lane, holder, self.ledger_time)
+            }
             Control::Complaint { epoch, leader } => self.apply_complaint(lane, *epoch, *leader),
             Control::Evidence(evidence) => {
                 if self.is_evidence_new(evidence)

@@ -2,7 +2,9 @@
 
 use wulan_ledger::Admission;
 use wulan_mempool::Message as MempoolMessage;
-use wulan_types::{Control, MILLISECOND, Micros, Observation, Recipients, ReplicaId, Replication, Request};
+use wulan_types::{
+    Control, MILLISECOND, Micros, Observation, Recipients, ReplicaId, Replication, Request,
+};
 
 use crate::gateway::GatewayInputs;
 use crate::job::TaskResult;
@@ -288,7 +290,9 @@ impl Replica {
                 self.gateway.finish_read();
                 self.custody.complete_receipts(context, receipts);
             }
-            TaskResult::Custody(result) => self.custody.handle_result(context, &self.executor.state.custody, *result),
+            TaskResult::Custody(result) => {
+                self.custody.handle_result(context, &self.executor.state.custody, *result)
+            }
             TaskResult::Served { peer, id, response, byte_count } => {
                 self.transfer_server.handle_served(context, peer, id, response, byte_count)
             }

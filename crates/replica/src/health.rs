@@ -35,6 +35,8 @@ pub enum MemberHealth {
     /// Blocks are certified, but none executes a batch of its lane.
     LaneStalled,
     Lagging,
+    /// It has not acknowledged its share of the payloads, or has failed spot checks of it.
+    MissingPayloads,
 }
 
 /// Why requests do not settle at this replica.
@@ -167,6 +169,9 @@ impl Replica {
         // Half of the error at which its clock, once it is the median, makes requests too early.
         let max_skew = self.context.genesis.parameters.validity_before_us / 2;
         let is_skewed = clock_offset_us.is_some_and(|offset| offset.unsigned_abs() > max_skew);
+        let custody = &self.executor.state.custody;
+        let lacks_payloads = custody.is_overdue(id)
+            || custody.has_failed_spot_checks(self.context.get_committee(), id);
         let conditions = [
             (self.executor.state.get_member(id).offence_count > 0, MemberHealth::Equivocated),
             (self.is_silent(now, id), MemberHealth::Silent),
@@ -178,6 +183,7 @@ impl Replica {
             (now > member.acknowledged_at + STALL_TIMEOUT, MemberHealth::BatchesLost),
             (is_lagging, MemberHealth::Lagging),
             (certified_at > member.lane_advanced_at + STALL_TIMEOUT, MemberHealth::LaneStalled),
+            (lacks_payloads, MemberHealth::MissingPayloads),
         ];
         find_first_condition(conditions).unwrap_or(MemberHealth::Healthy)
     }

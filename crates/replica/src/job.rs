@@ -82,7 +82,9 @@ impl Job {
     pub fn run(self, store: &dyn Store) -> io::Result<JobResult> {
         Ok(JobResult(match self.0 {
             Task::Read(read, keyring) => read.run_read(store, &keyring),
-            Task::Custody(task, keyring) => TaskResult::Custody(task.run_task(store, &keyring)?.into()),
+            Task::Custody(task, keyring) => {
+                TaskResult::Custody(task.run_task(store, &keyring)?.into())
+            }
             Task::Serve { peer, id, request, recent_blocks } => {
                 let (response, byte_count) = read_response(store, &recent_blocks, peer, request);
                 TaskResult::Served { peer, id, response, byte_count }

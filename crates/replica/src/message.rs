@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
     Batch, BatchHeader, BatchId, BlockCertificate, BlockDecision, BlockHeader, Cut, DecodeError,
-    Digest, Epoch, Height, Micros, Outcome, Payload, Rejoin, Signature, Signed, SnapshotCertificate, Tip,
-    Vote, decode, get_leading_variant,
+    Digest, Epoch, Height, Micros, Outcome, Payload, Rejoin, Signature, Signed,
+    SnapshotCertificate, Tip, Vote, decode, get_leading_variant,
 };
 
 use crate::Standing;
@@ -78,8 +78,9 @@ impl PeerMessage {
             Self::TransferResponse { response: TransferResponse::SnapshotLease, .. } => {
                 Urgency::Control
             }
-            Self::TransferRequest { request: TransferRequest::Payloads(_), .. } |
-            Self::TransferResponse { .. } | Self::Ancestry(_) => Urgency::Bulk,
+            Self::TransferRequest { request: TransferRequest::Payloads(_), .. }
+            | Self::TransferResponse { .. }
+            | Self::Ancestry(_) => Urgency::Bulk,
             _ => Urgency::Control,
         }
     }

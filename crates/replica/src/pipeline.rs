@@ -128,7 +128,12 @@ impl Replica {
 
     pub(crate) fn add_executed_block(&mut self, mut executed: ExecutedBlock, record_count: u64) {
         let (now, batches) = (self.context.now, std::mem::take(&mut executed.batches));
-        self.custody.add_block(&self.context, &self.executor.state.custody, &executed.block, batches);
+        self.custody.add_block(
+            &self.context,
+            &self.executor.state.custody,
+            &executed.block,
+            batches,
+        );
         self.epochs.handle_executed(
             now,
             &mut self.mempool,
@@ -256,8 +261,14 @@ impl Replica {
         let certified_height = self.certifier.certified_height;
         let mut controls = self.custody.poll(context, state, certified_height);
         if self.membership.is_admitted() && !self.is_behind {
-            controls.extend(self.custody.create_ack(context, &state.custody, certified_height).map(Control::CustodyAck));
-            controls.into_iter().for_each(|control| self.mempool.submit_control(context.now, control));
+            controls.extend(
+                self.custody
+                    .create_ack(context, &state.custody, certified_height)
+                    .map(Control::CustodyAck),
+            );
+            controls
+                .into_iter()
+                .for_each(|control| self.mempool.submit_control(context.now, control));
         }
     }
 

@@ -15,8 +15,8 @@ pub(crate) use self::receipts::IncompleteReceipts;
 use self::receipts::plan_receipts;
 use crate::ConnectionId;
 use crate::context::Context;
-use crate::job::TaskResult;
 use crate::gateway::{Gateway, GatewayInputs};
+use crate::job::TaskResult;
 
 /// How far a query's creation time may be from the replica's clock.
 const QUERY_VALIDITY: Micros = 60 * SECOND;
@@ -139,12 +139,15 @@ impl Read {
             }
             ReadKind::Credit { bank, lookup } => {
                 Some(match (Self { kind: *lookup, ..self }).run_read(store, keyring) {
-                    TaskResult::Read { message: ServerMessage::Answer { answer: QueryAnswer::Receipt(receipt), .. }, .. }
-                        if receipt.proof.entry.has_party(bank) =>
-                    {
+                    TaskResult::Read {
+                        message: ServerMessage::Answer { answer: QueryAnswer::Receipt(receipt), .. },
+                        ..
+                    } if receipt.proof.entry.has_party(bank) => {
                         create_answer(QueryAnswer::Receipt(receipt))
                     }
-                    TaskResult::Read { message: refusal @ ServerMessage::Refusal { .. }, .. } => refusal,
+                    TaskResult::Read {
+                        message: refusal @ ServerMessage::Refusal { .. }, ..
+                    } => refusal,
                     _ => ServerMessage::Refusal { digest, reason: Refusal::NotAuthorized },
                 })
             }

@@ -301,10 +301,11 @@ impl Core for Replica {
         }
         let backlog_at = self.has_backlog.then_some(self.context.now);
         let custody_at = self.custody.get_deadline(self.certifier.certified_height);
-        let deadline = [backlog_at, custody_at, self.mempool.get_deadline(), self.epochs.get_deadline()]
-            .into_iter()
-            .flatten()
-            .fold(progress_at, Micros::min);
+        let deadline =
+            [backlog_at, custody_at, self.mempool.get_deadline(), self.epochs.get_deadline()]
+                .into_iter()
+                .flatten()
+                .fold(progress_at, Micros::min);
         deadline.max(self.context.now + 1)
     }
 

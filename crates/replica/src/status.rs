@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Epoch, Height, LinkMeasurement, Micros, ProtocolKind, ReplicaId, RulesVersion, TipMode, View,
+    Epoch, Height, LinkMeasurement, Micros, ProtocolKind, ReplicaId, ReplicaSet, RulesVersion,
+    TipMode, View,
 };
 
 use crate::{MemberHealth, PendingJump, Problem, Progress, Replica};
@@ -77,6 +78,12 @@ pub struct ReplicaStatus {
     pub executed_height: Height,
     pub certified_height: Height,
     pub snapshot_height: Height,
+    /// Up to this height, f + 3 members have acknowledged a synced copy of each payload.
+    pub replicated_height: Height,
+    /// The blocks in which this replica has yet to check or fetch payloads.
+    pub payload_backlog_blocks: u64,
+    /// The members for whose payloads others are substitutes.
+    pub replaced_holders: ReplicaSet,
     pub ledger_time: Micros,
     pub pending_jump: Option<PendingJump>,
     /// Views entered since this start.
@@ -165,6 +172,9 @@ impl Replica {
             executed_height: state.height,
             certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),
+            replicated_height: state.custody.get_replicated_height(self.certifier.certified_height),
+            payload_backlog_blocks: self.custody.count_backlog(),
+            replaced_holders: state.custody.get_replacements().get_members(Height::MAX),
             ledger_time: state.ledger_time,
             pending_jump: state.clocks.find_pending_jump(state.ledger_time),
             view_change_count: self.view_change_count,

@@ -104,12 +104,19 @@ pub(crate) fn read_header(file: &File, marker: Marker, offset: u64) -> io::Resul
 }
 
 /// Reads and verifies the frame at `offset`.
-pub(crate) fn read_any_frame(file: &File, marker: Marker, offset: u64) -> io::Result<(FrameKind, Bytes)> {
+pub(crate) fn read_any_frame(
+    file: &File,
+    marker: Marker,
+    offset: u64,
+) -> io::Result<(FrameKind, Bytes)> {
     let header = read_header(file, marker, offset)?;
     let mut payload = vec![0; header.payload_length as usize];
     file.read_exact_at(&mut payload, offset + HEADER_BYTES as u64)?;
     if !header.verify_payload(&payload) {
-        return Err(create_data_error(format!("invalid {:?} frame at offset {offset}", header.kind)));
+        return Err(create_data_error(format!(
+            "invalid {:?} frame at offset {offset}",
+            header.kind
+        )));
     }
     Ok((header.kind, payload.into()))
 }
@@ -236,6 +243,10 @@ pub(crate) fn decode_record(kind: FrameKind, payload: &[u8]) -> io::Result<Optio
         }
         FrameKind::Standing => Record::Standing { is_rejoining: borsh::from_slice(payload)? },
         FrameKind::Version1Tip => Record::Version1Tip(borsh::from_slice(payload)?),
-        FrameKind::SyncPoint | FrameKind::Seal | FrameKind::Chunk | FrameKind::PackedBlock | FrameKind::Payload => return Ok(None),
+        FrameKind::SyncPoint
+        | FrameKind::Seal
+        | FrameKind::Chunk
+        | FrameKind::PackedBlock
+        | FrameKind::Payload => return Ok(None),
     }))
 }

@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rangemap::RangeInclusiveSet;
-use wulan_types::{Batch, ReplicaId, Request, Block, BlockCertificate, BlockHeader, Digest, Height, SnapshotCertificate};
+use wulan_types::{
+    Batch, Block, BlockCertificate, BlockHeader, Digest, Height, ReplicaId, Request,
+    SnapshotCertificate,
+};
 
 use crate::StorageError;
 use crate::archive_file::{ArchiveFile, list_archived_buckets};

@@ -177,7 +177,9 @@ impl LogWriter {
 
     fn push_record(&mut self, record: &Record) -> io::Result<()> {
         let (locations, compact_frames) = match record {
-            Record::Certificate(certificate) => (self.tracker.get_locations(certificate), Vec::new()),
+            Record::Certificate(certificate) => {
+                (self.tracker.get_locations(certificate), Vec::new())
+            }
             Record::Block(block) => (None, self.tracker.list_compact_frames(block)),
             _ => (None, Vec::new()),
         };

@@ -8,9 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use wulan_types::{
-    Batch, Block, BlockInventory, Entry, Height, Outcome, encode_into,
-};
+use wulan_types::{Batch, Block, BlockInventory, Entry, Height, Outcome, encode_into};
 
 use crate::error::create_data_error;
 use crate::frame::FrameKind;
@@ -24,7 +22,11 @@ pub(crate) type CompactFrame = (Arc<Batch>, Location);
 enum EntryRun {
     Literal(Vec<Entry>),
     /// Consecutive requests of the compact batch at `batch_index`.
-    Reference { batch_index: u32, first_request: u32, outcomes: Vec<Outcome> },
+    Reference {
+        batch_index: u32,
+        first_request: u32,
+        outcomes: Vec<Outcome>,
+    },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -36,7 +38,8 @@ pub(crate) struct PackedBlock {
 }
 
 fn create_runs(entries: &[Entry], compact_frames: &[CompactFrame]) -> Vec<EntryRun> {
-    let mut sources = HashMap::with_capacity_and_hasher(entries.len(), foldhash::fast::RandomState::default());
+    let mut sources =
+        HashMap::with_capacity_and_hasher(entries.len(), foldhash::fast::RandomState::default());
     for (batch_index, (batch, _)) in (0u32..).zip(compact_frames) {
         for (request_index, request) in (0u32..).zip(&batch.requests) {
             sources.entry(&request.digest).or_insert((batch_index, request_index, request));
@@ -96,16 +99,20 @@ impl PackedBlock {
     /// Reads the compact batches, and restores the entries.
     pub fn unpack_entries(self, layout: &Layout) -> io::Result<BlockInventory> {
         let Self { mut block, compact_batches, runs } = self;
-        let compact_batches = compact_batches.into_iter().map(|location| layout.read_batch(location));
+        let compact_batches =
+            compact_batches.into_iter().map(|location| layout.read_batch(location));
         let compact_batches = compact_batches.collect::<io::Result<Vec<_>>>()?;
         for run in runs {
             match run {
                 EntryRun::Literal(entries) => block.entries.extend(entries),
                 EntryRun::Reference { batch_index, first_request, outcomes } => {
                     let batch = compact_batches.get(batch_index as usize);
-                    let requests = batch.and_then(|batch| batch.requests.get(first_request as usize..));
+                    let requests =
+                        batch.and_then(|batch| batch.requests.get(first_request as usize..));
                     let requests = requests.unwrap_or_default().iter().zip(outcomes);
-                    block.entries.extend(requests.map(|(request, outcome)| Entry::new(request, outcome)));
+                    block
+                        .entries
+                        .extend(requests.map(|(request, outcome)| Entry::new(request, outcome)));
                 }
             }
         }

@@ -85,7 +85,8 @@ impl PayloadFiles {
 
     fn query_index<T>(&self, path: &Path, query: impl FnOnce(&FileIndex) -> T) -> io::Result<T> {
         let mut indexes = self.indexes.lock();
-        let position = indexes.iter().position(|(cached, _)| cached.as_os_str() == path.as_os_str());
+        let position =
+            indexes.iter().position(|(cached, _)| cached.as_os_str() == path.as_os_str());
         let entry = match position.and_then(|position| indexes.remove(position)) {
             Some(entry) => entry,
             None => (path.into(), load_index(path).with_path(path)?),
@@ -113,10 +114,12 @@ impl PayloadFiles {
     }
 
     fn find_batch(&self, path: &Path, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
-        self.read_payloads(path, (height, id.digest)).into_iter().find_map(|payload| match payload {
-            Payload::Batch(batch) if batch.id == *id && batch.is_full() => Some(batch),
-            _ => None,
-        })
+        self.read_payloads(path, (height, id.digest)).into_iter().find_map(
+            |payload| match payload {
+                Payload::Batch(batch) if batch.id == *id && batch.is_full() => Some(batch),
+                _ => None,
+            },
+        )
     }
 
     pub fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
@@ -149,21 +152,29 @@ impl PayloadFiles {
             added.push((key, group.push_frame(FrameKind::Payload, encode(&(key, payload)))?));
         }
         group.write_frames(&file).with_path(path)?;
-        if needs_sync || start_offset / SYNC_INTERVAL_BYTES != group.end_offset / SYNC_INTERVAL_BYTES {
+        if needs_sync
+            || start_offset / SYNC_INTERVAL_BYTES != group.end_offset / SYNC_INTERVAL_BYTES
+        {
             file.sync_data().with_path(path)?;
             sync_parent(path)?;
         }
-        if let Some((_, index)) = self.indexes.lock().iter_mut().find(|(cached, _)| cached == path) {
+        if let Some((_, index)) = self.indexes.lock().iter_mut().find(|(cached, _)| cached == path)
+        {
             index.extend(added);
         }
         Ok(group.end_offset - start_offset)
     }
 
-    fn append_to_archive(&self, bucket: BucketId, payloads: &[(Height, Payload)]) -> io::Result<()> {
+    fn append_to_archive(
+        &self,
+        bucket: BucketId,
+        payloads: &[(Height, Payload)],
+    ) -> io::Result<()> {
         let Some(directory) = &self.archive_directory else { return Ok(()) };
         // An unmounted volume must not be replaced by a new directory.
         fs::read_dir(directory).with_path(directory)?;
-        self.append_frames(&get_sharded_path(directory, bucket, EXTENSION), payloads, true).map(drop)
+        self.append_frames(&get_sharded_path(directory, bucket, EXTENSION), payloads, true)
+            .map(drop)
     }
 
     /// Stores `payloads`, and syncs the batches. Returns the bytes added to the data directory.
@@ -179,8 +190,10 @@ impl PayloadFiles {
         let (_guard, mut byte_count) = (self.write_lock.lock(), 0);
         for (bucket, payloads) in buckets {
             if bucket >= get_bucket(get_oldest_height()) {
-                let has_batch = payloads.iter().any(|(_, payload)| matches!(payload, Payload::Batch(_)));
-                byte_count += self.append_frames(&self.get_live_path(bucket), &payloads, has_batch)?;
+                let has_batch =
+                    payloads.iter().any(|(_, payload)| matches!(payload, Payload::Batch(_)));
+                byte_count +=
+                    self.append_frames(&self.get_live_path(bucket), &payloads, has_batch)?;
             } else if let Err(error) = self.append_to_archive(bucket, &payloads) {
                 // A failed archive does not stop the replica. Its next scan fetches them again.
                 tracing::error!(%error, "cannot add payloads to the archive");
@@ -222,7 +235,8 @@ impl PayloadFiles {
 
     /// Keeps a full batch whose block a snapshot has skipped, until that block is filled in.
     pub fn add_skipped_batch(&self, batch: Arc<Batch>) -> io::Result<()> {
-        let (_guard, payloads) = (self.write_lock.lock(), [(UNKNOWN_HEIGHT, Payload::Batch(batch))]);
+        let (_guard, payloads) =
+            (self.write_lock.lock(), [(UNKNOWN_HEIGHT, Payload::Batch(batch))]);
         self.append_frames(&self.get_skipped_path(), &payloads, true).map(drop)
     }
 

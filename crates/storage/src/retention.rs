@@ -189,7 +189,9 @@ impl Pruner {
                 .filter(|(bucket, _)| *bucket < end_bucket)
             {
                 if path.extension() == Some(payload_files::EXTENSION.as_ref()) {
-                    self.parts.usage.subtract_settled_bytes(self.parts.payloads.prune_bucket(*bucket)?);
+                    self.parts
+                        .usage
+                        .subtract_settled_bytes(self.parts.payloads.prune_bucket(*bucket)?);
                 } else if path
                     .extension()
                     .is_some_and(|extension| extension == "keys" || extension == "fill")

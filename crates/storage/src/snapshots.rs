@@ -9,11 +9,11 @@ use wulan_types::{Height, ReplicaId, SnapshotCertificate, SnapshotLeases, Snapsh
 
 use crate::catalog::{Catalog, CertifiedHeight, clip_ranges};
 use crate::chunks::ChunkStore;
-use crate::payload_files::PayloadFiles;
 use crate::key_index::KeyIndex;
 use crate::layout::{Layout, SegmentId};
 use crate::log_queue::{Command, LogQueue};
 use crate::manifest::{Manifest, ManifestFile, StoredSnapshot};
+use crate::payload_files::PayloadFiles;
 use crate::usage::DiskUsage;
 
 /// What a commit reads and changes.

@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, BlockInventory, Payload, Request, Chunk, Digest, EntryPosition, Height, Micros, Page,
-    PageScope, ReplicaId, RequestId, RequestSearch, SnapshotCertificate, Store,
+    Batch, BatchId, Block, BlockCertificate, BlockInventory, Chunk, Digest, EntryPosition, Height,
+    Micros, Page, PageScope, Payload, ReplicaId, Request, RequestId, RequestSearch,
+    SnapshotCertificate, Store,
 };
 
 use crate::StorageConfig;
@@ -114,7 +115,8 @@ impl Storage {
                 manifest.clone(),
             ))
         });
-        let payloads = Arc::new(PayloadFiles::new(layout.clone(), config.archive_directory.clone()));
+        let payloads =
+            Arc::new(PayloadFiles::new(layout.clone(), config.archive_directory.clone()));
         let snapshots = Arc::new(Snapshots::new(CommittedParts {
             layout: layout.clone(),
             manifest: manifest.clone(),
@@ -223,7 +225,8 @@ impl Store for Storage {
     fn read_inventory(&self, height: Height) -> Option<BlockInventory> {
         self.catalog.wait_for_height(height);
         let mut inventory = self.history.read_inventory(height).or_else(|| {
-            let FullBlock { block, batches, .. } = self.archive.as_ref()?.read_full_block(height)?;
+            let FullBlock { block, batches, .. } =
+                self.archive.as_ref()?.read_full_block(height)?;
             Some(BlockInventory { block, compact_batches: batches })
         })?;
         inventory.compact_batches.retain(|batch| !self.payloads.has_full_form(height, batch));
@@ -241,7 +244,8 @@ impl Store for Storage {
     }
 
     fn get_oldest_height(&self) -> Height {
-        let archived_height = self.archive.as_ref().map(|_| self.config.archive_start_height.max(1));
+        let archived_height =
+            self.archive.as_ref().map(|_| self.config.archive_start_height.max(1));
         self.catalog.get_coverage().oldest_height.min(archived_height.unwrap_or(Height::MAX))
     }
 
@@ -279,7 +283,9 @@ impl Store for Storage {
         let (height, mut payloads) = (block.get_height(), Vec::new());
         for batch in &mut block.batches {
             let full_form = match batch.is_full() {
-                true => batch.create_compact_form().map(|form| std::mem::replace(batch, form.into())),
+                true => {
+                    batch.create_compact_form().map(|form| std::mem::replace(batch, form.into()))
+                }
                 false => self.payloads.read_skipped_batch(&batch.id),
             };
             let full_form = full_form.filter(|_| !self.payloads.has_full_form(height, batch));

@@ -86,14 +86,19 @@ impl Tracker {
 
     fn track_batch(&mut self, batch: &Arc<Batch>, location: Location) {
         let compact_form = (!batch.is_full()).then(|| batch.clone());
-        if batch.is_full() || self.batches.get(&batch.id).is_none_or(|old| old.compact_form.is_some()) {
+        if batch.is_full()
+            || self.batches.get(&batch.id).is_none_or(|old| old.compact_form.is_some())
+        {
             self.batches.insert(batch.id, LoggedBatch { location, compact_form });
         }
     }
 
     fn track_block(&mut self, block: &Arc<Block>, segment: SegmentId, location: Location) {
-        let batches: Vec<_> =
-            block.batches.iter().filter_map(|id| Some((*id, self.batches.remove(id)?.location))).collect();
+        let batches: Vec<_> = block
+            .batches
+            .iter()
+            .filter_map(|id| Some((*id, self.batches.remove(id)?.location)))
+            .collect();
         let first_segment = batches
             .iter()
             .filter_map(|(_, location)| location.get_segment())
@@ -159,7 +164,8 @@ impl Tracker {
         let needed_segments = self.height_segments.values().chain(self.epoch_segments.values());
         let needed_segment = needed_segments.copied().fold(synced_segment, u64::min);
         let is_stale = |location: &Location| location.get_segment() < Some(needed_segment);
-        let stale_batches: Vec<_> = self.batches.values().map(|batch| batch.location).filter(is_stale).collect();
+        let stale_batches: Vec<_> =
+            self.batches.values().map(|batch| batch.location).filter(is_stale).collect();
         let replay_segment =
             stale_batches.iter().filter_map(Location::get_segment).fold(needed_segment, u64::min);
         Checkpoint { replay_segment, stale_batches, skipped_batches }

@@ -358,8 +358,14 @@ impl Batch {
     /// Like [`Self::list_full_requests`], for the ascending `indexes` only.
     pub fn select_requests(&self, indexes: &[u32]) -> Vec<Request> {
         let mut indexes = indexes.iter().peekable();
-        let selected = (0..).zip(self.list_encodings()).filter(|(index, _)| indexes.next_if_eq(&index).is_some());
-        selected.map(|(_, (request, encoding))| Request::from_parts(request.clone(), self.bytes.slice_ref(encoding))).collect()
+        let selected = (0..)
+            .zip(self.list_encodings())
+            .filter(|(index, _)| indexes.next_if_eq(&index).is_some());
+        selected
+            .map(|(_, (request, encoding))| {
+                Request::from_parts(request.clone(), self.bytes.slice_ref(encoding))
+            })
+            .collect()
     }
 
     /// Appends the owner's and the requests' signatures. Returns false if the batch is invalid

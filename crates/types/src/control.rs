@@ -27,7 +27,9 @@ pub enum Control {
     SupportedRules(crate::RulesVersion),
     CustodyAck(crate::CustodyAck),
     /// `holder` has failed the spot checks of the lane's owner.
-    CustodyAccusation { holder: ReplicaId },
+    CustodyAccusation {
+        holder: ReplicaId,
+    },
 }
 
 /// Restarts the signer's lane after it has lost its disk.

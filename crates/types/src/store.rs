@@ -9,9 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    AccountId, Batch, BatchId, Block, BlockCertificate, BlockInventory, Payload, Chunk, Digest, EntryPosition, Epoch,
-    Height, Micros, Page, ReplicaId, Request, RequestId, SnapshotCertificate, SnapshotManifest,
-    Tip,
+    AccountId, Batch, BatchId, Block, BlockCertificate, BlockInventory, Chunk, Digest,
+    EntryPosition, Epoch, Height, Micros, Page, Payload, ReplicaId, Request, RequestId,
+    SnapshotCertificate, SnapshotManifest, Tip,
 };
 
 /// An entry of the write-ahead log. Records become durable in order, and may repeat.
@@ -24,14 +24,9 @@ pub enum Record {
     /// Follows the record of its block. Certificates are written in order of height.
     Certificate(BlockCertificate),
     /// Durable state of one epoch's protocol instance.
-    Consensus {
-        epoch: Epoch,
-        payload: Vec<u8>,
-    },
+    Consensus { epoch: Epoch, payload: Vec<u8> },
     /// Whether this disk is known to lack statements that the replica has signed.
-    Standing {
-        is_rejoining: bool,
-    },
+    Standing { is_rejoining: bool },
     /// The last block of rules version 1, which the replica has accepted. Higher ones are void.
     Version1Tip(Tip),
 }

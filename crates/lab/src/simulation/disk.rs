@@ -8,9 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, BlockInventory, Payload, Request, Chunk, Digest, EntryPosition, Height, Micros, Page,
-    PageScope, Record, ReplicaId, RequestId, RequestSearch, SnapshotCertificate, SnapshotLeases,
-    Store,
+    Batch, BatchId, Block, BlockCertificate, BlockInventory, Chunk, Digest, EntryPosition, Height,
+    Micros, Page, PageScope, Payload, Record, ReplicaId, Request, RequestId, RequestSearch,
+    SnapshotCertificate, SnapshotLeases, Store,
 };
 
 /// A certified block with its batches, in the form that every member stores.
@@ -37,8 +37,8 @@ pub(super) struct DiskContents {
     pub synced_height: Height,
     /// Every start reports damage until a snapshot above this height replaces the log.
     pub damaged_height: Option<Height>,
-    /// A Byzantine disk that reports every payload as stored, and returns none.
     pub discards_payloads: bool,
+    pub has_discarded_payloads: bool,
     unsynced_records: VecDeque<Record>,
     /// Logged batches and blocks that no certificate covers yet.
     open_batches: BTreeMap<BatchId, Arc<Batch>>,
@@ -100,16 +100,22 @@ impl DiskContents {
     }
 
     fn add_full_batches(&mut self, batches: &[Arc<Batch>]) {
-        let partial = batches.iter().filter(|batch| batch.is_full() && batch.header.value.partial.is_some());
+        let partial =
+            batches.iter().filter(|batch| batch.is_full() && batch.header.value.partial.is_some());
         self.full_batches.extend(partial.map(|batch| (batch.id, batch.clone())));
     }
 
-    /// Returns whether the full form of the partially replicated batch `id` is durable.
-    pub fn has_synced_full_form(&self, id: &BatchId) -> bool {
-        let is_full_form = |record: &Record| matches!(record, Record::Batch(batch) if batch.id == *id && batch.is_full());
+    /// Returns whether the full form of the partially replicated batch `id` has been written.
+    pub fn has_full_form(&self, id: &BatchId) -> bool {
         !self.discards_payloads
-            && (self.full_batches.contains_key(id) || self.open_batches.get(id).is_some_and(|batch| batch.is_full()))
-            && (!self.has_unsynced_record(is_full_form) || self.synced_records.iter().any(is_full_form))
+            && (self.full_batches.contains_key(id)
+                || self.open_batches.get(id).is_some_and(|batch| batch.is_full()))
+    }
+
+    /// Starts or ends the time for which the disk drops full forms without reporting them as missing.
+    pub fn set_discarding(&mut self, discards_payloads: bool) {
+        (self.discards_payloads, self.has_discarded_payloads) = (discards_payloads, true);
+        self.full_batches.clear();
     }
 
     pub fn get_unsynced_count(&self) -> usize {
@@ -203,17 +209,28 @@ impl Store for Disk {
 
     fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
         let contents = self.0.lock();
-        let find_common_form = || contents.history.get(&height)?.batches.iter().find(|batch| batch.id == *id);
-        contents.full_batches.get(id).filter(|_| !contents.discards_payloads).or_else(find_common_form).cloned()
+        let find_common_form =
+            || contents.history.get(&height)?.batches.iter().find(|batch| batch.id == *id);
+        contents
+            .full_batches
+            .get(id)
+            .filter(|_| !contents.discards_payloads)
+            .or_else(find_common_form)
+            .cloned()
     }
 
     fn read_inventory(&self, height: Height) -> Option<BlockInventory> {
         let contents = self.0.lock();
         let stored = contents.history.get(&height)?;
         let compact_batches = stored.batches.iter().filter(|batch| {
-            !batch.is_full() && !contents.full_batches.contains_key(&batch.id) && !contents.discards_payloads
+            !batch.is_full()
+                && !contents.full_batches.contains_key(&batch.id)
+                && !contents.discards_payloads
         });
-        Some(BlockInventory { block: stored.block.clone(), compact_batches: compact_batches.cloned().collect() })
+        Some(BlockInventory {
+            block: stored.block.clone(),
+            compact_batches: compact_batches.cloned().collect(),
+        })
     }
 
     fn read_added_requests(&self, height: Height) -> Vec<Request> {
@@ -225,7 +242,9 @@ impl Store for Disk {
         for (height, payload) in payloads {
             match payload {
                 Payload::Batch(batch) => contents.add_full_batches(&[batch]),
-                Payload::Requests(requests) => contents.added_requests.entry(height).or_default().extend(requests),
+                Payload::Requests(requests) => {
+                    contents.added_requests.entry(height).or_default().extend(requests)
+                }
             }
         }
         Ok(())
@@ -332,7 +351,9 @@ impl Store for Disk {
         let retained = contents.leases.record_commit([previous_height, height].into_iter());
         contents.chunks.retain(|&(owner, _), _| owner >= height || retained.contains(&owner));
         contents.damaged_height.take_if(|damaged_height| *damaged_height < height);
-        let is_skipped = |batch: &&Arc<Batch>| !Record::Batch((*batch).clone()).is_needed_after(&certificate.manifest);
+        let is_skipped = |batch: &&Arc<Batch>| {
+            !Record::Batch((*batch).clone()).is_needed_after(&certificate.manifest)
+        };
         let skipped: Vec<_> = contents.open_batches.values().filter(is_skipped).cloned().collect();
         contents.add_full_batches(&skipped);
         // The real log also replays some records that the snapshot covers.

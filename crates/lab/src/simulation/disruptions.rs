@@ -75,6 +75,7 @@ impl World<'_> {
                 self.stop_machine(index, replica.into(), false);
                 self.damage_log(replica);
             }
+            &DisruptionKind::DiscardPayloads { replica } => self.set_discarding(replica, true),
             DisruptionKind::TwinPartition { recipients } => {
                 self.twin_partition = recipients;
                 (0..self.machines.len()).for_each(|machine| self.reconnect_machine(machine));
@@ -113,6 +114,7 @@ impl World<'_> {
             &DisruptionKind::SlowDisk { replica, extra_us } => {
                 self.machines[usize::from(replica)].extra_sync_us -= extra_us;
             }
+            &DisruptionKind::DiscardPayloads { replica } => self.set_discarding(replica, false),
             // The last partition stays, so the twins stay Byzantine.
             DisruptionKind::TwinPartition { .. } => {}
         }
@@ -125,7 +127,13 @@ impl World<'_> {
         self.kill_process(machine, loses_power);
     }
 
+    fn set_discarding(&mut self, replica: ReplicaId, is_discarding: bool) {
+        self.machines[usize::from(replica)].disk.lock_contents().set_discarding(is_discarding);
+        self.custody.record_disk_loss(self.queue.now, replica.into());
+    }
+
     fn damage_log(&mut self, replica: ReplicaId) {
+        self.custody.record_disk_loss(self.queue.now, replica.into());
         let machine = &mut self.machines[usize::from(replica)];
         (machine.has_lost_disk, machine.has_state_loss) = (true, true);
         let mut disk = machine.disk.lock_contents();
@@ -177,6 +185,7 @@ impl World<'_> {
                         .unwrap_or_default();
                     contents.drop_unsynced_records();
                     *machine.disk.lock_contents() = contents;
+                    self.custody.record_disk_loss(self.queue.now, target);
                     (machine.has_lost_disk, machine.has_state_loss) = (true, true);
                 }
                 FaultKind::Pause => machine.pause_count += 1,

@@ -355,6 +355,9 @@ impl World<'_> {
     }
 
     fn append_record(&mut self, index: MachineIndex, mut record: Record) -> CheckResult {
+        if let Record::Batch(batch) = &record {
+            self.check_logged_batch(index, batch)?;
+        }
         let machine = &mut self.machines[index];
         match &mut record {
             Record::Block(block) => {
@@ -372,9 +375,9 @@ impl World<'_> {
         let archived_count = self.archive.len();
         machine.disk.lock_contents().append_record(record, &mut self.archive)?;
         let new_blocks = self.archive.values().rev().take(self.archive.len() - archived_count);
-        new_blocks
-            .flat_map(|stored| &stored.batches)
-            .try_for_each(|batch| self.invariants.check_batch(batch))
+        new_blocks.flat_map(|stored| &stored.batches).try_for_each(|batch| {
+            self.invariants.check_batch(batch, self.custody.is_valid_batch(&batch.id))
+        })
     }
 
     fn send_reply(&mut self, index: MachineIndex, connection: u64, message: ServerMessage) {

@@ -195,9 +195,9 @@ impl Invariants {
 
     /// Checks that an executed batch carries only valid signatures, and no proof against a correct
     /// member.
-    pub fn check_batch(&self, batch: &Batch) -> Result<(), String> {
+    pub fn check_batch(&self, batch: &Batch, has_valid_full_form: bool) -> Result<(), String> {
         require!(
-            batch.verify_signatures(&self.committee),
+            has_valid_full_form || batch.verify_signatures(&self.committee),
             "executed {batch:?} with an invalid signature"
         );
         for control in &batch.controls {

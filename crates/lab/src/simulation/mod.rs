@@ -7,6 +7,7 @@ mod availability;
 mod choices;
 mod command;
 mod cpu;
+mod custody;
 mod disk;
 mod disruptions;
 mod driver;

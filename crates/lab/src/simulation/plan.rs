@@ -122,6 +122,10 @@ pub enum DisruptionKind {
     LogDamage {
         replica: ReplicaId,
     },
+    /// The replica drops the payloads of executed batches, and keeps acknowledging them.
+    DiscardPayloads {
+        replica: ReplicaId,
+    },
     /// `recipients` talk to the second copy of every twin, and all others to the first.
     TwinPartition {
         recipients: Vec<ReplicaId>,

@@ -1,7 +1,7 @@
 //! The stages of a run, and the demand for progress after the healing.
 
 use wulan_replica::{ReplicaStatus, Standing};
-use wulan_types::{Epoch, MILLISECOND, Micros, ReplicaId, SECOND};
+use wulan_types::{Epoch, Height, MILLISECOND, Micros, ReplicaId, SECOND};
 
 use super::invariants::require;
 use super::queue::WorldEvent;
@@ -26,6 +26,8 @@ pub(super) enum Stage {
         epoch: Epoch,
         lane_positions: Vec<u64>,
         first_record_index: usize,
+        /// Every correct replica must also hold its payloads up to this height.
+        height: Height,
     },
     /// Checks the bounds of a stable network under load.
     Stable(Box<StabilityCheck>),
@@ -105,11 +107,15 @@ impl World<'_> {
         let open_count = self.terminals.count_open_submissions();
         let is_settled = open_count == 0 && statuses.iter().all(|status| status.is_ready);
         let mut waiting_time = self.get_recovery_time();
+        let missing_payload = match self.stage {
+            Stage::Probing { height, .. } => self.find_missing_payload(height),
+            _ => None,
+        };
         match &self.stage {
             Stage::Startup if is_settled || self.plan.skips_startup => self.start_phases(),
             Stage::Startup => waiting_time = self.queue.now,
             Stage::Recovery if is_settled => self.start_probing(&statuses)?,
-            Stage::Probing { epoch, lane_positions, first_record_index } if is_settled => {
+            Stage::Probing { epoch, lane_positions, first_record_index, .. } if is_settled => {
                 let probes = &self.terminals.records[*first_record_index..];
                 let has_advanced = |status: &ReplicaStatus| {
                     let has_lane_advanced = |owner: &ReplicaStatus| {
@@ -122,7 +128,7 @@ impl World<'_> {
                 };
                 if probes.iter().any(|probe| !matches!(probe.answer, Answer::Receipt { .. })) {
                     self.stage = Stage::Recovery;
-                } else if statuses.iter().all(has_advanced) {
+                } else if statuses.iter().all(has_advanced) && missing_payload.is_none() {
                     self.finish_recovery();
                     return self.check_absences();
                 }
@@ -131,8 +137,9 @@ impl World<'_> {
         }
         require!(
             waiting_time < PROGRESS_TIMEOUT,
-            "stall: no progress for {} s, with {open_count} open submissions{}",
+            "stall: no progress for {} s, with {open_count} open submissions{}{}",
             PROGRESS_TIMEOUT / SECOND,
+            missing_payload.map_or(String::new(), |description| format!("; {description}")),
             statuses.iter().map(describe_status).collect::<String>()
         );
         Ok(())
@@ -188,6 +195,7 @@ impl World<'_> {
             epoch: statuses.iter().map(|status| status.epoch).max().unwrap_or(0),
             lane_positions: (0..self.plan.scenario.replicas).map(get_position).collect(),
             first_record_index: records.len(),
+            height: statuses.iter().map(|status| status.certified_height).max().unwrap_or(0),
         };
         // The oldest request, and those without a final execution.
         let lookups: Vec<_> = (0..records.len())

@@ -9,6 +9,7 @@ use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{Micros, ReplicaId, SECOND};
 
 use super::adversary::Adversary;
+use super::custody::CustodyCheck;
 use super::disk::Archive;
 use super::disruptions::DisruptionState;
 use super::driver::DriverCounts;
@@ -41,6 +42,7 @@ pub(super) struct World<'a> {
     pub links: Links,
     pub machines: Vec<Machine>,
     pub archive: Archive,
+    pub custody: CustodyCheck,
     pub terminals: Terminals,
     pub invariants: Invariants,
     /// One for each disruption of the plan.
@@ -94,6 +96,7 @@ impl<'a> World<'a> {
             links: Links::new(&plan.scenario),
             machines: machines.collect(),
             archive: Archive::new(),
+            custody: CustodyCheck::new(plan.scenario.replicas),
             terminals: Terminals::new(workload, &keys),
             invariants: Invariants::new(&keys.genesis, keys.committee.clone()),
             disruption_states: plan.disruptions.iter().map(|_| Default::default()).collect(),

@@ -90,6 +90,21 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ("executed_height", "The newest executed block", replica.executed_height as f64),
         ("certified_height", "The newest certified block", replica.certified_height as f64),
         ("snapshot_height", "The newest certified snapshot", replica.snapshot_height as f64),
+        (
+            "replicated_height",
+            "The last block up to which each payload has f + 3 copies",
+            replica.replicated_height as f64,
+        ),
+        (
+            "payload_backlog_blocks",
+            "Blocks with payloads to check or fetch",
+            replica.payload_backlog_blocks as f64,
+        ),
+        (
+            "replaced_holders",
+            "Members that have substitutes",
+            replica.replaced_holders.get_count() as f64,
+        ),
         ("ledger_time_seconds", "Ledger time", convert_to_seconds(replica.ledger_time)),
         ("clock_jump_seconds", "Size of a pending clock jump", convert_to_seconds(jump_us)),
         ("stall_seconds", "Time since the newest block", convert_to_seconds(status.stall_us)),

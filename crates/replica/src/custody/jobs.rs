@@ -10,7 +10,7 @@ use wulan_types::{BlockInventory, Digest, Height, Keyring, Payload, ReplicaId, S
 use super::queue::Duty;
 use super::recent::RecentBlocks;
 use super::spot_check::Sample;
-use super::state::{Replacements};
+use super::state::Replacements;
 use crate::transfer::{FetchedPayload, MissingPayload};
 
 /// A scan ends after the block that reaches one of these sizes.
@@ -22,14 +22,20 @@ const MAX_ABSENT_RUNS: usize = 64;
 
 pub(crate) enum CustodyTask {
     /// Sets the pruning limit, and lists the absent blocks.
-    Survey { pruning_limit: Height, first_height: Height },
+    Survey {
+        pruning_limit: Height,
+        first_height: Height,
+    },
     Scan(Scan),
     Store(Duty, Vec<FetchedPayload>),
     Sample(Sample),
 }
 
 pub(crate) enum CustodyResult {
-    Surveyed { oldest_height: Height, absent_heights: RangeInclusiveSet<Height> },
+    Surveyed {
+        oldest_height: Height,
+        absent_heights: RangeInclusiveSet<Height>,
+    },
     Scanned(Duty, ScanResult),
     /// Holds the height and the source of each payload with an invalid signature.
     Stored(Duty, Vec<(Height, ReplicaId)>),
@@ -63,9 +69,16 @@ impl CustodyTask {
                     oldest_height: store.get_oldest_height(),
                 }
             }
-            Self::Scan(scan) => CustodyResult::Scanned(scan.duty, scan.scan_blocks(store, keyring)?),
-            Self::Store(duty, fetched) => CustodyResult::Stored(duty, store_payloads(store, keyring, fetched)?),
-            Self::Sample(sample) => CustodyResult::Sampled(sample.holder, sample.choose_request(store, &keyring.committee)),
+            Self::Scan(scan) => {
+                CustodyResult::Scanned(scan.duty, scan.scan_blocks(store, keyring)?)
+            }
+            Self::Store(duty, fetched) => {
+                CustodyResult::Stored(duty, store_payloads(store, keyring, fetched)?)
+            }
+            Self::Sample(sample) => CustodyResult::Sampled(
+                sample.holder,
+                sample.choose_request(store, &keyring.committee),
+            ),
         })
     }
 }
@@ -82,7 +95,8 @@ fn list_absent_heights(store: &dyn Store, first_height: Height) -> RangeInclusiv
 
 impl Scan {
     fn scan_blocks(&self, store: &dyn Store, keyring: &Keyring) -> io::Result<ScanResult> {
-        let (mut result, mut local_payloads, mut missing_bytes) = (ScanResult::default(), Vec::new(), 0);
+        let (mut result, mut local_payloads, mut missing_bytes) =
+            (ScanResult::default(), Vec::new(), 0);
         for &height in &self.heights {
             if result.read_bytes >= MAX_READ_BYTES || missing_bytes >= MAX_MISSING_BYTES {
                 result.unscanned_heights.push(height);
@@ -99,18 +113,30 @@ impl Scan {
                 result.read_bytes += BLOCK_COST_BYTES + size_of_val(&inventory.block.entries[..]);
             }
             let mut digests = HashSet::default();
-            if matches!(self.duty, Duty::Party | Duty::Scrub) && !inventory.compact_batches.is_empty() {
+            if matches!(self.duty, Duty::Party | Duty::Scrub)
+                && !inventory.compact_batches.is_empty()
+            {
                 let entries = inventory.block.entries.iter();
-                digests.extend(entries.filter(|entry| entry.has_party(keyring.own_id)).map(|entry| entry.request_digest));
+                digests.extend(
+                    entries
+                        .filter(|entry| entry.has_party(keyring.own_id))
+                        .map(|entry| entry.request_digest),
+                );
                 for request in store.read_added_requests(height) {
                     result.read_bytes += request.get_bytes().len();
                     digests.remove(&request.digest);
                 }
                 let requests = inventory.compact_batches.iter().flat_map(|batch| &batch.requests);
-                digests = requests.map(|request| request.digest).filter(|digest| digests.contains(digest)).collect();
+                digests = requests
+                    .map(|request| request.digest)
+                    .filter(|digest| digests.contains(digest))
+                    .collect();
                 let submitted = recent.iter().flat_map(|recent| &recent.submitted_requests);
-                let requests: Vec<_> = submitted.filter(|request| digests.remove(&request.digest)).cloned().collect();
-                local_payloads.extend((!requests.is_empty()).then_some((height, Payload::Requests(requests))));
+                let requests: Vec<_> =
+                    submitted.filter(|request| digests.remove(&request.digest)).cloned().collect();
+                local_payloads.extend(
+                    (!requests.is_empty()).then_some((height, Payload::Requests(requests))),
+                );
             }
             for (duty, payload) in self.list_missing_payloads(keyring, &inventory, digests) {
                 missing_bytes += payload.estimate_bytes();
@@ -128,7 +154,8 @@ impl Scan {
         inventory: &BlockInventory,
         mut digests: HashSet<Digest>,
     ) -> Vec<(Duty, MissingPayload)> {
-        let (height, own_id, mut missing) = (inventory.block.header.height, keyring.own_id, Vec::new());
+        let (height, own_id, mut missing) =
+            (inventory.block.header.height, keyring.own_id, Vec::new());
         for batch in &inventory.compact_batches {
             let substitutes = self.replacements.get_substitutes(&keyring.committee, height, batch);
             if batch.get_holders().contains(own_id) {
@@ -139,7 +166,8 @@ impl Scan {
             }
             // A substitute's duty may end before it has fetched the batch.
             if !batch.get_holders().contains(own_id) {
-                let requests = MissingPayload::for_requests(height, batch, |digest| digests.remove(digest));
+                let requests =
+                    MissingPayload::for_requests(height, batch, |digest| digests.remove(digest));
                 missing.extend(requests.map(|payload| (Duty::Party, payload)));
             }
         }
@@ -149,13 +177,19 @@ impl Scan {
 }
 
 /// A batch's id covers its requests' signatures, but a request's digest does not cover its own.
-fn store_payloads(store: &dyn Store, keyring: &Keyring, mut fetched: Vec<FetchedPayload>) -> io::Result<Vec<(Height, ReplicaId)>> {
+fn store_payloads(
+    store: &dyn Store,
+    keyring: &Keyring,
+    mut fetched: Vec<FetchedPayload>,
+) -> io::Result<Vec<(Height, ReplicaId)>> {
     let (committee, mut valid, mut invalid) = (&keyring.committee, Vec::new(), Vec::new());
     fetched.sort_by_key(|item| item.source);
     for items in fetched.chunk_by(|left, right| left.source == right.source) {
         let mut checks = Vec::new();
         let mut requests = items.iter().flat_map(|item| item.payload.get_single_requests());
-        if requests.all(|request| request.add_checks(&committee.cluster_id, &mut checks)) && committee.scheme.verify_all(&checks) {
+        if requests.all(|request| request.add_checks(&committee.cluster_id, &mut checks))
+            && committee.scheme.verify_all(&checks)
+        {
             valid.extend(items.iter().map(|item| (item.height, item.payload.clone())));
         } else {
             invalid.extend(items.iter().map(|item| (item.height, item.source)));
@@ -164,7 +198,9 @@ fn store_payloads(store: &dyn Store, keyring: &Keyring, mut fetched: Vec<Fetched
     // One frame for all requests of a block is one read for each later query.
     valid.sort_by_key(|(height, payload)| (*height, payload.get_single_requests().is_empty()));
     valid.dedup_by(|next, previous| match (next, previous) {
-        ((height, Payload::Requests(next)), (previous_height, Payload::Requests(requests))) if height == previous_height => {
+        ((height, Payload::Requests(next)), (previous_height, Payload::Requests(requests)))
+            if height == previous_height =>
+        {
             requests.append(next);
             true
         }

@@ -16,17 +16,18 @@ use std::sync::Arc;
 
 use rangemap::RangeInclusiveSet;
 use wulan_types::{
-    Batch, Block, Control, CustodyAck, Digest, Height, Keyring, MILLISECOND, Micros, ReplicaId, Request, SECOND, hash_value,
+    Batch, Block, Control, CustodyAck, Digest, Height, Keyring, MILLISECOND, Micros, ReplicaId,
+    Request, SECOND, hash_value,
 };
 
-use self::jobs::{Scan, ScanResult};
 pub(crate) use self::jobs::{CustodyResult, CustodyTask};
+use self::jobs::{Scan, ScanResult};
 use self::queue::{Duty, RepairQueue};
 pub(crate) use self::recent::RecentBlocks;
 use self::recent::SubmittedRequests;
 use self::spot_check::SpotChecker;
 pub(crate) use self::state::CustodyState;
-use self::state::{Replacements};
+use self::state::Replacements;
 use crate::TransferResponse;
 use crate::chain::ChainState;
 use crate::context::Context;
@@ -39,6 +40,7 @@ const POLL_INTERVAL: Micros = 10 * MILLISECOND;
 const SURVEY_INTERVAL: Micros = SECOND;
 const ACK_INTERVAL: Micros = SECOND;
 const SCRUB_INTERVAL: Micros = 3_600 * SECOND;
+const ACCUSED_SCRUB_INTERVAL: Micros = 10 * SECOND;
 /// Each holds up to 1 MiB of an answer.
 const MAX_WAITING_QUERIES: usize = 32;
 
@@ -65,7 +67,9 @@ pub(crate) struct Custody {
     /// `None` while a survey runs.
     survey_at: Option<Micros>,
     ack_limit: IntervalLimit,
-    scrub_limit: IntervalLimit,
+    /// The latest ack, with the certified height at its creation.
+    submitted_ack: Option<(CustodyAck, Height)>,
+    scrubbed_at: Option<Micros>,
 }
 
 fn run_task(context: &mut Context, task: CustodyTask) {
@@ -90,12 +94,15 @@ impl Custody {
             poll_at: 0,
             survey_at: Some(0),
             ack_limit: IntervalLimit::default(),
-            scrub_limit: IntervalLimit::default(),
+            submitted_ack: None,
+            scrubbed_at: None,
         };
         if let Some(heights) = chain.custody.get_partial_heights() {
             let ack = chain.custody.get_ack(keyring.own_id);
             custody.get_queue(Duty::LostShare).add_heights(ack.named_height + 1..=*heights.end());
-            custody.get_queue(Duty::Substitute).add_heights(ack.substitute_height + 1..=*heights.end());
+            custody
+                .get_queue(Duty::Substitute)
+                .add_heights(ack.substitute_height + 1..=*heights.end());
         }
         custody
     }
@@ -119,16 +126,27 @@ impl Custody {
     }
 
     /// Queues what the replica lacks of an executed block.
-    pub fn add_block(&mut self, context: &Context, state: &CustodyState, block: &Arc<Block>, batches: Vec<Arc<Batch>>) {
+    pub fn add_block(
+        &mut self,
+        context: &Context,
+        state: &CustodyState,
+        block: &Arc<Block>,
+        batches: Vec<Arc<Batch>>,
+    ) {
         let (height, own_id) = (block.header.height, context.keyring.own_id);
         self.follow_replacements(state);
         let submitted_requests = self.submitted_requests.take_requests(block, own_id);
         let list_compact = || batches.iter().filter(|batch| !batch.is_full());
-        let get_substitutes = |batch| self.replacements.get_substitutes(context.get_committee(), height, batch);
+        let get_substitutes =
+            |batch| self.replacements.get_substitutes(context.get_committee(), height, batch);
         let duties = [
             (Duty::NewShare, list_compact().any(|batch| batch.get_holders().contains(own_id))),
             (Duty::Substitute, list_compact().any(|batch| get_substitutes(batch).contains(own_id))),
-            (Duty::Party, list_compact().next().is_some() && block.entries.iter().any(|entry| entry.has_party(own_id))),
+            (
+                Duty::Party,
+                list_compact().next().is_some()
+                    && block.entries.iter().any(|entry| entry.has_party(own_id)),
+            ),
         ];
         for (duty, _) in duties.into_iter().filter(|&(_, is_due)| is_due) {
             self.get_queue(duty).add_heights(height..=height);
@@ -147,9 +165,13 @@ impl Custody {
     /// Queues blocks that have been stored without being executed.
     pub fn add_filled_heights(&mut self, state: &CustodyState, heights: RangeInclusive<Height>) {
         self.absent_heights.remove(heights.clone());
-        let Some((first, last)) = state.get_partial_heights().map(RangeInclusive::into_inner) else { return };
+        let Some((first, last)) = state.get_partial_heights().map(RangeInclusive::into_inner)
+        else {
+            return;
+        };
         for duty in [Duty::LostShare, Duty::Substitute, Duty::Party] {
-            self.get_queue(duty).add_heights(first.max(*heights.start())..=last.min(*heights.end()));
+            self.get_queue(duty)
+                .add_heights(first.max(*heights.start())..=last.min(*heights.end()));
         }
     }
 
@@ -158,19 +180,30 @@ impl Custody {
             return;
         }
         let previous = std::mem::replace(&mut self.replacements, state.get_replacements().clone());
-        if let Some((first, heights)) = self.replacements.find_first_addition(&previous).zip(state.get_partial_heights()) {
+        if let Some((first, heights)) =
+            self.replacements.find_first_addition(&previous).zip(state.get_partial_heights())
+        {
             self.get_queue(Duty::Substitute).add_heights(first..=*heights.end());
         }
     }
 
     /// Fetches the remittances that a query's answer lacks, and then replies.
-    pub fn complete_receipts(&mut self, context: &mut Context, mut receipts: Box<IncompleteReceipts>) {
+    pub fn complete_receipts(
+        &mut self,
+        context: &mut Context,
+        mut receipts: Box<IncompleteReceipts>,
+    ) {
         let is_query = |purpose: &&Purpose| matches!(purpose, Purpose::Query(_));
         if self.fetcher.list_tags().filter(is_query).count() >= MAX_WAITING_QUERIES {
             return receipts.send_reply(context, &[], true);
         }
         let missing = receipts.take_missing_payloads();
-        self.fetcher.start_fetch(context.now, Purpose::Query(receipts), FetchPolicy::Interactive, missing);
+        self.fetcher.start_fetch(
+            context.now,
+            Purpose::Query(receipts),
+            FetchPolicy::Interactive,
+            missing,
+        );
         self.poll_at = 0;
     }
 
@@ -181,7 +214,12 @@ impl Custody {
     }
 
     /// Starts the work that is due, and returns the records to order in the own lane.
-    pub fn poll(&mut self, context: &mut Context, chain: &ChainState, certified_height: Height) -> Vec<Control> {
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        chain: &ChainState,
+        certified_height: Height,
+    ) -> Vec<Control> {
         let now = context.now;
         if now >= self.poll_at {
             self.poll_at = now + POLL_INTERVAL;
@@ -197,8 +235,15 @@ impl Custody {
         std::mem::take(&mut self.controls)
     }
 
-    fn start_jobs(&mut self, context: &mut Context, chain: &ChainState, partial_heights: RangeInclusive<Height>, certified_height: Height) {
-        let (now, state, (first_height, last_height)) = (context.now, &chain.custody, partial_heights.into_inner());
+    fn start_jobs(
+        &mut self,
+        context: &mut Context,
+        chain: &ChainState,
+        partial_heights: RangeInclusive<Height>,
+        certified_height: Height,
+    ) {
+        let (now, state, (first_height, last_height)) =
+            (context.now, &chain.custody, partial_heights.into_inner());
         if self.survey_at.take_if(|time| *time <= now).is_some() {
             let pruning_limit = state.get_pruning_limit(context.get_committee(), chain.height);
             run_task(context, CustodyTask::Survey { pruning_limit, first_height });
@@ -209,21 +254,28 @@ impl Custody {
         self.queues.iter_mut().for_each(|queue| queue.remove_heights(pruned_heights.clone()));
         self.absent_heights.remove(pruned_heights);
         let first_replaced = self.replacements.find_first_addition(&Replacements::default());
-        self.get_queue(Duty::Substitute).remove_heights(0..=first_replaced.map_or(last_height, |first| first - 1));
+        self.get_queue(Duty::Substitute)
+            .remove_heights(0..=first_replaced.map_or(last_height, |first| first - 1));
         // A full disk hides the absent blocks, and repair must not use up its reserve.
         if context.environment.is_disk_full {
             return;
         }
-        let is_accused = state.has_failed_spot_checks(context.get_committee(), context.keyring.own_id);
+        let is_accused = state.is_accused(context.keyring.own_id);
+        let scrub_interval = if is_accused { ACCUSED_SCRUB_INTERVAL } else { SCRUB_INTERVAL };
         if self.get_queue(Duty::Scrub).count_heights() == 0
-            && (is_accused || self.scrub_limit.try_pass(now, SCRUB_INTERVAL))
+            && self.scrubbed_at.is_none_or(|time| now >= time + scrub_interval)
         {
+            self.scrubbed_at = Some(now);
             self.get_queue(Duty::Scrub).add_heights(stored_heights.clone());
         }
         for duty in Duty::ALL {
             if let Some(heights) = self.get_queue(duty).start_round(now, certified_height) {
-                let (replacements, recent_blocks) = (self.replacements.clone(), self.recent_blocks.clone());
-                run_task(context, CustodyTask::Scan(Scan { duty, heights, replacements, recent_blocks }));
+                let (replacements, recent_blocks) =
+                    (self.replacements.clone(), self.recent_blocks.clone());
+                run_task(
+                    context,
+                    CustodyTask::Scan(Scan { duty, heights, replacements, recent_blocks }),
+                );
             }
         }
         if let Some(sample) = self.spot_checker.start_check(context, chain, stored_heights) {
@@ -233,8 +285,14 @@ impl Custody {
 
     /// Returns the own ack if it differs from the ordered one. The batch that carries it is synced
     /// after the blocks up to `certified_height`.
-    pub fn create_ack(&mut self, context: &Context, state: &CustodyState, certified_height: Height) -> Option<CustodyAck> {
-        let (oldest_height, last_height) = (self.oldest_height?, *state.get_partial_heights()?.end());
+    pub fn create_ack(
+        &mut self,
+        context: &Context,
+        state: &CustodyState,
+        certified_height: Height,
+    ) -> Option<CustodyAck> {
+        let (oldest_height, last_height) =
+            (self.oldest_height?, *state.get_partial_heights()?.end());
         if context.environment.is_disk_full || !self.ack_limit.try_pass(context.now, ACK_INTERVAL) {
             return None;
         }
@@ -243,8 +301,11 @@ impl Custody {
         let first_absent = first_absent.map(|run| *run.start().max(required_heights.start()));
         let find_complete_height = |duties: &[Duty]| {
             let queues = duties.iter().map(|&duty| &self.queues[duty as usize]);
-            let lowest = queues.filter_map(|queue| queue.find_first_height(*required_heights.start()));
-            lowest.chain(first_absent).fold(last_height.min(certified_height), |limit, height| limit.min(height - 1))
+            let lowest =
+                queues.filter_map(|queue| queue.find_first_height(*required_heights.start()));
+            lowest
+                .chain(first_absent)
+                .fold(last_height.min(certified_height), |limit, height| limit.min(height - 1))
         };
         let ack = CustodyAck {
             oldest_height: oldest_height.min(last_height + 1),
@@ -252,45 +313,74 @@ impl Custody {
             substitute_height: find_complete_height(&[Duty::Substitute]),
             revision: state.get_revision(),
         };
-        (ack != state.get_ack(context.keyring.own_id)).then_some(ack)
+        // During a stall, repeats would queue up in front of complaints.
+        let submitted = Some((ack, certified_height));
+        let is_repeat = std::mem::replace(&mut self.submitted_ack, submitted) == submitted;
+        (ack != state.get_ack(context.keyring.own_id) && !is_repeat).then_some(ack)
     }
 
     pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
         self.fetcher.has_request(from, id)
     }
 
-    pub fn handle_response(&mut self, context: &Context, from: ReplicaId, id: u64, response: TransferResponse) {
+    pub fn handle_response(
+        &mut self,
+        context: &Context,
+        from: ReplicaId,
+        id: u64,
+        response: TransferResponse,
+    ) {
         self.fetcher.handle_response(context, from, id, response);
         self.poll_at = 0;
     }
 
-    fn finish_fetch(&mut self, context: &mut Context, state: &CustodyState, fetch: FinishedFetch<Purpose>) {
+    fn finish_fetch(
+        &mut self,
+        context: &mut Context,
+        state: &CustodyState,
+        fetch: FinishedFetch<Purpose>,
+    ) {
         let now = context.now;
         match fetch.tag {
             Purpose::Repair(duty) => {
                 let retained_height = state.get_retained_height(context.get_committee());
-                for height in fetch.failed_heights.into_iter().filter(|&height| height >= retained_height) {
+                for height in
+                    fetch.failed_heights.into_iter().filter(|&height| height >= retained_height)
+                {
                     self.get_queue(duty).defer_height(now, height);
                 }
                 run_task(context, CustodyTask::Store(duty, fetch.payloads));
             }
-            Purpose::Query(receipts) => receipts.send_reply(context, &fetch.payloads, fetch.has_timed_out),
+            Purpose::Query(receipts) => {
+                receipts.send_reply(context, &fetch.payloads, fetch.has_timed_out)
+            }
             Purpose::SpotCheck(holder) => {
                 if self.spot_checker.finish_check(now, holder, fetch.payloads.is_empty()) {
-                    tracing::warn!(holder, "a member does not serve payloads that it has acknowledged");
+                    tracing::warn!(
+                        holder,
+                        "a member does not serve payloads that it has acknowledged"
+                    );
                     self.controls.push(Control::CustodyAccusation { holder });
                 }
             }
         }
     }
 
-    pub fn handle_result(&mut self, context: &Context, state: &CustodyState, result: CustodyResult) {
+    pub fn handle_result(
+        &mut self,
+        context: &Context,
+        state: &CustodyState,
+        result: CustodyResult,
+    ) {
         let now = context.now;
         match result {
             CustodyResult::Surveyed { oldest_height, absent_heights } => {
-                (self.survey_at, self.oldest_height) = (Some(now + SURVEY_INTERVAL), Some(oldest_height));
+                (self.survey_at, self.oldest_height) =
+                    (Some(now + SURVEY_INTERVAL), Some(oldest_height));
                 for run in std::mem::take(&mut self.absent_heights) {
-                    absent_heights.gaps(&run).for_each(|filled| self.add_filled_heights(state, filled));
+                    absent_heights
+                        .gaps(&run)
+                        .for_each(|filled| self.add_filled_heights(state, filled));
                 }
                 for run in absent_heights.iter() {
                     self.queues.iter_mut().for_each(|queue| queue.remove_heights(run.clone()));
@@ -305,10 +395,15 @@ impl Custody {
                 }
                 self.get_queue(duty).finish_round();
             }
-            CustodyResult::Sampled(holder, Some(request)) => {
-                self.fetcher.start_fetch(now, Purpose::SpotCheck(holder), FetchPolicy::OnlyFrom(holder), vec![request])
+            CustodyResult::Sampled(holder, Some(request)) => self.fetcher.start_fetch(
+                now,
+                Purpose::SpotCheck(holder),
+                FetchPolicy::OnlyFrom(holder),
+                vec![request],
+            ),
+            CustodyResult::Sampled(holder, None) => {
+                _ = self.spot_checker.finish_check(now, holder, false)
             }
-            CustodyResult::Sampled(holder, None) => _ = self.spot_checker.finish_check(now, holder, false),
         }
     }
 
@@ -316,13 +411,16 @@ impl Custody {
         let (now, queue) = (context.now, self.get_queue(duty));
         result.unscanned_heights.iter().for_each(|&height| queue.add_heights(height..=height));
         if duty != Duty::NewShare {
-            queue.delay_round(now + result.read_bytes as u64 * SECOND / context.get_background_rate());
+            queue.delay_round(
+                now + result.read_bytes as u64 * SECOND / context.get_background_rate(),
+            );
         }
         self.absent_heights.extend(result.absent_heights.iter().map(|&height| height..=height));
         if duty == Duty::Scrub || result.missing_payloads.is_empty() {
             for (missing_duty, payload) in result.missing_payloads {
                 let height = payload.get_height();
-                let is_new = missing_duty == Duty::LostShare && self.get_queue(Duty::NewShare).contains_height(height);
+                let is_new = missing_duty == Duty::LostShare
+                    && self.get_queue(Duty::NewShare).contains_height(height);
                 if !is_new && !self.get_queue(missing_duty).contains_height(height) {
                     self.get_queue(missing_duty).add_heights(height..=height);
                 }
@@ -330,7 +428,8 @@ impl Custody {
             return self.get_queue(duty).finish_round();
         }
         // A new share is what its owner should have sent, so it adds no load.
-        let policy = if duty == Duty::NewShare { FetchPolicy::Immediate } else { FetchPolicy::Background };
+        let policy =
+            if duty == Duty::NewShare { FetchPolicy::Immediate } else { FetchPolicy::Background };
         let missing = result.missing_payloads.into_iter().map(|(_, payload)| payload).collect();
         self.fetcher.start_fetch(now, Purpose::Repair(duty), policy, missing);
     }

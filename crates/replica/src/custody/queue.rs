@@ -30,7 +30,8 @@ pub(crate) enum Duty {
 }
 
 impl Duty {
-    pub const ALL: [Self; 5] = [Self::NewShare, Self::LostShare, Self::Substitute, Self::Party, Self::Scrub];
+    pub const ALL: [Self; 5] =
+        [Self::NewShare, Self::LostShare, Self::Substitute, Self::Party, Self::Scrub];
 }
 
 #[derive(Default)]
@@ -70,7 +71,9 @@ impl RepairQueue {
     }
 
     pub fn contains_height(&self, height: Height) -> bool {
-        self.waiting.contains(&height) || self.deferred.contains(&height) || self.active.contains(&height)
+        self.waiting.contains(&height)
+            || self.deferred.contains(&height)
+            || self.active.contains(&height)
     }
 
     /// Returns the lowest height that is at least `min_height`.

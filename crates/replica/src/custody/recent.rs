@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use wulan_types::{Batch, BatchId, Block, BlockInventory, Digest, Height, Micros, ReplicaId, Request, SECOND};
+use wulan_types::{
+    Batch, BatchId, Block, BlockInventory, Digest, Height, Micros, ReplicaId, Request, SECOND,
+};
 
 use crate::rate_limit::IntervalLimit;
 
@@ -28,7 +30,10 @@ pub(crate) struct RecentBlock {
 impl RecentBlock {
     pub fn create_inventory(&self) -> BlockInventory {
         let compact_batches = self.batches.iter().filter(|batch| !batch.is_full());
-        BlockInventory { block: self.block.clone(), compact_batches: compact_batches.cloned().collect() }
+        BlockInventory {
+            block: self.block.clone(),
+            compact_batches: compact_batches.cloned().collect(),
+        }
     }
 }
 
@@ -40,12 +45,19 @@ pub(crate) struct RecentBlocks {
 }
 
 impl RecentBlocks {
-    pub fn add_block(&mut self, now: Micros, block: Arc<Block>, batches: Vec<Arc<Batch>>, submitted_requests: Vec<Request>) {
+    pub fn add_block(
+        &mut self,
+        now: Micros,
+        block: Arc<Block>,
+        batches: Vec<Arc<Batch>>,
+        submitted_requests: Vec<Request>,
+    ) {
         let encodings = batches.iter().map(|batch| batch.get_bytes());
         let encodings = encodings.chain(submitted_requests.iter().map(Request::get_bytes));
         let byte_count = encodings.map(|bytes| bytes.len()).sum();
         self.byte_count += byte_count;
-        let block = RecentBlock { block, batches, submitted_requests, executed_at: now, byte_count };
+        let block =
+            RecentBlock { block, batches, submitted_requests, executed_at: now, byte_count };
         self.blocks.push_back(Arc::new(block));
         self.expire_blocks(now);
     }
@@ -86,7 +98,9 @@ impl SubmittedRequests {
     }
 
     pub fn expire_requests(&mut self, now: Micros) {
-        if self.current_bytes > MAX_GENERATION_BYTES || self.generation_limit.try_pass(now, GENERATION_DURATION) {
+        if self.current_bytes > MAX_GENERATION_BYTES
+            || self.generation_limit.try_pass(now, GENERATION_DURATION)
+        {
             std::mem::swap(&mut self.current, &mut self.previous);
             self.current.clear();
             self.current_bytes = 0;
@@ -96,8 +110,11 @@ impl SubmittedRequests {
     /// Removes and returns the transfers from `bank` that `block` executed.
     pub fn take_requests(&mut self, block: &Block, bank: ReplicaId) -> Vec<Request> {
         let entries = block.entries.iter();
-        let debits = entries.filter(|entry| entry.operation.get_transfer().is_some_and(|(from, ..)| from.bank == bank));
-        let mut take_request = |digest| self.current.remove(digest).or_else(|| self.previous.remove(digest));
+        let debits = entries.filter(|entry| {
+            entry.operation.get_transfer().is_some_and(|(from, ..)| from.bank == bank)
+        });
+        let mut take_request =
+            |digest| self.current.remove(digest).or_else(|| self.previous.remove(digest));
         debits.filter_map(|entry| take_request(&entry.request_digest)).collect()
     }
 }

@@ -36,7 +36,11 @@ pub(crate) struct Sample {
 }
 
 impl Sample {
-    pub fn choose_request(&self, store: &dyn Store, committee: &Committee) -> Option<MissingPayload> {
+    pub fn choose_request(
+        &self,
+        store: &dyn Store,
+        committee: &Committee,
+    ) -> Option<MissingPayload> {
         let (mut random, (first, last)) = (self.random, self.heights.clone().into_inner());
         (0..MAX_SAMPLED_BLOCKS).find_map(|_| {
             let height = first + random.generate_below(last - first + 1);
@@ -46,9 +50,13 @@ impl Sample {
             let batch = ids.iter().filter_map(|id| store.read_batch(height, id)).find(|batch| {
                 batch.get_holders().contains(self.holder)
                     || (height <= self.substitute_height
-                        && self.replacements.get_substitutes(committee, height, batch).contains(self.holder))
+                        && self
+                            .replacements
+                            .get_substitutes(committee, height, batch)
+                            .contains(self.holder))
             })?;
-            let request = batch.requests.get(random.generate_below(batch.requests.len() as u64) as usize)?;
+            let request =
+                batch.requests.get(random.generate_below(batch.requests.len() as u64) as usize)?;
             MissingPayload::for_requests(height, &batch, |digest| *digest == request.digest)
         })
     }
@@ -68,24 +76,36 @@ impl SpotChecker {
     }
 
     /// Returns the next sample, if a check is due. This replica stores `stored_heights`.
-    pub fn start_check(&mut self, context: &Context, chain: &ChainState, stored_heights: RangeInclusive<Height>) -> Option<Sample> {
+    pub fn start_check(
+        &mut self,
+        context: &Context,
+        chain: &ChainState,
+        stored_heights: RangeInclusive<Height>,
+    ) -> Option<Sample> {
         self.next_check_at.filter(|&time| time <= context.now)?;
         self.next_check_at = Some(context.now + CHECK_INTERVAL);
         let (state, own_id) = (&chain.custody, context.keyring.own_id);
         // A silent holder becomes overdue instead.
         let is_candidate = |&id: &ReplicaId| {
             context.is_peer_live(id)
-                && state.get_accusation_expiry(id, own_id) < chain.ledger_time + ACCUSATION_LIFETIME / 2
+                && state.get_accusation_expiry(id, own_id)
+                    < chain.ledger_time + ACCUSATION_LIFETIME / 2
         };
         let candidates: Vec<_> = context.keyring.get_peers().filter(is_candidate).collect();
         let index = self.random.generate_below(candidates.len() as u64) as usize;
         let suspect = self.suspect.take().filter(|(id, _)| is_candidate(id));
         let holder = suspect.map(|(id, _)| id).or(candidates.get(index).copied())?;
-        let (ack, retained_height) = (state.get_ack(holder), state.get_retained_height(context.get_committee()));
+        let (ack, retained_height) =
+            (state.get_ack(holder), state.get_retained_height(context.get_committee()));
         // Equal retentions in bytes cover unequal heights. Less than a quarter counts as discarding.
         let max_oldest_height = chain.height - chain.height.saturating_sub(retained_height) / 4;
-        let first = ack.oldest_height.min(max_oldest_height).max(retained_height).max(*stored_heights.start());
-        let heights = Some(first..=ack.named_height.min(*stored_heights.end())).filter(|heights| !heights.is_empty())?;
+        let first = ack
+            .oldest_height
+            .min(max_oldest_height)
+            .max(retained_height)
+            .max(*stored_heights.start());
+        let heights = Some(first..=ack.named_height.min(*stored_heights.end()))
+            .filter(|heights| !heights.is_empty())?;
         (self.next_check_at, self.suspect) = (None, suspect);
         Some(Sample {
             holder,

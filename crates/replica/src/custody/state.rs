@@ -32,19 +32,31 @@ impl Replacements {
     /// Returns the lowest height at which a member is replaced that `previous` did not replace.
     pub fn find_first_addition(&self, previous: &Self) -> Option<Height> {
         let is_added = |member, first| previous.0.get(member).is_none_or(|&old| first < old);
-        self.0.iter().filter(|&(member, &first)| is_added(member, first)).map(|(_, &first)| first).min()
+        self.0
+            .iter()
+            .filter(|&(member, &first)| is_added(member, first))
+            .map(|(_, &first)| first)
+            .min()
     }
 
     /// Returns the members that hold `batch` besides those that it names. Among both, f + 3 are
     /// not replaced. A further replacement never removes a member from the result.
-    pub fn get_substitutes(&self, committee: &Committee, height: Height, batch: &Batch) -> ReplicaSet {
+    pub fn get_substitutes(
+        &self,
+        committee: &Committee,
+        height: Height,
+        batch: &Batch,
+    ) -> ReplicaSet {
         let (replaced, mut substitutes) = (self.get_members(height), ReplicaSet::default());
         let named = batch.get_holders();
         let mut missing_count = replaced.list_members().filter(|&id| named.contains(id)).count();
         if missing_count > 0 {
-            let mut candidates: Vec<_> = committee.get_ids().filter(|&id| !named.contains(id)).collect();
+            let mut candidates: Vec<_> =
+                committee.get_ids().filter(|&id| !named.contains(id)).collect();
             let ranks = hash_value("substitutes", &batch.id.digest).0;
-            candidates.sort_by_key(|&id| ranks[usize::from(id) % 32] ^ batch.id.digest.0[usize::from(id) / 32]);
+            candidates.sort_by_key(|&id| {
+                ranks[usize::from(id) % 32] ^ batch.id.digest.0[usize::from(id) / 32]
+            });
             for candidate in candidates {
                 if missing_count > 0 {
                     substitutes.insert(candidate);
@@ -59,6 +71,8 @@ impl Replacements {
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 struct Holder {
     ack: CustodyAck,
+    /// The last partial block before its latest rejoin, which is due at once.
+    rejoin_height: Height,
     overdue_review_count: u32,
     /// The ledger time at which each accuser's accusation expires.
     accusations: BTreeMap<ReplicaId, Micros>,
@@ -106,24 +120,31 @@ impl CustodyState {
         self.holders[usize::from(holder)].accusations.get(&accuser).copied().unwrap_or(0)
     }
 
+    pub fn is_accused(&self, member: ReplicaId) -> bool {
+        !self.holders[usize::from(member)].accusations.is_empty()
+    }
+
     /// Returns whether f + 1 members, and so a correct one, have seen `member` fail spot checks.
     pub fn has_failed_spot_checks(&self, committee: &Committee, member: ReplicaId) -> bool {
         self.holders[usize::from(member)].accusations.len() >= committee.get_weak_quorum()
     }
 
     pub fn is_overdue(&self, member: ReplicaId) -> bool {
-        self.get_ack(member).named_height < self.due_height
+        let holder = &self.holders[usize::from(member)];
+        holder.ack.named_height < self.due_height.max(holder.rejoin_height)
     }
 
     /// Returns the height below which f + 1 members have pruned. No copy is required there.
     pub fn get_retained_height(&self, committee: &Committee) -> Height {
-        let mut heights: Vec<_> = self.holders.iter().map(|holder| holder.ack.oldest_height).collect();
+        let mut heights: Vec<_> =
+            self.holders.iter().map(|holder| holder.ack.oldest_height).collect();
         let index = heights.len() - committee.get_weak_quorum();
         self.first_height.max(*heights.select_nth_unstable(index).1)
     }
 
     fn find_lowest_ack(&self, get_height: impl Fn(CustodyAck) -> Height) -> Height {
-        let holders = (0..).zip(&self.holders).filter(|(id, _)| !self.replacements.0.contains_key(id));
+        let holders =
+            (0..).zip(&self.holders).filter(|(id, _)| !self.replacements.0.contains_key(id));
         holders.map(|(_, holder)| get_height(holder.ack)).min().unwrap_or(0)
     }
 
@@ -138,7 +159,8 @@ impl CustodyState {
         // A replaced member still counts as a copy below its first replaced height.
         let replaced = self.replacements.0.iter();
         let shortfalls = replaced.filter_map(|(&id, &first)| {
-            Some(self.get_ack(id).named_height).filter(|&acked| acked.max(self.first_height - 1) + 1 < first)
+            Some(self.get_ack(id).named_height)
+                .filter(|&acked| acked.max(self.first_height - 1) + 1 < first)
         });
         self.extend_height(shortfalls.fold(height, Height::min), executed_height)
     }
@@ -170,8 +192,8 @@ impl CustodyState {
 
     /// Withdraws the acks of `member`, whose disk is old, empty or damaged.
     pub fn apply_rejoin(&mut self, member: ReplicaId) {
-        let ack = &mut self.holders[usize::from(member)].ack;
-        (ack.named_height, ack.substitute_height) = (0, 0);
+        let Holder { ack, rejoin_height, .. } = &mut self.holders[usize::from(member)];
+        (ack.named_height, ack.substitute_height, *rejoin_height) = (0, 0, self.last_height);
     }
 
     /// Counts a block that advances ledger time by `duration_us`, before its controls execute.
@@ -197,7 +219,9 @@ impl CustodyState {
             holder.accusations.retain(|_, expires_at| *expires_at > ledger_time);
             holder.overdue_review_count =
                 if is_overdue { holder.overdue_review_count.saturating_add(1) } else { 0 };
-            if holder.overdue_review_count > MAX_OVERDUE_REVIEWS || self.has_failed_spot_checks(committee, id) {
+            if holder.overdue_review_count > MAX_OVERDUE_REVIEWS
+                || self.has_failed_spot_checks(committee, id)
+            {
                 candidates.push((self.first_height, id));
             } else if is_overdue {
                 candidates.push((self.first_height.max(self.get_ack(id).named_height + 1), id));
@@ -206,7 +230,8 @@ impl CustodyState {
         // Under overload many may be late, and copies for all of them would make that worse.
         candidates.sort_unstable();
         candidates.truncate(committee.get_fault_bound());
-        let replacements = Replacements(candidates.iter().map(|&(first, id)| (id, first)).collect());
+        let replacements =
+            Replacements(candidates.iter().map(|&(first, id)| (id, first)).collect());
         if let Some(first_height) = replacements.find_first_addition(&self.replacements) {
             self.revision += 1;
             for Holder { ack, .. } in &mut self.holders {
@@ -215,6 +240,7 @@ impl CustodyState {
             }
         }
         self.replacements = replacements;
-        self.repaired_height = self.repaired_height.max(self.find_lowest_ack(|ack| ack.named_height));
+        self.repaired_height =
+            self.repaired_height.max(self.find_lowest_ack(|ack| ack.named_height));
     }
 }

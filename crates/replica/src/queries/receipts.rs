@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_types::{
-    BlockCertificate, BlockInventory, BlockReceipts, CertifiedBlock, Digest, EntryPosition, EntryProof, MAX_PAGE_ROWS, MAX_SERVER_MESSAGE_BYTES,
-    QueryAnswer, Refusal, Remittance, ReplicaId, Request, ServerMessage, Store,
+    BlockCertificate, BlockInventory, BlockReceipts, CertifiedBlock, Digest, EntryPosition,
+    EntryProof, MAX_PAGE_ROWS, MAX_SERVER_MESSAGE_BYTES, QueryAnswer, Refusal, Remittance,
+    ReplicaId, Request, ServerMessage, Store,
 };
 
 use super::ReadKind;
@@ -54,12 +55,23 @@ fn copy_remittance(request: &Request) -> (Digest, Remittance) {
 
 impl IncompleteReceipts {
     pub(super) fn new(connection: ConnectionId, digest: Digest) -> Self {
-        Self { connection, digest, blocks: Vec::new(), remittances: BTreeMap::new(), missing_payloads: Vec::new() }
+        Self {
+            connection,
+            digest,
+            blocks: Vec::new(),
+            remittances: BTreeMap::new(),
+            missing_payloads: Vec::new(),
+        }
     }
 
     /// Reads the receipts at `positions`, which are sorted and certified. It omits those whose block
     /// this replica does not hold, and those beyond the limits.
-    pub(super) fn read_positions(&mut self, store: &dyn Store, bank: ReplicaId, positions: &[EntryPosition]) -> Result<(), Refusal> {
+    pub(super) fn read_positions(
+        &mut self,
+        store: &dyn Store,
+        bank: ReplicaId,
+        positions: &[EntryPosition],
+    ) -> Result<(), Refusal> {
         let (mut entry_count, mut byte_count) = (0, 0);
         for group in positions.chunk_by(|left, right| left.height == right.height) {
             let is_full = entry_count >= MAX_READ_ENTRIES || byte_count >= MAX_PROOF_BYTES;
@@ -91,13 +103,16 @@ impl IncompleteReceipts {
             {
                 for batch in compact_batches {
                     let is_allowed = byte_count < MAX_PROOF_BYTES;
-                    let missing = MissingPayload::for_requests(height, &batch, |digest| is_allowed && missing_digests.remove(digest));
+                    let missing = MissingPayload::for_requests(height, &batch, |digest| {
+                        is_allowed && missing_digests.remove(digest)
+                    });
                     byte_count += missing.as_ref().map_or(0, MissingPayload::estimate_bytes);
                     self.missing_payloads.extend(missing);
                 }
             }
             let block = CertifiedBlock::new(block, certificate);
-            let proofs = group.iter().filter_map(|position| block.create_proof(position.index)).collect();
+            let proofs =
+                group.iter().filter_map(|position| block.create_proof(position.index)).collect();
             self.blocks.push((block.certificate, proofs));
         }
         Ok(())
@@ -113,7 +128,11 @@ impl IncompleteReceipts {
 
     /// Returns the receipts that have their remittance, or a refusal if none has. `is_busy` means
     /// that not every holder was asked.
-    pub(super) fn create_reply(mut self, fetched: &[FetchedPayload], is_busy: bool) -> ServerMessage {
+    pub(super) fn create_reply(
+        mut self,
+        fetched: &[FetchedPayload],
+        is_busy: bool,
+    ) -> ServerMessage {
         let requests = fetched.iter().flat_map(|item| item.payload.get_single_requests());
         self.remittances.extend(requests.map(copy_remittance));
         let (digest, mut answer, mut byte_count) = (self.digest, Vec::new(), 0);
@@ -131,7 +150,10 @@ impl IncompleteReceipts {
             answer.extend((!proofs.is_empty()).then_some(BlockReceipts { certificate, proofs }));
         }
         if answer.is_empty() {
-            return ServerMessage::Refusal { digest, reason: if is_busy { Refusal::Busy } else { Refusal::TooOld } };
+            return ServerMessage::Refusal {
+                digest,
+                reason: if is_busy { Refusal::Busy } else { Refusal::TooOld },
+            };
         }
         ServerMessage::Answer { digest, answer: QueryAnswer::Receipts(answer) }
     }

@@ -105,11 +105,7 @@ impl HistoryFill {
         response: TransferResponse,
     ) {
         let byte_count = self.downloader.handle_response(context, from, id, response, |_| false);
-        self.bytes.charge_amount(
-            context.now,
-            byte_count as u64,
-            context.get_background_rate(),
-        );
+        self.bytes.charge_amount(context.now, byte_count as u64, context.get_background_rate());
         if byte_count > 0 {
             self.search_at = context.now + STALL_TIMEOUT;
         }

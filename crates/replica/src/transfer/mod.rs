@@ -12,7 +12,9 @@ mod snapshot;
 pub(crate) use ancestry::Ancestry;
 pub(crate) use download::{DownloadedBlock, Downloader};
 pub(crate) use history::{HistoryFill, find_missing_heights, rebuild_block, store_block};
-pub(crate) use payloads::{FetchPolicy, FetchedPayload, FinishedFetch, MissingPayload, PayloadFetcher};
+pub(crate) use payloads::{
+    FetchPolicy, FetchedPayload, FinishedFetch, MissingPayload, PayloadFetcher,
+};
 pub(crate) use server::{TransferServer, read_response};
 pub(crate) use snapshot::{SnapshotFetch, link_chunks};
 

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use wulan_types::{Batch, Digest, Height, MILLISECOND, Micros, Payload, ReplicaId, ReplicaSet, SECOND};
+use wulan_types::{
+    Batch, Digest, Height, MILLISECOND, Micros, Payload, ReplicaId, ReplicaSet, SECOND,
+};
 
 use super::MAX_PAYLOAD_COUNT;
 use super::requests::Requests;
@@ -37,11 +39,17 @@ impl MissingPayload {
     }
 
     /// Names the requests of `batch` whose digests satisfy `is_missing`, if any do.
-    pub fn for_requests(height: Height, batch: &Batch, mut is_missing: impl FnMut(&Digest) -> bool) -> Option<Self> {
+    pub fn for_requests(
+        height: Height,
+        batch: &Batch,
+        mut is_missing: impl FnMut(&Digest) -> bool,
+    ) -> Option<Self> {
         let mut missing = Self::for_batch(height, batch);
         let digests = (0..).zip(batch.requests.iter().map(|request| request.digest));
-        (missing.key.request_indexes, missing.request_digests) = digests.filter(|(_, digest)| is_missing(digest)).unzip();
-        missing.byte_count = missing.byte_count / batch.requests.len().max(1) * missing.request_digests.len();
+        (missing.key.request_indexes, missing.request_digests) =
+            digests.filter(|(_, digest)| is_missing(digest)).unzip();
+        missing.byte_count =
+            missing.byte_count / batch.requests.len().max(1) * missing.request_digests.len();
         Some(missing).filter(|missing| !missing.request_digests.is_empty())
     }
 
@@ -55,9 +63,12 @@ impl MissingPayload {
 
     fn is_satisfied_by(&self, payload: &Payload) -> bool {
         match payload {
-            Payload::Batch(batch) => self.request_digests.is_empty() && batch.id == self.key.batch && batch.is_full(),
+            Payload::Batch(batch) => {
+                self.request_digests.is_empty() && batch.id == self.key.batch && batch.is_full()
+            }
             Payload::Requests(requests) => {
-                !requests.is_empty() && requests.iter().map(|request| &request.digest).eq(&self.request_digests)
+                !requests.is_empty()
+                    && requests.iter().map(|request| &request.digest).eq(&self.request_digests)
             }
         }
     }
@@ -128,14 +139,18 @@ struct Fetch<T> {
 impl<T> Fetch<T> {
     fn get_sources(&self, live_peers: ReplicaSet) -> ReplicaSet {
         match self.policy {
-            FetchPolicy::OnlyFrom(peer) => [peer].into_iter().collect::<ReplicaSet>().intersect(live_peers),
+            FetchPolicy::OnlyFrom(peer) => {
+                [peer].into_iter().collect::<ReplicaSet>().intersect(live_peers)
+            }
             _ => live_peers,
         }
     }
 
     fn is_exhausted(&self, live_peers: ReplicaSet) -> bool {
         let sources = self.get_sources(live_peers);
-        self.items.values().all(|item| item.count_in_flight() == 0 && item.list_candidates(sources).get_count() == 0)
+        self.items.values().all(|item| {
+            item.count_in_flight() == 0 && item.list_candidates(sources).get_count() == 0
+        })
     }
 }
 
@@ -150,17 +165,36 @@ pub(crate) struct PayloadFetcher<T> {
 
 impl<T> Default for PayloadFetcher<T> {
     fn default() -> Self {
-        Self { fetches: BTreeMap::new(), next_fetch_id: 0, requests: Requests::default(), bytes: RateLimit::default() }
+        Self {
+            fetches: BTreeMap::new(),
+            next_fetch_id: 0,
+            requests: Requests::default(),
+            bytes: RateLimit::default(),
+        }
     }
 }
 
 impl<T> PayloadFetcher<T> {
-    pub fn start_fetch(&mut self, now: Micros, tag: T, policy: FetchPolicy, missing: Vec<MissingPayload>) {
-        let create_item = |missing| Item { missing, asked_peers: ReplicaSet::default(), failure_count: 0 };
+    pub fn start_fetch(
+        &mut self,
+        now: Micros,
+        tag: T,
+        policy: FetchPolicy,
+        missing: Vec<MissingPayload>,
+    ) {
+        let create_item =
+            |missing| Item { missing, asked_peers: ReplicaSet::default(), failure_count: 0 };
         let items = missing.into_iter().map(create_item).enumerate().collect();
-        let deadline = if policy == FetchPolicy::Interactive { now + INTERACTIVE_TIMEOUT } else { Micros::MAX };
+        let deadline = if policy == FetchPolicy::Interactive {
+            now + INTERACTIVE_TIMEOUT
+        } else {
+            Micros::MAX
+        };
         self.next_fetch_id += 1;
-        self.fetches.insert(self.next_fetch_id, Fetch { tag, policy, deadline, served_at: 0, items, payloads: Vec::new() });
+        self.fetches.insert(
+            self.next_fetch_id,
+            Fetch { tag, policy, deadline, served_at: 0, items, payloads: Vec::new() },
+        );
     }
 
     pub fn list_tags(&self) -> impl Iterator<Item = &T> {
@@ -181,14 +215,21 @@ impl<T> PayloadFetcher<T> {
         for (fetch_id, indexes) in self.requests.take_expired(context.now) {
             self.update_items(fetch_id, indexes, |item| item.failure_count += 1);
         }
-        let live_peers = context.keyring.get_peers().filter(|&id| context.is_peer_live(id)).collect();
-        let mut order: Vec<_> = self.fetches.iter().map(|(&id, fetch)| (fetch.policy == FetchPolicy::Background, fetch.served_at, id)).collect();
+        let live_peers =
+            context.keyring.get_peers().filter(|&id| context.is_peer_live(id)).collect();
+        let mut order: Vec<_> = self
+            .fetches
+            .iter()
+            .map(|(&id, fetch)| (fetch.policy == FetchPolicy::Background, fetch.served_at, id))
+            .collect();
         order.sort_unstable();
         for (.., fetch_id) in order {
             while self.send_request(context, fetch_id, live_peers).is_some() {}
         }
         let now = context.now;
-        let ended = self.fetches.extract_if(.., |_, fetch| now >= fetch.deadline || fetch.is_exhausted(live_peers));
+        let ended = self
+            .fetches
+            .extract_if(.., |_, fetch| now >= fetch.deadline || fetch.is_exhausted(live_peers));
         let finish_fetch = |(_, fetch): (u64, Fetch<T>)| FinishedFetch {
             tag: fetch.tag,
             payloads: fetch.payloads,
@@ -198,14 +239,23 @@ impl<T> PayloadFetcher<T> {
         ended.map(finish_fetch).collect()
     }
 
-    fn send_request(&mut self, context: &mut Context, fetch_id: u64, live_peers: ReplicaSet) -> Option<()> {
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        fetch_id: u64,
+        live_peers: ReplicaSet,
+    ) -> Option<()> {
         let fetch = self.fetches.get_mut(&fetch_id)?;
         let is_paced = matches!(fetch.policy, FetchPolicy::Interactive | FetchPolicy::Background);
         if is_paced && self.bytes.is_busy(context.now + BURST_DURATION) {
             return None;
         }
         let sources = fetch.get_sources(live_peers);
-        let candidates = fetch.items.values().map(|item| item.list_candidates(sources)).fold(ReplicaSet::default(), ReplicaSet::unite);
+        let candidates = fetch
+            .items
+            .values()
+            .map(|item| item.list_candidates(sources))
+            .fold(ReplicaSet::default(), ReplicaSet::unite);
         let peer = self.requests.choose_idle_member(context, candidates)?;
         let byte_budget = self.requests.get_byte_budget(peer).min(MAX_RESPONSE_BYTES);
         let (mut indexes, mut keys, mut byte_count) = (Vec::new(), Vec::new(), 0);
@@ -224,20 +274,38 @@ impl<T> PayloadFetcher<T> {
             self.bytes.charge_amount(context.now, byte_count as u64, context.get_background_rate());
         }
         fetch.served_at = context.now;
-        self.requests.send_request(context, peer, TransferRequest::Payloads(keys), (fetch_id, indexes));
+        self.requests.send_request(
+            context,
+            peer,
+            TransferRequest::Payloads(keys),
+            (fetch_id, indexes),
+        );
         Some(())
     }
 
-    fn update_items(&mut self, fetch_id: u64, indexes: impl IntoIterator<Item = usize>, update: impl Fn(&mut Item)) {
+    fn update_items(
+        &mut self,
+        fetch_id: u64,
+        indexes: impl IntoIterator<Item = usize>,
+        update: impl Fn(&mut Item),
+    ) {
         let Some(fetch) = self.fetches.get_mut(&fetch_id) else { return };
         for index in indexes {
             fetch.items.get_mut(&index).map(&update);
         }
     }
 
-    pub fn handle_response(&mut self, context: &Context, from: ReplicaId, id: u64, response: TransferResponse) {
+    pub fn handle_response(
+        &mut self,
+        context: &Context,
+        from: ReplicaId,
+        id: u64,
+        response: TransferResponse,
+    ) {
         let is_late = self.requests.has_timed_out(id);
-        let Some((fetch_id, mut indexes)) = self.requests.take_request(context.now, id) else { return };
+        let Some((fetch_id, mut indexes)) = self.requests.take_request(context.now, id) else {
+            return;
+        };
         let Some(fetch) = self.fetches.get_mut(&fetch_id) else { return };
         let payloads = match response {
             TransferResponse::Payloads(payloads) if !payloads.is_empty() => payloads,
@@ -249,7 +317,11 @@ impl<T> PayloadFetcher<T> {
             let Some(item) = fetch.items.get_mut(&index) else { continue };
             if let Some(payload) = payload.filter(|payload| item.missing.is_satisfied_by(payload)) {
                 byte_count += payload.count_bytes();
-                fetch.payloads.push(FetchedPayload { height: item.missing.key.height, payload, source: from });
+                fetch.payloads.push(FetchedPayload {
+                    height: item.missing.key.height,
+                    payload,
+                    source: from,
+                });
                 fetch.items.remove(&index);
             } else {
                 has_failed_as_holder |= item.missing.holders.contains(from);

@@ -10,7 +10,9 @@ use crate::context::Context;
 use crate::custody::RecentBlocks;
 use crate::job::Task;
 use crate::rate_limit::RateLimit;
-use crate::{BlockOutline, BlockResults, PayloadKey, PeerMessage, TransferRequest, TransferResponse};
+use crate::{
+    BlockOutline, BlockResults, PayloadKey, PeerMessage, TransferRequest, TransferResponse,
+};
 
 /// The most reads at a time for one peer.
 const MAX_JOB_COUNT: usize = 4;
@@ -71,7 +73,12 @@ impl TransferServer {
             })
         } else {
             quota.job_count += 1;
-            return context.run_task(Task::Serve { peer, id, request, recent_blocks: recent_blocks.clone() });
+            return context.run_task(Task::Serve {
+                peer,
+                id,
+                request,
+                recent_blocks: recent_blocks.clone(),
+            });
         };
         context.send_to_peer(peer, PeerMessage::TransferResponse { id, response });
     }
@@ -130,7 +137,11 @@ fn read_prefix<K, T>(
 }
 
 /// Returns the payload if this replica holds its batch in full, and the bytes read.
-fn read_payload(store: &dyn Store, recent_blocks: &RecentBlocks, key: &PayloadKey) -> (Option<Payload>, usize) {
+fn read_payload(
+    store: &dyn Store,
+    recent_blocks: &RecentBlocks,
+    key: &PayloadKey,
+) -> (Option<Payload>, usize) {
     let select_payload = |batch: Arc<Batch>| {
         if key.request_indexes.is_empty() {
             return Payload::Batch(batch);
@@ -156,28 +167,35 @@ pub(crate) fn read_response(
 ) -> (TransferResponse, usize) {
     match request {
         TransferRequest::Outlines { first_height, count, with_results } => {
-            let (outlines, byte_count) =
-                read_prefix((first_height..first_height.saturating_add(count.into())).take(MAX_ITEM_COUNT), |height| {
+            let (outlines, byte_count) = read_prefix(
+                (first_height..first_height.saturating_add(count.into())).take(MAX_ITEM_COUNT),
+                |height| {
                     let (block, certificate) = store.read_block(height)?;
                     Some((
                         create_outline(&block, certificate, with_results),
                         OUTLINE_BYTES + ENTRY_BYTES * block.entries.len(),
                     ))
-                });
+                },
+            );
             (TransferResponse::Outlines(outlines), byte_count)
         }
         TransferRequest::Batches(ids) => {
-            let (batches, byte_count) = read_prefix(ids.into_iter().take(MAX_ITEM_COUNT), |(height, id)| {
-                let batch = store.read_batch(height, &id)?;
-                let size = batch.get_bytes().len();
-                let is_compact = batch.get_assigned_form(peer) < batch.get_form();
-                Some((if is_compact { batch.create_compact_form()?.into() } else { batch }, size))
-            });
+            let (batches, byte_count) =
+                read_prefix(ids.into_iter().take(MAX_ITEM_COUNT), |(height, id)| {
+                    let batch = store.read_batch(height, &id)?;
+                    let size = batch.get_bytes().len();
+                    let is_compact = batch.get_assigned_form(peer) < batch.get_form();
+                    Some((
+                        if is_compact { batch.create_compact_form()?.into() } else { batch },
+                        size,
+                    ))
+                });
             (TransferResponse::Batches(batches), byte_count)
         }
         TransferRequest::Payloads(keys) => {
             let read_item = |key| Some(read_payload(store, recent_blocks, key));
-            let (payloads, byte_count) = read_prefix(keys.iter().take(MAX_PAYLOAD_COUNT), read_item);
+            let (payloads, byte_count) =
+                read_prefix(keys.iter().take(MAX_PAYLOAD_COUNT), read_item);
             (TransferResponse::Payloads(payloads), byte_count)
         }
         TransferRequest::Chunk { height, index, offset, max_bytes } => {

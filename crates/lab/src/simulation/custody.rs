@@ -1,0 +1,185 @@
+//! Checks that no payload is lost, that acks are true, and that every share is rebuilt.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use wulan_replica::MemberHealth;
+use wulan_types::{Batch, BatchId, Control, Height, Micros, SECOND, Store};
+
+use super::invariants::require;
+use super::queue::MachineIndex;
+use super::world::{CheckResult, World};
+
+/// A member that has lost payloads counts as faulty until it reports itself healthy, or has been
+/// ready for this long. Without the limit, a cluster that repairs nothing would always be exempt.
+const REBUILD_TIMEOUT: Micros = 20 * SECOND;
+
+#[derive(Clone, Default)]
+struct Holder {
+    /// When a member that has lost payloads was last seen not to be ready.
+    rebuilding_since: Option<Micros>,
+    /// The acks up to this height have been compared with the disk.
+    verified_height: Height,
+    /// The share and the own requests up to this height have been found on the disk.
+    complete_height: Height,
+}
+
+pub(super) struct CustodyCheck {
+    holders: Vec<Holder>,
+    /// Partially replicated batches that a member has logged in full, with valid signatures.
+    valid_batches: BTreeSet<BatchId>,
+    /// Each payload up to this height has been found since the faulty members last changed.
+    checked_height: Height,
+    faulty_members: Vec<bool>,
+    has_exceeded_fault_bound: bool,
+}
+
+impl CustodyCheck {
+    pub fn new(replica_count: usize) -> Self {
+        Self {
+            holders: vec![Holder::default(); replica_count],
+            valid_batches: BTreeSet::new(),
+            checked_height: 0,
+            faulty_members: Vec::new(),
+            has_exceeded_fault_bound: false,
+        }
+    }
+
+    /// Returns whether the full form of the partially replicated batch `id` is valid.
+    pub fn is_valid_batch(&self, id: &BatchId) -> bool {
+        self.valid_batches.contains(id)
+    }
+
+    pub fn record_disk_loss(&mut self, now: Micros, machine: MachineIndex) {
+        self.holders[machine] = Holder { rebuilding_since: Some(now), ..Holder::default() };
+        self.checked_height = 0;
+    }
+}
+
+impl World<'_> {
+    fn list_partial_batches(
+        &self,
+        after_height: Height,
+    ) -> impl Iterator<Item = (Height, &Arc<Batch>)> {
+        let blocks = self.archive.range(after_height + 1..);
+        let batches = blocks
+            .flat_map(|(&height, stored)| stored.batches.iter().map(move |batch| (height, batch)));
+        batches.filter(|(_, batch)| batch.header.value.partial.is_some())
+    }
+
+    /// Notes a batch that `index` appends to its log, and checks the own acks in it.
+    pub fn check_logged_batch(&mut self, index: MachineIndex, batch: &Batch) -> CheckResult {
+        if batch.header.value.partial.is_some()
+            && !self.custody.is_valid_batch(&batch.id)
+            && batch.verify_signatures(&self.keys.committee)
+        {
+            self.custody.valid_batches.insert(batch.id);
+        }
+        let machine = &self.machines[index];
+        let disk = machine.disk.lock_contents();
+        // After a loss of its disk a member fetches its former batches, whose acks are void.
+        let is_exempt =
+            machine.is_byzantine || machine.has_state_loss || disk.has_discarded_payloads;
+        if machine.id != batch.id.lane || is_exempt {
+            return Ok(());
+        }
+        for control in &batch.controls {
+            let Control::CustodyAck(ack) = control else { continue };
+            let verified_height = self.custody.holders[index].verified_height;
+            let acked = self
+                .list_partial_batches(verified_height)
+                .take_while(|&(height, _)| height <= ack.named_height);
+            for (height, batch) in
+                acked.filter(|(_, batch)| batch.get_holders().contains(machine.id))
+            {
+                require!(
+                    disk.has_full_form(&batch.id),
+                    "acknowledged block {height} without {batch:?}"
+                );
+            }
+            self.custody.holders[index].verified_height = verified_height.max(ack.named_height);
+        }
+        Ok(())
+    }
+
+    /// Checks that a member that is not Byzantine has each certified payload.
+    pub fn check_payloads(&mut self) -> CheckResult {
+        let (now, mut faulty_members) = (self.queue.now, Vec::new());
+        for (holder, machine) in self.custody.holders.iter_mut().zip(&self.machines) {
+            if let Some(since) = holder.rebuilding_since {
+                let is_discarding = machine.disk.lock_contents().discards_payloads;
+                let status =
+                    machine.get_status(now).filter(|status| status.is_ready && !is_discarding);
+                holder.rebuilding_since = status.map_or(Some(now), |status| {
+                    let is_healthy =
+                        status.member_health[usize::from(machine.id)] == MemberHealth::Healthy;
+                    Some(since).filter(|_| !is_healthy && now < since + REBUILD_TIMEOUT)
+                });
+            }
+            faulty_members.push(machine.is_byzantine || holder.rebuilding_since.is_some());
+        }
+        let fault_count = faulty_members.iter().filter(|&&is_faulty| is_faulty).count();
+        self.custody.has_exceeded_fault_bound |=
+            fault_count > self.keys.committee.get_fault_bound();
+        if std::mem::replace(&mut self.custody.faulty_members, faulty_members)
+            != self.custody.faulty_members
+        {
+            self.custody.checked_height = 0;
+        }
+        if !self.custody.has_exceeded_fault_bound {
+            for (height, batch) in self.list_partial_batches(self.custody.checked_height) {
+                require!(
+                    self.has_copy(&batch.id, false),
+                    "payload lost: no correct member holds {batch:?} of block {height}"
+                );
+            }
+        }
+        self.custody.checked_height = self.archive.keys().next_back().copied().unwrap_or(0);
+        Ok(())
+    }
+
+    fn has_copy(&self, id: &BatchId, must_be_reachable: bool) -> bool {
+        let mut correct = self.machines.iter().filter(|machine| !machine.is_byzantine);
+        correct.any(|machine| {
+            (machine.is_reachable() || !must_be_reachable)
+                && machine.disk.lock_contents().has_full_form(id)
+        })
+    }
+
+    /// Describes a payload up to `last_height` that a running, correct member should hold and could
+    /// fetch, but lacks.
+    pub fn find_missing_payload(&mut self, last_height: Height) -> Option<String> {
+        for (index, machine) in self.machines.iter().enumerate() {
+            if machine.is_byzantine || machine.process.is_none() {
+                continue;
+            }
+            let batches = self.list_partial_batches(self.custody.holders[index].complete_height);
+            let missing = batches.take_while(|&(height, _)| height <= last_height).find(
+                |&(height, batch)| {
+                    if machine.disk.lock_contents().has_full_form(&batch.id)
+                        || !self.has_copy(&batch.id, true)
+                    {
+                        return false;
+                    }
+                    let block = &self.archive[&height].block;
+                    let entries = block.entries.iter().filter(|entry| entry.has_party(machine.id));
+                    let mut digests: Vec<_> = entries.map(|entry| entry.request_digest).collect();
+                    digests.retain(|digest| {
+                        batch.requests.iter().any(|request| request.digest == *digest)
+                    });
+                    batch.get_holders().contains(machine.id)
+                        || machine.disk.read_requests(block, &digests).contains(&None)
+                },
+            );
+            let description = missing.map(|(height, batch)| {
+                format!("replica {index} lacks a payload of {batch:?} in block {height}")
+            });
+            self.custody.holders[index].complete_height =
+                missing.map_or(last_height, |(height, _)| height - 1);
+            if description.is_some() {
+                return description;
+            }
+        }
+        None
+    }
+}
