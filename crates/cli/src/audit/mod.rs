@@ -3,6 +3,7 @@
 
 mod decisions;
 mod explain;
+mod payloads;
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -17,6 +18,7 @@ use wulan_types::{Committee, Digest, Ed25519, Genesis, Height, Signable, hash_ch
 
 use self::decisions::DecisionAudit;
 pub use self::explain::{ExplainArguments, run_explain};
+use self::payloads::PayloadTotals;
 use crate::HomeArguments;
 use crate::output::{Exit, Printer};
 
@@ -75,6 +77,8 @@ struct AuditTotals {
     /// Decisions after this height cannot be replayed.
     first_missing_height: Option<Height>,
     missing_heights: Vec<RangeInclusive<Height>>,
+    #[serde(flatten)]
+    payloads: PayloadTotals,
 }
 
 impl AuditTotals {
@@ -97,6 +101,7 @@ impl AuditTotals {
             self.snapshot_count,
             self.decision_count
         );
+        text += &self.payloads.format_lines();
         for gap in self.missing_heights.iter().take(MAX_PRINTED_GAPS) {
             text += &format!("\n  missing   heights {} to {}", gap.start(), gap.end());
         }
@@ -119,7 +124,9 @@ impl Audit {
     fn check_history(&mut self, mut reader: HistoryReader) -> Result<()> {
         // A running replica soon deletes its snapshots, so they come first.
         self.check_snapshots(&reader)?;
-        reader.by_ref().try_for_each(|stored| self.check_block(&stored?))?;
+        while let Some(stored) = reader.next() {
+            self.check_block(&reader, &stored?)?;
+        }
         self.totals.skip_to(reader.get_last_height().max(1) + 1);
         Ok(reader.verify_recent_log()?)
     }
@@ -146,7 +153,7 @@ impl Audit {
         Ok(())
     }
 
-    fn check_block(&mut self, stored: &StoredBlock) -> Result<()> {
+    fn check_block(&mut self, reader: &HistoryReader, stored: &StoredBlock) -> Result<()> {
         verify_block(&self.committee, stored)?;
         let (header, totals) = (&stored.block.header, &mut self.totals);
         let (height, digest) = (header.height, header.compute_digest(&self.committee.cluster_id));
@@ -167,6 +174,7 @@ impl Audit {
         }
         self.last_digest = digest;
         totals.block_count += 1;
+        totals.payloads.add_block(reader, stored);
         totals.entry_count += u64::from(header.entry_count);
         totals.batch_count += stored.block.batches.len() as u64;
         totals.decision_count = self.decisions.get_decision_count();
@@ -204,6 +212,11 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
             "incomplete",
             Exit::Unknown,
             format!("the decisions under rules version {version} were not replayed; they need a newer release"),
+        ),
+        (Ok(()), None) if totals.payloads.missing_batch_count > 0 => (
+            "incomplete",
+            Exit::Unknown,
+            format!("{} batches name this replica as a holder, but their full form is damaged or not yet stored", totals.payloads.missing_batch_count),
         ),
         (Ok(()), None) if totals.version_1_decision_count > 0 => (
             "passed",

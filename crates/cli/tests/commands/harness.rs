@@ -75,7 +75,7 @@ pub struct TestnetDescription {
     process_ids: Vec<i32>,
 }
 
-/// A running `wulan testnet` with four replicas.
+/// A running `wulan testnet` with four replicas by default.
 pub struct Testnet {
     process: ProcessGroup,
     pub description: TestnetDescription,
@@ -84,7 +84,11 @@ pub struct Testnet {
 impl Testnet {
     /// Returns once every replica is ready.
     pub fn start_cluster(directory: &Path) -> Self {
-        let mut command = create_command(directory, "testnet --directory .");
+        Self::start_with_options(directory, "")
+    }
+
+    pub fn start_with_options(directory: &Path, options: &str) -> Self {
+        let mut command = create_command(directory, &format!("testnet --directory . {options}"));
         let mut process = ProcessGroup::spawn_command(command.stdout(Stdio::piped()));
         let line =
             BufReader::new(process.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();

@@ -148,6 +148,7 @@ impl World<'_> {
     fn replace_disk(&mut self, member: ReplicaId) {
         let index = usize::from(member);
         self.kill_process(index, true);
+        self.custody.record_disk_loss(self.queue.now, index);
         let machine = &mut self.machines[index];
         *machine.disk.lock_contents() = Default::default();
         (machine.has_lost_disk, machine.has_state_loss, machine.is_recovering) = (true, true, true);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use wulan_replica::MemberHealth;
-use wulan_types::{Batch, BatchId, Control, Height, Micros, SECOND, Store};
+use wulan_types::{Batch, BatchId, Control, Height, Micros, Request, SECOND, Store};
 
 use super::invariants::require;
 use super::queue::MachineIndex;
@@ -146,6 +146,12 @@ impl World<'_> {
         })
     }
 
+    fn is_valid_request(&self, request: Option<&Request>) -> bool {
+        let (committee, mut checks) = (&self.keys.committee, Vec::new());
+        request.is_some_and(|request| request.add_checks(&committee.cluster_id, &mut checks))
+            && committee.scheme.verify_all(&checks)
+    }
+
     /// Describes a payload up to `last_height` that a running, correct member should hold and could
     /// fetch, but lacks.
     pub fn find_missing_payload(&mut self, last_height: Height) -> Option<String> {
@@ -168,7 +174,11 @@ impl World<'_> {
                         batch.requests.iter().any(|request| request.digest == *digest)
                     });
                     batch.get_holders().contains(machine.id)
-                        || machine.disk.read_requests(block, &digests).contains(&None)
+                        || !machine
+                            .disk
+                            .read_requests(block, &digests)
+                            .iter()
+                            .all(|request| self.is_valid_request(request.as_ref()))
                 },
             );
             let description = missing.map(|(height, batch)| {

@@ -64,10 +64,10 @@ impl DiskContents {
 
     fn open_record(&mut self, record: &Record) {
         match record {
-            Record::Batch(batch) => {
-                if batch.is_full() || !self.open_batches.contains_key(&batch.id) {
-                    self.open_batches.insert(batch.id, batch.clone());
-                }
+            Record::Batch(batch)
+                if batch.is_full() || !self.open_batches.contains_key(&batch.id) =>
+            {
+                self.open_batches.insert(batch.id, batch.clone());
             }
             Record::Block(block) => {
                 drop(self.open_blocks.insert(block.header.height, block.clone()))

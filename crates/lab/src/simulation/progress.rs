@@ -98,6 +98,7 @@ impl World<'_> {
         self.record_recoveries();
         self.change_faulty_set();
         self.check_availability()?;
+        self.check_payloads()?;
         match self.stage {
             Stage::Phases => return Ok(()),
             Stage::Stable(_) => return self.check_stability(),

@@ -1,1 +1,144 @@
+use wulan_types::testing::TestCluster;
+use wulan_types::{
+    AccountId, Batch, CustodyAck, Height, Operation, ReplicaId, ReplicaSet, Request, SECOND, Tip,
+};
 
+use super::state::{ACCUSATION_LIFETIME, CustodyState};
+
+/// 31 members and one partially replicated block each second.
+struct Fixture {
+    cluster: TestCluster,
+    state: CustodyState,
+    height: Height,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self { cluster: TestCluster::new(31), state: CustodyState::new(31), height: 0 }
+    }
+
+    fn create_ack(&self) -> CustodyAck {
+        let (height, revision) = (self.height, self.state.get_revision());
+        CustodyAck { oldest_height: 1, named_height: height, substitute_height: height, revision }
+    }
+
+    /// The members from `first_member` on acknowledge each block.
+    fn execute_blocks(&mut self, block_count: u64, first_member: ReplicaId) {
+        for _ in 0..block_count {
+            self.height += 1;
+            self.state.begin_block(self.height, SECOND, true);
+            (first_member..31).for_each(|member| self.state.apply_ack(member, self.create_ack()));
+            self.state.review_holders(&self.cluster.committee, self.height * SECOND);
+        }
+    }
+
+    fn accuse_holder(&mut self, accuser_count: ReplicaId, holder: ReplicaId) {
+        (0..accuser_count)
+            .for_each(|accuser| self.state.apply_accusation(accuser, holder, self.height * SECOND));
+    }
+
+    fn list_replaced(&self, height: Height) -> Vec<ReplicaId> {
+        self.state.get_replacements().get_members(height).into()
+    }
+
+    /// Returns the substitutes of a batch that names members 0 to 12.
+    fn get_substitutes(&self, position: u64) -> ReplicaSet {
+        let (committee, signer) =
+            (&self.cluster.committee, self.cluster.create_signer("terminal", 0, 0));
+        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let request = Request::sign(&*signer, &committee.cluster_id, 1, operation, &[]).unwrap();
+        let (keyring, parent) =
+            (self.cluster.create_keyring(0), Tip { position, ..Tip::default() });
+        let batch = Batch::sign_with_holders(
+            &keyring,
+            parent,
+            0,
+            Vec::new(),
+            vec![request],
+            Some((0..13).collect()),
+        );
+        self.state.get_replacements().get_substitutes(committee, self.height, &batch)
+    }
+}
+
+#[test]
+fn f_accusers_replace_nobody_and_one_more_does_until_the_accusations_expire() {
+    let mut fixture = Fixture::new();
+    (0..40).for_each(|holder| fixture.accuse_holder(10, holder));
+    fixture.execute_blocks(10, 0);
+    assert_eq!(fixture.list_replaced(Height::MAX), [0; 0]);
+    fixture.accuse_holder(11, 20);
+    fixture.execute_blocks(3, 0);
+    assert_eq!(fixture.list_replaced(1), [20]);
+    fixture.execute_blocks(ACCUSATION_LIFETIME / SECOND, 0);
+    assert_eq!(fixture.list_replaced(Height::MAX), [0; 0]);
+}
+
+#[test]
+fn a_silent_member_is_replaced_above_its_ack_and_after_an_hour_everywhere() {
+    let mut fixture = Fixture::new();
+    fixture.execute_blocks(10, 0);
+    fixture.execute_blocks(6, 1);
+    assert_eq!((fixture.list_replaced(10), fixture.list_replaced(11)), (vec![], vec![0]));
+    fixture.execute_blocks(3_600, 1);
+    assert_eq!(fixture.list_replaced(1), [0]);
+    fixture.execute_blocks(3, 0);
+    assert_eq!(fixture.list_replaced(Height::MAX), [0; 0]);
+}
+
+#[test]
+fn at_most_f_members_are_replaced_and_their_substitutes_are_spread_evenly() {
+    let mut fixture = Fixture::new();
+    fixture.execute_blocks(6, 2);
+    let earlier: Vec<_> = (0..900).map(|position| fixture.get_substitutes(position)).collect();
+    fixture.execute_blocks(6, 25);
+    assert_eq!(fixture.list_replaced(Height::MAX), Vec::from_iter(0..10));
+    let mut copy_counts = [0; 31];
+    for (position, earlier) in (0..).zip(earlier) {
+        let substitutes = fixture.get_substitutes(position);
+        assert_eq!((earlier.get_count(), substitutes.get_count()), (2, 10));
+        assert_eq!(substitutes.intersect(earlier), earlier);
+        substitutes.list_members().for_each(|member| copy_counts[usize::from(member)] += 1);
+    }
+    assert!(copy_counts[13..].iter().all(|count| (430..570).contains(count)), "{copy_counts:?}");
+}
+
+#[test]
+fn an_ack_from_before_a_replacement_does_not_cover_its_substitute_copies() {
+    let mut fixture = Fixture::new();
+    fixture.execute_blocks(11, 0);
+    let stale_ack = fixture.create_ack();
+    assert_eq!(fixture.state.get_replicated_height(11), 11);
+    fixture.state.apply_rejoin(0);
+    assert!(fixture.state.is_overdue(0));
+    fixture.execute_blocks(1, 1);
+    (1..31).for_each(|member| fixture.state.apply_ack(member, stale_ack));
+    assert_eq!(fixture.state.get_replicated_height(12), 0);
+    fixture.execute_blocks(1, 1);
+    assert_eq!(fixture.state.get_replicated_height(13), 13);
+}
+
+#[test]
+fn pruning_waits_for_acks_but_not_for_those_of_f_members() {
+    let mut fixture = Fixture::new();
+    let get_limit = |fixture: &Fixture| {
+        fixture.state.get_pruning_limit(&fixture.cluster.committee, fixture.height)
+    };
+    fixture.execute_blocks(9, 10);
+    assert_eq!(get_limit(&fixture), 9);
+    fixture.execute_blocks(30, 11);
+    let pruned = CustodyAck { oldest_height: Height::MAX, ..CustodyAck::default() };
+    (0..10).for_each(|member| fixture.state.apply_ack(member, pruned));
+    assert_eq!(get_limit(&fixture), 9);
+}
+
+#[test]
+fn a_jump_of_ledger_time_makes_no_member_overdue() {
+    let mut fixture = Fixture::new();
+    fixture.execute_blocks(3, 0);
+    for height in 4..=6 {
+        fixture.state.begin_block(height, 3_600 * SECOND, true);
+        fixture.state.review_holders(&fixture.cluster.committee, height * 3_600 * SECOND);
+    }
+    assert!(!fixture.state.is_overdue(0));
+}

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
     AccountId, Batch, Block, BlockCertificate, BlockHeader, Committee, Cut, Digest, Entry, Height,
-    Micros, Operation, Outcome, ProtocolKind, Record, Rejection, Request, SnapshotCertificate,
-    SnapshotManifest, Tip, hash_chunk,
+    Micros, Operation, Outcome, ProtocolKind, Record, Rejection, ReplicaSet, Request,
+    SnapshotCertificate, SnapshotManifest, Tip, hash_chunk,
 };
 
 pub const LANE_COUNT: u16 = 2;
@@ -45,6 +45,7 @@ impl TestBlock {
 pub struct Chain {
     cluster: TestCluster,
     remittance_bytes: usize,
+    holders: Option<ReplicaSet>,
 }
 
 impl Chain {
@@ -58,7 +59,13 @@ impl Chain {
         Self {
             cluster: TestCluster { committee: Arc::new(committee), ..cluster },
             remittance_bytes,
+            holders: None,
         }
+    }
+
+    /// Creates a chain whose batches also have a compact form.
+    pub fn create_partial(remittance_bytes: usize) -> Self {
+        Self { holders: Some((0..4).collect()), ..Self::new(remittance_bytes) }
     }
 
     pub fn create_batch(&self, lane: u16, position: u64) -> Arc<Batch> {
@@ -83,12 +90,13 @@ impl Chain {
             .unwrap()
         });
         let parent = Tip { position: position - 1, digest: Digest::default() };
-        Arc::new(Batch::sign(
+        Arc::new(Batch::sign_with_holders(
             &self.cluster.create_keyring(lane),
             parent,
             0,
             Vec::new(),
             requests.collect(),
+            self.holders,
         ))
     }
 

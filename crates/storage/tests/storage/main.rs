@@ -11,6 +11,7 @@ mod harness;
 mod history;
 mod log;
 mod ownership;
+mod payloads;
 mod queries;
 mod retention;
 mod scrub;

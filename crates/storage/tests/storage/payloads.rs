@@ -1,0 +1,188 @@
+//! Histories in which some batches are compact, and the payloads that are added to them.
+
+use std::fs;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tempfile::tempdir;
+use wulan_storage::HistoryReader;
+use wulan_types::{Batch, Height, Payload, Record, Request, Store};
+
+use crate::archive::create_archiving_config;
+use crate::chain::{Chain, TestBlock, create_test_block};
+use crate::harness::{
+    Harness, corrupt_bytes, create_config, find_files, recover_directory, wait_until,
+};
+use crate::retention::{create_pruning_config, wait_for_pruning};
+
+fn create_compact_form(batch: &Batch) -> Arc<Batch> {
+    batch.create_compact_form().unwrap().into()
+}
+
+/// Lane 1's batch is compact.
+fn create_block(chain: &Chain, height: Height) -> TestBlock {
+    let mut block = chain.create_block(height);
+    block.batches[1] = create_compact_form(&block.batches[1]);
+    block
+}
+
+fn append_blocks(harness: &mut Harness, chain: &Chain, heights: RangeInclusive<Height>) {
+    for heights in Vec::from_iter(heights).chunks(50) {
+        let records =
+            heights.iter().flat_map(|&height| create_block(chain, height).create_records());
+        harness.append_and_sync(records.collect());
+        heights
+            .iter()
+            .filter(|&height| height % 50 == 0)
+            .for_each(|&height| harness.commit_snapshot(height));
+    }
+}
+
+fn get_request(chain: &Chain, height: Height) -> Request {
+    chain.create_batch(1, height).list_full_requests().next().unwrap()
+}
+
+fn has_request(harness: &Harness, chain: &Chain, height: Height) -> bool {
+    let request = get_request(chain, height);
+    harness.store.read_requests(&chain.create_block(height).block, &[request.digest])
+        == [Some(request)]
+}
+
+fn count_compact_batches(harness: &Harness, height: Height) -> usize {
+    harness.store.read_inventory(height).unwrap().compact_batches.len()
+}
+
+/// Adds the compact batch of `height` in full, and one request of the next block.
+fn add_payloads(harness: &Harness, chain: &Chain, height: Height) {
+    let batch = (height, Payload::Batch(chain.create_batch(1, height)));
+    let request = (height + 1, Payload::Requests(vec![get_request(chain, height + 1)]));
+    harness.store.add_payloads(vec![batch, request]).unwrap();
+}
+
+#[track_caller]
+fn assert_payloads(harness: &Harness, chain: &Chain, height: Height) {
+    let heights = [height, height + 1, height + 2];
+    assert_eq!(heights.map(|height| has_request(harness, chain, height)), [true, true, false]);
+    assert_eq!(heights.map(|height| count_compact_batches(harness, height)), [0, 1, 1]);
+}
+
+#[test]
+fn the_entries_of_a_compact_batch_are_stored_once_and_replay_whole() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(50));
+    let mut harness = Harness::open(directory.path(), &create_config(65536));
+    // Each subset of the four requests executes in one block.
+    let blocks = (1..=16).map(|height| {
+        let TestBlock { block, batches, .. } = create_block(&chain, height);
+        let entries = (0..4)
+            .filter(|index| height >> index & 1 == 1)
+            .map(|index| block.entries[index].clone());
+        create_test_block(height, entries.collect(), batches)
+    });
+    let blocks: Vec<_> = blocks.collect();
+    let records: Vec<_> = blocks.iter().flat_map(TestBlock::create_records).collect();
+    harness.append_and_sync(records.clone());
+    for (height, expected) in (1..).zip(blocks) {
+        assert_eq!(harness.store.read_block(height).unwrap().0, expected.block);
+    }
+    drop(harness);
+    assert_eq!(recover_directory(directory.path()).records, records);
+    let bytes = fs::read(&find_files(directory.path(), "log")[0]).unwrap();
+    let digest = get_request(&chain, 15).digest;
+    assert_eq!(bytes.windows(32).filter(|window| *window == digest.0).count(), 1);
+
+    corrupt_bytes(directory.path(), "log", &digest.0);
+    assert!(recover_directory(directory.path()).is_damaged);
+}
+
+#[test]
+fn the_full_form_counts_whichever_form_is_logged_first() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(50));
+    let mut harness = Harness::open(directory.path(), &create_config(65536));
+    for (height, index) in [(1, 0), (2, 2)] {
+        let mut records = create_block(&chain, height).create_records();
+        records.insert(index, Record::Batch(chain.create_batch(1, height)));
+        harness.append_and_sync(records);
+    }
+    harness.assert_stored(&chain, 1..=2);
+}
+
+#[test]
+fn added_payloads_survive_a_restart_a_torn_tail_and_damage_to_others() {
+    let (directory, chain, config) =
+        (tempdir().unwrap(), Chain::create_partial(50), create_config(65536));
+    let mut harness = Harness::open(directory.path(), &config);
+    append_blocks(&mut harness, &chain, 1..=50);
+    [10, 20, 30].into_iter().for_each(|height| add_payloads(&harness, &chain, height));
+    assert_payloads(&harness, &chain, 10);
+    drop(harness);
+    corrupt_bytes(directory.path(), "payloads", chain.create_batch(1, 10).get_bytes());
+    let file =
+        fs::File::options().write(true).open(&find_files(directory.path(), "payloads")[0]).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 20).unwrap();
+
+    let harness = Harness::open(directory.path(), &config);
+    assert_eq!(
+        [10, 11, 30, 31].map(|height| has_request(&harness, &chain, height)),
+        [false, true, true, false]
+    );
+    assert_eq!(count_compact_batches(&harness, 10), 1);
+    [10, 30].into_iter().for_each(|height| add_payloads(&harness, &chain, height));
+    drop(harness);
+    let harness = Harness::open(directory.path(), &config);
+    [10, 20, 30].into_iter().for_each(|height| assert_payloads(&harness, &chain, height));
+    let blocks = HistoryReader::open(directory.path(), None).unwrap();
+    assert_eq!(blocks.map(|stored| stored.unwrap().compact_batches.len()).sum::<usize>(), 47);
+}
+
+#[test]
+fn payloads_move_to_the_archive_and_can_be_added_there() {
+    let (directory, archive, chain) =
+        (tempdir().unwrap(), tempdir().unwrap(), Chain::create_partial(400));
+    let mut harness = Harness::open(directory.path(), &create_archiving_config(archive.path()));
+    append_blocks(&mut harness, &chain, 1..=20);
+    add_payloads(&harness, &chain, 10);
+    append_blocks(&mut harness, &chain, 21..=800);
+    assert!(wait_for_pruning(&harness) > 256);
+    wait_until(|| find_files(directory.path(), "payloads").is_empty());
+    add_payloads(&harness, &chain, 100);
+    [10, 100].into_iter().for_each(|height| assert_payloads(&harness, &chain, height));
+    assert!(find_files(directory.path(), "payloads").is_empty());
+}
+
+#[test]
+fn pruning_stops_at_its_limit_also_after_a_restart() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(400));
+    let mut harness = Harness::open(directory.path(), &create_config(64 * 1024));
+    harness.store.set_pruning_limit(100);
+    append_blocks(&mut harness, &chain, 1..=800);
+    drop(harness);
+
+    let mut harness = Harness::open(directory.path(), &create_pruning_config());
+    wait_until(|| harness.store.get_oldest_height() > 50);
+    append_blocks(&mut harness, &chain, 801..=1_500);
+    assert!(harness.store.get_oldest_height() <= 101);
+    harness.store.set_pruning_limit(1_500);
+    assert!(wait_for_pruning(&harness) > 1_000);
+}
+
+#[test]
+fn a_full_batch_whose_block_a_snapshot_skips_is_kept() {
+    let (directory, chain, config) =
+        (tempdir().unwrap(), Chain::create_partial(50), create_config(8192));
+    let mut harness = Harness::open(directory.path(), &config);
+    let batch = chain.create_batch(1, 5);
+    harness.append_and_sync(vec![Record::Batch(batch.clone())]);
+    harness.commit_snapshot(10);
+    drop(harness);
+
+    let mut harness = Harness::open(directory.path(), &config);
+    assert_eq!(harness.store.read_batch(5, &batch.id).as_ref(), Some(&batch));
+    for TestBlock { block, certificate, batches } in
+        (1..=10).map(|height| create_block(&chain, height))
+    {
+        harness.store.fill_history(block, certificate, batches).unwrap();
+    }
+    append_blocks(&mut harness, &chain, 11..=50);
+    assert!(!directory.path().join("skipped.payloads").exists());
+    assert_eq!(harness.store.read_batch(5, &batch.id), Some(batch));
+}
