@@ -12,6 +12,7 @@ use crate::ledger_time::MAX_CLOCK_STEP;
 use crate::membership::HANDSHAKE_INTERVAL;
 use crate::replica::PEER_DEMAND_INTERVAL;
 use crate::snapshots::LoadError;
+use crate::transfer::MemorySources;
 use crate::{Action, Event, HandshakeAnswer, PeerMessage, Replica, TransferResponse};
 
 /// How often a request of one peer's declined forwards is verified.
@@ -178,36 +179,13 @@ impl Replica {
                     self.mempool.submit_control(now, Control::Rejoin(rejoin));
                 }
             }
-            PeerMessage::AncestryRequest { height } => {
-                if context
-                    .peers
-                    .get_peer_mut(from)
-                    .ancestry_limit
-                    .try_pass(now, PEER_DEMAND_INTERVAL)
-                    && let Some(blocks) = self.certifier.list_blocks_up_to(height)
-                {
-                    context.send_to_peer(from, PeerMessage::Ancestry(blocks));
-                }
-            }
-            PeerMessage::Ancestry(blocks) => {
-                if context
-                    .peers
-                    .get_peer_mut(from)
-                    .ancestry_answer_limit
-                    .try_pass(now, PEER_DEMAND_INTERVAL)
-                {
-                    self.epochs.ancestry.add_blocks(&context.get_committee().cluster_id, blocks);
-                }
-            }
             PeerMessage::TransferRequest { id, request } => {
-                self.transfer_server.handle_request(
-                    context,
-                    self.snapshots.committed.as_deref(),
-                    self.custody.get_recent_blocks(),
-                    from,
-                    id,
-                    request,
-                );
+                let sources = MemorySources {
+                    snapshot: self.snapshots.committed.as_deref(),
+                    recent_blocks: self.custody.get_recent_blocks(),
+                    certifier: &self.certifier,
+                };
+                self.transfer_server.handle_request(context, sources, from, id, request);
             }
             PeerMessage::TransferResponse { id, response } => {
                 self.handle_transfer_response(from, id, response)

@@ -15,7 +15,6 @@ use crate::context::Context;
 use crate::host::{InstanceHost, Pacer};
 use crate::interface::NoHooks;
 use crate::slots::Slots;
-use crate::transfer::Ancestry;
 use crate::{Hooks, PeerMessage};
 
 /// The bytes kept of one sender's messages for undecided epochs. The oldest go first.
@@ -79,7 +78,6 @@ pub(crate) struct Epochs {
     /// Outputs for other parts of the replica.
     pub observations: Vec<Observation>,
     pub evidence: Vec<Evidence>,
-    pub ancestry: Ancestry,
     instances: BTreeMap<Epoch, Instance>,
     newest_epoch: Epoch,
     timeout_level: u32,
@@ -97,7 +95,6 @@ impl Epochs {
             hooks: Box::new(NoHooks),
             observations: Vec::new(),
             evidence: Vec::new(),
-            ancestry: Ancestry::default(),
             instances: BTreeMap::new(),
             newest_epoch: 0,
             timeout_level: 0,
@@ -436,9 +433,7 @@ impl Epochs {
             // The slot is executed or void.
             Output::Proposed { .. } | Output::Speculate { .. } | Output::Committed { .. } => {}
             Output::Behind { peer, height, header_digest } => {
-                self.ancestry.raise_anchor(height, header_digest);
-                let peer = context.peers.get_peer_mut(peer);
-                peer.overdue_height = peer.overdue_height.max(height);
+                context.peers.record_checkpoint(peer, height, header_digest);
             }
             Output::Evidence(evidence) => self.evidence.push(evidence),
             Output::Observation(observation) => {

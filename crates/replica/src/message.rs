@@ -43,12 +43,6 @@ pub enum PeerMessage {
         id: u64,
         response: TransferResponse,
     },
-    /// Asks for the blocks up to `height` that the receiver has executed but not certified.
-    AncestryRequest {
-        height: Height,
-    },
-    /// Consecutive blocks, oldest first.
-    Ancestry(Vec<(BlockHeader, Cut)>),
     Upgrade(UpgradeStatus),
 }
 
@@ -79,8 +73,7 @@ impl PeerMessage {
                 Urgency::Control
             }
             Self::TransferRequest { request: TransferRequest::Payloads(_), .. }
-            | Self::TransferResponse { .. }
-            | Self::Ancestry(_) => Urgency::Bulk,
+            | Self::TransferResponse { .. } => Urgency::Bulk,
             _ => Urgency::Control,
         }
     }
@@ -151,6 +144,10 @@ pub enum TransferRequest {
     /// Each batch with the height that executed it. Only a batch's holders get its full form.
     Batches(Vec<(Height, BatchId)>),
     Payloads(Vec<PayloadKey>),
+    /// The blocks up to `height` that the receiver has executed but not certified.
+    Ancestors {
+        height: Height,
+    },
     SnapshotCertificate,
     /// A piece of a chunk. A response of less than `max_bytes` ends the chunk.
     Chunk {
@@ -180,6 +177,8 @@ pub enum TransferResponse {
     Outlines(Vec<BlockOutline>),
     Batches(Vec<Arc<Batch>>),
     Payloads(Vec<Option<Payload>>),
+    /// Consecutive blocks, oldest first.
+    Ancestors(Vec<(BlockHeader, Cut)>),
     SnapshotCertificate(Box<SnapshotCertificate>),
     Chunk(Vec<u8>),
     Unavailable,

@@ -1,6 +1,6 @@
 //! When each peer was last heard, and what it claims to hold.
 
-use wulan_types::{Height, Micros, ReplicaId};
+use wulan_types::{Digest, Height, Micros, ReplicaId, ReplicaSet};
 
 use crate::Progress;
 use crate::rate_limit::IntervalLimit;
@@ -18,8 +18,6 @@ pub(crate) struct Peer {
     pub resume_limit: IntervalLimit,
     pub upgrade_limit: IntervalLimit,
     pub rejoin_limit: IntervalLimit,
-    pub ancestry_limit: IntervalLimit,
-    pub ancestry_answer_limit: IntervalLimit,
     pub evidence_limit: IntervalLimit,
     /// The claim that becomes overdue next, with its arrival time.
     aging_claim: (Height, Micros),
@@ -29,11 +27,17 @@ pub(crate) struct Peers {
     peers: Vec<Peer>,
     /// The lowest height that is not certified here, and since when a peer has claimed it.
     first_missing: Option<(Height, Micros)>,
+    /// The height and digest of the highest header whose certificate a peer has shown.
+    checkpoint: (Height, Digest),
 }
 
 impl Peers {
     pub fn new(replica_count: usize) -> Self {
-        Self { peers: vec![Peer::default(); replica_count], first_missing: None }
+        Self {
+            peers: vec![Peer::default(); replica_count],
+            first_missing: None,
+            checkpoint: Default::default(),
+        }
     }
 
     pub fn get_peer(&self, id: ReplicaId) -> &Peer {
@@ -66,6 +70,21 @@ impl Peers {
             peer.overdue_height = height.min(progress.certified_height);
             peer.aging_claim = (progress.certified_height, now);
         }
+    }
+
+    pub fn record_checkpoint(&mut self, id: ReplicaId, height: Height, header_digest: Digest) {
+        self.checkpoint = self.checkpoint.max((height, header_digest));
+        let peer = self.get_peer_mut(id);
+        peer.overdue_height = peer.overdue_height.max(height);
+    }
+
+    pub fn get_checkpoint(&self) -> (Height, Digest) {
+        self.checkpoint
+    }
+
+    /// Returns the members that satisfy `is_eligible`.
+    pub fn select_peers(&self, is_eligible: impl Fn(&Peer) -> bool) -> ReplicaSet {
+        (0..).zip(&self.peers).filter(|(_, peer)| is_eligible(peer)).map(|(id, _)| id).collect()
     }
 
     /// Returns for how long a peer has claimed the block after `certified_height`.

@@ -68,7 +68,7 @@ impl Replica {
         let height = state.height + 1;
         let committed_cut =
             self.epochs.get_committed_cut(&self.context, state.configuration.epoch, state.slot + 1);
-        if let Some(cut) = committed_cut.or_else(|| self.epochs.ancestry.get_cut(height))
+        if let Some(cut) = committed_cut.or_else(|| self.downloader.get_proven_cut(height))
             && let Some(executed) = self.execute_cut(cut)
         {
             return Some(executed);
@@ -216,7 +216,7 @@ impl Replica {
     /// Fetches the blocks, or the snapshot, that consensus has not delivered in time.
     pub(crate) fn catch_up(&mut self) {
         let context = &mut self.context;
-        self.epochs.ancestry.send_request(
+        self.downloader.request_ancestors(
             context,
             self.executor.state.height,
             self.certifier.certified_at,

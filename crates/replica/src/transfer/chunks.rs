@@ -57,10 +57,10 @@ impl ChunkDownload {
     pub fn send_requests(&mut self, context: &mut Context, requests: &mut Requests<Piece>) {
         let height = self.certificate.manifest.height;
         let max_count = PARALLEL_COUNT.max(context.get_committee().get_fault_bound() + 2);
+        let peers = context.peers.select_peers(|peer| peer.progress.snapshot_height >= height);
         while requests.list_in_flight().len() < max_count
             && self.verifying.len() < PARALLEL_COUNT
-            && let Some(peer) =
-                requests.choose_idle_peer(context, |peer| peer.progress.snapshot_height >= height)
+            && let Some(peer) = requests.choose_idle_peer(context, peers)
         {
             if !self.partial_chunks.contains_key(&peer) {
                 let Some(index) = self.choose_chunk(context.now, requests) else { return };

@@ -5,13 +5,15 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, Committee, Height, MILLISECOND, Micros, ReplicaId, compute_summary_digest,
+    Batch, BatchId, BlockHeader, Committee, Cut, Height, MILLISECOND, Micros, ReplicaId,
+    ReplicaSet, SECOND, Signable, compute_summary_digest,
 };
 
 use super::MAX_ITEM_COUNT;
 use super::requests::Requests;
 use crate::context::Context;
 use crate::peers::Peer;
+use crate::rate_limit::IntervalLimit;
 use crate::{BlockOutline, TransferRequest, TransferResponse};
 
 /// The most outlines held, and the batch bytes above which only the oldest block is fetched.
@@ -21,6 +23,12 @@ const MAX_BUFFERED_BYTES: usize = 128 * 1024 * 1024;
 /// each silent peer would stop the download for a whole timeout.
 const HEDGING_MARGIN: Micros = 100 * MILLISECOND;
 const MAX_OUTLINE_REQUEST_COUNT: usize = 4;
+/// Peers time out on a replica that is kept behind. So the next few outlines are requested from a
+/// second peer after a round trip and this margin, and from f + 1 peers after twice that.
+const SHORT_HEDGING_MARGIN: Micros = 20 * MILLISECOND;
+const SHORT_OUTLINE_COUNT: usize = 8;
+/// Both the time without a certificate before ancestors are requested, and the time between requests.
+const ANCESTOR_INTERVAL: Micros = SECOND;
 
 #[derive(Clone)]
 enum BatchState {
@@ -79,6 +87,10 @@ pub(crate) struct Downloader {
     /// The moving average size of the received batches.
     mean_batch_bytes: usize,
     requests: Requests<Tag>,
+    /// Separate, because most correct peers refuse them.
+    ancestor_requests: Requests<()>,
+    ancestor_limit: IntervalLimit,
+    proven_cuts: BTreeMap<Height, Arc<Cut>>,
 }
 
 fn verify_outline(committee: &Committee, outline: &BlockOutline) -> bool {
@@ -97,6 +109,9 @@ impl Downloader {
             buffered_bytes: 0,
             mean_batch_bytes: 0,
             requests: Requests::default(),
+            ancestor_requests: Requests::default(),
+            ancestor_limit: IntervalLimit::default(),
+            proven_cuts: BTreeMap::new(),
         }
     }
 
@@ -121,7 +136,7 @@ impl Downloader {
     }
 
     pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
-        self.requests.has_request(from, id)
+        self.requests.has_request(from, id) || self.ancestor_requests.has_request(from, id)
     }
 
     /// Requests what is missing of `heights`, from peers whose `get_height` covers it.
@@ -135,12 +150,14 @@ impl Downloader {
             self.reset_batches(&tag);
         }
         let first_height = heights.clone().find(|height| !self.blocks.contains_key(height));
-        if let Some(first_height) =
+        while let Some(first_height) =
             first_height.filter(|height| height - heights.start() < MAX_BLOCK_COUNT as u64)
-            && let Some(peer) =
-                self.choose_outline_source(context, |peer| get_height(peer) >= first_height)
+            && let peers = context.peers.select_peers(|peer| get_height(peer) >= first_height)
+            && peers.get_count() > 0
+            && let Some((peer, max_count)) =
+                self.choose_outline_source(context, peers, first_height)
         {
-            let count = (heights.end() - first_height).min(MAX_ITEM_COUNT as u64 - 1) as usize + 1;
+            let count = (heights.end() - first_height).min(max_count as u64 - 1) as usize + 1;
             let request = TransferRequest::Outlines {
                 first_height,
                 count: count as u32,
@@ -158,24 +175,89 @@ impl Downloader {
         {}
     }
 
-    /// Returns the peer to ask for outlines, unless the pending requests suffice.
+    /// Returns the peer to ask for outlines and their count, unless the pending requests suffice.
     fn choose_outline_source(
         &self,
         context: &Context,
-        is_eligible: impl Fn(&Peer) -> bool,
-    ) -> Option<ReplicaId> {
-        let pending = self.requests.list_pending(|tag| matches!(tag, Tag::Outlines { .. }));
+        peers: ReplicaSet,
+        height: Height,
+    ) -> Option<(ReplicaId, usize)> {
+        let round_trip = context.environment.get_quorum_round_trip();
+        let pending = self.requests.list_pending(
+            |tag| matches!(tag, Tag::Outlines { first_height, .. } if *first_height == height),
+        );
+        let long = self.requests.list_pending(|tag| {
+            matches!(tag, Tag::Outlines { count, .. } if *count > SHORT_OUTLINE_COUNT || self.with_results)
+        });
         // Outlines with results are large, and only fill the history.
-        let max_count = if self.with_results { 1 } else { MAX_OUTLINE_REQUEST_COUNT };
-        let delay = 2 * context.environment.get_quorum_round_trip() + HEDGING_MARGIN;
-        if pending.len() >= max_count
-            || pending.iter().any(|&(_, sent_at)| context.now < sent_at + delay)
+        let max_long_count = if self.with_results { 1 } else { MAX_OUTLINE_REQUEST_COUNT };
+        let is_long_due = long.len() < max_long_count
+            && long
+                .iter()
+                .all(|&(_, sent_at)| context.now >= sent_at + 2 * round_trip + HEDGING_MARGIN);
+        let waiting_since = pending.first().map_or(context.now, |&(_, sent_at)| sent_at);
+        let max_pending_count =
+            match (context.now - waiting_since) / (round_trip + SHORT_HEDGING_MARGIN) {
+                // A download that has batches to fetch is not held up by a peer.
+                _ if self.with_results || !self.blocks.is_empty() => 0,
+                0 => 1,
+                1 => 2,
+                _ => context.get_committee().get_weak_quorum(),
+            };
+        let count = match (is_long_due, pending.len() < max_pending_count) {
+            (true, _) => MAX_ITEM_COUNT,
+            (false, true) => SHORT_OUTLINE_COUNT,
+            (false, false) => return None,
+        };
+        let asked_peers = pending.iter().chain(&long).map(|&(peer, _)| peer).collect();
+        Some((self.requests.choose_peer(context, peers.subtract(asked_peers))?, count))
+    }
+
+    pub fn get_proven_cut(&self, height: Height) -> Option<Arc<Cut>> {
+        self.proven_cuts.get(&height).cloned()
+    }
+
+    /// Asks all peers for the checkpoint's ancestors if the replica has stalled below it.
+    ///
+    /// Faulty members and one correct replica can certify a block whose ancestors have no
+    /// certificate at any correct replica. A view change then starts above that block, so consensus
+    /// never decides those slots again. The hash chain still proves their cuts.
+    pub fn request_ancestors(
+        &mut self,
+        context: &mut Context,
+        executed_height: Height,
+        certified_at: Micros,
+    ) {
+        self.proven_cuts.extract_if(..=executed_height, |_, _| true).for_each(drop);
+        let (height, _) = context.peers.get_checkpoint();
+        if height > executed_height
+            && context.now >= certified_at + ANCESTOR_INTERVAL
+            && self.ancestor_limit.try_pass(context.now, ANCESTOR_INTERVAL)
         {
-            return None;
+            self.ancestor_requests.take_expired(context.now);
+            for peer in context.keyring.get_peers() {
+                self.ancestor_requests.send_request(
+                    context,
+                    peer,
+                    TransferRequest::Ancestors { height },
+                    (),
+                );
+            }
         }
-        self.requests
-            .choose_peer(context, is_eligible)
-            .filter(|&chosen| pending.iter().all(|&(peer, _)| peer != chosen))
+    }
+
+    /// Keeps the cuts of those `blocks` that form a chain down from the checkpoint.
+    fn add_ancestors(&mut self, context: &Context, blocks: Vec<(BlockHeader, Cut)>) {
+        let (_, mut expected_digest) = context.peers.get_checkpoint();
+        for (header, cut) in blocks.into_iter().rev() {
+            if header.compute_digest(&context.get_committee().cluster_id) != expected_digest
+                || header.cut_digest != cut.compute_digest()
+            {
+                return;
+            }
+            expected_digest = header.parent;
+            self.proven_cuts.insert(header.height, Arc::new(cut));
+        }
     }
 
     fn request_batches(&mut self, context: &mut Context) -> Option<()> {
@@ -190,9 +272,9 @@ impl Downloader {
         });
         let mut items: Vec<_> = missing.take(MAX_ITEM_COUNT).collect();
         let (first_height, _) = *items.first()?;
-        let peer = self
-            .requests
-            .choose_peer(context, |peer| peer.progress.certified_height >= first_height)?;
+        let peers =
+            context.peers.select_peers(|peer| peer.progress.certified_height >= first_height);
+        let peer = self.requests.choose_peer(context, peers)?;
         items.truncate((self.requests.get_byte_budget(peer) / self.mean_batch_bytes.max(1)).max(1));
         let mut ids: Vec<(Height, BatchId)> = Vec::with_capacity(items.len());
         for &(height, index) in &items {
@@ -219,6 +301,12 @@ impl Downloader {
         response: TransferResponse,
         is_held: impl Fn(&BatchId) -> bool,
     ) -> usize {
+        if self.ancestor_requests.take_request(context.now, id).is_some() {
+            if let TransferResponse::Ancestors(blocks) = response {
+                self.add_ancestors(context, blocks);
+            }
+            return 0;
+        }
         let is_late = self.requests.has_timed_out(id);
         let Some(tag) = self.requests.take_request(context.now, id) else { return 0 };
         let bytes_before = self.buffered_bytes;

@@ -1,21 +1,21 @@
 //! State transfer: serving and fetching certified blocks, their payloads, and snapshots.
 
-mod ancestry;
 mod chunks;
 mod download;
+#[cfg(test)]
+mod download_tests;
 mod history;
 mod payloads;
 mod requests;
 mod server;
 mod snapshot;
 
-pub(crate) use ancestry::Ancestry;
 pub(crate) use download::{DownloadedBlock, Downloader};
 pub(crate) use history::{HistoryFill, find_missing_heights, rebuild_block, store_block};
 pub(crate) use payloads::{
     FetchPolicy, FetchedPayload, FinishedFetch, MissingPayload, PayloadFetcher,
 };
-pub(crate) use server::{TransferServer, read_response};
+pub(crate) use server::{MemorySources, TransferServer, read_response};
 pub(crate) use snapshot::{SnapshotFetch, link_chunks};
 
 /// The most outlines, and batches, in one request.

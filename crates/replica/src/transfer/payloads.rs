@@ -256,7 +256,7 @@ impl<T> PayloadFetcher<T> {
             .values()
             .map(|item| item.list_candidates(sources))
             .fold(ReplicaSet::default(), ReplicaSet::unite);
-        let peer = self.requests.choose_idle_member(context, candidates)?;
+        let peer = self.requests.choose_idle_peer(context, candidates)?;
         let byte_budget = self.requests.get_byte_budget(peer).min(MAX_RESPONSE_BYTES);
         let (mut indexes, mut keys, mut byte_count) = (Vec::new(), Vec::new(), 0);
         for (&index, item) in &mut fetch.items {

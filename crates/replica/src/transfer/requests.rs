@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use wulan_types::{MAX_CHUNK_BYTES, MILLISECOND, Micros, ReplicaId, ReplicaSet, SECOND};
 
 use crate::context::Context;
-use crate::peers::Peer;
 use crate::{PeerMessage, TransferRequest};
 
 const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
@@ -115,44 +114,23 @@ impl<T: Clone> Requests<T> {
         self.set_byte_budget(peer, estimate.clamp(*range.start(), *range.end()));
     }
 
-    /// Returns the next live peer that satisfies `is_eligible`. One that has let a request time
-    /// out, or is slow, is the last resort, or it would hold up a share of every transfer.
-    pub fn choose_peer(
-        &self,
-        context: &Context,
-        is_eligible: impl Fn(&Peer) -> bool,
-    ) -> Option<ReplicaId> {
-        self.find_best_peer(context, |_, peer| is_eligible(peer))
-    }
-
     /// Like [`Self::choose_peer`], among the peers without a request in flight.
-    pub fn choose_idle_peer(
-        &self,
-        context: &Context,
-        is_eligible: impl Fn(&Peer) -> bool,
-    ) -> Option<ReplicaId> {
-        self.find_best_peer(context, |id, peer| is_eligible(peer) && self.is_idle(id))
+    pub fn choose_idle_peer(&self, context: &Context, peers: ReplicaSet) -> Option<ReplicaId> {
+        let busy_peers = self.in_flight.values().map(|request| request.peer).collect();
+        self.choose_peer(context, peers.subtract(busy_peers))
     }
 
-    /// Like [`Self::choose_idle_peer`], among `members`.
-    pub fn choose_idle_member(&self, context: &Context, members: ReplicaSet) -> Option<ReplicaId> {
-        self.find_best_peer(context, |id, _| members.contains(id) && self.is_idle(id))
-    }
-
-    fn find_best_peer(
-        &self,
-        context: &Context,
-        is_eligible: impl Fn(ReplicaId, &Peer) -> bool,
-    ) -> Option<ReplicaId> {
+    /// Returns the next live one of `peers`. One that has let a request time out, or is slow, is
+    /// the last resort, or it would hold up a share of every transfer.
+    pub fn choose_peer(&self, context: &Context, peers: ReplicaSet) -> Option<ReplicaId> {
         let size = context.get_committee().get_size() as ReplicaId;
         let last_peer = self.last_peer.unwrap_or(context.keyring.own_id);
         let find_backoff =
             |id| self.sources.get(&id).filter(|source| context.now < source.retry_at);
         let is_fallback_due = context.now >= self.last_sent_at + FALLBACK_INTERVAL;
         let candidates = (1..=size).map(|offset| (last_peer + offset) % size).filter(|&id| {
-            let peer = context.peers.get_peer(id);
             id != context.keyring.own_id
-                && is_eligible(id, peer)
+                && peers.contains(id)
                 && context.is_peer_live(id)
                 && (is_fallback_due || find_backoff(id).is_none())
         });

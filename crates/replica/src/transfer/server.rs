@@ -6,6 +6,7 @@ use std::sync::Arc;
 use wulan_types::{Batch, Block, BlockCertificate, Payload, ReplicaId, SnapshotCertificate, Store};
 
 use super::{MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};
+use crate::certifier::Certifier;
 use crate::context::Context;
 use crate::custody::RecentBlocks;
 use crate::job::Task;
@@ -29,6 +30,13 @@ const BATCH_LOOKUP_BYTES: usize = 4 * 1024;
 const SKIPPED_REQUEST_BYTES: usize = 8;
 /// A piece costs at least this fraction of its chunk, all of which is read to verify the checksum.
 const CHUNK_READ_DIVISOR: usize = 4;
+
+/// What is served without the disk.
+pub(crate) struct MemorySources<'a> {
+    pub snapshot: Option<&'a SnapshotCertificate>,
+    pub recent_blocks: &'a RecentBlocks,
+    pub certifier: &'a Certifier,
+}
 
 #[derive(Default)]
 struct Quota {
@@ -56,30 +64,34 @@ impl TransferServer {
     pub fn handle_request(
         &mut self,
         context: &mut Context,
-        snapshot: Option<&SnapshotCertificate>,
-        recent_blocks: &RecentBlocks,
+        sources: MemorySources,
         peer: ReplicaId,
         id: u64,
         request: TransferRequest,
     ) {
         let quota = self.quotas.entry(peer).or_default();
-        let response = if quota.job_count >= MAX_JOB_COUNT || !quota.bytes.has_capacity(context.now)
-        {
-            TransferResponse::Unavailable
-        } else if matches!(request, TransferRequest::SnapshotCertificate) {
-            self.charge_request(context, peer, 0);
-            snapshot.map_or(TransferResponse::Unavailable, |snapshot| {
-                TransferResponse::SnapshotCertificate(Box::new(snapshot.clone()))
-            })
-        } else {
-            quota.job_count += 1;
-            return context.run_task(Task::Serve {
-                peer,
-                id,
-                request,
-                recent_blocks: recent_blocks.clone(),
-            });
+        let response = match request {
+            _ if quota.job_count >= MAX_JOB_COUNT || !quota.bytes.has_capacity(context.now) => None,
+            TransferRequest::SnapshotCertificate => {
+                self.charge_request(context, peer, 0);
+                sources.snapshot.cloned().map(Box::new).map(TransferResponse::SnapshotCertificate)
+            }
+            TransferRequest::Ancestors { height } => {
+                let blocks = sources.certifier.list_blocks_up_to(height);
+                self.charge_request(
+                    context,
+                    peer,
+                    OUTLINE_BYTES * blocks.as_ref().map_or(0, Vec::len),
+                );
+                blocks.map(TransferResponse::Ancestors)
+            }
+            request => {
+                quota.job_count += 1;
+                let recent_blocks = sources.recent_blocks.clone();
+                return context.run_task(Task::Serve { peer, id, request, recent_blocks });
+            }
         };
+        let response = response.unwrap_or(TransferResponse::Unavailable);
         context.send_to_peer(peer, PeerMessage::TransferResponse { id, response });
     }
 
@@ -212,8 +224,8 @@ pub(crate) fn read_response(
         TransferRequest::SnapshotLease { height } if store.lease_snapshot(peer, height) => {
             (TransferResponse::SnapshotLease, 0)
         }
-        TransferRequest::SnapshotLease { .. } | TransferRequest::SnapshotCertificate => {
-            (TransferResponse::Unavailable, 0)
-        }
+        TransferRequest::Ancestors { .. }
+        | TransferRequest::SnapshotLease { .. }
+        | TransferRequest::SnapshotCertificate => (TransferResponse::Unavailable, 0),
     }
 }

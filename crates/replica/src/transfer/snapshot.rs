@@ -12,7 +12,6 @@ use super::requests::Requests;
 use crate::chain::ChainState;
 use crate::context::Context;
 use crate::job::Task;
-use crate::peers::Peer;
 use crate::{TransferRequest, TransferResponse};
 
 const INQUIRY_INTERVAL: Micros = 200 * MILLISECOND;
@@ -150,8 +149,8 @@ impl SnapshotFetch {
     }
 
     fn request_certificate(&mut self, context: &mut Context, above_height: Height) {
-        let is_eligible = |peer: &Peer| peer.progress.snapshot_height > above_height;
-        if let Some(peer) = self.inquiries.choose_peer(context, is_eligible) {
+        let peers = context.peers.select_peers(|peer| peer.progress.snapshot_height > above_height);
+        if let Some(peer) = self.inquiries.choose_peer(context, peers) {
             self.inquire_at = context.now + INQUIRY_INTERVAL;
             self.inquiries.send_request(context, peer, TransferRequest::SnapshotCertificate, ());
         }
