@@ -66,6 +66,14 @@ pub enum ProposeCommand {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
+    /// Limit the choice of replication mode; without --pin, remove the limit
+    Replication {
+        /// Use only this mode: full or partial
+        #[arg(long, value_name = "MODE")]
+        pin: Option<wulan_types::Replication>,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
     /// Activate a rules version, as soon as a quorum of replicas supports it
     Rules {
         /// Replicas that lack this version stop. The active version withdraws a waiting proposal
@@ -173,6 +181,9 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         }
         ProposeCommand::Rules { version, proposal } => {
             (ConsortiumAction::ActivateRules { version }, None, proposal)
+        }
+        ProposeCommand::Replication { pin, proposal } => {
+            (ConsortiumAction::PinReplication(pin), None, proposal)
         }
         ProposeCommand::Protocols { pin, bar, proposal } => {
             let rules = ProtocolRules { pinned: pin, barred: bar };

@@ -225,6 +225,8 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
             limits.window_us as f64 / 3.6e9
         ),
         ConsortiumAction::ActivateRules { version } => format!("activate rules version {version}"),
+        ConsortiumAction::PinReplication(Some(mode)) => format!("pin {mode} replication"),
+        ConsortiumAction::PinReplication(None) => "unpin the replication mode".into(),
         ConsortiumAction::SetProtocolRules(rules) => {
             let pinned = rules.pinned.map_or("none".into(), |protocol| protocol.to_string());
             let barred: Vec<_> = rules.barred.iter().map(ToString::to_string).collect();

@@ -14,7 +14,7 @@ use crate::report::{
 };
 use crate::run::{HostOptions, ProcessOptions, RunArguments, run_host};
 use crate::scenario::{Scenario, ScenarioOptions};
-use crate::simulation::simulate_scenario;
+use crate::simulation::{Hardware, simulate_scenario};
 use crate::summary::{Summary, format_milliseconds, format_table};
 
 /// An infinite p99 enters a geometric mean as the time after which a request expires.
@@ -34,6 +34,9 @@ pub struct CompareArguments {
     /// Uses the simulator instead of real processes
     #[arg(long)]
     pub simulate: bool,
+    /// Simulates these machines, with the CPU time, bytes and packets of the unscaled rates
+    #[arg(long, value_name = "FILE", requires = "simulate")]
+    pub hardware: Option<PathBuf>,
     /// Runs no policy whose directory already has a summary.json, such as one from `lab report`
     #[arg(long)]
     pub reuse: bool,
@@ -113,7 +116,9 @@ impl CompareArguments {
         let scenario_options = ScenarioOptions { policy, ..self.scenario_options.clone() };
         let summary = if self.simulate {
             let scenario = scenario_options.apply_overrides(scenario.clone())?;
-            simulate_scenario(&scenario, &scenario_options, scenario.seed)?
+            let hardware =
+                Hardware::read_file(self.hardware.as_deref(), scenario_options.rate_scale)?;
+            simulate_scenario(&scenario, &scenario_options, hardware)?
         } else {
             let arguments = RunArguments {
                 scenario: self.scenario.clone(),

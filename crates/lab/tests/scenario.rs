@@ -38,6 +38,9 @@ fault = [{ kind = "slow_leader", replicas = "leader", at_s = 1, delay_ms = 80 }]
 fn parses_every_shipped_scenario() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     for entry in std::fs::read_dir(directory).unwrap() {
+        if entry.as_ref().unwrap().path().is_dir() {
+            continue;
+        }
         Scenario::read_file(&entry.unwrap().path()).unwrap();
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use wulan_types::{
     BlockHeader, Committee, DecisionRecord, Epoch, Genesis, Height, ProtocolKind, ReplicaId,
-    Report, Signed,
+    Signable, Signed,
 };
 
 use crate::{Learner, describe_reasons};
@@ -36,9 +36,9 @@ pub struct AuditError {
 }
 
 /// Checks that the reports of one decision are validly signed, by members in ascending order.
-pub fn verify_reports(
+pub fn verify_reports<T: Signable>(
     committee: &Committee,
-    reports: &[Signed<Report>],
+    reports: &[Signed<T>],
 ) -> Result<(), AuditFinding> {
     let mut previous_signer = None;
     for report in reports {

@@ -1,6 +1,8 @@
 //! What a quorum of reports establishes about the cluster.
 
-use wulan_types::{DecisionInput, ReplicaId, Report, SECOND, get_fault_bound, get_quorum};
+use wulan_types::{
+    AgreedConditions, DecisionInput, ReplicaId, Report, SECOND, get_fault_bound, get_quorum,
+};
 
 use crate::links::Links;
 use crate::reports::{MAX_DELAY_US, ReportTable};
@@ -23,9 +25,12 @@ pub(crate) struct Conditions {
     pub is_remote: Vec<bool>,
     pub loss_ppm: u32,
     pub cpu_permille: u32,
+    pub egress_permille: u32,
+    pub egress_queue_us: u32,
     pub sync_us: u32,
     /// The median of the reported median latencies.
     pub latency_us: u32,
+    pub tail_latency_us: u32,
     /// From the log, not from reports.
     pub requests_per_s: u32,
     /// Whether each member has executed batches and reaches a quorum.
@@ -95,8 +100,11 @@ impl Conditions {
                 select_rank(&mut report.loss_ppm.clone(), quorum)
             }),
             cpu_permille: compute_field_median(table, |report| report.cpu_permille.into()),
+            egress_permille: compute_field_median(table, |report| report.egress_permille.into()),
+            egress_queue_us: compute_field_median(table, |report| report.egress_queue_us),
             sync_us: compute_field_median(table, |report| report.sync_us),
             latency_us: compute_field_median(table, |report| report.median_latency_us),
+            tail_latency_us: compute_field_median(table, |report| report.tail_latency_us),
             requests_per_s: requests_per_s.try_into().unwrap_or(u32::MAX),
             is_live,
             fetched_lanes: (0..replica_count)
@@ -107,5 +115,16 @@ impl Conditions {
                 (0..replica_count).any(|lane| is_fetched(report, lane))
             }),
         })
+    }
+
+    pub fn export_summary(&self) -> AgreedConditions {
+        AgreedConditions {
+            requests_per_s: self.requests_per_s,
+            round_trip_us: self.round_trip_us,
+            cpu_permille: self.cpu_permille,
+            egress_permille: self.egress_permille,
+            egress_queue_us: self.egress_queue_us,
+            tail_latency_us: self.tail_latency_us,
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use wulan_types::{
     CandidateScore, Decision, DecisionInput, DecisionRecord, EpochConfiguration, Genesis,
-    LeaderFailure, Micros, Reason, ReplicaId, SECOND, version_1,
+    LeaderFailure, Micros, Reason, ReplicaId, Report, SECOND, Signed, version_1,
 };
 
 use crate::Learner;
@@ -44,7 +44,7 @@ pub fn explain_version_1_decision(genesis: &Genesis, record: &version_1::Decisio
     };
     let input = DecisionInput {
         epoch: input.epoch,
-        reports: input.reports,
+        reports: input.reports.into_iter().map(convert_report).collect(),
         duration_us: input.duration_us,
         request_count: input.request_count,
         lane_batch_counts: input.lane_batch_counts,
@@ -59,8 +59,26 @@ pub fn explain_version_1_decision(genesis: &Genesis, record: &version_1::Decisio
         let arm = Arm { tip_mode, waits_for_fast_path, ..Arm::from_protocol(protocol) };
         arm.create_score(score.leader, score.predicted_us, score.score_us)
     });
-    let converted = Decision { configuration, reasons: Vec::new(), scores: scores.collect() };
+    let converted =
+        Decision { configuration, conditions: None, reasons: Vec::new(), scores: scores.collect() };
     describe_record(&DecisionRecord { input, decision: converted }, &decision.reason)
+}
+
+/// Keeps the fields that [`describe_reports`] shows.
+fn convert_report(signed: Signed<version_1::Report>) -> Signed<Report> {
+    let Signed { value: report, signer, signature } = signed;
+    let value = Report {
+        epoch: report.epoch,
+        round_trip_us: report.round_trip_us,
+        loss_ppm: report.loss_ppm,
+        lane_delay_us: report.lane_delay_us,
+        median_latency_us: report.median_latency_us,
+        tail_latency_us: report.tail_latency_us,
+        offered_per_s: report.offered_per_s,
+        cpu_permille: report.cpu_permille,
+        ..Report::default()
+    };
+    Signed { value, signer, signature }
 }
 
 fn describe_record(record: &DecisionRecord, reason: &str) -> String {
@@ -197,14 +215,28 @@ fn describe_log_facts(input: &DecisionInput) -> Vec<String> {
     let rules = &input.protocol_rules;
     lines.extend(input.alarms.iter().map(|alarm| format!("  alarm           {alarm:?}")));
     lines.extend(rules.pinned.iter().map(|protocol| format!("  pinned          {protocol}")));
+    lines.extend(
+        input.pinned_replication.map(|mode| format!("  pinned          {mode} replication")),
+    );
     lines.extend(rules.barred.iter().map(|protocol| format!("  barred          {protocol}")));
     lines
 }
 
 fn describe_reports(input: &DecisionInput) -> Vec<String> {
-    let format_row = |cells: [String; 9]| cells.map(|cell| format!("{cell:>12}")).concat();
-    let headings =
-        ["member", "epoch", "round trip", "loss", "lane delay", "p50", "tail", "offered/s", "CPU"];
+    let format_row = |cells: [String; 11]| cells.map(|cell| format!("{cell:>12}")).concat();
+    let headings = [
+        "member",
+        "epoch",
+        "round trip",
+        "loss",
+        "lane delay",
+        "p50",
+        "tail",
+        "offered/s",
+        "CPU",
+        "egress",
+        "link queue",
+    ];
     let mut lines = vec![
         format!("\n{} signed reports (medians over peers)", input.reports.len()),
         format_row(headings.map(String::from)),
@@ -223,6 +255,8 @@ fn describe_reports(input: &DecisionInput) -> Vec<String> {
             format_duration(report.tail_latency_us.into()),
             report.offered_per_s.to_string(),
             format!("{}%", report.cpu_permille / 10),
+            format!("{}%", report.egress_permille / 10),
+            format_duration(report.egress_queue_us.into()),
         ])
     }));
     lines

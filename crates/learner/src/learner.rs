@@ -132,6 +132,7 @@ impl Learner {
             leader_order,
             trusted_count,
         );
+        self.configuration.replication = input.pinned_replication.unwrap_or(choice.arm.replication);
         self.configuration.version_1_tip = version_1_tip;
         self.configuration.rules_version = rules_version.max(input.rules_version);
         if input.rules_version > rules_version {
@@ -149,7 +150,12 @@ impl Learner {
         if self.configuration.protocol != choice.arm.protocol {
             reasons.push(Reason::ProtocolExcluded(choice.arm.protocol));
         }
-        Decision { configuration: self.configuration.clone(), reasons, scores: choice.scores }
+        Decision {
+            configuration: self.configuration.clone(),
+            conditions: conditions.as_ref().map(Conditions::export_summary),
+            reasons,
+            scores: choice.scores,
+        }
     }
 
     fn update_measurements(&mut self, conditions: &Conditions, has_failures: bool) {

@@ -76,6 +76,9 @@ fn clip_report(report: &Report, replica_count: usize) -> Report {
         tail_latency_us: report.tail_latency_us.min(MAX_DELAY_US),
         fast_commit_permille: report.fast_commit_permille.min(1_000),
         proposal_gap_us: report.proposal_gap_us.min(MAX_DELAY_US),
+        egress_permille: report.egress_permille.min(1_000),
+        egress_queue_us: report.egress_queue_us.min(MAX_DELAY_US),
+        round_lag_us: clip_vector(&report.round_lag_us, replica_count, MAX_DELAY_US),
         ..*report
     }
 }

@@ -29,6 +29,7 @@ pub struct BlockExecution {
     pub protocol_rules: ProtocolRules,
     /// The rules version that the newest proposal names, or zero.
     pub approved_rules_version: RulesVersion,
+    pub pinned_replication: Option<wulan_types::Replication>,
 }
 
 /// What an entry replica does with a request.
@@ -121,6 +122,7 @@ impl Ledger {
             net_positions: totals.banks.iter().map(|bank| bank.net_position).collect(),
             protocol_rules: totals.protocol_rules.clone(),
             approved_rules_version: totals.approved_rules_version,
+            pinned_replication: totals.pinned_replication,
         }
     }
 

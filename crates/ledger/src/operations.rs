@@ -208,6 +208,7 @@ impl State {
             ConsortiumAction::SetProtocolRules(ref rules) => {
                 self.totals.protocol_rules = normalize_rules(rules)?;
             }
+            ConsortiumAction::PinReplication(mode) => self.totals.pinned_replication = mode,
             ConsortiumAction::ActivateRules { version } => {
                 require_condition(version >= BASE_RULES_VERSION, Rejection::InvalidArgument)?;
                 self.totals.approved_rules_version = version;

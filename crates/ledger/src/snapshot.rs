@@ -36,6 +36,7 @@ enum Item {
     ReferenceLimits(ReplicaId, ReferenceLimits),
     ApprovedRulesVersion(RulesVersion),
     ExecutionWithNonce(Execution, u64),
+    PinnedReplication(wulan_types::Replication),
 }
 
 /// The ledger at one height. It shares unchanged pages with the live ledger.
@@ -96,6 +97,7 @@ impl LedgerSnapshot {
                 (0..).zip(&self.references).map(|(bank, row)| Item::ReferenceLimits(bank, row.0)),
             )
             .chain([Item::ApprovedRulesVersion(self.totals.approved_rules_version)])
+            .chain(self.totals.pinned_replication.map(Item::PinnedReplication))
             .chain([Item::End(self.totals.clone())])
     }
 }
@@ -178,6 +180,7 @@ impl Ledger {
             }
             Item::ReferenceLimits(bank, limits) => self.get_reference_table(bank)?.limits = limits,
             Item::ApprovedRulesVersion(version) => state.totals.approved_rules_version = version,
+            Item::PinnedReplication(mode) => state.totals.pinned_replication = Some(mode),
             Item::End(totals) => {
                 let (bank_count, expected_count) = (totals.banks.len(), state.totals.banks.len());
                 if bank_count != expected_count {
@@ -185,8 +188,8 @@ impl Ledger {
                         "the ledger snapshot has {bank_count} banks, expected {expected_count}"
                     )));
                 }
-                let approved_rules_version = state.totals.approved_rules_version;
-                state.totals = Totals { approved_rules_version, ..totals };
+                let Totals { approved_rules_version, pinned_replication, .. } = state.totals;
+                state.totals = Totals { approved_rules_version, pinned_replication, ..totals };
             }
         }
         Ok(())

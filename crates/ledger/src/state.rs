@@ -43,6 +43,9 @@ pub(crate) struct Totals {
     /// Zero before the first proposal. It is a snapshot item of its own, which version 1 lacks.
     #[borsh(skip)]
     pub approved_rules_version: RulesVersion,
+    /// Also a snapshot item of its own.
+    #[borsh(skip)]
+    pub pinned_replication: Option<wulan_types::Replication>,
 }
 
 pub(crate) enum Undo {
@@ -88,6 +91,7 @@ impl State {
                 banks: vec![BankTotals::default(); genesis.members.len()],
                 protocol_rules: ProtocolRules::default(),
                 approved_rules_version: 0,
+                pinned_replication: None,
             },
             accounts: Accounts::from_genesis(genesis),
             keys,

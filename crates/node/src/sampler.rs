@@ -39,6 +39,8 @@ impl Sampler {
         self.inbox.push_completions([Event::Environment(Environment {
             links: self.peers.get_measurements(),
             cpu_permille,
+            egress_permille: 0,
+            egress_queue_us: 0,
             sync_us: statistics.sync_us,
             clock_offset_us: get_unix_time() as i64 - self.clock.get_time() as i64,
             is_disk_full: statistics.is_disk_full,

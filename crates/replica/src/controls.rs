@@ -34,7 +34,7 @@ impl ChainState {
             &Control::SupportedRules(version) => {
                 self.members[usize::from(lane)].advertised_rules_version = version
             }
-            Control::Report(_) | Control::TerminalTime(_) => {}
+            Control::Report(_) | Control::Version1Report(_) | Control::TerminalTime(_) => {}
             &Control::CustodyAck(ack) => self.custody.apply_ack(lane, ack),
             &Control::CustodyAccusation { holder } => {
                 self.custody.apply_accusation(lane, holder, self.ledger_time)

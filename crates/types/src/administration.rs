@@ -119,6 +119,8 @@ pub enum ConsortiumAction {
     ActivateRules {
         version: crate::RulesVersion,
     },
+    /// Makes every policy use this replication mode. `None` returns the choice to the policy.
+    PinReplication(Option<crate::Replication>),
 }
 
 /// The consortium's limits on the learner's choice.

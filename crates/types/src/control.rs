@@ -12,8 +12,8 @@ use crate::{
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Control {
-    /// Counts only in its signer's lane.
-    Report(Signed<Report>),
+    /// Batches of rules version 1 contain it. It has no effect.
+    Version1Report(Signed<crate::version_1::Report>),
     /// The lane's owner finds `leader` too slow in `epoch`.
     Complaint {
         epoch: Epoch,
@@ -30,6 +30,8 @@ pub enum Control {
     CustodyAccusation {
         holder: ReplicaId,
     },
+    /// Counts only in its signer's lane.
+    Report(Signed<Report>),
 }
 
 /// Restarts the signer's lane after it has lost its disk.

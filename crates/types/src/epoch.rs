@@ -174,6 +174,12 @@ impl EpochConfiguration {
     pub fn compute_digest(&self) -> Digest {
         hash_value("configuration", self)
     }
+
+    /// Lists the lanes that are not in `active_lanes`, in ascending order.
+    pub fn list_inactive_lanes(&self) -> Vec<ReplicaId> {
+        let lanes = 0..self.leader_order.len() as ReplicaId;
+        lanes.filter(|lane| !self.active_lanes.contains(lane)).collect()
+    }
 }
 
 /// Why an epoch ended early.
@@ -212,6 +218,7 @@ pub struct DecisionInput {
     /// Members that must not lead: proven liars, and members that may not vote yet.
     pub barred_leaders: Vec<ReplicaId>,
     pub protocol_rules: ProtocolRules,
+    pub pinned_replication: Option<Replication>,
     /// The version of the next epoch, if it is higher than that of this one.
     pub rules_version: RulesVersion,
 }
@@ -231,10 +238,26 @@ pub struct CandidateScore {
     pub score_us: Micros,
 }
 
+/// The conditions on which a decision rests. The request rate is from the log, and each other
+/// value is the median of the reports.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct AgreedConditions {
+    pub requests_per_s: u32,
+    pub round_trip_us: u32,
+    pub cpu_permille: u32,
+    pub egress_permille: u32,
+    pub egress_queue_us: u32,
+    pub tail_latency_us: u32,
+}
+
 /// The output of one learning step.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Decision {
     pub configuration: EpochConfiguration,
+    /// `None` without a quorum of reports.
+    pub conditions: Option<AgreedConditions>,
     pub reasons: Vec<Reason>,
     pub scores: Vec<CandidateScore>,
 }

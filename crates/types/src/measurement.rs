@@ -32,10 +32,17 @@ pub struct Report {
     pub fast_commit_permille: u16,
     /// The mean time between proposals.
     pub proposal_gap_us: u32,
+    /// The bytes sent, as a share of what the own links can carry.
+    pub egress_permille: u16,
+    /// How long batches waited for the own links.
+    pub egress_queue_us: u32,
+    /// Without a leader: how long after those of a quorum each lane's rounds were complete.
+    /// `u32::MAX` stands for missing rounds.
+    pub round_lag_us: Vec<u32>,
 }
 
 impl Signable for Report {
-    const DOMAIN: &'static str = "report";
+    const DOMAIN: &'static str = "versioned report";
 }
 
 /// The state of the link to one peer.
@@ -53,6 +60,10 @@ pub struct Environment {
     pub links: Vec<LinkMeasurement>,
     /// Utilisation of the machine's cores.
     pub cpu_permille: u16,
+    /// The bytes sent to peers, as a share of what the own links can carry.
+    pub egress_permille: u16,
+    /// How long a batch waits for the own links.
+    pub egress_queue_us: Micros,
     /// Recent duration of a log sync.
     pub sync_us: Micros,
     /// Unix time minus the driver's monotonic time.

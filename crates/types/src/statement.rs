@@ -29,6 +29,7 @@ impl Entry {
                 ConsortiumAction::Withdraw { account, .. } => (Some(account), None),
                 ConsortiumAction::SetDebitCap { .. }
                 | ConsortiumAction::SetProtocolRules(_)
+                | ConsortiumAction::PinReplication(_)
                 | ConsortiumAction::ActivateRules { .. }
                 | ConsortiumAction::SetReferenceLimits { .. } => (None, None),
             },

@@ -1,11 +1,11 @@
 //! The stored types of rules version 1 that later versions have changed. Their encodings are frozen.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Alarm, Digest, Epoch, Micros, ProtocolKind, ProtocolRules, ReplicaId, Report, Signed, TipMode,
-    hash_value,
+    Alarm, Digest, Epoch, Micros, ProtocolKind, ProtocolRules, ReplicaId, Signable, Signed,
+    TipMode, hash_value,
 };
 
 /// The release that executes version 1 blocks and replays their decisions.
@@ -43,6 +43,32 @@ pub struct EpochConfiguration {
     pub fast_path_wait_us: Micros,
     pub view_timeout_us: Micros,
     pub delayed_lanes: Vec<ReplicaId>,
+}
+
+/// See [`crate::Report`].
+#[derive(
+    Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Report {
+    pub epoch: Epoch,
+    pub round_trip_us: Vec<u32>,
+    pub loss_ppm: Vec<u32>,
+    pub vote_lag_us: Vec<u32>,
+    pub lane_delay_us: Vec<u32>,
+    pub lane_fetch_counts: Vec<u16>,
+    pub offered_per_s: u32,
+    pub cpu_permille: u16,
+    pub sync_us: u32,
+    pub median_latency_us: u32,
+    pub tail_latency_us: u32,
+    pub latency_sample_count: u32,
+    pub backlog_request_count: u32,
+    pub fast_commit_permille: u16,
+    pub proposal_gap_us: u32,
+}
+
+impl Signable for Report {
+    const DOMAIN: &'static str = "report";
 }
 
 /// See [`crate::DecisionInput`].

@@ -87,7 +87,6 @@ impl DecisionAudit {
 
 #[cfg(test)]
 mod tests {
-    use wulan_types::Report;
     use wulan_types::testing::TestCluster;
 
     use super::*;
@@ -101,7 +100,10 @@ mod tests {
         let cluster = TestCluster::new(4);
         let mut block: Block = decode_zeros();
         let mut record: version_1::DecisionRecord = decode_zeros();
-        record.input.reports.push(cluster.create_keyring(2).sign_value(Report::default()));
+        record
+            .input
+            .reports
+            .push(cluster.create_keyring(2).sign_value(version_1::Report::default()));
         for (signer, is_valid) in [(2, true), (1, false)] {
             record.input.reports[0].signer = signer;
             block.decision = BlockDecision::Version1(Box::new(record.clone()));

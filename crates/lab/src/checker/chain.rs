@@ -5,7 +5,8 @@ use std::sync::mpsc::SyncSender;
 
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    BlockHeader, Digest, Epoch, Height, Micros, ProtocolKind, ReplicaId, Signable, TipMode,
+    AgreedConditions, BlockHeader, Decision, Digest, Epoch, Height, Micros, ProtocolKind,
+    ReplicaId, Replication, Signable, TipMode,
 };
 
 use super::{ViolationKind, Witness};
@@ -21,8 +22,30 @@ pub struct EpochRecord {
     pub leader: Option<ReplicaId>,
     pub block_count: u64,
     pub request_count: u64,
-    /// The reason and the tip mode of the decision that configured this epoch.
-    pub decision: Option<(String, TipMode)>,
+    /// The decision that configured this epoch.
+    pub decision: Option<DecisionSummary>,
+}
+
+/// What a report shows of a decision, besides the protocol.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct DecisionSummary {
+    pub reason: String,
+    pub tip_mode: TipMode,
+    pub replication: Replication,
+    pub inactive_lanes: Vec<ReplicaId>,
+    pub conditions: Option<AgreedConditions>,
+}
+
+impl DecisionSummary {
+    fn from_decision(decision: &Decision) -> Self {
+        Self {
+            reason: wulan_learner::describe_reasons(&decision.reasons),
+            tip_mode: decision.configuration.tip_mode,
+            replication: decision.configuration.replication,
+            inactive_lanes: decision.configuration.list_inactive_lanes(),
+            conditions: decision.conditions,
+        }
+    }
 }
 
 impl EpochRecord {
@@ -43,7 +66,7 @@ struct ChainChecker {
     witness: Witness,
     previous: Option<(BlockHeader, Digest)>,
     highest_height: Height,
-    decisions: BTreeMap<Epoch, (ProtocolKind, String, TipMode)>,
+    decisions: BTreeMap<Epoch, (ProtocolKind, DecisionSummary)>,
 }
 
 /// Checks `history`, and passes the blocks that have entries to `replay_queue`.
@@ -119,11 +142,9 @@ impl ChainChecker {
             );
         }
         if let Some(record) = block.decision.get_record() {
-            let (next, reason) = (
-                &record.decision.configuration,
-                wulan_learner::describe_reasons(&record.decision.reasons),
-            );
-            self.decisions.insert(next.epoch, (next.protocol, reason, next.tip_mode));
+            let next = &record.decision.configuration;
+            let summary = DecisionSummary::from_decision(&record.decision);
+            self.decisions.insert(next.epoch, (next.protocol, summary));
         }
         self.check_epoch(header);
         if header.height > self.highest_height {
@@ -166,7 +187,7 @@ impl ChainChecker {
             leader: None,
             block_count: 0,
             request_count: 0,
-            decision: decision.map(|(_, reason, tip_mode)| (reason.clone(), *tip_mode)),
+            decision: decision.map(|(_, summary)| summary.clone()),
         });
         epoch.leader = epoch.leader.or(block.proposer);
         epoch.block_count += 1;

@@ -156,7 +156,9 @@ impl<'a> LedgerModel<'a> {
                 ConsortiumAction::SetReferenceLimits { bank, limits } => {
                     self.references.get_mut(usize::from(bank))?.limits = limits;
                 }
-                ConsortiumAction::SetProtocolRules(_) | ConsortiumAction::ActivateRules { .. } => {}
+                ConsortiumAction::SetProtocolRules(_)
+                | ConsortiumAction::PinReplication(_)
+                | ConsortiumAction::ActivateRules { .. } => {}
                 _ => return None,
             },
             _ => return None,

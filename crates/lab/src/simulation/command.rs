@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use wulan_types::{MAX_REPLICAS, MILLISECOND, MIN_REPLICAS, Policy};
 
-use super::{Plan, SampleOptions, Sweep, run_plan, run_sweep, sample_plan};
+use super::{Hardware, Plan, SampleOptions, Sweep, run_plan, run_sweep, sample_plan};
 use crate::report::publish_summary;
 use crate::scenario::{Scenario, ScenarioOptions};
 use crate::summary::{Summary, convert_to_seconds};
@@ -43,6 +43,9 @@ pub struct SimulateArguments {
     /// Replaces the shortest planned epoch, to measure what epoch boundaries cost
     #[arg(long, value_name = "MS", requires = "scenario", value_parser = clap::value_parser!(u64).range(1..=60_000))]
     pub epoch_duration_ms: Option<u64>,
+    /// Simulates these machines, with the CPU time, bytes and packets of the unscaled rates
+    #[arg(long, value_name = "FILE", requires = "scenario")]
+    pub hardware: Option<PathBuf>,
     /// Makes f replicas collude in every sampled run, and never heals them
     #[arg(long, conflicts_with = "scenario")]
     pub all_liars: bool,
@@ -88,9 +91,11 @@ impl SimulateArguments {
         };
         options.apply_overrides(sample_plan(0, sample_options).scenario)?;
         let epoch_duration_ms = self.epoch_duration_ms;
+        let hardware = Hardware::read_file(self.hardware.as_deref(), rate_scale)?;
         Ok(move |seed| match &scenario {
             Some(scenario) => {
                 let mut plan = Plan::from_scenario(scenario.clone(), policy, seed);
+                plan.set_hardware(hardware);
                 if let Some(duration_ms) = epoch_duration_ms {
                     plan.parameters.epoch_duration_us = duration_ms * MILLISECOND;
                 }
@@ -115,6 +120,7 @@ impl SimulateArguments {
             self.replicas.map(|count| format!("--replicas {count}")),
             self.terminals.map(|count| format!("--terminals {count}")),
             self.epoch_duration_ms.map(|duration| format!("--epoch-duration-ms {duration}")),
+            self.hardware.as_ref().map(|path| format!("--hardware {path:?}")),
             self.all_liars.then(|| "--all-liars".into()),
             self.adversary.then(|| "--adversary".into()),
         ];
@@ -152,11 +158,12 @@ impl SimulateArguments {
 pub fn simulate_scenario(
     scenario: &Scenario,
     options: &ScenarioOptions,
-    seed: u64,
+    hardware: Hardware,
 ) -> Result<Summary> {
     scenario.validate_contents()?;
-    let summary =
-        run_plan(&Plan::from_scenario(scenario.clone(), options.policy, seed), false).summary;
+    let mut plan = Plan::from_scenario(scenario.clone(), options.policy, 0);
+    plan.set_hardware(hardware);
+    let summary = run_plan(&plan, false).summary;
     Ok(Summary { rate_scale: options.rate_scale, ..summary })
 }
 

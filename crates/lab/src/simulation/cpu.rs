@@ -3,10 +3,9 @@
 use wulan_node::CpuPressure;
 use wulan_types::{MILLISECOND, Micros};
 
+use super::hardware::Hardware;
 use crate::scenario::CpuShare;
 
-/// One core runs the replica's state machine, and the others verify signatures.
-const CORE_COUNT: u64 = 4;
 /// The node's sampler reads the utilisation this often, and averages it with the previous reading.
 const READING_INTERVAL: Micros = 200 * MILLISECOND;
 
@@ -14,13 +13,14 @@ const READING_INTERVAL: Micros = 200 * MILLISECOND;
 pub(super) const POLL_COST: Micros = 10;
 pub(super) const EVENT_COST: Micros = 2;
 /// Executing, logging and answering one request.
-pub(super) const ENTRY_COST: Micros = 7;
+const ENTRY_COST: Micros = 7;
 pub(super) const PACKET_COST: Micros = 5;
 pub(super) const JOB_COST: Micros = 200;
 const SIGNATURE_COST: Micros = 12;
 
 #[derive(Default)]
 pub(super) struct Cpu {
+    hardware: Hardware,
     pressure: CpuPressure,
     /// `None` unless the host is slow.
     share: Option<CpuShare>,
@@ -33,6 +33,19 @@ pub(super) struct Cpu {
 }
 
 impl Cpu {
+    pub fn new(hardware: Hardware) -> Self {
+        Self { hardware, ..Self::default() }
+    }
+
+    fn compute_request_cost(&self, request_count: usize, cost: Micros) -> Micros {
+        (request_count as f64 * cost as f64 * self.hardware.request_weight) as Micros
+    }
+
+    /// Charges the execution of a block to the core thread.
+    pub fn charge_execution(&mut self, now: Micros, entry_count: usize) {
+        self.charge_core(now, self.compute_request_cost(entry_count, ENTRY_COST));
+    }
+
     pub fn set_share(&mut self, share: Option<CpuShare>) {
         self.share = share;
     }
@@ -65,9 +78,10 @@ impl Cpu {
 
     /// Charges `signature_count` verifications, and returns the time until they finish.
     pub fn charge_verification(&mut self, now: Micros, signature_count: usize) -> Micros {
-        let cost = signature_count as Micros * SIGNATURE_COST;
+        let cost = self.compute_request_cost(signature_count, SIGNATURE_COST);
         self.busy_us += cost;
-        self.verifiers_free_at = self.verifiers_free_at.max(now) + cost / (CORE_COUNT - 1);
+        self.verifiers_free_at =
+            self.verifiers_free_at.max(now) + cost / (self.hardware.core_count - 1);
         self.verifiers_free_at - now + self.pressure.get_group_delay() / 2
     }
 
@@ -75,7 +89,8 @@ impl Cpu {
     pub fn measure_utilisation(&mut self, now: Micros) -> u16 {
         let elapsed = now - self.read_at;
         if elapsed >= READING_INTERVAL {
-            let own_permille = std::mem::take(&mut self.busy_us) * 1_000 / (CORE_COUNT * elapsed);
+            let own_permille =
+                std::mem::take(&mut self.busy_us) * 1_000 / (self.hardware.core_count * elapsed);
             let stolen_permille = self.share.map_or(0, CpuShare::get_withheld_permille);
             let permille = (own_permille + stolen_permille).min(1_000) as u16;
             self.read_at = now;

@@ -11,10 +11,9 @@ use wulan_types::{
     ReplicaId, SECOND, ServerMessage, detect_congestion,
 };
 
-use super::cpu::{ENTRY_COST, EVENT_COST, JOB_COST, PACKET_COST};
+use super::cpu::{EVENT_COST, JOB_COST, PACKET_COST};
 use super::invariants::require;
 use super::machine::Process;
-use super::outcome::PACKET_BYTES;
 use super::progress::Stage;
 use super::queue::{MachineIndex, ProcessEvent, TerminalEvent};
 use super::world::{CheckResult, UNIX_START, World};
@@ -154,7 +153,7 @@ impl World<'_> {
             let reached_at = &mut process.reached_at[usize::from(peer)];
             if is_reachable[usize::from(peer)] {
                 let link = self.links.get_link(id, peer);
-                let sample = link.round_trip_us + link.jitter_us / 2;
+                let sample = self.links.measure_round_trip(now, id, peer);
                 let previous =
                     if measurement.is_connected { measurement.round_trip_us } else { sample };
                 *reached_at = now;
@@ -173,9 +172,12 @@ impl World<'_> {
         let cpu_permille = machine.cpu.measure_utilisation(now);
         self.counts.congested_sample_count += usize::from(is_congested);
         self.counts.saturated_sample_count += usize::from(cpu_permille >= SATURATED_CPU_PERMILLE);
+        let (egress_permille, egress_queue_us) = self.links.measure_egress(now, id);
         let environment = Environment {
             links: process.links.clone(),
             cpu_permille,
+            egress_permille,
+            egress_queue_us,
             sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
             clock_offset_us: (UNIX_START + process.started_at) as i64 + machine.clock_skew_us,
             is_disk_full: machine.full_disk_count > 0,
@@ -202,7 +204,9 @@ impl World<'_> {
                 return Ok(());
             }
             ProcessEvent::Deliver { from, message } => {
-                machine.cpu.charge_background(count_packets(&message) * PACKET_COST);
+                machine
+                    .cpu
+                    .charge_background(self.plan.hardware.count_packets(&message) * PACKET_COST);
                 Event::Peer { from, message: Rc::unwrap_or_clone(message) }
             }
             ProcessEvent::Submit { terminal, message } => match *message {
@@ -361,7 +365,7 @@ impl World<'_> {
         let machine = &mut self.machines[index];
         match &mut record {
             Record::Block(block) => {
-                machine.cpu.charge_core(self.queue.now, block.entries.len() as Micros * ENTRY_COST);
+                machine.cpu.charge_execution(self.queue.now, block.entries.len());
                 *block = self.invariants.check_block(block)?
             }
             Record::Standing { is_rejoining: false } => machine.has_state_loss = false,
@@ -472,13 +476,5 @@ impl World<'_> {
                 ProcessEvent::Deliver { from, message: message.clone() },
             );
         }
-    }
-}
-
-/// Returns the packets that carry `message`. Only batches are both large and frequent.
-fn count_packets(message: &PeerMessage) -> u64 {
-    match message {
-        PeerMessage::Batch(batch) => batch.get_bytes().len().div_ceil(PACKET_BYTES) as u64,
-        _ => 1,
     }
 }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wulan_replica::{PeerMessage, Urgency};
-use wulan_types::{MILLISECOND, Micros, ReplicaId};
+use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
 
+use super::hardware::Hardware;
 use super::plan::Traffic;
 use crate::scenario::{Link, Scenario};
 
@@ -21,13 +22,49 @@ const CONGESTED_QUEUE_US: Micros = 14 * MILLISECOND;
 /// How long the real link reports one signal.
 const CONGESTION_SIGNAL_DURATION: Micros = 300 * MILLISECOND;
 
+/// The share of a packet that a small message takes, since those for one peer are coalesced.
+const SMALL_MESSAGE_PACKETS: f64 = 0.5;
+/// The packets and bytes of one request at the client port: itself, its receipt and their acks.
+const TERMINAL_TRAFFIC: (f64, f64) = (3.0, 2_500.0);
+
+/// A resource that serves bulk data in order of arrival.
+#[derive(Clone, Default)]
+struct Bottleneck {
+    free_at: f64,
+    /// The service time charged since `measured_at`.
+    busy_us: f64,
+    measured_at: Micros,
+}
+
+impl Bottleneck {
+    /// Returns the time until the data has passed. Small messages overtake the queue.
+    fn charge_service(&mut self, now: Micros, service_us: f64, is_small: bool) -> Micros {
+        self.busy_us += service_us;
+        self.free_at = self.free_at.max(now as f64) + service_us;
+        if is_small { service_us as Micros } else { self.get_queue_delay(now) }
+    }
+
+    fn get_queue_delay(&self, now: Micros) -> Micros {
+        (self.free_at - now as f64) as Micros
+    }
+
+    /// Returns the utilisation since the previous call, in permille.
+    fn measure_utilisation(&mut self, now: Micros) -> u16 {
+        let elapsed = now - std::mem::replace(&mut self.measured_at, now);
+        (std::mem::take(&mut self.busy_us) * 1e3 / elapsed.max(1) as f64) as u16
+    }
+}
+
 pub(super) struct Links {
+    hardware: Hardware,
     replica_count: usize,
     /// Indexed by source and then by target.
     links: Vec<Link>,
     bytes_per_us: Option<f64>,
-    /// When each replica's egress has sent the bulk data that it holds.
-    egress_free_at: Vec<f64>,
+    /// Each replica's cap on the bytes that it sends.
+    egresses: Vec<Bottleneck>,
+    /// Each replica's limit on the packets that it sends and receives.
+    interfaces: Vec<Bottleneck>,
     /// For each directed link, until when it reports congestion.
     congested_until: Vec<Micros>,
     /// For each directed link, the classes that are dropped, by disruption index.
@@ -35,13 +72,15 @@ pub(super) struct Links {
 }
 
 impl Links {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, hardware: Hardware) -> Self {
         let replica_count = scenario.replicas;
         let mut links = Self {
             replica_count,
             links: Vec::new(),
             bytes_per_us: None,
-            egress_free_at: vec![0.0; replica_count],
+            hardware,
+            egresses: vec![Bottleneck::default(); replica_count],
+            interfaces: vec![Bottleneck::default(); replica_count],
             congested_until: vec![0; replica_count * replica_count],
             filters: vec![BTreeMap::new(); replica_count * replica_count],
         };
@@ -66,6 +105,18 @@ impl Links {
         self.links[self.get_index(from, to)]
     }
 
+    /// Returns the round trip that `from` measures. Its error is exponential and lasts a second.
+    pub fn measure_round_trip(&self, now: Micros, from: ReplicaId, to: ReplicaId) -> Micros {
+        let Link { round_trip_us, jitter_us, .. } = self.get_link(from, to);
+        let mut error_us = 0.0;
+        if self.hardware.round_trip_noise_us > 0 && from != to {
+            let seed = (now / SECOND) << 16 | self.get_index(from, to) as u64;
+            let quantile: f64 = ChaCha8Rng::seed_from_u64(seed).random();
+            error_us = -(1.0 - quantile).ln() * self.hardware.round_trip_noise_us as f64;
+        }
+        round_trip_us + jitter_us / 2 + error_us as Micros
+    }
+
     pub fn get_filters_mut(
         &mut self,
         from: ReplicaId,
@@ -85,6 +136,24 @@ impl Links {
     /// Returns whether a recent message from `from` to `to` waited in the egress queue.
     pub fn is_congested(&self, now: Micros, from: ReplicaId, to: ReplicaId) -> bool {
         now < self.congested_until[self.get_index(from, to)]
+    }
+
+    /// Returns the utilisation of the tighter limit since the previous call, and the queueing delay.
+    pub fn measure_egress(&mut self, now: Micros, replica: ReplicaId) -> (u16, Micros) {
+        let index = usize::from(replica);
+        let (egress, interface) = (&mut self.egresses[index], &mut self.interfaces[index]);
+        (
+            egress.measure_utilisation(now).max(interface.measure_utilisation(now)),
+            egress.get_queue_delay(now).max(interface.get_queue_delay(now)),
+        )
+    }
+
+    /// Charges one request of a terminal and its receipt, and returns the delay that it adds.
+    pub fn charge_terminal(&mut self, now: Micros, replica: ReplicaId) -> Micros {
+        let (packet_count, byte_count) = TERMINAL_TRAFFIC;
+        let service_us = self.hardware.compute_packet_time(packet_count, byte_count);
+        let interface = &mut self.interfaces[usize::from(replica)];
+        interface.charge_service(now, service_us * self.hardware.request_weight, false)
     }
 
     /// Returns the time that `message` takes, or `None` if it does not arrive.
@@ -113,16 +182,21 @@ impl Links {
                 delay += MIN_RETRANSMISSION_US + round_trip_us + jitter_us;
             }
         }
-        if let Some(bytes_per_us) = self.bytes_per_us {
-            let transmission_us = borsh::object_length(message).unwrap_or(0) as f64 / bytes_per_us;
-            let free_at = &mut self.egress_free_at[usize::from(from)];
-            if *free_at > (now + CONGESTED_QUEUE_US + round_trip_us / 10) as f64 {
-                self.congested_until[index] = now + CONGESTION_SIGNAL_DURATION;
-            }
-            *free_at = free_at.max(now as f64) + transmission_us;
-            // Small messages use bandwidth, but overtake the queue.
-            delay += if is_small { transmission_us } else { *free_at - now as f64 } as Micros;
+        if self.bytes_per_us.is_none() && self.hardware.packets_per_s.is_none() {
+            return Some(delay);
         }
-        Some(delay)
+        let byte_count = self.hardware.count_bytes(message);
+        let egress = &mut self.egresses[usize::from(from)];
+        if egress.get_queue_delay(now) > CONGESTED_QUEUE_US + round_trip_us / 10 {
+            self.congested_until[index] = now + CONGESTION_SIGNAL_DURATION;
+        }
+        let egress_delay = (self.bytes_per_us)
+            .map_or(0, |rate| egress.charge_service(now, byte_count / rate, is_small));
+        let least_count = if is_small { SMALL_MESSAGE_PACKETS } else { 1.0 };
+        let packet_count = (byte_count / self.hardware.packet_bytes as f64).max(least_count);
+        let service_us = self.hardware.compute_packet_time(packet_count, byte_count);
+        let [send_delay, receive_delay] = [from, to]
+            .map(|end| self.interfaces[usize::from(end)].charge_service(now, service_us, is_small));
+        Some(delay + egress_delay.max(send_delay).max(receive_delay))
     }
 }

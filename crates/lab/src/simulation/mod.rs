@@ -11,6 +11,7 @@ mod custody;
 mod disk;
 mod disruptions;
 mod driver;
+mod hardware;
 mod invariants;
 mod links;
 mod machine;
@@ -26,6 +27,7 @@ mod terminals;
 mod world;
 
 pub use command::{SimulateArguments, run_simulate, simulate_scenario};
+pub use hardware::Hardware;
 pub use invariants::FirstProposal;
 pub use outcome::{Coverage, RunOutcome, run_plan, run_scripted_plan};
 pub use plan::{Disruption, DisruptionKind, NEVER, Noise, Plan, Traffic};

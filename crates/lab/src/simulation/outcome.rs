@@ -16,9 +16,6 @@ use crate::host_summary::HostSummary;
 use crate::records::{BlockRecord, RecordStream, ReplicaHistory, RunDescription};
 use crate::summary::{Summary, convert_to_seconds};
 
-/// The packet size that the link model assumes.
-pub(super) const PACKET_BYTES: usize = 1_450;
-
 /// How often runs reached the situations that the simulator exists to test.
 #[derive(Debug, Clone, Default)]
 pub struct Coverage {
@@ -121,7 +118,7 @@ impl World<'_> {
             scenario: self.plan.scenario.clone(),
             policy: self.plan.parameters.policy,
             rate_scale: 1.0,
-            packet_bytes: PACKET_BYTES,
+            packet_bytes: self.plan.hardware.packet_bytes,
             is_simulated: true,
             host_count: 1,
             started_at: self.started_at,

@@ -10,6 +10,7 @@ use wulan_replica::{PeerMessage, ReplicaConfig};
 use wulan_types::{MILLISECOND, Micros, Parameters, Policy, ReplicaId, SECOND, VoteKind};
 
 use super::adversary::Strategy;
+use super::hardware::Hardware;
 use crate::scenario::{Fault, Scenario};
 
 /// The end of a disruption that outlasts the healing.
@@ -26,6 +27,8 @@ pub struct Plan {
     pub parameters: Parameters,
     pub config: ReplicaConfig,
     pub noise: Noise,
+    #[serde(default)]
+    pub hardware: Hardware,
     pub disruptions: Vec<Disruption>,
     /// Its members are the only faulty ones, so `disruptions` must hold no Byzantine fault or disk
     /// loss.
@@ -203,7 +206,21 @@ impl Plan {
 
     fn validate_contents(&self) -> Result<()> {
         anyhow::ensure!(self.noise.tick_us > 0, "noise.tick_us is 0, expected at least 1");
+        self.hardware.validate_contents()?;
         self.scenario.validate_contents()
+    }
+
+    /// Runs the plan on `hardware`. The replicas' limits shrink by its `request_weight`.
+    pub fn set_hardware(&mut self, hardware: Hardware) {
+        self.hardware = hardware;
+        let mempool = &mut self.config.mempool;
+        for limit in [
+            &mut mempool.cluster_bytes_per_s,
+            &mut mempool.cluster_requests_per_s,
+            &mut mempool.min_egress_bytes_per_s,
+        ] {
+            *limit = (*limit as f64 / hardware.request_weight) as u64;
+        }
     }
 
     /// Writes the plan as JSON. Settings with default values are left out, so that a stored plan
@@ -230,6 +247,7 @@ impl Plan {
             parameters: Parameters { policy, ..Parameters::default() },
             config: ReplicaConfig::default(),
             noise: Noise::default(),
+            hardware: Hardware::default(),
             disruptions: disruptions.collect(),
             adversary: None,
             stable_duration_us: None,

@@ -121,6 +121,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         sampler.add_view_storm();
     }
     Plan {
+        hardware: super::Hardware::default(),
         seed,
         scenario,
         parameters,

@@ -286,7 +286,9 @@ impl World<'_> {
             Some(process) => {
                 // TCP and TLS take two round trips.
                 let ready_at = *process.connections.entry(terminal).or_insert(now + 4 * delay);
-                let delay = delay + machine.cpu.charge_verification(now, 1);
+                let delay = delay
+                    + self.links.charge_terminal(now, replica)
+                    + machine.cpu.charge_verification(now, 1);
                 let event = ProcessEvent::Submit { terminal, message: Box::new(message) };
                 self.schedule_for_process(ready_at.saturating_sub(now) + delay, target, event);
             }

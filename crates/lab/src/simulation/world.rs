@@ -82,6 +82,7 @@ impl<'a> World<'a> {
                 id,
                 faults: may_be_byzantine(id).then(Default::default),
                 is_byzantine: plan.twins.contains(&id),
+                cpu: super::cpu::Cpu::new(plan.hardware),
                 ..Machine::default()
             });
         Self {
@@ -93,7 +94,7 @@ impl<'a> World<'a> {
             adversary_wakes_at: 0,
             rng: ChaCha8Rng::seed_from_u64(!plan.seed),
             queue: EventQueue::new(plan.noise.tick_us),
-            links: Links::new(&plan.scenario),
+            links: Links::new(&plan.scenario, plan.hardware),
             machines: machines.collect(),
             archive: Archive::new(),
             custody: CustodyCheck::new(plan.scenario.replicas),

@@ -60,6 +60,11 @@ pub struct EpochSummary {
     pub protocol: ProtocolKind,
     pub leader: Option<ReplicaId>,
     pub tip_mode: Option<TipMode>,
+    pub replication: Option<wulan_types::Replication>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inactive_lanes: Vec<ReplicaId>,
+    /// What the decision for this epoch knew of the previous one.
+    pub conditions: Option<wulan_types::AgreedConditions>,
     pub blocks: u64,
     pub requests: u64,
     pub reason: String,
@@ -176,17 +181,20 @@ fn list_missed_leader_faults(run: &RunDescription, records: &[FaultRecord]) -> V
 
 fn list_epochs(run: &RunDescription, witness: &Witness) -> Vec<EpochSummary> {
     let epochs = witness.epochs.iter().map(|(&epoch, record)| {
-        let (reason, tip_mode) = record.decision.clone().unzip();
+        let decision = record.decision.as_ref();
         let default_reason = if epoch == 0 { "genesis" } else { "not recorded" };
         EpochSummary {
             epoch,
             start_s: (record.started_at as f64 - run.started_at as f64) / SECOND as f64,
             protocol: record.protocol,
             leader: record.leader,
-            tip_mode,
+            tip_mode: decision.map(|decision| decision.tip_mode),
+            replication: decision.map(|decision| decision.replication),
+            inactive_lanes: decision.map_or(Vec::new(), |decision| decision.inactive_lanes.clone()),
+            conditions: decision.and_then(|decision| decision.conditions),
             blocks: record.block_count,
             requests: record.request_count,
-            reason: reason.unwrap_or_else(|| default_reason.into()),
+            reason: decision.map_or(default_reason, |decision| &decision.reason).into(),
         }
     });
     epochs.collect()

@@ -8,6 +8,8 @@ const MAX_SAMPLE_COUNT: usize = 512;
 /// An epoch has too few batches for p99.
 const TAIL_LATENCY_PERCENTILE: usize = 95;
 const TAIL_DELAY_PERCENTILE: usize = 90;
+/// A queue that has stood for a quarter of the window counts.
+const QUEUE_PERCENTILE: usize = 75;
 /// With fewer slots, a missing vote may just be on its way.
 const MIN_VOTE_COUNT: usize = 3;
 
@@ -44,6 +46,8 @@ pub(super) struct Window {
     lane_delays: Vec<Samples>,
     lane_fetch_counts: Vec<u16>,
     cpu_permille: Samples,
+    egress_permille: Samples,
+    egress_queue_delays: Samples,
     sync_durations: Samples,
     offered_count: u64,
     proposal_count: u64,
@@ -64,6 +68,8 @@ impl Window {
 
     pub fn record_environment(&mut self, environment: &Environment) {
         self.cpu_permille.add_sample(environment.cpu_permille.into());
+        self.egress_permille.add_sample(environment.egress_permille.into());
+        self.egress_queue_delays.add_sample(environment.egress_queue_us);
         self.sync_durations.add_sample(environment.sync_us);
     }
 
@@ -112,6 +118,8 @@ impl Window {
                 .collect(),
             offered_per_s: clip_duration(self.offered_count * SECOND / duration),
             cpu_permille: self.cpu_permille.select_percentile(50) as u16,
+            egress_permille: self.egress_permille.select_percentile(50) as u16,
+            egress_queue_us: self.egress_queue_delays.select_percentile(QUEUE_PERCENTILE),
             sync_us: self.sync_durations.select_percentile(50),
             median_latency_us: self.latencies.select_percentile(50),
             tail_latency_us: self.latencies.select_percentile(TAIL_LATENCY_PERCENTILE),

@@ -113,5 +113,5 @@ fn explanation_shows_the_reason_the_choice_and_every_report() {
         text.lines().filter(|line| line.starts_with("* zyzzyva (optimistic tips)")).count(),
         1
     );
-    assert_eq!(text.lines().filter(|line| line.ends_with(" 30%")).count(), 31);
+    assert_eq!(text.lines().filter(|line| line.contains(" 30%")).count(), 31);
 }

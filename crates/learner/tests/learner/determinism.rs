@@ -34,7 +34,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["6a316793e92007e3", "3e3316f5cfcd606d", "4c69a215b2ab2963"]);
+        assert_eq!(digests, ["bd61ba7899f749ad", "3256ee943273cbbd", "8d5f3f1d0f8d2743"]);
     }
 }
 
@@ -72,6 +72,9 @@ fn draw_report(random: &mut ChaCha8Rng, epoch: Epoch, replica_count: usize) -> R
         backlog_request_count: draw_number(random),
         fast_commit_permille: draw_number(random) as u16,
         proposal_gap_us: draw_number(random),
+        egress_permille: draw_number(random) as u16,
+        egress_queue_us: draw_number(random),
+        round_lag_us: draw_vector(random, replica_count),
     }
 }
 

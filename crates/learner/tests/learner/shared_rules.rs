@@ -127,3 +127,15 @@ fn every_policy_obeys_the_protocol_rules() {
         }
     }
 }
+
+#[test]
+fn every_policy_obeys_a_pinned_replication_mode() {
+    let partial = Policy::FixedWith(ProtocolKind::Pbft, Replication::Partial);
+    for policy in [Policy::Learned, Policy::Forest, Policy::Rotate, PBFT, partial] {
+        let mut fixture = Fixture::new(policy, NEAR);
+        for expected in Replication::ALL.into_iter().flat_map(|mode| [mode; 8]) {
+            let record = fixture.decide_with(|input| input.pinned_replication = Some(expected));
+            assert_eq!(record.decision.configuration.replication, expected, "policy {policy}");
+        }
+    }
+}

@@ -19,6 +19,7 @@ pub struct Model {
     proposals: Vec<ConsortiumProposal>,
     rules: ProtocolRules,
     approved_rules_version: RulesVersion,
+    pinned_replication: Option<Replication>,
     pub executions: BTreeMap<RequestId, (Digest, Height)>,
     time: Micros,
     reference_limits: Vec<ReferenceLimits>,
@@ -77,7 +78,14 @@ impl Model {
         }
         let (net_positions, protocol_rules) = (self.net_positions.clone(), self.rules.clone());
         let approved_rules_version = self.approved_rules_version;
-        BlockExecution { entries, refusals, net_positions, protocol_rules, approved_rules_version }
+        BlockExecution {
+            entries,
+            refusals,
+            net_positions,
+            protocol_rules,
+            approved_rules_version,
+            pinned_replication: self.pinned_replication,
+        }
     }
 
     fn execute_request(
@@ -260,6 +268,7 @@ impl Model {
                 find_rejection(&[(limits.window_us < SECOND, InvalidArgument)])?;
                 *self.reference_limits.get_mut(usize::from(bank)).ok_or(InvalidArgument)? = limits;
             }
+            ConsortiumAction::PinReplication(mode) => self.pinned_replication = mode,
             ConsortiumAction::ActivateRules { version } => {
                 find_rejection(&[(version < 2, InvalidArgument)])?;
                 self.approved_rules_version = version;

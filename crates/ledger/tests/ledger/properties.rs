@@ -95,6 +95,9 @@ impl Generator<'_> {
             ConsortiumAction::SetDebitCap { bank: account.bank, cap },
             ConsortiumAction::SetProtocolRules(rules),
             ConsortiumAction::ActivateRules { version },
+            ConsortiumAction::PinReplication(
+                Replication::ALL.get(usize::from(version) % 3).copied(),
+            ),
         ]);
         let expires_at = self.draw_item(&[START_TIME + 60 * SECOND, Micros::MAX]);
         let keys = [0, 1, 2, 3].map(|bank| match self.random.random_bool(0.7) {

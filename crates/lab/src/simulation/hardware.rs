@@ -1,0 +1,99 @@
+//! The limits of the simulated machines.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use wulan_replica::{PeerMessage, Urgency};
+use wulan_types::Micros;
+
+/// The part of a batch or a forward that does not grow with its requests.
+const MESSAGE_HEADER_BYTES: usize = 200;
+/// The size of the packets that `packets_per_s` counts.
+const STANDARD_PACKET_BYTES: usize = 1_450;
+
+/// One machine type, as `--hardware` reads it.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Hardware {
+    /// One core runs the replica's state machine, and the others verify signatures.
+    pub core_count: u64,
+    pub packet_bytes: usize,
+    /// The 1,450-byte packets that a machine can send and receive together.
+    pub packets_per_s: Option<u32>,
+    /// Against that limit, each packet costs as much as this many more bytes.
+    pub packet_cost_bytes: usize,
+    /// The mean error of a measured round trip. The two ends of a link have different errors.
+    pub round_trip_noise_us: Micros,
+    /// How many requests each simulated one stands for in CPU time, bytes and packets.
+    pub request_weight: f64,
+}
+
+impl Default for Hardware {
+    fn default() -> Self {
+        Self {
+            core_count: 4,
+            packet_bytes: STANDARD_PACKET_BYTES,
+            packets_per_s: None,
+            packet_cost_bytes: 0,
+            round_trip_noise_us: 0,
+            request_weight: 1.0,
+        }
+    }
+}
+
+impl Hardware {
+    /// Reads a TOML file, if any. A run at `rate_scale` then has the costs of the unscaled rates.
+    pub fn read_file(path: Option<&Path>, rate_scale: f64) -> Result<Self> {
+        let Some(path) = path else { return Ok(Self::default()) };
+        let parse_file = || {
+            let mut hardware: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+            hardware.request_weight /= rate_scale;
+            hardware.validate_contents().map(|()| hardware)
+        };
+        parse_file().with_context(|| format!("cannot load hardware {}", path.display()))
+    }
+
+    pub(super) fn validate_contents(&self) -> Result<()> {
+        let Self { core_count, packet_bytes, request_weight, .. } = *self;
+        ensure!(core_count >= 2, "core_count is {core_count}, expected at least 2");
+        ensure!(packet_bytes > 0, "packet_bytes is 0, expected at least 1");
+        ensure!(self.packets_per_s != Some(0), "packets_per_s is 0, expected at least 1");
+        ensure!(
+            (1e-6..=1e6).contains(&request_weight),
+            "request_weight is {request_weight}, expected 0.000001 to 1000000"
+        );
+        Ok(())
+    }
+
+    /// Returns the bytes that `message` stands for.
+    pub(super) fn count_bytes(&self, message: &PeerMessage) -> f64 {
+        let length = borsh::object_length(message).unwrap_or(0);
+        let has_requests = match message {
+            PeerMessage::Batch(batch) => !batch.requests.is_empty(),
+            _ => message.get_urgency() != Urgency::Control,
+        };
+        let request_bytes =
+            if has_requests { length.saturating_sub(MESSAGE_HEADER_BYTES) } else { 0 };
+        length as f64 + request_bytes as f64 * (self.request_weight - 1.0)
+    }
+
+    /// Returns the packets that carry `message`. Only batches are both large and frequent.
+    pub(super) fn count_packets(&self, message: &PeerMessage) -> u64 {
+        match message {
+            PeerMessage::Batch(batch) if !batch.requests.is_empty() => {
+                let byte_count = batch.get_bytes().len() as f64 * self.request_weight;
+                (byte_count / self.packet_bytes as f64).ceil() as u64
+            }
+            _ => 1,
+        }
+    }
+
+    /// Returns the microseconds for which `packet_count` packets occupy a machine's interface.
+    pub(super) fn compute_packet_time(&self, packet_count: f64, byte_count: f64) -> f64 {
+        let Some(packets_per_s) = self.packets_per_s else { return 0.0 };
+        let cost_bytes = packet_count * self.packet_cost_bytes as f64 + byte_count;
+        let standard_count = cost_bytes / (self.packet_cost_bytes + STANDARD_PACKET_BYTES) as f64;
+        standard_count * 1e6 / f64::from(packets_per_s)
+    }
+}
