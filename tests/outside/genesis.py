@@ -6,7 +6,7 @@ from typing import Any
 
 from .encoding import compute_hash, encode_bytes, encode_integer, encode_list
 
-PROTOCOLS = ("pbft", "zyzzyva", "sbft", "cheapbft", "prime", "hotstuff2")
+PROTOCOLS = ("pbft", "zyzzyva", "sbft", "cheapbft", "prime", "hotstuff2", "leaderless")
 REPLICATION_MODES = ("full", "partial")
 POLICY_ENCODINGS = {
     "learned": b"\x00",

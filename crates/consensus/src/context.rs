@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use wulan_types::{
-    BlockCertificate, Committee, Cut, Digest, EpochConfiguration, Evidence, Keyring, MILLISECOND,
-    Micros, Observation, Recipients, ReplicaId, Signable, Signature, SignatureCheck, Signed, Slot,
-    View, Vote, VoteKind, encode,
+    BlockCertificate, Committee, Cut, Digest, EpochConfiguration, Evidence, Keyring, Leadership,
+    MILLISECOND, Micros, NO_LEADER, Observation, Recipients, ReplicaId, Signable, Signature,
+    SignatureCheck, Signed, Slot, View, Vote, VoteKind, encode,
 };
 
 use crate::timeouts::Timeouts;
@@ -83,8 +83,17 @@ impl Context {
         self.configuration.leader_order.get(index).copied().unwrap_or(0)
     }
 
+    /// Returns the view that the first member of `leader_order` leads first.
+    pub fn get_first_led_view(&self) -> View {
+        match self.configuration.protocol.get_leadership() {
+            Leadership::Stable | Leadership::Rotating => 0,
+            Leadership::Fallback => 1,
+        }
+    }
+
     pub fn get_leader(&self, view: View) -> ReplicaId {
-        self.get_rotation_member(view, self.leader_count)
+        (view.checked_sub(self.get_first_led_view()))
+            .map_or(NO_LEADER, |index| self.get_rotation_member(index, self.leader_count))
     }
 
     pub fn is_leader(&self, view: View) -> bool {
@@ -97,7 +106,7 @@ impl Context {
     }
 
     /// Returns what `signer` signs to support `ballot`. The leader's prepare vote is its proposal.
-    fn create_vote(&self, signer: ReplicaId, kind: VoteKind, ballot: &Ballot) -> Vote {
+    pub fn create_vote(&self, signer: ReplicaId, kind: VoteKind, ballot: &Ballot) -> Vote {
         let is_proposal = kind == VoteKind::Prepare && signer == self.get_leader(ballot.view);
         Vote {
             epoch: self.configuration.epoch,
@@ -207,6 +216,11 @@ impl Context {
 
     pub fn is_offender(&self, member: ReplicaId) -> bool {
         self.offenders.contains(&member)
+    }
+
+    /// Returns whether `member` is unresponsive or has equivocated in this epoch.
+    pub fn has_failed(&self, member: ReplicaId) -> bool {
+        self.timeouts.is_silent(member) || self.is_offender(member)
     }
 
     /// Records two verified proposals for one view, and reports the first such pair of a leader.

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Availability, BlockCertificate, Cut, Digest, Environment, EpochConfiguration, Evidence, Height,
-    Keyring, MILLISECOND, Micros, Observation, Recipients, ReplicaId, Signed, Slot, View, Vote,
+    Availability, BatchId, BlockCertificate, Cut, Digest, Environment, EpochConfiguration,
+    Evidence, Height, Keyring, MILLISECOND, Micros, Observation, Recipients, ReplicaId, Signed,
+    Slot, View, Vote,
 };
 
 use crate::Message;
@@ -45,6 +46,16 @@ pub struct CutStatus {
     pub is_next: bool,
 }
 
+/// What the replica contributes to a round of a leaderless view.
+#[derive(Debug, Clone)]
+pub struct RoundInput {
+    /// The own pending tip, and the certified tips that their owners' headers do not order.
+    pub tips: Vec<BatchId>,
+    pub executed_slot: Slot,
+    /// Whether the next epoch has started here.
+    pub is_closing: bool,
+}
+
 /// What an instance needs from the replica.
 pub trait Host {
     /// Returns the driver's monotonic time.
@@ -58,6 +69,12 @@ pub trait Host {
     /// Returns the cut to propose now, if any. The instance calls this on each poll in which it
     /// may propose. The host paces the cuts and sets the timer for the next one.
     fn create_cut(&mut self) -> Option<Cut>;
+    /// Returns whether a leaderless view has anything to order. If not, later polls ask again.
+    fn needs_round(&mut self) -> bool;
+    /// Seals the queued requests, for a round that the instance signs now.
+    fn seal_round(&mut self) -> RoundInput;
+    /// Returns where the chain that ends at the batch `id` is, without fetching it.
+    fn get_availability(&self, id: &BatchId) -> Availability;
     /// Returns whether a fresh `cut` for `slot` is one that a correct leader could propose by now.
     /// If not, later polls ask again.
     fn permits_cut(&self, slot: Slot, cut: &Cut) -> bool;
@@ -89,7 +106,7 @@ pub trait Protocol: Send {
     fn advance_checkpoint(&mut self, host: &mut dyn Host, certificate: &BlockCertificate);
     /// Makes all higher slots void.
     fn set_last_slot(&mut self, slot: Slot);
-    /// Returns the leader of the current view.
+    /// Returns the leader of the current view, or `NO_LEADER`.
     fn get_leader(&self) -> ReplicaId;
     /// Returns the current view.
     fn get_view(&self) -> View;
@@ -99,6 +116,10 @@ pub trait Protocol: Send {
     fn has_signed(&self, vote: &Vote) -> bool;
     /// Returns the back-off level, for the next epoch's [`Setup`].
     fn get_timeout_level(&self) -> u32;
+    /// Returns `first_round_at` for the [`Setup`] of the epoch that `decision_slot` has just decided.
+    fn get_successor_start(&self, _decision_slot: Slot) -> Option<Micros> {
+        None
+    }
 }
 
 /// The input of [`crate::create_protocol`].
@@ -107,6 +128,8 @@ pub struct Setup {
     pub configuration: Arc<EpochConfiguration>,
     pub now: Micros,
     pub timeout_level: u32,
+    /// Continues the schedule of the previous epoch's rounds. `None` starts them `now`.
+    pub first_round_at: Option<Micros>,
     /// After a restart, all `Persist` payloads of this epoch, in order.
     pub records: Vec<Vec<u8>>,
     /// The newest block certificate in this epoch.

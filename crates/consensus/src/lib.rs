@@ -1,12 +1,13 @@
-//! The six ordering protocols. An instance orders the cuts of one epoch and performs no I/O.
+//! The seven ordering protocols. An instance orders the cuts of one epoch and performs no I/O.
 //!
-//! Five protocols have a stable leader and share the slot log and the view change in `stable`.
-//! All six share the vote counter, the pacemaker and the timeouts. `docs/protocols.md` compares them.
+//! All but HotStuff-2 share the slot log and the view change in `stable`.
+//! All seven share the vote counter, the pacemaker and the timeouts. `docs/protocols.md` compares them.
 
 mod cheapbft;
 mod context;
 mod hotstuff2;
 mod interface;
+mod leaderless;
 mod message;
 mod pacemaker;
 mod pbft;
@@ -18,6 +19,7 @@ mod timeouts;
 mod zyzzyva;
 
 pub use interface::*;
+pub use leaderless::derive_cut;
 pub use message::*;
 
 use stable::StableLeader;
@@ -27,7 +29,7 @@ use wulan_types::ProtocolKind;
 pub fn create_protocol(setup: Setup) -> Box<dyn Protocol> {
     let rules: Box<dyn stable::Rules> = match setup.configuration.protocol {
         ProtocolKind::Pbft => Box::new(pbft::Pbft),
-        ProtocolKind::Zyzzyva => Box::new(zyzzyva::Zyzzyva),
+        ProtocolKind::Zyzzyva | ProtocolKind::Leaderless => Box::new(zyzzyva::Zyzzyva),
         ProtocolKind::Sbft => Box::new(sbft::Sbft::default()),
         ProtocolKind::CheapBft => Box::new(cheapbft::CheapBft::default()),
         ProtocolKind::Prime => Box::new(prime::Prime::new(&setup)),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    BlockCertificate, Cut, Digest, Micros, Signable, SignatureSet, Signed, Slot, View, Vote,
-    VoteKind, hash_value,
+    BatchId, BlockCertificate, Cut, Digest, Micros, ReplicaId, Signable, SignatureSet, Signed,
+    Slot, View, Vote, VoteKind, hash_value,
 };
 
 /// A message between the instances of one epoch.
@@ -37,6 +37,10 @@ pub enum Message {
     Block(Arc<ChainBlock>),
     /// HotStuff-2's view request and retransmission.
     ChainStatus(Arc<ChainStatus>),
+    /// A lane's part of a leaderless cut, from its signer or in answer to `FetchRounds`.
+    Round(Arc<RoundHeader>),
+    /// Asks for headers, each by its round and lane.
+    FetchRounds(Vec<(Slot, ReplicaId)>),
 }
 
 /// The subject of a vote. Ballots are ordered by view first.
@@ -65,7 +69,8 @@ pub struct Certificate {
 /// A stable leader's proposal, which is also its prepare vote.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
-    /// Of kind `Proposal`, for the digest of `cut`.
+    /// Of kind `Proposal`, for the digest of `cut`. In a leaderless view the signer is `NO_LEADER`,
+    /// the signature is unused, and it counts as nobody's vote.
     pub vote: Signed<Vote>,
     pub cut: Arc<Cut>,
 }
@@ -74,6 +79,39 @@ impl Proposal {
     /// Returns the ballot that the leader signed.
     pub fn get_ballot(&self) -> Ballot {
         Ballot::from(&self.vote.value)
+    }
+}
+
+/// What a member contributes to one round of a leaderless view.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RoundContent {
+    /// The signer's own tip and its citations: the certified tips of other lanes.
+    pub tips: Vec<BatchId>,
+    /// The highest slot of the epoch that the signer has executed.
+    pub executed_slot: Slot,
+    /// How many rounds, with this one, the signer has sealed since it started the next epoch.
+    pub closing_round_count: u64,
+}
+
+impl RoundContent {
+    /// Returns what a member signs to make this its header of `round`.
+    pub fn create_ballot(&self, round: Slot) -> Ballot {
+        Ballot { view: 0, slot: round, digest: hash_value("round", self) }
+    }
+}
+
+/// A member's signed [`RoundContent`]. Two for one round are evidence, as two proposals are.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RoundHeader {
+    /// Of kind `Proposal`, for [`RoundContent::create_ballot`].
+    pub vote: Signed<Vote>,
+    pub content: RoundContent,
+}
+
+impl RoundHeader {
+    /// Returns the round, which is also the slot of its cut.
+    pub fn get_round(&self) -> Slot {
+        self.vote.value.slot
     }
 }
 

@@ -14,6 +14,8 @@ const SILENCE_TIMEOUT: Micros = 120 * MILLISECOND;
 const DISCONNECTED_TIMEOUT: Micros = 60 * MILLISECOND;
 /// Bounds every measured or configured input, so that no sum overflows.
 const MAX_INPUT: Micros = 3600 * SECOND;
+/// With the allowance, covers a jump in latency that reaches the lanes of one round at different times.
+const ROUND_TIMEOUT_MARGIN: Micros = 100 * MILLISECOND;
 const MAX_LEVEL: u32 = 64;
 /// This many consecutive commits within the unscaled timeout lower the level by a quarter.
 const RECOVERY_COMMIT_COUNT: u32 = 4;
@@ -28,6 +30,7 @@ pub struct Timeouts {
     timely_commit_count: u32,
     round_trip: Micros,
     sync_duration: Micros,
+    block_interval: Micros,
     slot_timeout: Micros,
     progress_timeout: Micros,
     takeover_timeout: Micros,
@@ -51,6 +54,7 @@ impl Timeouts {
         let environment = host.get_environment();
         self.round_trip = environment.get_quorum_round_trip().min(MAX_INPUT);
         self.sync_duration = environment.sync_us.min(MAX_INPUT);
+        self.block_interval = configuration.block_interval_us.min(MAX_INPUT);
         self.slot_timeout = 3 * self.round_trip
             + 4 * self.sync_duration
             + configuration.fast_path_wait_us.min(MAX_INPUT)
@@ -58,13 +62,12 @@ impl Timeouts {
         // After the slot timeout, a retransmission or the all-to-all path needs two round trips.
         let measured_timeout = self.slot_timeout
             + 2 * (self.round_trip + self.sync_duration)
-            + 2 * configuration.block_interval_us.min(MAX_INPUT);
+            + 2 * self.block_interval;
         let configured_timeout = configuration.view_timeout_us.min(MAX_INPUT);
         self.progress_timeout =
             measured_timeout.max(configured_timeout).max(MIN_PROGRESS_TIMEOUT) + IDLE_INTERVAL;
         self.takeover_timeout = configured_timeout.max(measured_timeout + IDLE_INTERVAL);
-        self.proposal_timeout = configured_timeout
-            .max(self.slot_timeout + configuration.block_interval_us.min(MAX_INPUT));
+        self.proposal_timeout = configured_timeout.max(self.slot_timeout + self.block_interval);
         self.silent_peers = self.find_silent_peers(host, keyring);
     }
 
@@ -147,6 +150,16 @@ impl Timeouts {
     /// Returns the time in which every correct replica enters a view and its state reaches the leader.
     pub fn get_synchronization_delay(&self) -> Micros {
         self.apply_level(self.round_trip + 2 * self.sync_duration + PROCESSING_MARGIN)
+    }
+
+    /// Returns how long after a quorum a lane may be ready for a round. A leader would add as much.
+    pub fn get_round_allowance(&self) -> Micros {
+        self.round_trip / 2 + 2 * self.sync_duration + self.block_interval + PROCESSING_MARGIN
+    }
+
+    /// Returns for how long rounds may exceed their allowance before a leader is requested.
+    pub fn get_round_timeout(&self) -> Micros {
+        self.round_trip + ROUND_TIMEOUT_MARGIN
     }
 
     pub fn is_silent(&self, peer: ReplicaId) -> bool {

@@ -72,9 +72,10 @@ impl Arm {
 
     /// Returns this arm, or the preferred replacement if `rules` exclude it.
     pub fn apply_rules(self, rules: &ProtocolRules) -> Self {
-        let protocols = list_allowed_protocols(rules);
-        match protocols.first() {
-            Some(&protocol) if !protocols.contains(&self.protocol) => Self::from_protocol(protocol),
+        let is_allowed = (rules.pinned)
+            .map_or(!rules.barred.contains(&self.protocol), |pinned| pinned == self.protocol);
+        match list_allowed_protocols(rules).first() {
+            Some(&protocol) if !is_allowed => Self::from_protocol(protocol),
             _ => self,
         }
     }

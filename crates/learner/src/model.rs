@@ -102,7 +102,7 @@ impl Model<'_> {
             || self.gather_everywhere(&self.add_voting_time(&round.prepared_at), quorum);
         match arm.protocol {
             ProtocolKind::Pbft | ProtocolKind::Prime => predict_two_rounds(),
-            ProtocolKind::Zyzzyva => {
+            ProtocolKind::Zyzzyva | ProtocolKind::Leaderless => {
                 let wait = if arm.waits_for_fast_path { self.fast_path_wait_us } else { 0 };
                 let penalty = self.compute_loss_penalty(self.get_size());
                 let fast_commits = self.gather_everywhere(&round.voted_at, self.get_size());

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use wulan_types::{
     AccountId, BASE_RULES_VERSION, BankAction, ConsortiumAction, ConsortiumRequest, Enrolment,
-    EntryPosition, Operation, Outcome, ProtocolKind, ProtocolRules, PublicKey, ReferenceStatus,
-    ReferencedTransfer, Rejection, ReplicaId, Signable, get_quorum,
+    EntryPosition, Leadership, Operation, Outcome, ProtocolKind, ProtocolRules, PublicKey,
+    ReferenceStatus, ReferencedTransfer, Rejection, ReplicaId, Signable, get_quorum,
 };
 
 use crate::accounts::{Account, pack_account};
@@ -228,8 +228,10 @@ impl State {
 pub(crate) fn normalize_rules(rules: &ProtocolRules) -> Result<ProtocolRules, Rejection> {
     let barred: Vec<_> =
         ProtocolKind::ALL.into_iter().filter(|protocol| rules.barred.contains(protocol)).collect();
-    let has_protocol = barred.len() < ProtocolKind::ALL.len()
-        && rules.pinned.is_none_or(|protocol| !barred.contains(&protocol));
+    // The learner must be able to leave a protocol that one member can slow down.
+    let has_protocol = (ProtocolKind::ALL.iter()).any(|protocol| {
+        protocol.get_leadership() != Leadership::Fallback && !barred.contains(protocol)
+    }) && rules.pinned.is_none_or(|protocol| !barred.contains(&protocol));
     require_condition(has_protocol, Rejection::InvalidArgument)?;
     Ok(ProtocolRules { pinned: rules.pinned, barred })
 }

@@ -3,6 +3,7 @@
 mod batches;
 mod cuts;
 mod requests;
+mod rounds;
 
 use std::cell::RefCell;
 

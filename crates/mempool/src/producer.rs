@@ -30,7 +30,8 @@ pub struct Producer {
     controls: VecDeque<Control>,
     /// The tip and sealing time of each pending batch.
     seal_times: VecDeque<(Tip, Micros)>,
-    sealed_at: Option<Micros>,
+    /// When queued requests and controls are sealed, unless they fill a batch sooner.
+    seal_at: Micros,
     heartbeat_at: Micros,
     throttle: Throttle,
     congestion: CongestionControl,
@@ -46,7 +47,7 @@ impl Producer {
             queued_bytes: 0,
             controls: VecDeque::new(),
             seal_times: VecDeque::new(),
-            sealed_at: None,
+            seal_at: 0,
             heartbeat_at: 0,
             throttle: Throttle::new(SEND_BURST),
             congestion: CongestionControl::default(),
@@ -153,7 +154,7 @@ impl Producer {
         let due_at = if can_seal_requests && self.queued_bytes >= context.limits.batch_bytes {
             0
         } else if can_seal_requests || !self.controls.is_empty() {
-            self.sealed_at.map_or(0, |sealed_at| sealed_at + context.timing.batch_interval)
+            self.seal_at
         } else {
             self.heartbeat_at
         };
@@ -165,6 +166,13 @@ impl Producer {
         while self.get_deadline(context, lane) <= context.now {
             self.seal_batch(context, lane);
         }
+    }
+
+    /// Seals the queue for a round. Later requests wait for the next round, unless that is late.
+    pub fn seal_round(&mut self, context: &mut Context, lane: &mut Lane) {
+        self.seal_at = 0;
+        self.seal_batches(context, lane);
+        self.seal_at = context.now + 2 * context.timing.batch_interval;
     }
 
     fn seal_batch(&mut self, context: &mut Context, lane: &mut Lane) {
@@ -180,7 +188,7 @@ impl Producer {
             Arc::new(Batch::sign(&context.keyring, self.tip, timestamp, controls, requests));
         self.tip = batch.id.get_tip();
         self.seal_times.push_back((self.tip, now));
-        self.sealed_at = Some(now);
+        self.seal_at = self.seal_at.max(now + context.timing.batch_interval);
         self.heartbeat_at = now + self.compute_heartbeat_delay(context, timestamp);
         self.throttle.charge_cost(now, context.limits.compute_batch_cost(&batch));
         context.outputs.push(Output::Sealed(batch.clone()));

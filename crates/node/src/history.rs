@@ -104,7 +104,7 @@ impl HistoryWriter {
         let fields = (
             certified_at,
             &block.header,
-            (!block.cut.tips.is_empty()).then_some(block.cut.proposer),
+            block.cut.get_proposer(),
             &block.decision,
             self.has_entries.then_some(&block.entries),
             self.has_entries.then_some(&block.net_positions),

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use wulan_consensus::{Host, Message, Output, Protocol, create_protocol};
 use wulan_mempool::Mempool;
 use wulan_types::{
-    BlockCertificate, BlockHeader, Cut, Epoch, EpochConfiguration, Evidence, Micros, Observation,
-    Record, ReplicaId, Signed, Slot, View, Vote,
+    BlockCertificate, BlockHeader, Cut, Epoch, EpochConfiguration, Evidence, Micros, NO_LEADER,
+    Observation, Record, ReplicaId, Signed, Slot, View, Vote,
 };
 
 use crate::chain::ChainState;
@@ -29,6 +29,8 @@ struct Instance {
     started_at: Micros,
     /// The lowest slot that was not executed at `started_at`.
     first_slot: Slot,
+    /// When the previous epoch's schedule of rounds makes round 1 due.
+    first_round_at: Option<Micros>,
     /// Replayed records, until the protocol starts.
     records: Vec<Vec<u8>>,
     /// The record count that makes all of the protocol's writes durable.
@@ -49,6 +51,7 @@ impl Instance {
             configuration: self.configuration.clone(),
             now: context.now,
             timeout_level,
+            first_round_at: self.first_round_at,
             records: self.records.clone(),
             checkpoint: self.checkpoint.clone(),
             executed_slot: self.slots.get_executed_slot(),
@@ -83,6 +86,8 @@ pub(crate) struct Epochs {
     timeout_level: u32,
     /// When proposals last became void.
     voided_at: Micros,
+    /// When a block with requests last executed.
+    requests_executed_at: Option<Micros>,
     /// The leaders that lost a view in each live epoch, and in the one before.
     deposed_leaders: BTreeMap<Epoch, BTreeSet<ReplicaId>>,
     early_messages: BTreeMap<ReplicaId, EarlyMessages>,
@@ -99,6 +104,7 @@ impl Epochs {
             newest_epoch: 0,
             timeout_level: 0,
             voided_at: 0,
+            requests_executed_at: None,
             deposed_leaders: BTreeMap::new(),
             early_messages: BTreeMap::new(),
         };
@@ -112,13 +118,14 @@ impl Epochs {
         self.add_instance(now, &state.configuration);
     }
 
-    fn add_instance(&mut self, now: Micros, configuration: &EpochConfiguration) {
+    fn add_instance(&mut self, now: Micros, configuration: &EpochConfiguration) -> &mut Instance {
         self.newest_epoch = configuration.epoch;
         self.instances.entry(configuration.epoch).or_insert_with(|| Instance {
             configuration: Arc::new(configuration.clone()),
             protocol: None,
             started_at: now,
             first_slot: 1,
+            first_round_at: None,
             records: Vec::new(),
             record_count: 0,
             checkpoint: None,
@@ -126,7 +133,7 @@ impl Epochs {
             closing_since: None,
             decision_view: None,
             pacer: Pacer::default(),
-        });
+        })
     }
 
     pub fn restore_record(&mut self, epoch: Epoch, payload: Vec<u8>) {
@@ -197,6 +204,15 @@ impl Epochs {
             instance.started_at,
             instance.slots.get_executed_slot(),
         )
+    }
+
+    /// Returns the newest epoch's leader or, in a view without one, the leader of a fall-back.
+    pub fn get_designated_leader(&self) -> ReplicaId {
+        let instance = &self.instances[&self.newest_epoch];
+        match instance.get_leader() {
+            NO_LEADER => instance.configuration.leader_order[0],
+            leader => leader,
+        }
     }
 
     /// Returns a committed cut. A protocol counts its own vote before that is synced, and a crash
@@ -292,8 +308,14 @@ impl Epochs {
             instance.protocol.iter_mut().for_each(|protocol| protocol.set_last_slot(last_slot));
         }
         if header.decision_digest.is_some() {
-            self.add_instance(now, state.learner.get_configuration());
+            let first_round_at = (self.instances.get(&header.epoch))
+                .and_then(|instance| instance.protocol.as_ref()?.get_successor_start(header.slot));
+            self.add_instance(now, state.learner.get_configuration()).first_round_at =
+                first_round_at;
             mempool.set_configuration(state.learner.get_configuration());
+        }
+        if header.entry_count > 0 {
+            self.requests_executed_at = Some(now);
         }
         if header.ends_epoch {
             self.forget_void_cuts(now, mempool);
@@ -361,6 +383,7 @@ impl Epochs {
             closing_since,
             started_at,
             first_slot,
+            slots,
             ..
         }) = self.instances.get_mut(&epoch)
         else {
@@ -378,6 +401,8 @@ impl Epochs {
             closing_since: *closing_since,
             started_at: *started_at,
             first_slot: *first_slot,
+            executed_slot: slots.get_executed_slot(),
+            requests_executed_at: self.requests_executed_at,
             voided_at: self.voided_at,
             deposed_leaders: epoch
                 .checked_sub(1)
@@ -438,8 +463,10 @@ impl Epochs {
             Output::Evidence(evidence) => self.evidence.push(evidence),
             Output::Observation(observation) => {
                 if let Observation::ViewChange { replaced_leader, .. } = observation {
-                    instance.slots.drop_proposals();
                     self.deposed_leaders.entry(epoch).or_default().insert(replaced_leader);
+                }
+                if let Observation::ViewChange { .. } | Observation::Fallback { .. } = observation {
+                    instance.slots.drop_proposals();
                     self.forget_void_cuts(context.now, mempool);
                     self.note_proposals(context.now, mempool);
                 }

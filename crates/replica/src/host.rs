@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output};
+use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output, RoundInput};
 use wulan_mempool::Mempool;
 use wulan_types::{
-    Availability, Cut, Environment, EpochConfiguration, MILLISECOND, Micros, ProtocolKind,
-    ReplicaId, Slot,
+    Availability, BatchId, Cut, Environment, EpochConfiguration, Leadership, MILLISECOND, Micros,
+    ProtocolKind, ReplicaId, Slot,
 };
 
 use crate::Hooks;
@@ -16,6 +16,9 @@ use crate::context::Context;
 const CHAIN_LENGTH: u32 = 2;
 /// With the view timeout and 8 round trips, this exceeds the protocols' censorship timeout.
 const CENSORSHIP_MARGIN: Micros = 400 * MILLISECOND;
+/// Rounds continue this long after the last request. A request that has to restart them takes one
+/// delay more, as it does under a leader.
+const ROUND_IDLE_TIMEOUT: Micros = 500 * MILLISECOND;
 
 /// When an instance last saw a proposal, and when its leader may make the next.
 #[derive(Default)]
@@ -29,9 +32,10 @@ pub(crate) struct Pacer {
 impl Pacer {
     pub fn record_proposal(&mut self, now: Micros, protocol: ProtocolKind, has_payload: bool) {
         self.proposed_at = Some(now);
-        self.missing_successor_count = match protocol {
-            ProtocolKind::HotStuff2 if has_payload => CHAIN_LENGTH,
-            _ => self.missing_successor_count.saturating_sub(1),
+        self.missing_successor_count = match protocol.get_leadership() {
+            Leadership::Rotating if has_payload => CHAIN_LENGTH,
+            Leadership::Rotating => self.missing_successor_count.saturating_sub(1),
+            Leadership::Stable | Leadership::Fallback => 0,
         };
     }
 
@@ -54,6 +58,9 @@ pub(crate) struct InstanceHost<'a> {
     pub started_at: Micros,
     /// The lowest slot that was not executed at `started_at`.
     pub first_slot: Slot,
+    pub executed_slot: Slot,
+    /// When a block with requests last executed.
+    pub requests_executed_at: Option<Micros>,
     /// When proposals last became void. Until then a leader had no reason to repeat their tips.
     pub voided_at: Micros,
     /// The leaders that lost a view in the previous epoch.
@@ -131,6 +138,31 @@ impl Host for InstanceHost<'_> {
             None => self.pacer.wake_at = Some(now + 2 * MILLISECOND),
         }
         cut
+    }
+
+    fn needs_round(&mut self) -> bool {
+        let now = self.context.now;
+        self.is_closing
+            || self.requests_executed_at.is_some_and(|time| now < time + ROUND_IDLE_TIMEOUT)
+            || self.mempool.get_backlog_request_count() > 0
+            || self.mempool.get_oldest_unproposed_at().is_some()
+            || self.pacer.wait_for_interval(now, IDLE_INTERVAL)
+    }
+
+    fn seal_round(&mut self) -> RoundInput {
+        let (now, configuration) = (self.context.now, self.configuration);
+        self.pacer.proposed_at = Some(now);
+        // An active lane is cited only if its own headers omit a tip, before that counts as censorship.
+        let get_citation_age = |lane| match configuration.active_lanes.contains(&lane) {
+            true => configuration.view_timeout_us / 2,
+            false => 0,
+        };
+        let tips = self.mempool.seal_round(now, get_citation_age);
+        RoundInput { tips, executed_slot: self.executed_slot, is_closing: self.is_closing }
+    }
+
+    fn get_availability(&self, id: &BatchId) -> Availability {
+        self.mempool.get_availability(id)
     }
 
     fn permits_cut(&self, slot: Slot, cut: &Cut) -> bool {

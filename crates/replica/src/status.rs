@@ -125,7 +125,8 @@ impl Replica {
     pub(crate) fn create_status(&self, now: Micros) -> ReplicaStatus {
         let (state, context) = (&self.executor.state, &self.context);
         let configuration = state.learner.get_configuration();
-        let (view, leader, ..) = self.epochs.get_newest_progress();
+        let (view, ..) = self.epochs.get_newest_progress();
+        let leader = self.epochs.get_designated_leader();
         let own_id = context.keyring.own_id;
         let clock_offsets = self.compute_clock_offsets(now);
         let member_health: Vec<_> = (0..)

@@ -34,12 +34,15 @@ pub fn get_incarnation(position: u64) -> u64 {
     position >> SEQUENCE_BITS
 }
 
+/// Stands for the leader of a view without one, and for the proposer of a cut derived in it.
+pub const NO_LEADER: ReplicaId = ReplicaId::MAX;
+
 /// One tip for each lane. The default value, without tips, fills a slot that a view change emptied.
 #[derive(
     Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 pub struct Cut {
-    /// The leader that first proposed this cut. Meaningless without tips.
+    /// The leader that first proposed this cut, or [`NO_LEADER`]. Meaningless without tips.
     pub proposer: ReplicaId,
     pub tips: Vec<Tip>,
     /// Ends the epoch if it is ordered after the decision block.
@@ -47,6 +50,11 @@ pub struct Cut {
 }
 
 impl Cut {
+    /// Returns the member that proposed this cut, if one did.
+    pub fn get_proposer(&self) -> Option<ReplicaId> {
+        (!self.tips.is_empty() && self.proposer != NO_LEADER).then_some(self.proposer)
+    }
+
     /// Returns the digest that votes name. It does not depend on the view.
     pub fn compute_digest(&self) -> Digest {
         hash_value("cut", self)

@@ -34,11 +34,41 @@ pub enum ProtocolKind {
     CheapBft,
     Prime,
     HotStuff2,
+    Leaderless,
+}
+
+/// Who proposes the cuts of a protocol.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Leadership {
+    /// One member, until it loses its view.
+    Stable,
+    /// Another member for each block.
+    Rotating,
+    /// Nobody in view 0. Later views have stable leaders, from the front of `leader_order`.
+    Fallback,
 }
 
 impl ProtocolKind {
-    pub const ALL: [Self; 6] =
-        [Self::Pbft, Self::Zyzzyva, Self::Sbft, Self::CheapBft, Self::Prime, Self::HotStuff2];
+    pub const ALL: [Self; 7] = [
+        Self::Pbft,
+        Self::Zyzzyva,
+        Self::Sbft,
+        Self::CheapBft,
+        Self::Prime,
+        Self::HotStuff2,
+        Self::Leaderless,
+    ];
+
+    /// Returns who proposes the cuts.
+    pub fn get_leadership(self) -> Leadership {
+        match self {
+            Self::Pbft | Self::Zyzzyva | Self::Sbft | Self::CheapBft | Self::Prime => {
+                Leadership::Stable
+            }
+            Self::HotStuff2 => Leadership::Rotating,
+            Self::Leaderless => Leadership::Fallback,
+        }
+    }
 }
 
 impl fmt::Display for ProtocolKind {

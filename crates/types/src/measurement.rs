@@ -152,4 +152,18 @@ pub enum Observation {
         epoch: Epoch,
         replaced_leader: ReplicaId,
     },
+    /// A lane's header and batches for a round were here `lag_us` after those of a quorum; zero if
+    /// before. Lanes outside `active_lanes` are measured too.
+    RoundLag {
+        lane: ReplicaId,
+        lag_us: Micros,
+    },
+    /// This replica left a leaderless view for one with a leader. No leader has failed.
+    Fallback {
+        epoch: Epoch,
+    },
+    /// At a fall-back, this active lane was late or unresponsive, or had forked a round.
+    FallbackCause {
+        lane: ReplicaId,
+    },
 }

@@ -1,4 +1,4 @@
-//! The slot log and the view change of the five stable-leader protocols.
+//! The slot log and the view change of the stable-leader protocols and the leaderless one.
 //!
 //! Message handlers only store what they receive and mark the slot. A poll then advances each
 //! marked slot once, so one turn verifies each certificate in one batch and shares one sync.
@@ -6,6 +6,7 @@
 mod receiving;
 mod recovery;
 mod reports;
+mod rounds;
 mod rules;
 mod safe_value;
 mod slot;
@@ -16,7 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use wulan_types::{
-    BlockCertificate, Cut, Micros, Recipients, ReplicaId, Signed, Slot, View, Vote, VoteKind,
+    BlockCertificate, Cut, Micros, NO_LEADER, Recipients, ReplicaId, Signed, Slot, View, Vote,
+    VoteKind,
 };
 
 pub use self::rules::Rules;
@@ -26,6 +28,7 @@ use self::safe_value::ViewPlan;
 use self::slot::{Record, SlotState};
 use self::voting::{SlotVoter, SlotWait};
 use crate::context::{Context, persist_record, send_after_sync};
+use crate::leaderless::Rounds;
 use crate::pacemaker::Pacemaker;
 use crate::tally::Tally;
 use crate::{Ballot, Host, Message, NewView, Proposal, Protocol, Setup};
@@ -63,8 +66,12 @@ pub struct StableLeader {
     context: Context,
     rules: Box<dyn Rules>,
     pacemaker: Pacemaker,
+    /// Present if view 0 has no leader.
+    rounds: Option<Rounds>,
     /// `None` while the current view waits for its `NewView`.
     active_view: Option<ActiveView>,
+    /// The view of the latest decision since the previous tick.
+    decided_view: Option<View>,
     reports: ReportCollector,
     /// Slots above the checkpoint.
     slots: BTreeMap<Slot, SlotState>,
@@ -80,9 +87,11 @@ impl StableLeader {
         let context = Context::new(&setup, setup.keyring.committee.get_size());
         let mut instance = Self {
             pacemaker: Pacemaker::new(&context, setup.now),
+            rounds: (context.get_leader(0) == NO_LEADER).then(|| Rounds::new(&setup)),
             context,
             rules,
             active_view: Some(ActiveView::default()),
+            decided_view: None,
             reports: ReportCollector::default(),
             slots: BTreeMap::new(),
             marked_slots: BTreeSet::new(),
@@ -153,6 +162,7 @@ impl StableLeader {
         }
         let view = self.get_view();
         for slot in std::mem::take(&mut self.marked_slots) {
+            self.investigate_split_votes(host, slot);
             let Some(state) = self.slots.get_mut(&slot) else { continue };
             if let Some(active_view) = &mut self.active_view
                 && let Some(proposal) = state.get_proposal(&self.context, view)
@@ -186,6 +196,7 @@ impl StableLeader {
             let delay = self.pacemaker.get_time_without_progress(now).max(tip_age);
             self.context.timeouts.note_commit(delay);
             self.pacemaker.note_progress(now);
+            self.decided_view = Some(decision.ballot.view);
             self.context.deliver_cut(host, proposal.cut.clone(), decision.is_fast);
         }
     }
@@ -212,6 +223,8 @@ impl Protocol for StableLeader {
             Message::Turnaround(report) => {
                 self.rules.handle_turnaround(&self.context, host.get_time(), from, report);
             }
+            Message::Round(header) => self.handle_round(host, from, header),
+            Message::FetchRounds(requested) => self.handle_round_fetch(host, from, requested),
             Message::Block(_) | Message::ChainStatus(_) => {}
         }
     }
@@ -222,6 +235,7 @@ impl Protocol for StableLeader {
 
     fn poll(&mut self, host: &mut dyn Host) {
         let is_tick = self.pacemaker.take_tick(&mut self.context, host);
+        self.advance_rounds(host);
         self.propose_fresh_cut(host);
         self.advance_marked_slots(host);
         self.deliver_decisions(host);
@@ -230,6 +244,7 @@ impl Protocol for StableLeader {
             self.broadcast_partial_votes(host);
             self.fetch_late_proposals(host);
             self.resend_if_stalled(host);
+            self.request_missed_view(host);
         }
         let has_changed_view = self.advance_view(host);
         if has_changed_view || is_tick {
@@ -243,12 +258,9 @@ impl Protocol for StableLeader {
     }
 
     fn get_deadline(&self) -> Option<Micros> {
-        let tick_at = self.pacemaker.get_deadline();
-        Some(
-            self.fast_path_deadlines
-                .first()
-                .map_or(tick_at, |&(deadline, _)| deadline.min(tick_at)),
-        )
+        let fast_path_deadline = self.fast_path_deadlines.first().map(|&(deadline, _)| deadline);
+        let deadlines = fast_path_deadline.into_iter().chain(self.get_round_deadline());
+        Some(deadlines.fold(self.pacemaker.get_deadline(), Micros::min))
     }
 
     fn advance_checkpoint(&mut self, host: &mut dyn Host, certificate: &BlockCertificate) {
@@ -261,6 +273,7 @@ impl Protocol for StableLeader {
             while self.certified_prepares.len() > LAG_SLOT_COUNT {
                 self.certified_prepares.pop_first();
             }
+            self.rounds.iter_mut().for_each(|rounds| rounds.remove_old_rounds(&self.context));
         }
         if self.context.committed_slot > committed_slot {
             self.pacemaker.note_progress(host.get_time());
@@ -288,13 +301,21 @@ impl Protocol for StableLeader {
             VoteKind::Commit => state.get_locked_ballot(),
             _ => state.get_prepared_ballot(),
         });
+        let own_header = (self.rounds.as_ref())
+            .and_then(|rounds| rounds.get_header(vote.slot, self.context.get_own_id()));
         // Records become durable in order, so a later view implies all votes of earlier ones.
         vote.slot <= self.context.get_checkpoint_slot()
             || vote.view < self.get_view()
             || own_ballot == Some(Ballot::from(vote))
+            || own_header.is_some_and(|header| header.vote.value == *vote)
     }
 
     fn get_timeout_level(&self) -> u32 {
         self.context.timeouts.get_level()
+    }
+
+    fn get_successor_start(&self, decision_slot: Slot) -> Option<Micros> {
+        let rounds = self.rounds.as_ref().filter(|_| self.is_leaderless())?;
+        rounds.get_successor_start(&self.context, decision_slot)
     }
 }

@@ -1,6 +1,8 @@
 //! Admission of the messages that concern one slot.
 
-use wulan_types::{Digest, Recipients, ReplicaId, Signature, Signed, Slot, View, Vote, VoteKind};
+use wulan_types::{
+    Digest, NO_LEADER, Recipients, ReplicaId, Signature, Signed, Slot, View, Vote, VoteKind,
+};
 
 use super::StableLeader;
 use super::slot::Decision;
@@ -39,15 +41,20 @@ impl StableLeader {
     ) {
         let (ballot, leader) = (proposal.get_ballot(), proposal.vote.signer);
         let (now, view) = (host.get_time(), self.get_view());
-        if !self.is_in_window(ballot.slot)
-            || !self.context.is_proposal(&proposal.vote)
-            || !self.is_useful_proposal(&proposal)
-        {
+        if !self.is_in_window(ballot.slot) || !self.context.is_proposal(&proposal.vote) {
+            return;
+        }
+        if proposal.cut.tips.len() > self.context.get_committee().get_size() {
+            return self.context.ban_peer(from);
+        }
+        if leader == NO_LEADER {
+            return self.handle_unsigned_proposal(host, proposal);
+        }
+        if !self.is_useful_proposal(&proposal) {
             return;
         }
         let committee = self.context.get_committee();
-        if proposal.cut.tips.len() > committee.get_size()
-            || proposal.cut.compute_digest() != ballot.digest
+        if proposal.cut.compute_digest() != ballot.digest
             || !committee.verify_signed(&proposal.vote)
         {
             return self.context.ban_peer(from);
@@ -118,6 +125,7 @@ impl StableLeader {
         } else if state.prepares.add_timed_vote(context, host, vote, false)
             && let Some(proposal) = state.get_proposal(context, ballot.view)
             && proposal.get_ballot() != ballot
+            && proposal.vote.signer != NO_LEADER
             && !context.is_offender(proposal.vote.signer)
         {
             // If the voter is correct, its proposal proves that the leader equivocated.

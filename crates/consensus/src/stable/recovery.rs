@@ -1,6 +1,6 @@
 //! Recovery from a restart, from lost messages and from a failed subset of voters.
 
-use wulan_types::{Micros, Recipients, ReplicaId, VoteKind, decode};
+use wulan_types::{Micros, NO_LEADER, Recipients, ReplicaId, Slot, VoteKind, decode};
 
 use super::reports::derive_plan;
 use super::slot::Record;
@@ -20,6 +20,11 @@ impl StableLeader {
                 Record::Lock(lock) => {
                     if let Some(state) = self.slots.get_mut(&lock.ballot.slot) {
                         state.set_lock(&self.context, lock);
+                    }
+                }
+                Record::Round(header) => {
+                    if let Some(rounds) = &mut self.rounds {
+                        rounds.restore_header(&self.context, header);
                     }
                 }
                 Record::EnterView(view) => {
@@ -46,8 +51,10 @@ impl StableLeader {
         if ballot.slot > self.context.get_checkpoint_slot() {
             let (state, context) = self.mark_slot(now, ballot.slot);
             let vote = context.sign_vote(VoteKind::Prepare, &ballot);
-            context.note_vote(&proposal.vote);
-            state.prepares.add_vote(&proposal.vote, true);
+            if proposal.vote.signer != NO_LEADER {
+                context.note_vote(&proposal.vote);
+                state.prepares.add_vote(&proposal.vote, true);
+            }
             state.prepares.add_vote(&vote, true);
             state.has_partial_votes = true;
             state.set_prepare(vote, proposal);
@@ -119,6 +126,13 @@ impl StableLeader {
         }
     }
 
+    /// Asks for the `NewView` of a view that commits without this replica, which is then not stalled.
+    pub(super) fn request_missed_view(&mut self, host: &mut dyn Host) {
+        if let Some(view) = self.decided_view.take().filter(|&view| self.is_unstarted_view(view)) {
+            self.send_status(host, Some(self.context.get_leader(view)));
+        }
+    }
+
     /// Asks a reconnected peer, or else all peers, to resend what this replica lacks.
     pub(super) fn send_status(&mut self, host: &mut dyn Host, reconnected_peer: Option<ReplicaId>) {
         let to = reconnected_peer.map_or(Recipients::AllPeers, Recipients::One);
@@ -160,6 +174,11 @@ impl StableLeader {
         }
         let first_slot = status.committed_slot.saturating_add(1);
         self.context.offer_checkpoint(host, from, first_slot);
+        if let Some(rounds) = self.rounds.as_ref().filter(|_| self.is_leaderless()) {
+            let own_id = self.context.get_own_id();
+            let missing = (first_slot..Slot::MAX).map(|round| (round, own_id));
+            rounds.send_headers(&self.context, host, from, missing);
+        }
         let later_slots = self.slots.range_mut(first_slot..);
         let missing_slots =
             later_slots.filter(|(slot, _)| status.decided_slots.binary_search(slot).is_err());

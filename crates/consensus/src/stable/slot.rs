@@ -8,7 +8,7 @@ use wulan_types::{Digest, Micros, Recipients, ReplicaId, Signed, View, Vote, Vot
 
 use crate::context::{Context, send_after_sync};
 use crate::tally::Tally;
-use crate::{Ballot, Certificate, Host, Message, NewView, Proposal};
+use crate::{Ballot, Certificate, Host, Message, NewView, Proposal, RoundHeader};
 
 /// A promise that is synced before the message that makes it is sent.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -21,6 +21,8 @@ pub enum Record {
     EnterView(View),
     /// Precedes every vote in the view.
     ActivateView(Arc<NewView>),
+    /// Precedes the own header of a round.
+    Round(Arc<RoundHeader>),
 }
 
 /// An own vote with the proposal that it supports.

@@ -23,8 +23,7 @@ impl StableLeader {
 
     pub(super) fn suspect_leader(&mut self, host: &mut dyn Host) {
         let context = &self.context;
-        let should_skip =
-            |leader| context.timeouts.is_silent(leader) || context.is_offender(leader);
+        let should_skip = |leader| context.has_failed(leader);
         if self.pacemaker.request_successor(context, self.pacemaker.get_view(), should_skip) {
             self.send_view_request(host, Recipients::AllPeers);
         }
@@ -36,8 +35,9 @@ impl StableLeader {
         if self.context.committed_slot >= self.get_last_proposable_slot() {
             return self.pacemaker.suspend_timers(now);
         }
-        let is_slow = self.is_proposal_expected()
-            && self.rules.monitor_leader(&self.context, host, &self.pacemaker);
+        let is_slow = self.check_rounds(host)
+            || (self.is_proposal_expected()
+                && self.rules.monitor_leader(&self.context, host, &self.pacemaker));
         let (timeouts, leader) = (&self.context.timeouts, self.get_leader());
         let tip_age = self.pacemaker.measure_wait(now, host.get_oldest_uncommitted_at());
         let has_proposed = self.active_view.as_ref().is_some_and(|view| view.proposed_slot > 0);
@@ -47,8 +47,7 @@ impl StableLeader {
         };
         if is_slow
             || is_deposed(&self.context, host, self.get_view())
-            || timeouts.is_silent(leader)
-            || self.context.is_offender(leader)
+            || self.context.has_failed(leader)
             || self.pacemaker.get_time_without_progress(now) > progress_timeout
             || tip_age > timeouts.get_censorship_timeout()
         {
@@ -91,8 +90,12 @@ impl StableLeader {
     /// Stops voting in all views below `view`.
     fn enter_view(&mut self, host: &mut dyn Host, view: View) {
         persist_record(host, &Record::EnterView(view));
-        self.context.observe_view_change(host, self.get_leader());
-        self.context.timeouts.raise_level();
+        if let Some(rounds) = self.rounds.as_ref().filter(|_| self.is_leaderless()) {
+            rounds.report_fallback(&self.context, host);
+        } else {
+            self.context.observe_view_change(host, self.get_leader());
+            self.context.timeouts.raise_level();
+        }
         self.pacemaker.enter_view(&self.context, host.get_time(), view);
         self.active_view = None;
     }
@@ -150,7 +153,7 @@ impl StableLeader {
         }
     }
 
-    fn is_unstarted_view(&self, view: View) -> bool {
+    pub(super) fn is_unstarted_view(&self, view: View) -> bool {
         view > self.get_view() || (view == self.get_view() && self.active_view.is_none())
     }
 

@@ -31,7 +31,7 @@ pub struct SlotVoter<'a> {
 /// Returns whether the leader of `view` starts this epoch although it lost a view in the previous one.
 /// It gets no vote, so the log shows its successor, and the next decision bars it.
 pub fn is_deposed(context: &Context, host: &dyn Host, view: View) -> bool {
-    view == 0 && host.was_deposed(context.get_leader(view))
+    view == context.get_first_led_view() && host.was_deposed(context.get_leader(view))
 }
 
 impl SlotVoter<'_> {

@@ -1,7 +1,10 @@
 //! A host whose lanes always have new data.
 
-use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output};
-use wulan_types::{Availability, Cut, Environment, Micros, ReplicaId, Slot, Tip};
+use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output, RoundInput};
+use wulan_types::{Availability, BatchId, Cut, Digest, Environment, Micros, ReplicaId, Slot, Tip};
+
+/// No host ever holds a batch at this position.
+pub const UNAVAILABLE_POSITION: u64 = u64::MAX;
 
 #[derive(Default)]
 pub struct TestHost {
@@ -20,6 +23,11 @@ pub struct TestHost {
     pub oldest_uncommitted_at: Option<Micros>,
     pub oldest_unproposed_at: Option<Micros>,
     pub deposed_leader: Option<ReplicaId>,
+    /// A tip of another lane that each round names.
+    pub citation: Option<BatchId>,
+    pub is_closing: bool,
+    /// When each round was sealed.
+    pub round_times: Vec<Micros>,
     pub outputs: Vec<Output>,
 }
 
@@ -61,15 +69,38 @@ impl Host for TestHost {
         Some(create_cut(self.silent_since.len(), self.own_id, self.next_position))
     }
 
+    fn needs_round(&mut self) -> bool {
+        self.cut_interval
+            .is_some_and(|interval| interval < IDLE_INTERVAL || self.now >= self.next_cut_at)
+    }
+
+    fn seal_round(&mut self) -> RoundInput {
+        self.next_cut_at = self.now + self.cut_interval.unwrap_or(0);
+        self.next_position += 1;
+        self.round_times.push(self.now);
+        let tip =
+            BatchId { lane: self.own_id, position: self.next_position, digest: Digest::default() };
+        let tips = [tip].into_iter().chain(self.citation).collect();
+        RoundInput { tips, executed_slot: 0, is_closing: self.is_closing }
+    }
+
+    fn get_availability(&self, id: &BatchId) -> Availability {
+        match id.position {
+            UNAVAILABLE_POSITION => Availability::Unknown,
+            _ if self.now < self.batches_arrive_at => Availability::Vouched,
+            _ => Availability::Stored,
+        }
+    }
+
     fn permits_cut(&self, _slot: Slot, _cut: &Cut) -> bool {
         true
     }
 
     fn check_batches(&mut self, cut: &Cut, _status: CutStatus) -> Availability {
-        match cut.tips.is_empty() || self.now >= self.batches_arrive_at {
-            true => Availability::Stored,
-            false => Availability::Vouched,
-        }
+        let check_tip = |(lane, &Tip { position, digest })| {
+            self.get_availability(&BatchId { lane, position, digest })
+        };
+        (0..).zip(&cut.tips).map(check_tip).min().unwrap_or(Availability::Stored)
     }
 
     fn get_oldest_uncommitted_at(&self) -> Option<Micros> {

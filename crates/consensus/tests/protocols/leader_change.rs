@@ -70,7 +70,9 @@ fn replica_that_times_out_alone_keeps_voting() {
         // Now every quorum needs node 3.
         cluster.crash_node(2, true);
         cluster.assert_progress(20, 3 * SECOND);
-        assert!(protocol == HotStuff2 || cluster.get_instance(3).get_view() == 0, "{protocol}");
+        let first_led_view = u64::from(protocol == Leaderless);
+        let view = cluster.get_instance(3).get_view();
+        assert!(protocol == HotStuff2 || view == first_led_view, "{protocol}: view {view}");
     }
 }
 
@@ -153,7 +155,7 @@ fn hotstuff2_commits_with_no_three_consecutive_correct_leaders() {
 
 #[test]
 fn equivocation_is_proven_through_the_votes_of_others() {
-    for protocol in ProtocolKind::ALL {
+    for protocol in STABLE_PROTOCOLS.into_iter().chain([HotStuff2]) {
         let mut cluster = Cluster::with_defaults(protocol, 4);
         cluster.make_scripted(0);
         for (index, position) in [(1, 1), (2, 1), (3, 2)] {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use wulan_consensus::*;
-use wulan_types::{Cut, Keyring, ReplicaId, Signed, Slot, View, Vote, VoteKind};
+use wulan_types::{
+    Cut, Keyring, NO_LEADER, ProtocolKind, ReplicaId, Signed, Slot, View, Vote, VoteKind,
+};
 
 use crate::cluster::Cluster;
 
@@ -24,7 +26,10 @@ impl Cluster {
     }
 
     pub fn get_view_leader(&self, view: View) -> ReplicaId {
-        (view % self.keys.committee.get_size() as View) as ReplicaId
+        let is_leaderless = self.configuration.protocol == ProtocolKind::Leaderless;
+        (view.checked_sub(View::from(is_leaderless))).map_or(NO_LEADER, |index| {
+            (index % self.keys.committee.get_size() as View) as ReplicaId
+        })
     }
 
     pub fn create_proposal(&self, view: View, slot: Slot, cut: &Cut) -> Message {
@@ -129,6 +134,8 @@ pub fn mutate_message(keyring: &Keyring, message: &mut Message, choice: u8) {
         Message::Vote(vote) => mutate_vote(vote),
         Message::Proposal(proposal) => mutate_vote(&mut proposal.vote),
         Message::Block(block) => mutate_vote(&mut Arc::make_mut(block).vote),
+        Message::Round(header) => mutate_vote(&mut Arc::make_mut(header).vote),
+        Message::FetchRounds(requested) => requested.push((extreme, extreme as ReplicaId)),
         Message::Decided { digest, .. } => *digest = Cut::default().compute_digest(),
         Message::Fetch { slot, .. } => *slot = extreme,
         Message::ViewRequest { view } => *view = extreme,

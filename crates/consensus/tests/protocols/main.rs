@@ -6,6 +6,7 @@ mod cluster;
 mod cost;
 mod host;
 mod leader_change;
+mod leaderless;
 mod liar;
 mod normal_case;
 mod randomized;

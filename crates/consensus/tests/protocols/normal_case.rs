@@ -31,6 +31,7 @@ fn measure_first_slot(
             Message::Block(block) => block.vote.value.slot,
             Message::Vote(vote) => vote.value.slot,
             Message::Certificate(certificate) => certificate.ballot.slot,
+            Message::Round(header) => header.get_round(),
             Message::Turnaround(_) => 0,
             other => panic!("unexpected message {other:?}"),
         };
@@ -40,7 +41,7 @@ fn measure_first_slot(
     cluster.run_for(300 * MILLISECOND);
     let commit_times = &cluster.commits[&1].1;
     assert_eq!(commit_times.len(), 31 - usize::from(has_mute_member));
-    assert_eq!(cluster.speculation_count > 0, protocol == Zyzzyva);
+    assert_eq!(cluster.speculation_count > 0, matches!(protocol, Zyzzyva | Leaderless));
     (message_count.get(), commit_times.last().unwrap() / cluster.delay)
 }
 
@@ -56,6 +57,11 @@ fn zyzzyva_commits_in_two_delays_or_three() {
     assert_eq!(measure_first_slot(Zyzzyva, 0, false), (30 + 30 * 30 + 31 * 30, 2));
     assert_eq!(measure_first_slot(Zyzzyva, 0, true), (30 + 29 * 30 + 30 * 30, 3));
     assert_eq!(measure_first_slot(Zyzzyva, 25 * MILLISECOND, true), (30 + 29 * 30 + 30 * 30, 4));
+}
+
+#[test]
+fn leaderless_commits_two_delays_after_the_batches_leave() {
+    assert_eq!(measure_first_slot(Leaderless, 0, false), (3 * 31 * 30, 2));
 }
 
 #[test]
@@ -112,7 +118,10 @@ fn no_replica_votes_before_the_batches_arrive() {
         let mut cluster = Cluster::with_defaults(protocol, 4);
         cluster.nodes.iter_mut().for_each(|node| node.host.batches_arrive_at = 150 * MILLISECOND);
         cluster.run_for(149 * MILLISECOND);
-        assert!(cluster.sent_votes.values().all(|vote| vote.signer == 0), "{protocol}");
+        let is_proposal = |&(signer, kind, ..): &(_, _, _, _)| {
+            kind == VoteKind::Proposal && (signer == 0 || protocol == Leaderless)
+        };
+        assert!(cluster.sent_votes.keys().all(is_proposal), "{protocol}");
         cluster.assert_progress(1, 150 * MILLISECOND);
     }
 }

@@ -162,3 +162,8 @@ fn prime_is_safe_and_live() {
 fn hotstuff2_is_safe_and_live() {
     run_seeds(ProtocolKind::HotStuff2);
 }
+
+#[test]
+fn leaderless_is_safe_and_live() {
+    run_seeds(ProtocolKind::Leaderless);
+}

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use wulan_consensus::{ChainBlock, Message, Proposal, ViewChange, compute_block_digest};
+use wulan_consensus::{
+    ChainBlock, Message, Proposal, RoundHeader, ViewChange, compute_block_digest,
+};
 use wulan_replica::{Action, PeerMessage};
 use wulan_types::{
     AccountId, Cut, Digest, Keyring, Operation, Recipients, ReplicaId, Request, Signed, Vote,
@@ -82,6 +84,10 @@ impl Attacker {
             Message::Block(block) => {
                 let ChainBlock { vote, parent, cut } = Arc::make_mut(block);
                 sign_vote(vote, compute_block_digest(vote.value.view, parent.as_ref(), cut));
+            }
+            Message::Round(header) => {
+                let RoundHeader { vote, content } = Arc::make_mut(header);
+                sign_vote(vote, content.create_ballot(vote.value.slot).digest);
             }
             Message::Vote(vote) => sign_vote(vote, vote.value.digest),
             Message::ChainStatus(status) => {

@@ -186,6 +186,7 @@ fn corrupt_structure(attacker: &mut Attacker, message: &mut Message) {
             1 => certificate.kind = VoteKind::Commit,
             _ => certificate.ballot.digest = attacker.sample_digest(),
         },
+        Message::Round(header) => corrupt_vote(attacker, &mut Arc::make_mut(header).vote.value),
         Message::Decided { digest, .. } => *digest = attacker.sample_digest(),
         Message::ViewRequest { view } => *view = corrupt_number(attacker, *view),
         Message::ViewChange(change) => corrupt_view_change(attacker, Arc::make_mut(change)),

@@ -147,6 +147,10 @@ impl Equivocator {
                 vote.value.digest = known.unwrap_or_else(|| hash_value("alternative", &digest));
                 Some(vote.value)
             }
+            Message::Round(header) if header.vote.signer == attacker.keyring.own_id => {
+                Arc::make_mut(header).content.tips.clear();
+                Some(header.vote.value)
+            }
             proposal => {
                 let is_own = get_proposal_mut(proposal)
                     .is_some_and(|(vote, _)| vote.signer == attacker.keyring.own_id);

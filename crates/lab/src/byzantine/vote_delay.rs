@@ -22,7 +22,7 @@ fn get_vote_epoch(action: &Action) -> Option<Epoch> {
         return None;
     };
     match message {
-        Message::Vote(_) | Message::Decided { .. } => Some(*epoch),
+        Message::Vote(_) | Message::Round(_) | Message::Decided { .. } => Some(*epoch),
         Message::ChainStatus(status) => (!status.votes.is_empty()).then_some(*epoch),
         _ => None,
     }
@@ -71,8 +71,11 @@ impl VoteDelay {
             self.protocols.retain(|&known, _| known + 2 >= status.epoch);
             self.protocols.insert(status.epoch, status.protocol);
         }
-        use ProtocolKind::{CheapBft, Sbft, Zyzzyva};
-        matches!(self.protocols.get(&epoch), Some(Zyzzyva | Sbft | CheapBft))
+        use ProtocolKind::*;
+        match self.protocols.get(&epoch) {
+            Some(Zyzzyva | Sbft | CheapBft | Leaderless) => true,
+            Some(Pbft | Prime | HotStuff2) | None => false,
+        }
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {

@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use wulan_node::{NodeStatus, fetch_status, get_unix_time};
 use wulan_replica::{MemberStatus, ReplicaStatus};
-use wulan_types::{MILLISECOND, Micros, ProtocolKind, ReplicaId, SECOND};
+use wulan_types::{Leadership, MILLISECOND, Micros, ReplicaId, SECOND};
 
 use super::load_process::{LoadProgress, LoadSchedule};
 use super::placement::Port;
@@ -201,7 +201,9 @@ impl Timeline {
             Ok(Ok(fresh)) => fresh.replica,
             _ => cached,
         };
-        if status.protocol == ProtocolKind::HotStuff2 && self.plan.placement.hosts.len() > 1 {
+        if status.protocol.get_leadership() == Leadership::Rotating
+            && self.plan.placement.hosts.len() > 1
+        {
             // Its leader changes faster than clocks agree, and every replica soon has its turn.
             let is_correct =
                 |id: &_| self.list_active_faults(time).all(|(_, ids)| !ids.contains(id));

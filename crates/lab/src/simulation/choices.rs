@@ -4,12 +4,15 @@
 //! would commit it. This exposes an unsafe view change without a schedule in which somebody commits.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use wulan_consensus::{Ballot, Certificate, ChainBlock, compute_block_digest};
+use wulan_consensus::{
+    Ballot, Certificate, ChainBlock, RoundHeader, compute_block_digest, derive_cut,
+};
 use wulan_types::{
-    BlockHeader, Cut, Digest, Epoch, ProtocolKind, ReplicaId, Slot, View, Vote, VoteKind,
-    get_quorum,
+    BlockHeader, Cut, Digest, Epoch, EpochConfiguration, ProtocolKind, ReplicaId, Slot, View, Vote,
+    VoteKind, get_quorum,
 };
 
 use super::invariants::require;
@@ -34,6 +37,8 @@ struct EpochVotes {
     links: BTreeMap<Digest, ChainLink>,
     choices: BTreeMap<Slot, Digest>,
     cuts: BTreeMap<Digest, Arc<Cut>>,
+    /// The first header that was sent for each round and lane.
+    headers: BTreeMap<(Slot, ReplicaId), Arc<RoundHeader>>,
     /// The replicas that were faulty at any time before the epoch ended.
     faulty_replicas: ReplicaSet,
 }
@@ -101,6 +106,21 @@ impl Choices {
         self.epochs.entry(epoch).or_default().cuts.insert(cut.compute_digest(), cut.clone());
     }
 
+    /// Records a round header that any replica has sent, and returns the cut that it completes.
+    pub fn add_header(
+        &mut self,
+        configuration: &EpochConfiguration,
+        header: &Arc<RoundHeader>,
+    ) -> Option<Arc<Cut>> {
+        let (headers, round) =
+            (&mut self.epochs.entry(configuration.epoch).or_default().headers, header.get_round());
+        let Entry::Vacant(entry) = headers.entry((round, header.vote.signer)) else { return None };
+        entry.insert(header.clone());
+        let get_content = |&lane: &ReplicaId| Some(&headers.get(&(round, lane))?.content);
+        let contents: Option<Vec<_>> = configuration.active_lanes.iter().map(get_content).collect();
+        Some(Arc::new(derive_cut(configuration, &contents?)))
+    }
+
     pub fn find_chosen_cut(&self, epoch: Epoch, slot: Slot) -> Option<&Cut> {
         let votes = self.epochs.get(&epoch)?;
         Some(votes.cuts.get(votes.choices.get(&slot)?)?)
@@ -154,9 +174,12 @@ impl Choices {
     ) -> CheckResult {
         let is_chained = protocol == ProtocolKind::HotStuff2;
         let threshold = match protocol {
-            _ if is_commit || is_chained => get_quorum(self.replica_count),
-            ProtocolKind::Zyzzyva | ProtocolKind::Sbft => self.replica_count,
-            _ => return Ok(()),
+            _ if is_commit => get_quorum(self.replica_count),
+            ProtocolKind::HotStuff2 => get_quorum(self.replica_count),
+            ProtocolKind::Zyzzyva | ProtocolKind::Sbft | ProtocolKind::Leaderless => {
+                self.replica_count
+            }
+            ProtocolKind::Pbft | ProtocolKind::CheapBft | ProtocolKind::Prime => return Ok(()),
         };
         let (votes, Ballot { view, slot, digest }) =
             (self.epochs.entry(epoch).or_default(), ballot);

@@ -9,7 +9,8 @@ use wulan_learner::Learner;
 use wulan_replica::PeerMessage;
 use wulan_types::{
     Batch, Block, Committee, Control, Cut, Digest, EntryPosition, Epoch, EpochConfiguration,
-    Genesis, Height, Micros, Record, ReplicaId, RequestId, Signable, Slot, View, Vote, VoteKind,
+    Genesis, Height, Leadership, Micros, Record, ReplicaId, RequestId, Signable, Slot, View, Vote,
+    VoteKind,
 };
 
 use super::choices::{Choices, ReplicaSet};
@@ -216,15 +217,22 @@ impl Invariants {
     pub fn observe_message(&mut self, now: Micros, message: &PeerMessage) {
         let (vote, cut) = match message {
             PeerMessage::Consensus { message: Message::Proposal(proposal), .. } => {
-                (&proposal.vote, &proposal.cut)
+                (&proposal.vote, Some(proposal.cut.clone()))
             }
             PeerMessage::Consensus { epoch, message: Message::Block(block) } => {
                 self.choices.add_block(*epoch, block);
-                (&block.vote, &block.cut)
+                (&block.vote, Some(block.cut.clone()))
+            }
+            PeerMessage::Consensus { epoch, message: Message::Round(header) } => {
+                let configuration = self.configurations.get(*epoch as usize);
+                (
+                    &header.vote,
+                    configuration.and_then(|known| self.choices.add_header(known, header)),
+                )
             }
             _ => return,
         };
-        self.choices.add_cut(vote.value.epoch, cut);
+        cut.iter().for_each(|cut| self.choices.add_cut(vote.value.epoch, cut));
         let proposal = FirstProposal { sent_at: now, leader: vote.signer };
         self.proposals.entry((vote.value.epoch, vote.value.slot)).or_insert(proposal);
     }
@@ -243,7 +251,10 @@ impl Invariants {
             PeerMessage::Consensus { epoch, message: Message::ViewChange(change) } => {
                 let configuration = self.configurations.get(*epoch as usize);
                 let leaders = configuration.into_iter().flat_map(|known| &known.leader_order);
-                leaders.take(change.report.value.view as usize).copied().for_each(suspect);
+                let is_leaderless = configuration
+                    .is_some_and(|known| known.protocol.get_leadership() == Leadership::Fallback);
+                let lost_view_count = change.report.value.view - View::from(is_leaderless);
+                leaders.take(lost_view_count as usize).copied().for_each(suspect);
             }
             _ => {}
         }
@@ -309,6 +320,7 @@ impl Invariants {
                 let votes = match message {
                     Message::Proposal(proposal) => std::slice::from_ref(&proposal.vote),
                     Message::Block(block) => std::slice::from_ref(&block.vote),
+                    Message::Round(header) => std::slice::from_ref(&header.vote),
                     Message::Vote(vote) => std::slice::from_ref(vote),
                     Message::ChainStatus(status) => &status.votes,
                     _ => &[],
@@ -331,6 +343,12 @@ impl Invariants {
             .configurations
             .get(vote.epoch as usize)
             .ok_or_else(|| format!("voted in the undecided epoch {}", vote.epoch))?;
+        // A round header supports no cut.
+        if configuration.protocol.get_leadership() == Leadership::Fallback
+            && (vote.view, vote.kind) == (0, VoteKind::Proposal)
+        {
+            return Ok(());
+        }
         self.choices.add_vote(signer, vote, configuration.protocol)
     }
 }

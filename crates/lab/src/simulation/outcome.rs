@@ -105,7 +105,7 @@ fn create_block_record(certified_at: Micros, block: &Block, has_entries: bool) -
     BlockRecord {
         certified_at,
         header: block.header.clone(),
-        proposer: (!block.cut.tips.is_empty()).then_some(block.cut.proposer),
+        proposer: block.cut.get_proposer(),
         decision: block.decision.clone(),
         entries: has_entries.then(|| block.entries.clone()),
         net_positions: has_entries.then(|| block.net_positions.clone()),

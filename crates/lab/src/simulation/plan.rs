@@ -161,7 +161,9 @@ impl Traffic {
             | (Self::Acks, PeerMessage::Mempool(_))
             | (Self::HeaderSignatures, PeerMessage::HeaderSignature(_)) => true,
             (_, PeerMessage::Consensus { message, .. }) => match message {
-                Message::Proposal(_) | Message::Block(_) => self == Self::Proposals,
+                Message::Proposal(_) | Message::Block(_) | Message::Round(_) => {
+                    self == Self::Proposals
+                }
                 Message::Vote(vote) => self == Self::Votes(vote.value.kind),
                 Message::Certificate(certificate) => self == Self::Votes(certificate.kind),
                 Message::ViewChange(_) => self == Self::ViewReports,

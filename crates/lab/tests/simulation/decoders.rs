@@ -238,21 +238,20 @@ fn mutated_messages_of_a_liar_cause_no_panic() {
 
 #[test]
 fn messages_for_future_epochs_and_heights_use_bounded_memory() {
-    let measure_peak = |burst_length: u64| {
+    let measure_peak = |is_future: bool| {
         let mut plan = create_plan(4, Policy::Rotate, SECOND);
         mark_byzantine(&mut plan, &[0]);
         let mut number = 0;
         let allocations = allocation_counter::measure(|| {
             run_scripted(&plan, |transit| {
-                for _ in (0..burst_length).filter(|_| transit.from == 0) {
+                for _ in (0..80).filter(|_| transit.from == 0) {
                     number += 1;
                     let (digest, signature) = Default::default();
-                    let signature = HeightSignature { height: 1_000 + number, digest, signature };
+                    let (epoch, height, view) =
+                        if is_future { (u64::MAX - number, 1_000 + number, 1) } else { (0, 0, 0) };
+                    let signature = HeightSignature { height, digest, signature };
                     let messages = [
-                        PeerMessage::Consensus {
-                            epoch: u64::MAX - number,
-                            message: Message::ViewRequest { view: 1 },
-                        },
+                        PeerMessage::Consensus { epoch, message: Message::ViewRequest { view } },
                         PeerMessage::HeaderSignature(signature),
                         PeerMessage::SnapshotSignature(signature),
                     ];
@@ -262,9 +261,10 @@ fn messages_for_future_epochs_and_heights_use_bounded_memory() {
         });
         (allocations.bytes_max, number)
     };
-    let ((baseline_bytes, _), (peak_bytes, count)) = (measure_peak(0), measure_peak(80));
+    // The baseline sends obsolete messages, which take the same memory on the simulated links.
+    let ((baseline_bytes, _), (peak_bytes, count)) = (measure_peak(false), measure_peak(true));
     // To keep one kind of these messages would take more than 20 MB.
-    assert!(count > 100_000 && peak_bytes < baseline_bytes + 10_000_000, "{count}: {peak_bytes}");
+    assert!(count > 100_000 && peak_bytes < baseline_bytes + 3_000_000, "{count}: {peak_bytes}");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! All 36 ordered pairs of protocols, with faults at the decision block and at the last block.
+//! All ordered pairs of protocols, with faults at the decision block and at the last block.
 //!
 //! A run without faults shows when each block is proposed and by whom. A second run is identical
 //! up to that moment, so its fault hits exactly that block.
@@ -42,7 +42,7 @@ const VARIANTS: [(Boundary, Mishap); 8] = [
     (Boundary::LastBlock, Mishap::Equivocation),
 ];
 
-static BASELINE: LazyLock<RunOutcome> = LazyLock::new(|| run_checked(&create_rotation(4 * SECOND)));
+static BASELINE: LazyLock<RunOutcome> = LazyLock::new(|| run_checked(&create_rotation(6 * SECOND)));
 
 fn create_rotation(duration: Micros) -> Plan {
     let mut plan = create_plan(4, Policy::Rotate, duration);
@@ -52,7 +52,7 @@ fn create_rotation(duration: Micros) -> Plan {
 
 /// Returns the first epoch that each pair's switch ends while the load runs.
 fn find_switch_epochs(outcome: &RunOutcome) -> BTreeMap<(ProtocolKind, ProtocolKind), Epoch> {
-    let epochs = outcome.summary.epochs.windows(2).filter(|pair| pair[1].start_s < 4.0);
+    let epochs = outcome.summary.epochs.windows(2).filter(|pair| pair[1].start_s < 6.0);
     let is_loaded = |epoch| outcome.proposals[&(epoch, 1)].sent_at > outcome.started_at;
     let epochs = epochs.filter(|pair| is_loaded(pair[0].epoch)).rev();
     epochs.map(|pair| ((pair[0].protocol, pair[1].protocol), pair[0].epoch)).collect()
@@ -98,7 +98,7 @@ fn run_variant(
 
 #[test]
 fn all_pairs_switch_under_load() {
-    assert_eq!(find_switch_epochs(&BASELINE).len(), 36);
+    assert_eq!(find_switch_epochs(&BASELINE).len(), ProtocolKind::ALL.len().pow(2));
     assert_eq!(BASELINE.coverage.counts["view_changes"], 0);
 }
 

@@ -84,7 +84,7 @@ impl LeaderWatch {
     }
 
     pub fn record_proposal(&mut self, leader: ReplicaId) {
-        self.newest_proposer = Some(leader);
+        self.newest_proposer = (leader != wulan_types::NO_LEADER).then_some(leader);
     }
 
     pub fn record_rotation_delay(&mut self, leader: ReplicaId, delay_us: Micros) {

@@ -81,7 +81,11 @@ impl Window {
         };
         match observation {
             Observation::Offered => self.offered_count += 1,
-            Observation::ViewChange { .. } | Observation::RotationDelay { .. } => {}
+            Observation::ViewChange { .. }
+            | Observation::RotationDelay { .. }
+            | Observation::RoundLag { .. }
+            | Observation::Fallback { .. }
+            | Observation::FallbackCause { .. } => {}
             Observation::BatchLatency { latency_us, .. } => self.latencies.add_sample(latency_us),
             Observation::LaneDelay { lane, delay_us } => {
                 add_sample(&mut self.lane_delays, lane, delay_us);

@@ -13,12 +13,12 @@ const PBFT: Policy = Policy::Fixed(ProtocolKind::Pbft);
 fn rotation_visits_all_ordered_pairs_even_without_reports() {
     let mut fixture = Fixture::new(Policy::Rotate, NEAR);
     let mut pairs = BTreeSet::new();
-    for _ in 0..36 {
+    for _ in 0..49 {
         let previous = fixture.get_configuration().protocol;
         let record = fixture.decide_with(|input| input.reports.clear());
         pairs.insert((previous, record.decision.configuration.protocol));
     }
-    assert_eq!(pairs.len(), 36);
+    assert_eq!(pairs.len(), 49);
 }
 
 #[test]

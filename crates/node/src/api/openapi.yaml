@@ -329,7 +329,7 @@ components:
         height: {$ref: "#/components/schemas/Integer"}
         epoch: {$ref: "#/components/schemas/Integer"}
         slot: {$ref: "#/components/schemas/Integer"}
-        protocol: {enum: [pbft, zyzzyva, sbft, cheapbft, prime, hotstuff2]}
+        protocol: {enum: [pbft, zyzzyva, sbft, cheapbft, prime, hotstuff2, leaderless]}
         parent: {$ref: "#/components/schemas/Digest"}
         cut_digest: {$ref: "#/components/schemas/Digest"}
         ledger_time: {$ref: "#/components/schemas/Integer"}

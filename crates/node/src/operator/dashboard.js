@@ -8,7 +8,7 @@ const PLOT = { left: 56, top: 8, bottom: 166 };
 const TIME_LABEL_WIDTH = 190;
 const PROTOCOL_COLOURS = {
   pbft: "#2563c9", zyzzyva: "#b8500f", sbft: "#137a44",
-  cheapbft: "#7a45b5", prime: "#b52d68", hotstuff2: "#0d7580",
+  cheapbft: "#7a45b5", prime: "#b52d68", hotstuff2: "#0d7580", leaderless: "#6b6b12",
 };
 const HEALTH_CLASSES = {
   healthy: "good", starting: "warning", rejoining: "warning", catching_up: "warning", lagging: "warning",

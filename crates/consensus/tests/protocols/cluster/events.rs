@@ -127,6 +127,17 @@ impl Cluster {
             Output::Observation(Observation::VoteLag { voter, lag_us }) => {
                 _ = self.vote_lags.insert(voter, lag_us)
             }
+            Output::Observation(Observation::RoundLag { lane, lag_us }) => {
+                _ = self.round_lags.insert(lane, lag_us)
+            }
+            Output::Observation(Observation::FallbackCause { lane })
+                if !self.nodes[index].is_faulty =>
+            {
+                *self.fallback_causes.entry(lane).or_default() += 1
+            }
+            Output::Observation(Observation::ViewChange { replaced_leader, .. }) => {
+                _ = self.replaced_leaders.insert(replaced_leader)
+            }
             Output::Observation(_) => {}
         }
     }
@@ -143,6 +154,7 @@ impl Cluster {
             Message::Vote(vote) => vote,
             Message::Proposal(proposal) => &proposal.vote,
             Message::Block(block) => &block.vote,
+            Message::Round(header) => &header.vote,
             _ => return,
         };
         if !self.nodes[index].is_faulty && usize::from(vote.signer) == index {

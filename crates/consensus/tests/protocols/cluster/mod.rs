@@ -80,6 +80,12 @@ pub struct Cluster {
     pub busy_time: Duration,
     /// The newest lag that any node has reported for each voter.
     pub vote_lags: BTreeMap<ReplicaId, Micros>,
+    /// The latest round lag that any node has reported for each lane.
+    pub round_lags: BTreeMap<ReplicaId, Micros>,
+    /// The lanes that correct nodes have named as the cause of a fall-back, with their number.
+    pub fallback_causes: BTreeMap<ReplicaId, usize>,
+    /// The leaders that have lost a view at any node.
+    pub replaced_leaders: BTreeSet<ReplicaId>,
     /// Polls follow the other events of their time.
     events: BTreeMap<(Micros, bool, u64), (usize, Event)>,
     event_count: u64,
@@ -133,6 +139,9 @@ impl Cluster {
             speculation_count: 0,
             busy_time: Duration::ZERO,
             vote_lags: BTreeMap::new(),
+            round_lags: BTreeMap::new(),
+            fallback_causes: BTreeMap::new(),
+            replaced_leaders: BTreeSet::new(),
             events: BTreeMap::new(),
             event_count: 0,
         };
@@ -177,6 +186,7 @@ impl Cluster {
             configuration: self.configuration.clone(),
             now: self.now,
             timeout_level: 0,
+            first_round_at: None,
             records: node.records.iter().map(|(_, record)| record.clone()).collect(),
             checkpoint: node.checkpoint.clone(),
             executed_slot: node.get_executed_slot(),

@@ -3,6 +3,7 @@
 
 mod ack_log;
 mod leader;
+mod rounds;
 mod strategy;
 mod terminals;
 
@@ -12,6 +13,7 @@ use wulan_types::testing::TestCluster;
 use wulan_types::{Micros, ReplicaId, Request};
 
 use self::leader::Leader;
+use self::rounds::RoundAttacker;
 pub use self::strategy::*;
 use self::terminals::Terminals;
 use super::choices::ReplicaSet;
@@ -57,6 +59,7 @@ impl Context<'_> {
 pub(super) struct Adversary<'a> {
     strategy: &'a Strategy,
     leader: Option<Leader<'a>>,
+    rounds: Option<RoundAttacker<'a>>,
     terminals: Option<Terminals>,
     /// In the order of their compromise.
     controlled: Vec<ReplicaId>,
@@ -70,6 +73,7 @@ impl<'a> Adversary<'a> {
         Self {
             strategy,
             leader: strategy.leader.as_ref().map(|leader| Leader::new(leader, replica_count)),
+            rounds: strategy.rounds.as_ref().map(RoundAttacker::new),
             terminals: strategy.request_interval_us.map(Terminals::new),
             controlled: Vec::new(),
             next_step_index: 0,
@@ -111,6 +115,13 @@ impl<'a> Adversary<'a> {
         message: PeerMessage,
     ) -> Option<PeerMessage> {
         self.terminals.iter_mut().for_each(|terminals| terminals.observe_message(&message));
+        if self
+            .rounds
+            .as_mut()
+            .is_some_and(|rounds| !rounds.filter_message(context, from, &message))
+        {
+            return None;
+        }
         match &mut self.leader {
             Some(leader) => leader.filter_message(context, from, message),
             None => Some(message),

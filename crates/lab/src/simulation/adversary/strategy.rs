@@ -14,6 +14,8 @@ pub struct Strategy {
     pub steps: Vec<Step>,
     /// `None` leaves the proposals to the member's own process.
     pub leader: Option<LeaderStrategy>,
+    /// `None` leaves the rounds of a leaderless view to the members' own processes.
+    pub rounds: Option<RoundStrategy>,
     /// The first rule that matches a message applies.
     pub delivery_rules: Vec<DeliveryRule>,
     /// Byzantine faults of the scenario schema, for every controlled member whatever their
@@ -73,6 +75,48 @@ pub struct LeaderStrategy {
     pub reorder_delay_us: Micros,
     /// Whether all controlled members ack each proposed tip and vote for each cut, unchecked.
     pub has_blind_support: bool,
+}
+
+/// How the controlled members behave in a leaderless view. They relay no header.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RoundStrategy {
+    pub attack: RoundAttack,
+    /// The probability that a header is attacked.
+    pub attacked_fraction: f64,
+    /// Whether only rounds after the decision block are attacked, which no decision's input shows.
+    pub waits_for_decision: bool,
+    /// How many correct replicas get a late header, none or a fork.
+    pub victim_count: usize,
+    pub votes: VoteAttack,
+}
+
+/// What happens to a round header.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoundAttack {
+    Delay(Micros),
+    Withhold,
+    /// The victims get a header without tips.
+    Fork,
+    /// All replicas get a header without tips.
+    OmitTips,
+    /// It names a batch, of any lane, that does not exist.
+    NameMissingTip,
+    /// It is signed for a round that is this much higher.
+    RunAhead(u64),
+    /// Its executed slot and its count of closing rounds have this value.
+    FalseProgress(u64),
+}
+
+/// What replaces the controlled members' votes in view 0.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VoteAttack {
+    None,
+    Withhold,
+    /// Each correct replica gets prepare and commit votes for whichever cut it has voted for.
+    Echo,
 }
 
 /// Which cuts have `closes_epoch` set.

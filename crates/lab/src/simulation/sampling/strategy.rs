@@ -7,7 +7,8 @@ use super::{BYZANTINE_FAULTS, PlanSampler, TRAFFIC_CLASSES};
 use crate::scenario::{FaultTargets, Rate, Scenario};
 use crate::simulation::Traffic;
 use crate::simulation::adversary::{
-    Closing, DeliveryRule, Group, LeaderStrategy, Step, StepAction, Strategy, Target, TipChoice,
+    Closing, DeliveryRule, Group, LeaderStrategy, RoundAttack, RoundStrategy, Step, StepAction,
+    Strategy, Target, TipChoice, VoteAttack,
 };
 
 /// About the time in which a wiped member rejoins on a fast network.
@@ -31,6 +32,7 @@ impl PlanSampler {
                 .rng
                 .random_bool(0.3)
                 .then(|| self.choose_item(&[20, 100]) * MILLISECOND),
+            rounds: self.rng.random_bool(0.85).then(|| self.sample_rounds()),
         }
     }
 
@@ -109,6 +111,27 @@ impl PlanSampler {
             void_tips: self.sample_tip_choice(0.3),
             reorder_delay_us: self.sample_delay() * self.rng.random_range(0..=1),
             has_blind_support: self.rng.random_bool(0.7),
+        }
+    }
+
+    fn sample_rounds(&mut self) -> RoundStrategy {
+        let (count, fault_bound) = (self.replica_count, get_fault_bound(self.replica_count));
+        let attacks = [
+            RoundAttack::Delay(self.sample_delay()),
+            RoundAttack::Withhold,
+            RoundAttack::Fork,
+            RoundAttack::Fork,
+            RoundAttack::OmitTips,
+            RoundAttack::NameMissingTip,
+            RoundAttack::RunAhead(self.choose_item(&[1, 10, 300])),
+            RoundAttack::FalseProgress(self.choose_item(&[0, u64::MAX])),
+        ];
+        RoundStrategy {
+            attack: self.choose_item(&attacks),
+            attacked_fraction: self.choose_item(&[0.01, 0.2, 1.0, 1.0]),
+            waits_for_decision: self.rng.random_bool(0.2),
+            victim_count: self.choose_item(&[1, fault_bound, fault_bound + 1, count]),
+            votes: self.choose_item(&[VoteAttack::None, VoteAttack::Withhold, VoteAttack::Echo]),
         }
     }
 

@@ -112,7 +112,7 @@ fn get_message_cost(arm: Arm) -> i64 {
         ProtocolKind::Pbft | ProtocolKind::Zyzzyva => 100,
         ProtocolKind::CheapBft => 70,
         ProtocolKind::Sbft => 40,
-        ProtocolKind::Prime => 120,
+        ProtocolKind::Prime | ProtocolKind::Leaderless => 120,
         ProtocolKind::HotStuff2 => 30,
     }
 }

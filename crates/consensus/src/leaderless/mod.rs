@@ -1,0 +1,285 @@
+//! The leaderless protocol: Zyzzyva whose view 0 has no proposals. `docs/leaderless.md` specifies it.
+//!
+//! Every member signs one header for each round. A replica derives the cut of slot s from the active
+//! lanes' headers of round s, and votes for it as for a proposal. Votes, decisions and later views
+//! are those of `stable`, and their safety depends on nothing in this module.
+
+mod clock;
+mod cut;
+mod lag;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use wulan_types::{Cut, Micros, Observation, Recipients, ReplicaId, SECOND, Slot, VoteKind};
+
+use self::clock::RoundClock;
+pub use self::cut::derive_cut;
+use self::lag::LagMonitor;
+use crate::context::{Context, send_after_sync, send_at_once};
+use crate::{Host, Message, Output, RoundContent, RoundHeader, Setup};
+
+/// How many certified rounds still report the lag of late lanes and prove a fork.
+const RETAINED_ROUND_COUNT: Slot = 64;
+/// The most headers that one message requests.
+const MAX_FETCHED_HEADERS: usize = 128;
+
+#[derive(Default)]
+struct Round {
+    /// Each member's first header. Those of active lanes are verified.
+    headers: BTreeMap<ReplicaId, Arc<RoundHeader>>,
+    /// The voters for another cut that were asked for their headers.
+    asked_voters: BTreeSet<ReplicaId>,
+}
+
+/// The rounds of one epoch.
+pub struct Rounds {
+    rounds: BTreeMap<Slot, Round>,
+    /// Rounds with a new header of an active lane.
+    changed_rounds: BTreeSet<Slot>,
+    clock: RoundClock,
+    lag_monitor: LagMonitor,
+    closing_round_count: u64,
+    fetch_count: usize,
+}
+
+fn is_active_lane(context: &Context, lane: ReplicaId) -> bool {
+    context.configuration.active_lanes.contains(&lane)
+}
+
+fn get_first_retained_round(context: &Context) -> Slot {
+    context.get_checkpoint_slot().saturating_sub(RETAINED_ROUND_COUNT) + 1
+}
+
+impl Rounds {
+    pub fn new(setup: &Setup) -> Self {
+        let replica_count = setup.keyring.committee.get_size();
+        let interval = setup.configuration.block_interval_us.clamp(2, SECOND);
+        let first_round_at = setup.first_round_at.unwrap_or(setup.now);
+        Self {
+            rounds: BTreeMap::new(),
+            changed_rounds: BTreeSet::new(),
+            clock: RoundClock::new(replica_count, interval, first_round_at),
+            lag_monitor: LagMonitor::new(replica_count, setup.now),
+            closing_round_count: 0,
+            fetch_count: 0,
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Micros> {
+        self.clock.get_deadline()
+    }
+
+    pub fn get_header(&self, round: Slot, lane: ReplicaId) -> Option<&Arc<RoundHeader>> {
+        self.rounds.get(&round)?.headers.get(&lane)
+    }
+
+    fn list_active_contents(
+        &self,
+        context: &Context,
+        round: Slot,
+    ) -> impl Iterator<Item = Option<&RoundContent>> {
+        let lanes = context.configuration.active_lanes.iter();
+        lanes.map(move |&lane| Some(&self.get_header(round, lane)?.content))
+    }
+
+    fn store_header(&mut self, context: &Context, header: Arc<RoundHeader>) {
+        let (round, lane) = (header.get_round(), header.vote.signer);
+        if is_active_lane(context, lane) {
+            self.changed_rounds.insert(round);
+        }
+        self.lag_monitor.add_header(&header);
+        self.rounds.entry(round).or_default().headers.insert(lane, header);
+    }
+
+    /// Takes an own header from the log.
+    pub fn restore_header(&mut self, context: &Context, header: Arc<RoundHeader>) {
+        self.clock.skip_rounds(header.get_round());
+        self.closing_round_count = header.content.closing_round_count;
+        if header.get_round() > context.get_checkpoint_slot() {
+            self.store_header(context, header);
+        }
+    }
+
+    pub fn remove_old_rounds(&mut self, context: &Context) {
+        let first_round = get_first_retained_round(context);
+        self.rounds = self.rounds.split_off(&first_round);
+        self.lag_monitor.remove_rounds_below(first_round);
+    }
+
+    /// Signs the own header of the next round, if that is due and at most `last_round`.
+    pub fn seal_round(
+        &mut self,
+        context: &Context,
+        host: &mut dyn Host,
+        last_round: Slot,
+    ) -> Option<Arc<RoundHeader>> {
+        let now = host.get_time();
+        self.clock.skip_rounds(context.committed_slot);
+        let round = self.clock.get_next_round();
+        if !self.clock.is_round_due(now) {
+            return None;
+        }
+        if round > last_round || !(self.clock.count_members_ahead() > 0 || host.needs_round()) {
+            self.clock.pause_rounds();
+            return None;
+        }
+        self.clock.advance_round(now);
+        let input = host.seal_round();
+        self.closing_round_count += u64::from(input.is_closing);
+        let content = RoundContent {
+            tips: input.tips,
+            executed_slot: input.executed_slot,
+            closing_round_count: self.closing_round_count,
+        };
+        let vote = context.sign_vote(VoteKind::Proposal, &content.create_ballot(round));
+        let header = Arc::new(RoundHeader { vote, content });
+        self.store_header(context, header.clone());
+        Some(header)
+    }
+
+    /// Takes a header whose round is not above the voting window.
+    pub fn handle_header(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        header: Arc<RoundHeader>,
+    ) {
+        let (round, lane) = (header.get_round(), header.vote.signer);
+        let (is_active, stored) = (is_active_lane(context, lane), self.get_header(round, lane));
+        // The headers of other lanes only measure time, for which the link's authentication suffices.
+        let is_useful = match stored {
+            None => from == lane || (is_active && lane != context.get_own_id()),
+            Some(stored) => {
+                is_active && stored.vote.value != header.vote.value && !context.is_offender(lane)
+            }
+        };
+        if !is_useful || round < get_first_retained_round(context) {
+            return;
+        }
+        let (committee, ballot) = (context.get_committee(), header.content.create_ballot(round));
+        if header.content.tips.len() > committee.get_size()
+            || header.vote.value != context.create_vote(lane, VoteKind::Proposal, &ballot)
+            || (is_active && !committee.verify_signed(&header.vote))
+        {
+            return context.ban_peer(from);
+        }
+        if let Some(stored) = stored {
+            return context.report_equivocation(host, &stored.vote, &header.vote);
+        }
+        if from == lane {
+            let delay = host.get_environment().get_round_trip(lane) / 2;
+            self.clock.record_sample(lane, round, host.get_time().saturating_sub(delay));
+        }
+        context.note_vote(&header.vote);
+        self.store_header(context, header);
+    }
+
+    /// Returns the cuts of the rounds whose last active header has arrived since the previous call.
+    pub fn take_cuts(&mut self, context: &Context, host: &mut dyn Host) -> Vec<(Slot, Cut)> {
+        self.lag_monitor.record_ready_lanes(context, host);
+        let changed_rounds = std::mem::take(&mut self.changed_rounds);
+        let derive_round = |round| {
+            let contents = self.list_active_contents(context, round).collect::<Option<Vec<_>>>()?;
+            Some((round, derive_cut(&context.configuration, &contents)))
+        };
+        changed_rounds.into_iter().filter_map(derive_round).collect()
+    }
+
+    /// Sends `peer` those of the requested headers that are verified or own.
+    pub fn send_headers(
+        &self,
+        context: &Context,
+        host: &mut dyn Host,
+        peer: ReplicaId,
+        requested: impl IntoIterator<Item = (Slot, ReplicaId)>,
+    ) {
+        for (round, lane) in requested.into_iter().take(MAX_FETCHED_HEADERS) {
+            if let Some(header) = self.get_header(round, lane)
+                && (is_active_lane(context, lane) || lane == context.get_own_id())
+            {
+                send_after_sync(host, Recipients::One(peer), Message::Round(header.clone()));
+            }
+        }
+    }
+
+    /// Asks up to f + 1 voters for another cut for their headers. Those of a correct one prove a fork.
+    pub fn fetch_conflicting_headers(
+        &mut self,
+        context: &Context,
+        host: &mut dyn Host,
+        round: Slot,
+        voter: ReplicaId,
+    ) {
+        if let Some(Round { asked_voters, .. }) = self.rounds.get_mut(&round)
+            && asked_voters.len() < context.get_committee().get_weak_quorum()
+            && asked_voters.insert(voter)
+        {
+            let lanes = context.configuration.active_lanes.iter();
+            let message = Message::FetchRounds(lanes.map(|&lane| (round, lane)).collect());
+            send_at_once(host, Recipients::One(voter), message);
+        }
+    }
+
+    /// Asks f + 1 peers, others in each call, for the late headers of `open_rounds`. Lanes that each
+    /// omit a few receivers could otherwise stop every vote, with too few witnesses against any.
+    pub fn fetch_late_headers(
+        &mut self,
+        context: &Context,
+        host: &mut dyn Host,
+        open_rounds: RangeInclusive<Slot>,
+    ) {
+        let due_before = host.get_time().saturating_sub(context.timeouts.get_round_allowance() / 2);
+        let missing: Vec<_> = (self.lag_monitor.list_late_lanes(context, open_rounds, due_before))
+            .filter(|&(round, lane)| self.get_header(round, lane).is_none())
+            .take(MAX_FETCHED_HEADERS)
+            .collect();
+        if missing.is_empty() {
+            return;
+        }
+        let mut peers: Vec<_> = context.keyring.get_peers().collect();
+        let peer_count = context.get_committee().get_weak_quorum();
+        let offset = self.fetch_count * peer_count % peers.len();
+        self.fetch_count += 1;
+        peers.rotate_left(offset);
+        peers.truncate(peer_count);
+        send_at_once(host, Recipients::Many(peers), Message::FetchRounds(missing));
+    }
+
+    /// Runs on every tick of view 0, and returns whether to request a view with a leader.
+    pub fn needs_fallback(
+        &mut self,
+        context: &Context,
+        now: Micros,
+        open_rounds: RangeInclusive<Slot>,
+    ) -> bool {
+        self.lag_monitor.update_late_times(context, now, open_rounds);
+        self.lag_monitor.has_timed_out(context)
+            || context.configuration.active_lanes.iter().any(|&lane| context.has_failed(lane))
+    }
+
+    /// Reports the end of view 0, and the lanes that this replica has seen cause it.
+    pub fn report_fallback(&self, context: &Context, host: &mut dyn Host) {
+        let epoch = context.configuration.epoch;
+        host.emit(Output::Observation(Observation::Fallback { epoch }));
+        for &lane in &context.configuration.active_lanes {
+            if context.has_failed(lane) || self.lag_monitor.is_lane_late(context, lane) {
+                host.emit(Output::Observation(Observation::FallbackCause { lane }));
+            }
+        }
+    }
+
+    /// Returns when round 1 of the next epoch is due, if slot `decision_slot` has decided it.
+    ///
+    /// Members execute that slot at different times. Its headers show in which round the median lane
+    /// will, so all members choose the same round and their schedules stay aligned.
+    pub fn get_successor_start(&self, context: &Context, decision_slot: Slot) -> Option<Micros> {
+        let contents = self.list_active_contents(context, decision_slot).flatten();
+        let mut executed_slots: Vec<_> = contents.map(|content| content.executed_slot).collect();
+        executed_slots.sort_unstable();
+        let lag = decision_slot.saturating_sub(*executed_slots.get(executed_slots.len() / 2)?);
+        Some(self.clock.get_due_time(decision_slot + lag))
+    }
+}

@@ -1,0 +1,127 @@
+//! Connects the rounds of a leaderless view 0 to the slot log, where a derived cut takes the position
+//! of a proposal.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use wulan_types::{
+    Cut, Micros, NO_LEADER, Recipients, ReplicaId, Signature, Signed, Slot, VoteKind,
+};
+
+use super::slot::Record;
+use super::{StableLeader, VOTING_WINDOW};
+use crate::context::{LARGE_COST, persist_record, send_after_sync};
+use crate::{Ballot, Host, Message, Proposal, Protocol, RoundHeader};
+
+impl StableLeader {
+    pub(super) fn is_leaderless(&self) -> bool {
+        self.get_leader() == NO_LEADER
+    }
+
+    /// Returns the uncommitted rounds that a correct member may seal.
+    fn get_open_rounds(&self) -> RangeInclusive<Slot> {
+        let closing_slot = self.active_view.as_ref().and_then(|view| view.closing_slot);
+        let last_round = self.get_last_proposable_slot().min(closing_slot.unwrap_or(Slot::MAX));
+        self.context.committed_slot + 1..=last_round
+    }
+
+    /// Seals the rounds that are due, and stores the cuts of those that are complete.
+    pub(super) fn advance_rounds(&mut self, host: &mut dyn Host) {
+        let (is_leaderless, last_round) = (self.is_leaderless(), *self.get_open_rounds().end());
+        let Some(rounds) = self.rounds.as_mut().filter(|_| is_leaderless) else { return };
+        while let Some(header) = rounds.seal_round(&self.context, host, last_round) {
+            persist_record(host, &Record::Round(header.clone()));
+            send_after_sync(host, Recipients::AllPeers, Message::Round(header));
+        }
+        for (slot, cut) in rounds.take_cuts(&self.context, host) {
+            self.store_derived_cut(host, self.create_unsigned_proposal(slot, Arc::new(cut)));
+        }
+    }
+
+    /// Runs on every tick, and returns whether the current view is leaderless and has failed.
+    pub(super) fn check_rounds(&mut self, host: &mut dyn Host) -> bool {
+        let (is_leaderless, open_rounds) = (self.is_leaderless(), self.get_open_rounds());
+        self.rounds.as_mut().filter(|_| is_leaderless).is_some_and(|rounds| {
+            rounds.fetch_late_headers(&self.context, host, open_rounds.clone());
+            rounds.needs_fallback(&self.context, host.get_time(), open_rounds)
+        })
+    }
+
+    pub(super) fn get_round_deadline(&self) -> Option<Micros> {
+        self.rounds.as_ref().filter(|_| self.is_leaderless())?.get_deadline()
+    }
+
+    fn create_unsigned_proposal(&self, slot: Slot, cut: Arc<Cut>) -> Proposal {
+        let ballot = Ballot { view: 0, slot, digest: cut.compute_digest() };
+        let value = self.context.create_vote(NO_LEADER, VoteKind::Proposal, &ballot);
+        Proposal { vote: Signed { signer: NO_LEADER, value, signature: Signature::default() }, cut }
+    }
+
+    /// Makes `proposal` the cut that this replica may vote for in view 0, unless it has one.
+    fn store_derived_cut(&mut self, host: &mut dyn Host, proposal: Proposal) {
+        let ballot = proposal.get_ballot();
+        if !self.is_in_window(ballot.slot) {
+            return;
+        }
+        let (state, context) = self.mark_slot(host.get_time(), ballot.slot);
+        state.proposals.entry(NO_LEADER).or_insert_with(|| {
+            context.observe_proposal(host, &ballot);
+            proposal
+        });
+    }
+
+    /// Takes a fetched cut of view 0. Nobody signs such a cut, so only a decision or the votes of
+    /// f + 1 members show that a correct replica has derived it.
+    pub(super) fn handle_unsigned_proposal(&mut self, host: &mut dyn Host, fetched: Proposal) {
+        let slot = fetched.vote.value.slot;
+        let proposal = self.create_unsigned_proposal(slot, fetched.cut);
+        let ballot = proposal.get_ballot();
+        let Some(state) = self.slots.get_mut(&slot) else { return };
+        if let Some(decision) = &mut state.decision
+            && decision.ballot.digest == ballot.digest
+        {
+            decision.proposal.get_or_insert_with(|| proposal.clone());
+        }
+        if state.prepares.get_count(&ballot) >= self.context.get_committee().get_weak_quorum() {
+            self.store_derived_cut(host, proposal);
+        }
+    }
+
+    pub(super) fn handle_round(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        header: Arc<RoundHeader>,
+    ) {
+        if header.get_round() <= self.get_window_start().saturating_add(VOTING_WINDOW)
+            && let Some(rounds) = &mut self.rounds
+        {
+            rounds.handle_header(&mut self.context, host, from, header);
+        }
+    }
+
+    pub(super) fn handle_round_fetch(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        requested: Vec<(Slot, ReplicaId)>,
+    ) {
+        if let Some(rounds) = &self.rounds
+            && self.context.spend_budget(host.get_time(), from, LARGE_COST / 2)
+        {
+            rounds.send_headers(&self.context, host, from, requested);
+        }
+    }
+
+    /// Looks for the fork behind the votes of view 0 that differ from the own cut for `slot`.
+    pub(super) fn investigate_split_votes(&mut self, host: &mut dyn Host, slot: Slot) {
+        let (Some(rounds), Some(state)) = (&mut self.rounds, self.slots.get(&slot)) else { return };
+        let Some(own_ballot) = state.proposals.get(&NO_LEADER).map(Proposal::get_ballot) else {
+            return;
+        };
+        let conflicts = state.prepares.list_ballots(0).filter(|&ballot| ballot != own_ballot);
+        for voter in conflicts.flat_map(|ballot| state.prepares.list_voters(ballot)) {
+            rounds.fetch_conflicting_headers(&self.context, host, slot, voter);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! Rounds, their pacing and the fall-back to a leader. The round trip is 50 ms.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use wulan_consensus::{Message, Proposal, RoundContent, RoundHeader};
+use wulan_types::ProtocolKind::Leaderless;
+use wulan_types::*;
+
+use crate::cluster::{Cluster, create_configuration};
+use crate::host::{UNAVAILABLE_POSITION, create_cut};
+use crate::liar::create_ballot;
+
+fn sign_header(keyring: &Keyring, template: &Vote, content: RoundContent) -> Message {
+    let digest = content.create_ballot(template.slot).digest;
+    let vote = keyring.sign_value(Vote { digest, ..*template });
+    Message::Round(Arc::new(RoundHeader { vote, content }))
+}
+
+fn create_header(cluster: &Cluster, lane: ReplicaId, round: Slot, position: u64) -> Message {
+    let tips = vec![BatchId { lane, position, digest: Digest::default() }];
+    let content = RoundContent { tips, ..RoundContent::default() };
+    let vote = cluster.sign_vote(lane, VoteKind::Proposal, content.create_ballot(round));
+    Message::Round(Arc::new(RoundHeader { vote, content }))
+}
+
+/// Asserts that view 1 orders, that every correct node names `lane` alone, and that no leader failed.
+#[track_caller]
+fn assert_fallback(cluster: &Cluster, lane: ReplicaId) {
+    let (_, (cut, _)) = cluster.commits.last_key_value().unwrap();
+    assert_eq!((cluster.get_instance(1).get_view(), cut.proposer), (1, 0));
+    let correct_count = cluster.nodes.iter().filter(|node| !node.is_faulty).count();
+    assert_eq!(cluster.fallback_causes, BTreeMap::from([(lane, correct_count)]));
+    assert!(cluster.replaced_leaders.is_empty());
+    assert_eq!(cluster.get_instance(1).get_timeout_level(), 0);
+}
+
+/// Returns the time between the first and the last correct node's sealing of `round`.
+fn measure_round_spread(cluster: &Cluster, round: usize) -> Micros {
+    let correct = cluster.nodes.iter().filter(|node| !node.is_faulty);
+    let times: Vec<_> = correct.map(|node| node.host.round_times[round - 1]).collect();
+    times.iter().max().unwrap() - times.iter().min().unwrap()
+}
+
+#[test]
+fn cut_has_the_tip_of_each_active_lane_and_the_highest_citation() {
+    let configuration =
+        EpochConfiguration { active_lanes: vec![0, 1, 2], ..create_configuration(Leaderless, 4) };
+    let mut cluster = Cluster::new(configuration);
+    for (index, position) in [(0, 7), (1, 9)] {
+        let citation = BatchId { lane: 3, position, digest: Digest::default() };
+        cluster.nodes[index].host.citation = Some(citation);
+    }
+    cluster.assert_progress(1, SECOND);
+    let cut = &cluster.commits[&1].0;
+    let positions: Vec<_> = cut.tips.iter().map(|tip| tip.position).collect();
+    assert_eq!((cut.proposer, positions), (NO_LEADER, vec![1, (1 << 32) + 1, (2 << 32) + 1, 9]));
+}
+
+#[test]
+fn crash_of_an_inactive_lane_causes_no_fallback() {
+    let configuration =
+        EpochConfiguration { active_lanes: vec![0, 1, 2], ..create_configuration(Leaderless, 4) };
+    let mut cluster = Cluster::new(configuration);
+    cluster.crash_node(3, true);
+    cluster.assert_progress(190, 2 * SECOND);
+    assert_eq!(cluster.get_instance(1).get_view(), 0);
+}
+
+#[test]
+fn stopped_lane_causes_a_fallback_that_accuses_no_leader() {
+    for is_silent in [true, false] {
+        let mut cluster = Cluster::with_defaults(Leaderless, 7);
+        cluster.run_for(SECOND);
+        cluster.crash_node(4, is_silent);
+        cluster.nodes[4].is_faulty = true;
+        cluster.run_for(SECOND);
+        assert_fallback(&cluster, 4);
+        assert!(cluster.measure_longest_gap(SECOND) < 400 * MILLISECOND);
+    }
+}
+
+#[test]
+fn lane_that_is_always_late_causes_a_fallback_only_if_a_leader_is_faster() {
+    for (lag, expected_view) in [(40 * MILLISECOND, 0), (150 * MILLISECOND, 1)] {
+        let mut cluster = Cluster::with_defaults(Leaderless, 4);
+        cluster.make_scripted(3);
+        cluster.run_for(cluster.delay + lag);
+        for round in 1..=60 {
+            for index in 0..3 {
+                cluster.inject_message(3, index, create_header(&cluster, 3, round, round));
+            }
+            cluster.run_for(10 * MILLISECOND);
+        }
+        assert_eq!(cluster.get_instance(1).get_view(), expected_view);
+        assert_eq!((cluster.round_lags[&2], cluster.round_lags[&3]), (0, lag));
+    }
+}
+
+#[test]
+fn unavailable_citation_is_the_fault_of_its_signer() {
+    let mut cluster = Cluster::with_defaults(Leaderless, 4);
+    cluster.nodes[3].is_faulty = true;
+    cluster.nodes[3].host.citation =
+        Some(BatchId { lane: 2, position: UNAVAILABLE_POSITION, digest: Digest::default() });
+    cluster.run_for(SECOND);
+    assert_fallback(&cluster, 3);
+    assert!(cluster.commits.values().all(|(cut, _)| cut.proposer == 0));
+}
+
+#[test]
+fn forked_round_is_evidence_against_its_signer_alone() {
+    let mut cluster = Cluster::with_defaults(Leaderless, 4);
+    cluster.nodes[3].is_faulty = true;
+    let keyring = cluster.keys.create_keyring(3);
+    cluster.filter = Box::new(move |from, to, message| {
+        if let Message::Round(header) = message
+            && (from, to, header.vote.signer, header.get_round()) == (3, 1, 3, 5)
+        {
+            *message = sign_header(&keyring, &header.vote.value, RoundContent::default());
+        }
+        true
+    });
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.offenders, [3].into());
+    assert_fallback(&cluster, 3);
+}
+
+#[test]
+fn lanes_that_each_omit_other_receivers_stop_no_vote() {
+    let mut cluster = Cluster::with_defaults(Leaderless, 7);
+    cluster.filter = Box::new(|from, to, message| match (from, message) {
+        (5, Message::Round(_)) => to < 2,
+        (6, Message::Round(_)) => to >= 2,
+        _ => from < 5,
+    });
+    cluster.assert_progress(5, SECOND);
+    assert_eq!(cluster.commits[&5].0.proposer, NO_LEADER);
+}
+
+#[test]
+fn replica_without_a_header_votes_for_the_cut_of_a_weak_quorum() {
+    let mut cluster = Cluster::with_defaults(Leaderless, 4);
+    cluster.filter = Box::new(|from, to, message| match message {
+        Message::Round(header) => (header.vote.signer, to) != (3, 0),
+        _ => from != 3,
+    });
+    cluster.assert_progress(50, SECOND);
+    assert_eq!(cluster.get_instance(0).get_view(), 0);
+}
+
+#[test]
+fn one_member_cannot_supply_a_cut_or_another_lanes_header() {
+    let mut cluster = Cluster::with_defaults(Leaderless, 4);
+    cluster.make_scripted(3);
+    cluster.crash_node(2, false);
+    let cut = Arc::new(create_cut(4, NO_LEADER, 99));
+    let ballot = create_ballot(0, 1, &cut);
+    let Message::Round(mut forged) = create_header(&cluster, 3, 1, 99) else { unreachable!() };
+    Arc::make_mut(&mut forged).vote.signer = 2;
+    let mut messages = vec![
+        create_header(&cluster, 3, 1, 1),
+        Message::Vote(cluster.sign_vote(3, VoteKind::Prepare, ballot)),
+    ];
+    for signer in [3, NO_LEADER] {
+        let vote = Signed { signer, ..cluster.sign_vote(3, VoteKind::Proposal, ballot) };
+        messages.push(Message::Proposal(Proposal { vote, cut: cut.clone() }));
+    }
+    messages.push(Message::Round(forged));
+    messages.into_iter().for_each(|message| cluster.inject_message(3, 0, message));
+    cluster.run_for(200 * MILLISECOND);
+    assert!(cluster.sent_votes.keys().all(|&(_, kind, ..)| kind == VoteKind::Proposal));
+}
+
+#[test]
+fn fast_commit_that_one_replica_saw_survives_the_fallback() {
+    let mut cluster = Cluster::with_defaults(Leaderless, 4);
+    cluster.make_scripted(3);
+    cluster.filter = Box::new(|from, to, message| match message {
+        Message::Vote(vote) if vote.value.view == 0 => to == 2,
+        Message::Round(_) => true,
+        _ => from != 2,
+    });
+    (0..3).for_each(|index| cluster.inject_message(3, index, create_header(&cluster, 3, 1, 1)));
+    cluster.run_for(60 * MILLISECOND);
+    let ballot = (&cluster.sent_votes[&(0, VoteKind::Prepare, 0, 1)].value).into();
+    cluster.inject_message(3, 2, Message::Vote(cluster.sign_vote(3, VoteKind::Prepare, ballot)));
+    cluster.run_for(0);
+    assert_eq!(cluster.commits[&1].1.len(), 1);
+    // Member 3 denies its vote, so only two of the three reports have one.
+    let report = Message::ViewChange(Arc::new(cluster.create_report(3, 1, &[], &[], &[])));
+    (0..2).for_each(|index| cluster.inject_message(3, index, report.clone()));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.sent_votes[&(0, VoteKind::Proposal, 1, 1)].value.digest, ballot.digest);
+}
+
+#[test]
+fn restarted_replica_keeps_its_vote_when_it_derives_another_cut() {
+    let mut cluster = Cluster::with_defaults(Leaderless, 4);
+    cluster.make_scripted(3);
+    cluster.inject_message(3, 0, create_header(&cluster, 3, 1, 1));
+    cluster.run_for(30 * MILLISECOND);
+    let vote = cluster.sent_votes[&(0, VoteKind::Prepare, 0, 1)].value;
+    cluster.crash_node(0, false);
+    cluster.restart_node(0);
+    cluster.inject_message(3, 0, create_header(&cluster, 3, 1, 2));
+    cluster.run_for(100 * MILLISECOND);
+    let instance = cluster.get_instance(0);
+    assert!(instance.get_view() == 0 && instance.has_signed(&vote));
+}
+
+#[test]
+fn rounds_stop_without_work_and_one_lane_restarts_them_in_step() {
+    let mut cluster = Cluster::with_defaults(Leaderless, 7);
+    cluster.nodes.iter_mut().for_each(|node| node.host.cut_interval = None);
+    cluster.run_for(200 * MILLISECOND);
+    assert!(cluster.sent_votes.is_empty());
+    cluster.nodes[2].host.cut_interval = Some(MILLISECOND);
+    cluster.run_for(100 * MILLISECOND);
+    let latency = cluster.commits[&1].1[6] - cluster.nodes[2].host.round_times[0];
+    assert_eq!((latency, measure_round_spread(&cluster, 1)), (3 * cluster.delay, cluster.delay));
+    cluster.nodes.iter_mut().for_each(|node| node.host.cut_interval = Some(MILLISECOND));
+    cluster.run_for(SECOND);
+    assert!(measure_round_spread(&cluster, 20) < MILLISECOND / 2);
+}
+
+#[test]
+fn faulty_lanes_move_neither_the_pace_nor_the_alignment() {
+    let configuration = EpochConfiguration {
+        active_lanes: (0..5).collect(),
+        ..create_configuration(Leaderless, 7)
+    };
+    let mut cluster = Cluster::new(configuration);
+    [5, 6].into_iter().for_each(|index| cluster.make_scripted(index));
+    for step in 1..=100 {
+        // Three replicas see rounds at three times the pace, and two at a tenth of it.
+        for (lane, index) in [5, 6].into_iter().flat_map(|lane| (0..5).map(move |to| (lane, to))) {
+            let round = if index < 3 { 3 * step } else { 1 + step / 10 };
+            cluster.inject_message(lane, index, create_header(&cluster, lane, round, round));
+        }
+        cluster.run_for(10 * MILLISECOND);
+    }
+    assert_eq!(cluster.nodes[0].host.round_times[100], SECOND);
+    assert_eq!(measure_round_spread(&cluster, 101), 0);
+}
+
+#[test]
+fn epoch_closes_once_all_lanes_have_decided_or_a_weak_quorum_has_waited() {
+    for (closing_count, expected_slot) in [(4, Some(1)), (2, Some(11)), (1, None)] {
+        let mut cluster =
+            Cluster::new(EpochConfiguration { overlap: 80, ..create_configuration(Leaderless, 4) });
+        cluster.nodes[..closing_count].iter_mut().for_each(|node| node.host.is_closing = true);
+        cluster.run_for(300 * MILLISECOND);
+        let closing = cluster.commits.iter().find(|(_, (cut, _))| cut.closes_epoch);
+        assert_eq!(closing.map(|(&slot, _)| slot), expected_slot);
+    }
+}

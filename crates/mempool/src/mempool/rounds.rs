@@ -1,0 +1,40 @@
+//! What the rounds of a leaderless view ask of the lanes.
+
+use wulan_types::{Availability, BatchId, Micros, ReplicaId};
+
+use super::Mempool;
+use crate::lane::Lane;
+
+impl Mempool {
+    /// Seals the queued requests, and returns the tips for the own header of a round: the own tip,
+    /// and for each other lane the highest that has been certified for `get_citation_age`.
+    pub fn seal_round(
+        &mut self,
+        now: Micros,
+        get_citation_age: impl Fn(ReplicaId) -> Micros,
+    ) -> Vec<BatchId> {
+        self.context.set_time(now);
+        let (now, own_index) = (self.context.now, self.get_own_index());
+        self.producer.seal_round(&mut self.context, &mut self.lanes[own_index]);
+        // Every vote would wait for own batches that queue on their way to the peers.
+        let is_backlogged = self.get_own_lane().get_uncertified_age(now)
+            > self.context.timing.get_certification_timeout();
+        let choose_tip = |lane: &Lane| {
+            let tip = if lane.owner != self.context.keyring.own_id {
+                lane.ordering.find_certified_tip(now.checked_sub(get_citation_age(lane.owner))?)?
+            } else if is_backlogged {
+                lane.ordering.find_certified_tip(now)?
+            } else {
+                self.producer.get_tip()
+            };
+            (lane.is_pending(tip) && !lane.is_closed).then(|| lane.get_batch_id(tip))
+        };
+        self.lanes.iter().filter_map(choose_tip).collect()
+    }
+
+    /// Returns where the chain that ends at the batch `id` is, without fetching it.
+    pub fn get_availability(&self, id: &BatchId) -> Availability {
+        let lane = self.lanes.get(usize::from(id.lane));
+        lane.map_or(Availability::Unknown, |lane| lane.get_availability(id.get_tip()))
+    }
+}
