@@ -16,8 +16,8 @@ use clap::Parser;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use wulan_network::{
-    LinkConditions, Network, NetworkConfig, NetworkOptions, Outgoing, Peer, PeerConditions,
-    Priority, Receiver, create_system_resolver, tls,
+    LinkConditions, Network, NetworkConfig, NetworkOptions, Outgoing, PacketCounts, Peer,
+    PeerConditions, Priority, Receiver, create_system_resolver, tls,
 };
 
 #[global_allocator]
@@ -233,12 +233,25 @@ fn start_replicas(
     Ok((networks, recorders))
 }
 
-/// Returns the process's CPU seconds, and the bytes and retransmissions of all links.
-fn read_counters(networks: &[Network]) -> [f64; 3] {
+/// Returns the process's CPU seconds, then the bytes, retransmissions and packets of all links.
+fn read_counters(networks: &[Network]) -> [f64; 8] {
     let links: Vec<_> = networks.iter().flat_map(Network::get_link_statistics).collect();
     let sent_bytes: u64 = links.iter().map(|link| link.sent_bytes).sum();
     let retransmission_count: u64 = links.iter().map(|link| link.retransmission_count).sum();
-    [get_cpu_seconds(), sent_bytes as f64, retransmission_count as f64]
+    let mut counters = [0.0; 8];
+    counters[..3].copy_from_slice(&[
+        get_cpu_seconds(),
+        sent_bytes as f64,
+        retransmission_count as f64,
+    ]);
+    for network in networks {
+        let PacketCounts { total, full, short, ack, parity } =
+            network.get_egress_statistics().packet_counts;
+        for (counter, count) in counters[3..].iter_mut().zip([total, full, short, ack, parity]) {
+            *counter += count as f64;
+        }
+    }
+    counters
 }
 
 fn main() -> Result<()> {
@@ -257,7 +270,7 @@ fn main() -> Result<()> {
         networks.iter().for_each(|network| network.set_link_conditions(conditions.clone()));
     };
     set_path(arguments.warm_up_round_trip_ms.unwrap_or(arguments.round_trip_ms), None);
-    let (before, after) = thread::scope(|scope| {
+    let (before, after, utilization_percent) = thread::scope(|scope| {
         for network in &networks {
             scope.spawn(|| send_traffic(&arguments, network, start, end));
         }
@@ -265,17 +278,18 @@ fn main() -> Result<()> {
         set_path(arguments.round_trip_ms, arguments.max_packet_bytes);
         let before = read_counters(&networks);
         sleep_until(end);
-        (before, read_counters(&networks))
+        (before, read_counters(&networks), networks[0].get_egress_statistics().utilization_percent)
     });
     sleep_until(end + DRAIN_US);
 
     let replica_seconds = (networks.len() as u64 * arguments.seconds) as f64;
-    let [cores, sent_rate, retransmission_rate] =
+    let [cores, sent_rate, retransmission_rate, total, full, short, ack, parity] =
         std::array::from_fn(|index| (after[index] - before[index]) / replica_seconds);
     let connection_count: u64 =
         recorders.iter().map(|recorder| recorder.connection_count.load(Ordering::Relaxed)).sum();
     println!(
-        "votes {} batches {} | {cores:.2} cores {:.2} us/KB | sent {:.0} MB/s, \
+        "votes {} batches {} | {cores:.2} cores {:.2} us/KB | sent {:.0} MB/s at {utilization_percent}%, \
+         {total:.0} packets/s ({full:.0} full, {short:.0} short, {ack:.0} ack, {parity:.0} parity), \
          {retransmission_rate:.0} retransmissions/s, {connection_count} reconnections or overflows",
         format_delays(&arguments, &recorders, 0),
         format_delays(&arguments, &recorders, 1),

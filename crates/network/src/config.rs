@@ -68,12 +68,12 @@ pub struct NetworkOptions {
     /// Number of threads that share the peers.
     pub thread_count: usize,
     pub transport: Transport,
-    /// Whether lossy links add parity shards and repeat small messages.
+    /// Whether lossy links add parity packets.
     pub redundancy: bool,
-    /// A busy thread polls its socket at this interval instead of waking for every packet.
+    /// The least mean interval between the wake-ups of a busy thread.
     pub poll_interval_us: u64,
-    /// Limit on the packets a second that carry only small messages, over all links. Messages
-    /// that are due meanwhile share a packet.
+    /// Packets a second, over all links, up to which a message that does not fill a packet leaves
+    /// at once. Full packets count too, but a fifth of the rate always remains for the others.
     pub control_packets_per_s: u64,
     /// Longest time for which a saturated machine holds small messages to share a packet.
     pub max_coalescing_us: u64,
@@ -93,8 +93,8 @@ impl Default for NetworkOptions {
             thread_count: 1,
             transport: Transport::default(),
             redundancy: true,
-            poll_interval_us: 250,
-            control_packets_per_s: 10_000,
+            poll_interval_us: 100,
+            control_packets_per_s: 30_000,
             max_coalescing_us: 8_000,
             queue_bytes: 32 << 20,
             max_link_mbit: 1_000,

@@ -1,29 +1,27 @@
-//! A systematic Cauchy Reed-Solomon code over GF(2^16).
+//! A sliding-window erasure code over GF(2^16), in the manner of RFC 8681.
 //!
-//! Each parity shard is independent of how many are sent, so the links of a broadcast share one
-//! encoding and each takes as many as its loss needs. The field arithmetic and SIMD kernels come
-//! from `reed-solomon-simd`. Its own decoder has a fixed cost that is too high for one batch:
-//! see `journal/erasure-coding.md`.
+//! A parity symbol is a linear combination of source symbols among the preceding [`WINDOW_LENGTH`]
+//! packet numbers. Symbols are implicitly padded with zeros. The field arithmetic and the SIMD
+//! kernels come from `reed-solomon-simd`. `journal/erasure-coding.md` has the alternatives.
+
+use std::collections::BTreeMap;
 
 use reed_solomon_simd::engine::tables::get_exp_log;
 use reed_solomon_simd::engine::utils::xor;
 use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_MODULUS, GfElement};
 
-/// Every shard length is a multiple of this.
-pub const SHARD_ALIGNMENT: usize = 64;
-/// Messages with more data shards get no parity.
-pub const MAX_DATA_SHARDS: usize = 512;
-pub const MAX_PARITY_SHARDS: usize = 64;
+/// The length of every parity symbol is a multiple of this.
+pub const SYMBOL_ALIGNMENT: usize = 64;
+pub const WINDOW_LENGTH: u64 = SourceMask::BITS as u64;
+/// The decoder keeps the sources of this many packet numbers, and the equations that lack them.
+const HISTORY_LENGTH: u64 = 4 * WINDOW_LENGTH;
+const MAX_EQUATION_COUNT: usize = 24;
+
+/// Bit `i` names the packet `i + 1` numbers before the parity packet.
+pub type SourceMask = u32;
 
 thread_local! {
     static ENGINE: DefaultEngine = DefaultEngine::new();
-}
-
-/// A parity shard as received.
-pub struct ParityShard {
-    /// Below [`MAX_PARITY_SHARDS`].
-    pub index: usize,
-    pub bytes: Vec<u8>,
 }
 
 /// Builds the multiplication tables, so that the first loss does not wait for them.
@@ -31,109 +29,160 @@ pub fn initialize_tables() {
     ENGINE.with(|_| ());
 }
 
-/// Computes parity shard `parity_index` of `data`, whose last shard is implicitly zero-padded.
-pub fn encode_parity(data: &[u8], shard_bytes: usize, parity_index: usize) -> Vec<u8> {
-    let mut parity = vec![0; shard_bytes];
-    add_data_shards(&mut parity, parity_index, data.chunks(shard_bytes).enumerate());
-    parity
+/// Computes the parity symbol of packet `number` from numbered `sources` within its window.
+pub fn encode_parity<'a>(
+    number: u64,
+    sources: impl Iterator<Item = (u64, &'a [u8])>,
+) -> (SourceMask, Vec<u8>) {
+    let (mut mask, mut symbol) = (0, Vec::new());
+    let terms = sources.map(|(source_number, source)| {
+        mask |= 1 << (number - source_number - 1);
+        (get_coefficient(number - source_number), source)
+    });
+    add_terms(&mut symbol, terms);
+    (mask, symbol)
 }
 
-/// Restores the shards `missing` of `data` from the same number of distinct parity shards.
-/// The length of `data` is a multiple of `shard_bytes`.
-pub fn restore_shards(
-    data: &mut [u8],
-    shard_bytes: usize,
-    missing: &[usize],
-    parity: Vec<ParityShard>,
-) {
-    let mut equations: Vec<Equation> = Vec::with_capacity(parity.len());
-    for ParityShard { index, mut bytes } in parity {
-        let known = data.chunks(shard_bytes).enumerate().filter(|(i, _)| !missing.contains(i));
-        add_data_shards(&mut bytes, index, known);
-        let coefficients =
-            missing.iter().map(|i| invert_element(get_denominator(index, *i))).collect();
-        equations.push(Equation { coefficients, shard: bytes });
-    }
-    solve_equations(&mut equations);
-    for (index, equation) in missing.iter().zip(&equations) {
-        data[index * shard_bytes..][..shard_bytes].copy_from_slice(&equation.shard);
-    }
-}
-
-/// States that `shard` is the sum of the missing shards times `coefficients`.
-#[derive(Clone)]
+/// States that `sum` is the sum of the missing sources times their coefficients.
 struct Equation {
-    coefficients: Vec<GfElement>,
-    shard: Vec<u8>,
+    /// By packet number. The first is the pivot.
+    coefficients: BTreeMap<u64, GfElement>,
+    sum: Vec<u8>,
 }
 
 impl Equation {
-    fn scale(&mut self, factor: GfElement) {
-        self.coefficients.iter_mut().for_each(|value| *value = multiply_elements(*value, factor));
-        scale_shard(&mut self.shard, factor);
+    /// Removes the pivot of `other` from this equation, and returns the bytes multiplied.
+    fn eliminate_pivot(&mut self, other: &Equation) -> usize {
+        let pivot = other.coefficients.keys().next();
+        let Some(&factor) = pivot.and_then(|pivot| self.coefficients.get(pivot)) else { return 0 };
+        for (number, coefficient) in &other.coefficients {
+            *self.coefficients.entry(*number).or_default() ^=
+                multiply_elements(*coefficient, factor);
+        }
+        self.coefficients.retain(|_, coefficient| *coefficient != 0);
+        add_terms(&mut self.sum, [(factor, other.sum.as_slice())].into_iter())
     }
 }
 
-/// Gauss-Jordan elimination. Every square submatrix of a Cauchy matrix is invertible, so no
-/// pivot is zero.
-fn solve_equations(equations: &mut [Equation]) {
-    for pivot_index in 0..equations.len() {
-        let factor = invert_element(equations[pivot_index].coefficients[pivot_index]);
-        equations[pivot_index].scale(factor);
-        for row_index in (0..equations.len()).filter(|index| *index != pivot_index) {
-            let mut term = equations[pivot_index].clone();
-            let row = &mut equations[row_index];
-            term.scale(row.coefficients[pivot_index]);
-            row.coefficients.iter_mut().zip(term.coefficients).for_each(|(sum, x)| *sum ^= x);
-            add_shard(&mut row.shard, &term.shard);
+/// Restores lost sources by Gauss-Jordan elimination, as soon as the symbols determine them.
+#[derive(Default)]
+pub struct Decoder {
+    /// Indexed by packet number modulo `HISTORY_LENGTH`. Empty until the first symbol.
+    sources: Vec<(Option<u64>, Vec<u8>)>,
+    highest_number: u64,
+    /// In reduced row echelon form.
+    equations: Vec<Equation>,
+    /// Bytes multiplied since [`Self::take_work_bytes`].
+    work_bytes: usize,
+}
+
+impl Decoder {
+    pub fn insert_source(&mut self, number: u64, symbol: &[u8]) {
+        self.store_source(number, symbol);
+        if self.equations.iter().any(|equation| equation.coefficients.contains_key(&number)) {
+            let mut sum = Vec::new();
+            add_terms(&mut sum, [(1, symbol)].into_iter());
+            self.insert_equation(Equation { coefficients: [(number, 1)].into(), sum });
         }
     }
-}
 
-/// Adds each data shard, divided by its denominator, to `sum`. The kernel multiplies only in
-/// place, so `sum` is rescaled between the additions instead of copying each shard.
-fn add_data_shards<'a>(
-    sum: &mut [u8],
-    parity_index: usize,
-    shards: impl Iterator<Item = (usize, &'a [u8])>,
-) {
-    let mut scale = 1;
-    for (data_index, shard) in shards {
-        let denominator = get_denominator(parity_index, data_index);
-        scale_shard(sum, multiply_elements(denominator, invert_element(scale)));
-        add_shard(sum, shard);
-        scale = denominator;
+    pub fn insert_parity(&mut self, number: u64, mask: SourceMask, symbol: &[u8]) {
+        let numbers = (1..=WINDOW_LENGTH.min(number))
+            .filter(|distance| mask >> (distance - 1) & 1 == 1)
+            .map(|distance| (number - distance, get_coefficient(distance)));
+        let coefficients: BTreeMap<_, _> =
+            numbers.clone().filter(|(number, _)| self.get_source(*number).is_none()).collect();
+        if coefficients.is_empty() {
+            return;
+        }
+        let known = numbers.filter_map(|(number, factor)| Some((factor, self.get_source(number)?)));
+        let mut sum = Vec::new();
+        self.work_bytes += add_terms(&mut sum, known.chain([(1, symbol)]));
+        self.insert_equation(Equation { coefficients, sum });
     }
-    scale_shard(sum, invert_element(scale));
-}
 
-/// Returns the inverse of the Cauchy matrix's entry, which is never zero.
-fn get_denominator(parity_index: usize, data_index: usize) -> GfElement {
-    ((MAX_DATA_SHARDS + parity_index) ^ data_index) as GfElement
-}
+    /// Returns a source that the symbols so far determine, with its zero padding.
+    pub fn pop_restored_source(&mut self) -> Option<(u64, Vec<u8>)> {
+        let index = self.equations.iter().position(|equation| equation.coefficients.len() == 1)?;
+        let Equation { coefficients, sum } = self.equations.remove(index);
+        let number = coefficients.into_keys().next()?;
+        self.store_source(number, &sum);
+        Some((number, sum))
+    }
 
-fn add_shard(sum: &mut [u8], shard: &[u8]) {
-    let (blocks, remainder) = shard.as_chunks::<SHARD_ALIGNMENT>();
-    let (sum_blocks, sum_remainder) = sum.split_at_mut(shard.len() - remainder.len());
-    xor(sum_blocks.as_chunks_mut().0, blocks);
-    sum_remainder.iter_mut().zip(remainder).for_each(|(sum, byte)| *sum ^= byte);
-}
+    pub fn take_work_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.work_bytes)
+    }
 
-fn scale_shard(shard: &mut [u8], factor: GfElement) {
-    let log_factor = get_exp_log().log[usize::from(factor)];
-    match factor {
-        0 => shard.fill(0),
-        _ => ENGINE.with(|engine| engine.mul(shard.as_chunks_mut().0, log_factor)),
+    fn get_source(&self, number: u64) -> Option<&[u8]> {
+        let (stored_number, symbol) = self.sources.get((number % HISTORY_LENGTH) as usize)?;
+        (*stored_number == Some(number)).then_some(symbol)
+    }
+
+    fn store_source(&mut self, number: u64, symbol: &[u8]) {
+        self.sources.resize_with(HISTORY_LENGTH as usize, Default::default);
+        let (stored_number, stored) = &mut self.sources[(number % HISTORY_LENGTH) as usize];
+        *stored_number = Some(number);
+        symbol.clone_into(stored);
+        self.highest_number = self.highest_number.max(number);
+        let first_number = self.highest_number.saturating_sub(HISTORY_LENGTH);
+        self.equations
+            .retain(|equation| equation.coefficients.keys().next() >= Some(&first_number));
+    }
+
+    fn insert_equation(&mut self, mut equation: Equation) {
+        for other in &self.equations {
+            self.work_bytes += equation.eliminate_pivot(other);
+        }
+        let Some(&pivot_coefficient) = equation.coefficients.values().next() else { return };
+        let factor = invert_element(pivot_coefficient);
+        for coefficient in equation.coefficients.values_mut() {
+            *coefficient = multiply_elements(*coefficient, factor);
+        }
+        scale_symbol(&mut equation.sum, factor);
+        if self.equations.len() == MAX_EQUATION_COUNT {
+            self.equations.remove(0);
+        }
+        for other in &mut self.equations {
+            self.work_bytes += other.eliminate_pivot(&equation);
+        }
+        self.equations.push(equation);
     }
 }
 
-fn multiply_elements(left: GfElement, right: GfElement) -> GfElement {
+/// Returns the coefficient of the source `distance` packets before a parity packet. The values
+/// are arbitrary: about one system of equations in 65,536 is singular and needs one more symbol.
+fn get_coefficient(distance: u64) -> GfElement {
+    get_exp_log().exp[((7_919 * distance).pow(3) % 65_521) as usize]
+}
+
+/// Adds each symbol times its nonzero factor to `sum`, and returns the bytes multiplied. The
+/// kernel multiplies only in place, so `sum` is rescaled between the additions.
+fn add_terms<'a>(sum: &mut Vec<u8>, terms: impl Iterator<Item = (GfElement, &'a [u8])>) -> usize {
+    let (mut divisor, mut work_bytes) = (1, 0);
+    for (factor, symbol) in terms {
+        scale_symbol(sum, multiply_elements(divisor, invert_element(factor)));
+        divisor = factor;
+        sum.resize(sum.len().max(symbol.len().next_multiple_of(SYMBOL_ALIGNMENT)), 0);
+        let (blocks, remainder) = symbol.as_chunks::<SYMBOL_ALIGNMENT>();
+        let (sum_blocks, sum_remainder) = sum.split_at_mut(symbol.len() - remainder.len());
+        xor(sum_blocks.as_chunks_mut().0, blocks);
+        sum_remainder.iter_mut().zip(remainder).for_each(|(sum, byte)| *sum ^= byte);
+        work_bytes += sum.len();
+    }
+    scale_symbol(sum, divisor);
+    work_bytes
+}
+
+fn scale_symbol(symbol: &mut [u8], nonzero_factor: GfElement) {
+    let log_factor = get_exp_log().log[usize::from(nonzero_factor)];
+    ENGINE.with(|engine| engine.mul(symbol.as_chunks_mut().0, log_factor));
+}
+
+fn multiply_elements(value: GfElement, nonzero_factor: GfElement) -> GfElement {
     let tables = get_exp_log();
-    let log_right = tables.log[usize::from(right)];
-    match right {
-        0 => 0,
-        _ => reed_solomon_simd::engine::tables::mul(left, log_right, &tables.exp, &tables.log),
-    }
+    let log_factor = tables.log[usize::from(nonzero_factor)];
+    reed_solomon_simd::engine::tables::mul(value, log_factor, &tables.exp, &tables.log)
 }
 
 fn invert_element(value: GfElement) -> GfElement {

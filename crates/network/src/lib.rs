@@ -7,6 +7,10 @@ mod address;
 mod config;
 mod datagram;
 mod dial_schedule;
+#[cfg(not(fuzzing))]
+mod egress;
+#[cfg(fuzzing)]
+pub mod egress;
 mod emulator;
 mod erasure;
 #[cfg(not(fuzzing))]
@@ -25,7 +29,7 @@ pub use config::{NetworkConfig, NetworkError, NetworkOptions, Peer, Transport};
 pub use emulator::{LinkConditions, PeerConditions};
 pub use message::{MAX_MESSAGE_BYTES, Outgoing, Priority, Receiver};
 pub use network::Network;
-pub use statistics::LinkStatistics;
+pub use statistics::{EgressStatistics, LinkStatistics, PacketCounts};
 
 /// A duration, or the time since the network started, in microseconds.
 type Micros = u64;

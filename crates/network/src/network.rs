@@ -8,8 +8,8 @@ use crate::datagram::DatagramTransport;
 use crate::emulator::Bottleneck;
 use crate::tcp::TcpTransport;
 use crate::{
-    LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, Micros, NetworkConfig, NetworkError,
-    Outgoing, Peer, Priority, Receiver, Transport, tls,
+    EgressStatistics, LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, Micros, NetworkConfig,
+    NetworkError, Outgoing, Peer, Priority, Receiver, Transport, tls,
 };
 
 /// What the threads of all transports share.
@@ -106,6 +106,11 @@ impl Network {
                 !link.connected && self.context.get_address(index).is_unresolved();
         }
         links
+    }
+
+    /// Returns the load on the own interface. TCP connections are not included.
+    pub fn get_egress_statistics(&self) -> EgressStatistics {
+        self.datagram.as_ref().map(|datagram| datagram.get_egress_statistics()).unwrap_or_default()
     }
 
     /// Returns how much of `socket_buffer_bytes` the kernel granted, or `None` with `tcp`.

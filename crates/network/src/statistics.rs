@@ -1,4 +1,4 @@
-//! Measurements of one link.
+//! Measurements of each link, and of the egress that they share.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,11 +12,14 @@ pub struct LinkStatistics {
     pub loss_ppm: u32,
     /// Whether a queue on the path is growing, or packets are being lost in bursts.
     pub is_congested: bool,
+    /// How long a batch now waits in the link's queue and in those of the path.
+    #[serde(default)]
+    pub queue_delay_us: u64,
     /// Message bytes that wait for their first transmission.
     pub queued_bytes: u64,
-    /// Bytes sent, including parity, copies, retransmissions and acknowledgements.
+    /// Bytes sent, including parity, retransmissions and acknowledgements.
     pub sent_bytes: u64,
-    /// Shards and small messages that were sent again because too many packets were lost.
+    /// Packets whose contents were sent again, because no parity restored them.
     pub retransmission_count: u64,
     /// The congestion controller's current limit, in bytes per second.
     pub rate_limit: u64,
@@ -38,6 +41,52 @@ impl LinkStatistics {
             rejected_handshake_count: self.rejected_handshake_count
                 + other.rejected_handshake_count,
             ..self
+        }
+    }
+}
+
+/// The packets sent since the network started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PacketCounts {
+    /// Filled with messages.
+    pub full: u64,
+    /// With messages, and space left.
+    pub short: u64,
+    /// With only an ack or a ping of the link protocol.
+    pub ack: u64,
+    pub parity: u64,
+    /// All of these, and QUIC's own acks, probes and handshakes.
+    pub total: u64,
+}
+
+/// The load on this replica's own interface, over all UDP links.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EgressStatistics {
+    /// The mean of about the last 200 ms.
+    pub sent_bytes_per_s: u64,
+    /// That rate as a share of the capacity. The capacity is measured from how much later the end
+    /// of a broadcast arrives than its start, so it is known before a queue stands.
+    pub utilization_percent: u8,
+    /// The standing queue that the links have in common.
+    pub queue_delay_us: u64,
+    pub packet_counts: PacketCounts,
+}
+
+impl EgressStatistics {
+    /// Combines two threads that share the interface.
+    pub(crate) fn merge_with(self, other: Self) -> Self {
+        let [own_counts, other_counts] = [self.packet_counts, other.packet_counts];
+        Self {
+            sent_bytes_per_s: self.sent_bytes_per_s + other.sent_bytes_per_s,
+            utilization_percent: self.utilization_percent.max(other.utilization_percent),
+            queue_delay_us: self.queue_delay_us.max(other.queue_delay_us),
+            packet_counts: PacketCounts {
+                full: own_counts.full + other_counts.full,
+                short: own_counts.short + other_counts.short,
+                ack: own_counts.ack + other_counts.ack,
+                parity: own_counts.parity + other_counts.parity,
+                total: own_counts.total + other_counts.total,
+            },
         }
     }
 }

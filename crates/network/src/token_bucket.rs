@@ -35,3 +35,9 @@ impl TokenBucket {
         self.updated_at + wait.ceil() as Micros
     }
 }
+
+/// A token bucket in one timestamp. Given an event at `now` and the time `allowed_at` from which
+/// it was allowed, returns that time for the next. An early event leaves no debt.
+pub fn advance_schedule(allowed_at: Micros, now: Micros, interval: Micros, burst: u64) -> Micros {
+    allowed_at.clamp(now.saturating_sub((burst - 1) * interval), now) + interval
+}

@@ -5,15 +5,15 @@ use quinn_proto::{ConnectionError, ConnectionEvent, ConnectionHandle};
 use super::exported_keys::{self, PacketKeys};
 use super::output::PacketOutput;
 use super::session::{PollContext, Router, Session};
-use crate::link::{Link, LinkConfig, LinkError, Packet};
+use crate::link::{Link, LinkConfig, LinkError, Packet, PacketWriter};
 use crate::network::Context;
 use crate::{LinkStatistics, MILLISECOND, Micros, SECOND};
 
-/// A QUIC datagram is the link's packet number, then its frames.
-const NUMBER_BYTES: usize = size_of::<u64>();
-/// quinn's timers, events and own packets are polled at most this often. None of them delays a
-/// message, and each poll of each link costs cache misses.
-const QUIC_POLL_INTERVAL: Micros = 10 * MILLISECOND;
+/// quinn's timers run before the last packet of a burst, which then carries QUIC's ack, but at most
+/// this often. None of them delays a message, and each poll of each link costs cache misses.
+const MIN_QUIC_POLL_INTERVAL: Micros = 10 * MILLISECOND;
+/// Without a burst they run this often.
+const MAX_QUIC_POLL_INTERVAL: Micros = 30 * MILLISECOND;
 /// QUIC detects a fall of the path MTU only from the loss of its own packets. So the `udp`
 /// transport sends QUIC datagrams for this long after each retransmission.
 const BLACK_HOLE_TEST_DURATION: Micros = SECOND;
@@ -42,7 +42,7 @@ pub struct Connection {
     link: Link,
     /// Present if both ends use the `udp` transport.
     keys: Option<ExportedKeys>,
-    next_poll_at: Micros,
+    polled_at: Option<Micros>,
     /// The path MTU that the link uses.
     packet_bytes: u16,
     resized_at: Micros,
@@ -70,7 +70,7 @@ impl Connection {
             session,
             link,
             keys,
-            next_poll_at: now,
+            polled_at: None,
             packet_bytes: 0,
             resized_at: now,
             logged_packet_bytes: options.packet_bytes,
@@ -90,8 +90,8 @@ impl Connection {
         self.link.get_silence_duration(now)
     }
 
-    pub fn get_statistics(&self) -> LinkStatistics {
-        LinkStatistics { packet_bytes: self.packet_bytes, ..self.link.get_statistics() }
+    pub fn get_statistics(&self, now: Micros) -> LinkStatistics {
+        LinkStatistics { packet_bytes: self.packet_bytes, ..self.link.get_statistics(now) }
     }
 
     /// Handles a packet of the `udp` transport. A forged or unexpected one is ignored.
@@ -112,8 +112,7 @@ impl Connection {
     /// Passes the datagrams that QUIC has received to the link.
     pub fn receive_datagrams(&mut self, polling: &PollContext) {
         while let Some(datagram) = self.session.connection.datagrams().recv() {
-            let Some((number, frames)) = datagram.split_first_chunk() else { continue };
-            let number = u64::from_le_bytes(*number);
+            let Some((number, frames)) = self.link.split_packet(&datagram) else { continue };
             self.keys.iter_mut().for_each(|keys| keys.receiving.skip_to_packet(number));
             self.handle_frames(polling, number, frames);
         }
@@ -130,20 +129,23 @@ impl Connection {
         if let Some(violation) = self.violation.take() {
             return Err(CloseReason::Violation(violation));
         }
-        if now >= self.next_poll_at {
-            self.next_poll_at = now + QUIC_POLL_INTERVAL;
+        let mut deadline = self.link.get_deadline(now, polling.egress);
+        let mut poll_interval = MAX_QUIC_POLL_INTERVAL;
+        if deadline <= now {
+            self.update_packet_size(now);
+            self.write_link_packets(polling, output);
+            deadline = self.link.get_deadline(now, polling.egress);
+            poll_interval = MIN_QUIC_POLL_INTERVAL;
+        }
+        if self.polled_at.is_none_or(|polled_at| now - polled_at >= poll_interval) {
+            self.polled_at = Some(now);
             self.link.check_timeout(now)?;
             self.session.process_events(polling.instant, polling.router)?;
             self.session.write_packets(polling.instant, polling.quic_buffer, output);
             self.update_packet_size(now);
         }
-        let deadline = self.link.get_deadline(now, polling.send_interval);
-        if deadline > now {
-            return Ok(deadline);
-        }
-        self.update_packet_size(now);
-        self.write_link_packets(polling, output);
-        Ok(self.link.get_deadline(now, polling.send_interval))
+        self.session.write_datagrams(polling.instant, polling.quic_buffer, output);
+        Ok(deadline)
     }
 
     /// Tells the peer that the connection ends, so that it need not wait for a timeout.
@@ -162,7 +164,7 @@ impl Connection {
             tracing::debug!(peer = self.peer_index, packet_bytes, "packet size changed");
             self.resized_at = now;
             let datagram_bytes = self.session.connection.datagrams().max_size().unwrap_or(0);
-            self.link.set_packet_capacity(datagram_bytes.saturating_sub(NUMBER_BYTES));
+            self.link.set_packet_capacity(datagram_bytes);
         } else if packet_bytes != self.logged_packet_bytes && now - self.resized_at >= LOG_DELAY {
             self.logged_packet_bytes = packet_bytes;
             tracing::info!(peer = self.peer_index, packet_bytes, "discovered the path MTU");
@@ -177,27 +179,33 @@ impl Connection {
         }
     }
 
+    /// Leaves the last datagrams queued in the session.
     fn write_link_packets(&mut self, polling: &mut PollContext, output: &mut PacketOutput) {
         let Self { session, link, keys, .. } = self;
         let is_testing_path = link.has_retransmitted_within(polling.now, BLACK_HOLE_TEST_DURATION);
-        link.write_packets(polling.now, polling.frame_buffer, |packet| {
-            let Packet { number, frames, has_shard } = packet;
+        let mut last_length = 0;
+        let emit = |packet: Packet| {
             if let Some(ExportedKeys { sending, .. }) = keys {
                 if !is_testing_path {
+                    let frames = packet.get_frames();
                     let length = frames.len() + exported_keys::OVERHEAD_BYTES;
                     return output.push_packet(session.get_route(), length, |burst| {
-                        sending.seal_packet(&session.connection, number, frames, burst);
+                        sending.seal_packet(&session.connection, packet.number, frames, burst);
                     });
                 }
-                sending.skip_to_packet(number);
+                sending.skip_to_packet(packet.number);
             }
-            let is_burst_full = session.queue_datagram([&number.to_le_bytes(), frames].concat());
-            // quinn pads the shards that it writes together to one length, as a segmented send
-            // requires. But it would merge the copies of a small packet.
-            if is_burst_full || !has_shard {
+            // quinn writes datagrams of one length as one segmented send. It would merge small
+            // ones, so that one loss took a source and its parity.
+            let length = packet.bytes.len();
+            if std::mem::replace(&mut last_length, length) != length || !packet.is_large {
                 session.write_datagrams(polling.instant, polling.quic_buffer, output);
             }
-        });
-        session.write_datagrams(polling.instant, polling.quic_buffer, output);
+            if session.queue_datagram(packet.bytes) {
+                session.write_datagrams(polling.instant, polling.quic_buffer, output);
+            }
+        };
+        let (egress, buffer) = (&mut *polling.egress, &mut *polling.packet_buffer);
+        link.write_packets(&mut PacketWriter { now: polling.now, egress, buffer, emit });
     }
 }

@@ -6,23 +6,16 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::link::Payload;
-use crate::{LinkConditions, LinkStatistics, Priority, SHUTDOWN_TIMEOUT};
+use crate::{EgressStatistics, LinkConditions, LinkStatistics, Outgoing, SHUTDOWN_TIMEOUT};
 
 /// Limit on what waits for a worker that is held up in a callback.
 const MAX_INBOX_BYTES: usize = 256 << 20;
-const ENVELOPE_OVERHEAD_BYTES: usize = 256;
-
-pub struct Envelope {
-    pub recipients: Vec<u16>,
-    pub priority: Priority,
-    pub payload: Arc<Payload>,
-}
+const OUTGOING_OVERHEAD_BYTES: usize = 256;
 
 /// Everything that was posted since the worker last looked.
 #[derive(Default)]
 pub struct Inbox {
-    pub envelopes: Vec<Arc<[Envelope]>>,
+    pub messages: Vec<Arc<[Outgoing]>>,
     pub conditions: Option<LinkConditions>,
     pub has_overflowed: bool,
     pub is_shutdown_requested: bool,
@@ -35,6 +28,7 @@ pub struct Mailbox {
     signal_writer: UnixDatagram,
     signal_reader: UnixDatagram,
     statistics: Mutex<Vec<(u16, LinkStatistics)>>,
+    egress_statistics: Mutex<EgressStatistics>,
     is_stopped: Mutex<bool>,
     stopped: Condvar,
 }
@@ -49,18 +43,19 @@ impl Mailbox {
             signal_writer,
             signal_reader,
             statistics: Mutex::default(),
+            egress_statistics: Mutex::default(),
             is_stopped: Mutex::new(false),
             stopped: Condvar::new(),
         })
     }
 
-    pub fn push_envelopes(&self, envelopes: &Arc<[Envelope]>) {
-        let lengths = envelopes.iter().map(|envelope| envelope.payload.get_length());
-        let bytes: usize = lengths.map(|length| length + ENVELOPE_OVERHEAD_BYTES).sum();
+    pub fn push_messages(&self, messages: &Arc<[Outgoing]>) {
+        let lengths = messages.iter().map(|outgoing| outgoing.message.len());
+        let bytes: usize = lengths.map(|length| length + OUTGOING_OVERHEAD_BYTES).sum();
         self.update_inbox(|inbox| {
             if inbox.bytes < MAX_INBOX_BYTES {
                 inbox.bytes += bytes;
-                inbox.envelopes.push(Arc::clone(envelopes));
+                inbox.messages.push(Arc::clone(messages));
             } else {
                 inbox.has_overflowed = true;
             }
@@ -87,6 +82,10 @@ impl Mailbox {
         }
     }
 
+    pub fn get_egress_statistics(&self) -> EgressStatistics {
+        *self.egress_statistics.lock()
+    }
+
     pub fn take_inbox(&self) -> Inbox {
         std::mem::take(&mut self.inbox.lock())
     }
@@ -101,7 +100,12 @@ impl Mailbox {
         let _ = self.signal_reader.recv(&mut [0]);
     }
 
-    pub fn publish_statistics(&self, links: impl Iterator<Item = (u16, LinkStatistics)>) {
+    pub fn publish_statistics(
+        &self,
+        egress: EgressStatistics,
+        links: impl Iterator<Item = (u16, LinkStatistics)>,
+    ) {
+        *self.egress_statistics.lock() = egress;
         let mut statistics = self.statistics.lock();
         statistics.clear();
         statistics.extend(links);

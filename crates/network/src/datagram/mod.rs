@@ -18,12 +18,11 @@ mod worker;
 use std::sync::Arc;
 use std::thread;
 
-use self::mailbox::{Envelope, Mailbox};
+use self::mailbox::Mailbox;
 use self::socket::Sockets;
 use self::worker::Worker;
-use crate::link::Payload;
 use crate::network::Context;
-use crate::{LinkConditions, LinkStatistics, NetworkError, Outgoing};
+use crate::{EgressStatistics, LinkConditions, LinkStatistics, NetworkError, Outgoing};
 
 /// Returns the thread that serves `peer_index`. The kernel's steering program does the same.
 fn get_thread_index(peer_index: u16, thread_count: usize) -> usize {
@@ -71,16 +70,12 @@ impl DatagramTransport {
     }
 
     pub fn send(&self, messages: Vec<Outgoing>) {
-        let create_envelope = |Outgoing { recipients, priority, message }| {
-            let payload = Arc::new(Payload::new(message));
-            Envelope { recipients, priority, payload }
-        };
-        let envelopes: Arc<[Envelope]> = messages.into_iter().map(create_envelope).collect();
+        let messages: Arc<[Outgoing]> = messages.into();
         for (thread_index, mailbox) in self.mailboxes.iter().enumerate() {
-            let mut recipients = envelopes.iter().flat_map(|envelope| &envelope.recipients);
+            let mut recipients = messages.iter().flat_map(|outgoing| &outgoing.recipients);
             if recipients.any(|peer| get_thread_index(*peer, self.mailboxes.len()) == thread_index)
             {
-                mailbox.push_envelopes(&envelopes);
+                mailbox.push_messages(&messages);
             }
         }
     }
@@ -91,6 +86,11 @@ impl DatagramTransport {
             mailbox.copy_statistics(&mut statistics);
         }
         statistics
+    }
+
+    pub fn get_egress_statistics(&self) -> EgressStatistics {
+        let threads = self.mailboxes.iter().map(|mailbox| mailbox.get_egress_statistics());
+        threads.fold(EgressStatistics::default(), EgressStatistics::merge_with)
     }
 
     pub fn get_socket_buffer_bytes(&self) -> usize {

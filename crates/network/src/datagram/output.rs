@@ -12,12 +12,18 @@ const MAX_DELAYED_BYTES: usize = 64 << 20;
 pub struct DelayLine {
     path: EmulatedPath,
     bursts: BurstQueue,
+    /// Includes the packets that the path dropped.
+    packet_count: u64,
 }
 
 impl DelayLine {
     pub fn new(peer_index: u16) -> Self {
         let path = EmulatedPath::new(peer_index, rand::random());
-        Self { path, bursts: BurstQueue::new(MAX_DELAYED_BYTES) }
+        Self { path, bursts: BurstQueue::new(MAX_DELAYED_BYTES), packet_count: 0 }
+    }
+
+    pub fn get_packet_count(&self) -> u64 {
+        self.packet_count
     }
 
     pub fn set_conditions(&mut self, conditions: &LinkConditions) {
@@ -69,6 +75,7 @@ impl<'a> PacketOutput<'a> {
 
     /// Sends a packet of `length` bytes, which `write` appends to the buffer that it is given.
     pub fn push_packet(&mut self, route: Route, length: usize, write: impl FnOnce(&mut Vec<u8>)) {
+        self.line.packet_count += 1;
         let Some(departure) = self.line.path.admit_packet(self.now, length, self.bottleneck) else {
             return;
         };
@@ -86,6 +93,7 @@ impl<'a> PacketOutput<'a> {
         if (2..=self.sockets.get_max_segment_count()).contains(&packets.len())
             && self.line.path.admits_every_packet()
         {
+            self.line.packet_count += packets.len() as u64;
             self.flush_burst();
             let due_at = self.get_due_time();
             return self.line.bursts.submit_burst(

@@ -64,9 +64,9 @@ impl RemotePeer {
         self.connection.as_mut().map(Connection::get_link)
     }
 
-    pub fn get_statistics(&self) -> LinkStatistics {
+    pub fn get_statistics(&self, now: Micros) -> LinkStatistics {
         let Some(connection) = &self.connection else { return self.history };
-        let mut statistics = connection.get_statistics();
+        let mut statistics = connection.get_statistics(now);
         statistics.sent_bytes += self.history.sent_bytes;
         statistics.retransmission_count += self.history.retransmission_count;
         statistics.rejected_handshake_count = self.history.rejected_handshake_count;
@@ -157,7 +157,7 @@ impl RemotePeer {
         if let Some(connection) = &mut self.connection {
             connection.write_close_frame(polling, output);
         }
-        self.remove_connection(polling.router);
+        self.remove_connection(polling);
     }
 
     fn run_connection(&mut self, polling: &mut PollContext, output: &mut PacketOutput) -> Micros {
@@ -179,12 +179,16 @@ impl RemotePeer {
         polling.now
     }
 
-    fn remove_connection(&mut self, router: &mut Router) {
-        let statistics = self.get_statistics();
-        self.history =
-            LinkStatistics { connected: false, queued_bytes: 0, packet_bytes: 0, ..statistics };
+    fn remove_connection(&mut self, polling: &mut PollContext) {
+        self.history = LinkStatistics {
+            connected: false,
+            queue_delay_us: 0,
+            queued_bytes: 0,
+            packet_bytes: 0,
+            ..self.get_statistics(polling.now)
+        };
         if let Some(connection) = self.connection.take() {
-            connection.remove_from(router);
+            connection.remove_from(polling.router);
         }
     }
 
@@ -249,7 +253,7 @@ impl RemotePeer {
     }
 
     fn replace_connection(&mut self, polling: &mut PollContext, session: Session) {
-        self.remove_connection(polling.router);
+        self.remove_connection(polling);
         self.remove_handshakes(polling.router);
         self.schedule.reset_backoff();
         self.has_reported_failure = false;

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Instant;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use quinn_proto::crypto::rustls::HandshakeData;
 use quinn_proto::{
     Connection, ConnectionError, ConnectionEvent, ConnectionHandle, Endpoint, EndpointEvent, Event,
@@ -13,6 +13,7 @@ use rustls::pki_types::CertificateDer;
 use super::admission::HandshakeLimiter;
 use super::burst::{Burst, MAX_BURST_BYTES, Route};
 use super::output::PacketOutput;
+use crate::egress::Egress;
 use crate::network::Context;
 use crate::{Micros, tls};
 
@@ -21,11 +22,10 @@ pub struct PollContext<'a> {
     pub now: Micros,
     /// The same time as `now`, for quinn.
     pub instant: Instant,
-    /// See [`Link::get_deadline`](crate::link::Link::get_deadline).
-    pub send_interval: Micros,
+    pub egress: &'a mut Egress,
     pub context: &'a Context,
     pub router: &'a mut Router,
-    pub frame_buffer: &'a mut Vec<u8>,
+    pub packet_buffer: &'a mut BytesMut,
     pub quic_buffer: &'a mut Vec<u8>,
 }
 
@@ -184,8 +184,8 @@ impl Session {
 
     /// Queues a QUIC datagram, and returns whether those queued fill a segmented send. A refusal
     /// counts as loss.
-    pub fn queue_datagram(&mut self, datagram: Vec<u8>) -> bool {
-        if let Err(error) = self.connection.datagrams().send(datagram.into(), true) {
+    pub fn queue_datagram(&mut self, datagram: Bytes) -> bool {
+        if let Err(error) = self.connection.datagrams().send(datagram, true) {
             tracing::debug!(%error, "cannot send a QUIC datagram");
         }
         self.queued_count += 1;

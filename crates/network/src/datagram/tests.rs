@@ -64,9 +64,9 @@ fn altered_reflected_and_foreign_packets_do_not_open() {
 #[test]
 fn coalescing_follows_scheduling_delay() {
     let options = NetworkOptions::default();
-    let mut policy = CoalescingPolicy::new(&options, 0, 4 << 20);
-    for (lag, expected) in [(80, (0, 250)), (2_000, (8_000, 2_000)), (80, (0, 250))] {
-        (0..2_000).for_each(|_| policy.record_lag(lag));
+    let mut policy = CoalescingPolicy::new(&options, 4 << 20);
+    for (lag, expected) in [(80, (0, 100)), (2_000, (8_000, 2_000)), (80, (0, 100))] {
+        (0..2_000).for_each(|_| policy.record_wake_up(0, Some(lag)));
         assert_eq!((policy.get_send_interval(), policy.get_poll_interval()), expected);
     }
 }
@@ -135,10 +135,12 @@ fn packets_leave_from_the_source_of_their_route() {
 }
 
 #[test]
-fn control_packets_share_one_rate_limit_over_all_links() {
-    let options = NetworkOptions::default();
-    assert_eq!(CoalescingPolicy::new(&options, 3, 4 << 20).get_send_interval(), 300);
-    assert_eq!(CoalescingPolicy::new(&options, 30, 4 << 20).get_send_interval(), 3_000);
+fn only_a_busy_thread_waits_for_the_poll_interval() {
+    let mut policy = CoalescingPolicy::new(&NetworkOptions::default(), 4 << 20);
+    for (wake_up_count, expected_wait) in [(30, 0), (100, 100)] {
+        (0..wake_up_count).for_each(|_| policy.record_wake_up(SECOND, None));
+        assert_eq!(policy.get_earliest_wake_up().saturating_sub(SECOND), expected_wait);
+    }
 }
 
 #[test]
@@ -154,8 +156,8 @@ fn keys_follow_packets_that_travelled_in_quic_datagrams() {
 
 #[test]
 fn a_small_receive_buffer_is_polled_before_it_fills() {
-    let mut policy = CoalescingPolicy::new(&NetworkOptions::default(), 30, 212_992);
-    (0..2_000).for_each(|_| policy.record_lag(2_000));
+    let mut policy = CoalescingPolicy::new(&NetworkOptions::default(), 212_992);
+    (0..2_000).for_each(|_| policy.record_wake_up(0, Some(2_000)));
     assert_eq!(policy.get_poll_interval(), 212);
 }
 

@@ -19,12 +19,10 @@ use super::peer::RemotePeer;
 use super::session::{PollContext, Router};
 use super::socket::{ReceiveBatch, Sockets};
 use super::{endpoint, exported_keys, get_thread_index};
+use crate::egress::{Egress, UPDATE_INTERVAL};
 use crate::network::Context;
-use crate::{MILLISECOND, Micros, NetworkError, Priority};
+use crate::{Micros, NetworkError, Priority, SECOND};
 
-/// The longest sleep. It is the resolution of the dialing and handshake timers.
-const MAX_SLEEP: Micros = 20 * MILLISECOND;
-const STATISTICS_INTERVAL: Micros = 2 * MILLISECOND;
 /// Receive calls in one iteration, so that a flood of packets cannot keep the thread from sending.
 const MAX_RECEIVE_CALLS: usize = 4;
 
@@ -44,23 +42,17 @@ impl PeerTable {
     }
 }
 
-/// Whether packets arrived in an iteration, and whether more are waiting.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Activity {
-    Idle,
-    Drained,
-    Backlogged,
-}
-
 pub struct Worker {
     context: Arc<Context>,
     mailbox: Arc<Mailbox>,
     sockets: Sockets,
     router: Router,
     peers: PeerTable,
+    egress: Egress,
     coalescing: CoalescingPolicy,
     is_isolated: bool,
-    frame_buffer: Vec<u8>,
+    log_due_at: Micros,
+    packet_buffer: BytesMut,
     quic_buffer: Vec<u8>,
     burst_buffer: Vec<u8>,
 }
@@ -85,43 +77,47 @@ impl Worker {
         let buffer_bytes = sockets.get_buffer_bytes();
         Ok(Self {
             router: Router::new(endpoint, config.options.packet_bytes),
-            coalescing: CoalescingPolicy::new(
-                &config.options,
-                config.peers.len() - 1,
-                buffer_bytes,
+            egress: Egress::new(
+                config.options.control_packets_per_s as f64 / config.options.thread_count as f64,
+                (config.peers.len() - 1) / 3,
             ),
+            coalescing: CoalescingPolicy::new(&config.options, buffer_bytes),
             context,
             mailbox,
             sockets,
             peers: PeerTable(slots),
             is_isolated: false,
-            frame_buffer: Vec::new(),
+            log_due_at: 0,
+            packet_buffer: BytesMut::new(),
             quic_buffer: Vec::new(),
             burst_buffer: Vec::new(),
         })
     }
 
     pub fn run(mut self) {
+        // By default Linux delays each timer by 50 microseconds.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1_000));
         let mut batch = ReceiveBatch::new();
-        let mut statistics_due_at = 0;
+        let mut update_due_at = 0;
         loop {
-            let activity = self.receive_packets(&mut batch);
+            let has_more_packets = self.receive_packets(&mut batch);
             let inbox = self.mailbox.take_inbox();
-            self.apply_inbox(&inbox);
             let now = self.context.get_time();
+            self.apply_inbox(now, &inbox);
             self.sockets.flush_backlog();
             let deadline = self.visit_peers(now, RemotePeer::run_iteration);
             let deadline = if self.sockets.has_backlog() { now } else { deadline };
             if inbox.is_shutdown_requested {
                 break;
             }
-            if now >= statistics_due_at {
-                statistics_due_at = now + STATISTICS_INTERVAL;
-                let slots = self.peers.0.iter();
-                self.mailbox.publish_statistics(slots.map(|s| (s.index, s.peer.get_statistics())));
+            // This interval is also the resolution of the dialing and handshake timers.
+            if now >= update_due_at {
+                update_due_at = (now + 1).next_multiple_of(UPDATE_INTERVAL);
+                self.update_rates(now);
             }
-            if activity != Activity::Backlogged {
-                self.wait_for_work(now, deadline, activity);
+            if !has_more_packets {
+                self.wait_for_work(deadline.min(update_due_at));
             }
         }
         self.visit_peers(self.context.get_time(), |peer, polling, output| {
@@ -133,16 +129,32 @@ impl Worker {
         mailbox.mark_stopped();
     }
 
-    /// Sleeps until `deadline` or the next input. After an iteration that received packets it sleeps
-    /// for the poll interval without watching the socket, so one wake-up serves many packets.
-    fn wait_for_work(&mut self, iteration_start: Micros, deadline: Micros, activity: Activity) {
-        let next_poll = iteration_start + self.coalescing.get_poll_interval();
-        let is_polling = activity == Activity::Drained;
-        let wake_at = if is_polling { next_poll } else { deadline.max(next_poll) };
+    fn update_rates(&mut self, now: Micros) {
+        let slots = &mut self.peers.0;
+        self.egress.set_min_short_packet_interval(self.coalescing.get_send_interval());
+        self.egress.update_rates(now, slots.iter_mut().filter_map(|slot| slot.peer.get_link()));
+        let mut egress = self.egress.get_statistics();
+        egress.packet_counts.total = slots.iter().map(|slot| slot.line.get_packet_count()).sum();
+        let links = slots.iter().map(|slot| (slot.index, slot.peer.get_statistics(now)));
+        if now >= self.log_due_at {
+            self.log_due_at = (now + 1).next_multiple_of(SECOND);
+            let retransmission_count: u64 =
+                links.clone().map(|link| link.1.retransmission_count).sum();
+            let short_packet_interval = self.egress.get_short_packet_interval();
+            tracing::debug!(?egress, retransmission_count, short_packet_interval);
+        }
+        self.mailbox.publish_statistics(egress, links);
+    }
+
+    /// Sleeps until `deadline` or the next input. A thread that has used up its wake-ups sleeps
+    /// until the next without watching the socket, so that one wake-up serves many packets.
+    fn wait_for_work(&mut self, deadline: Micros) {
         let now = self.context.get_time();
-        let duration = wake_at.saturating_sub(now).min(MAX_SLEEP);
+        let is_polling = self.coalescing.get_earliest_wake_up() > now;
+        let wake_at = if is_polling { self.coalescing.get_earliest_wake_up() } else { deadline };
+        let duration = wake_at.saturating_sub(now);
         if duration == 0 {
-            return;
+            return self.coalescing.record_wake_up(now, None);
         }
         let sockets = self.sockets.list_descriptors().filter(|_| !is_polling);
         let mut descriptors: SmallVec<[PollFd; 3]> =
@@ -153,26 +165,23 @@ impl Worker {
         let timeout = Timespec { tv_sec: 0, tv_nsec: (duration * 1_000) as _ };
         // An interrupted wait only starts the next iteration early.
         let result = poll(&mut descriptors, Some(&timeout));
-        if let Some(lag) = self.context.get_time().checked_sub(now + duration)
-            && result.is_ok()
-        {
-            self.coalescing.record_lag(lag);
-        }
+        let now = self.context.get_time();
+        self.coalescing.record_wake_up(now, now.checked_sub(wake_at).filter(|_| result.is_ok()));
         if !descriptors[0].revents().is_empty() {
             self.mailbox.clear_signal();
         }
     }
 
-    fn apply_inbox(&mut self, inbox: &Inbox) {
+    fn apply_inbox(&mut self, now: Micros, inbox: &Inbox) {
         if let Some(conditions) = &inbox.conditions {
             self.is_isolated = conditions.isolated;
             self.peers.0.iter_mut().for_each(|slot| slot.line.set_conditions(conditions));
         }
-        for envelope in inbox.envelopes.iter().flat_map(|envelopes| envelopes.iter()) {
-            for recipient in &envelope.recipients {
+        for outgoing in inbox.messages.iter().flat_map(|messages| messages.iter()) {
+            for recipient in &outgoing.recipients {
                 if let Some(link) = self.peers.find_peer(*recipient).and_then(RemotePeer::get_link)
                 {
-                    link.push_message(envelope.priority, &envelope.payload);
+                    link.push_message(now, outgoing.priority, &outgoing.message);
                 }
             }
         }
@@ -189,10 +198,12 @@ impl Worker {
         now: Micros,
         visit: impl Fn(&mut RemotePeer, &mut PollContext, &mut PacketOutput) -> Micros,
     ) -> Micros {
+        let indexes = self.egress.begin_round(now, self.peers.0.len());
         let (mut polling, peers, sockets, burst_buffer) = self.begin_iteration(now);
         let bottleneck = &polling.context.bottleneck;
         let mut deadline = Micros::MAX;
-        for PeerSlot { peer, line, .. } in &mut peers.0 {
+        for index in indexes {
+            let PeerSlot { peer, line, .. } = &mut peers.0[index];
             line.release_packets(now, sockets);
             let mut output = PacketOutput::new(now, sockets, bottleneck, line, burst_buffer);
             deadline = deadline.min(visit(peer, &mut polling, &mut output));
@@ -209,34 +220,30 @@ impl Worker {
         let polling = PollContext {
             now,
             instant: self.context.started_at + Duration::from_micros(now),
-            send_interval: self.coalescing.get_send_interval(),
+            egress: &mut self.egress,
             context: &self.context,
             router: &mut self.router,
-            frame_buffer: &mut self.frame_buffer,
+            packet_buffer: &mut self.packet_buffer,
             quic_buffer: &mut self.quic_buffer,
         };
         (polling, &mut self.peers, &mut self.sockets, &mut self.burst_buffer)
     }
 
-    fn receive_packets(&mut self, batch: &mut ReceiveBatch) -> Activity {
+    /// Returns whether more packets may be waiting.
+    fn receive_packets(&mut self, batch: &mut ReceiveBatch) -> bool {
         let socket_indexes = 0..self.sockets.list_descriptors().count();
-        socket_indexes.map(|index| self.drain_socket(index, batch)).max().unwrap_or(Activity::Idle)
+        socket_indexes.filter(|index| !self.drain_socket(*index, batch)).count() > 0
     }
 
-    fn drain_socket(&mut self, socket_index: usize, batch: &mut ReceiveBatch) -> Activity {
-        for call_index in 0..MAX_RECEIVE_CALLS {
+    /// Returns whether the socket is empty.
+    fn drain_socket(&mut self, socket_index: usize, batch: &mut ReceiveBatch) -> bool {
+        (0..MAX_RECEIVE_CALLS).any(|_| {
             self.sockets.receive_packets(socket_index, batch);
-            if batch.is_empty() && call_index == 0 {
-                return Activity::Idle;
-            }
-            if !self.is_isolated {
+            if !self.is_isolated && !batch.is_empty() {
                 self.handle_packets(batch);
             }
-            if !batch.is_full() {
-                return Activity::Drained;
-            }
-        }
-        Activity::Backlogged
+            !batch.is_full()
+        })
     }
 
     fn handle_packets(&mut self, batch: &mut ReceiveBatch) {

@@ -1,12 +1,12 @@
 //! The link protocol of one connection, without I/O: reliable, unordered messages over lossy,
 //! already authenticated packets.
 
-mod congestion;
-mod heavy_loss;
-mod payload;
+mod dispersion;
+mod feedback;
+mod loss;
+mod parity;
 mod reassembly;
 mod received_packets;
-mod redundancy;
 mod send_queue;
 mod sent_packets;
 #[cfg(test)]
@@ -14,30 +14,31 @@ mod tests;
 mod transmit;
 mod wire;
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 
-use self::congestion::RateController;
-pub use self::payload::Payload;
+use self::feedback::FeedbackCollector;
+use self::loss::LossEstimator;
+use self::parity::ParityEncoder;
 use self::reassembly::Reassembler;
 use self::received_packets::ReceivedPackets;
-use self::redundancy::LossEstimator;
 use self::send_queue::SendQueue;
-use self::sent_packets::{PacketOutcome, SentPackets};
-pub use self::transmit::Packet;
-use self::wire::{Ack, Frame};
+use self::sent_packets::SentPackets;
+pub use self::transmit::{Packet, PacketWriter};
+use self::wire::{Ack, Frame, LARGE_PACKET_BYTES, PADDING};
+use crate::egress::{Congestion, Feedback, Pacer, RateController};
+use crate::erasure::Decoder;
 use crate::token_bucket::TokenBucket;
 use crate::{LinkStatistics, MAX_MESSAGE_BYTES, MILLISECOND, Micros, Priority, SECOND};
 
-/// Limit on the undelivered bytes of each priority that a sender may have begun to send.
+/// Limit on the reassembly memory for the messages of each priority that a sender has begun.
 const WINDOW_BYTES: usize = MAX_MESSAGE_BYTES + (4 << 20);
 /// Limit on the span of the ids of those messages.
 const WINDOW_MESSAGES: usize = 1 << 14;
-const MIN_ACK_DELAY: Micros = 4 * MILLISECOND;
-const MAX_ACK_DELAY: Micros = 20 * MILLISECOND;
-/// A longer gap between acks is an outage or a new route, and not evidence of congestion.
-const OUTAGE_GAP: Micros = 150 * MILLISECOND;
+/// An ack waits this long for a data packet. QUIC's own is due just before, and shares the packet.
+const MAX_ACK_DELAY: Micros = 26 * MILLISECOND;
+/// The ack that reveals a loss waits only for the rest of the burst.
+const LOSS_ACK_DELAY: Micros = MILLISECOND;
+const KEEPALIVE_INTERVAL: Micros = 100 * MILLISECOND;
 /// The link has failed when a packet is neither acknowledged nor overtaken for this long.
 const FAILURE_TIMEOUT: Micros = 3 * SECOND;
 /// Each delivery costs the receiver's core thread time, however small the message. A correct
@@ -45,8 +46,8 @@ const FAILURE_TIMEOUT: Micros = 3 * SECOND;
 const MAX_DELIVERIES_PER_S: f64 = 8_000.0;
 const DELIVERY_BURST: f64 = WINDOW_MESSAGES as f64;
 /// Decoding is charged to the receive rate limit, at this many bytes of work for one received byte.
-const DECODING_COST_DIVISOR: usize = 2;
-/// Bytes of frames in the 1,200-byte packet that QUIC requires every path to carry.
+const DECODING_COST_DIVISOR: usize = 8;
+/// A link packet of this length fits in the 1,200 bytes that QUIC requires every path to carry.
 const MIN_PACKET_CAPACITY: usize = 1_154;
 /// Approximate IP, UDP and encryption bytes of a packet.
 const PACKET_OVERHEAD_BYTES: usize = 56;
@@ -60,8 +61,8 @@ pub enum LinkError {
     UnknownFrameType(u8),
     #[error("an ack covers packets that were not sent")]
     InvalidAck,
-    #[error("a shard of message {id} has an invalid length or index")]
-    InvalidShard { id: u32 },
+    #[error("a fragment of message {id} has an invalid length or offset")]
+    InvalidFragment { id: u32 },
     #[error("message {id} exceeds the receive window")]
     WindowExceeded { id: u32 },
     #[error("no packet was acknowledged for {FAILURE_TIMEOUT} microseconds")]
@@ -78,26 +79,28 @@ pub struct LinkConfig {
 
 pub struct Link {
     config: LinkConfig,
-    /// Bytes of frames that fit in one packet.
+    /// The length of a full packet.
     packet_capacity: usize,
     /// Both arrays are indexed by priority.
     queues: [SendQueue; 3],
     reassemblers: [Reassembler; 3],
     sent: SentPackets,
     received: ReceivedPackets,
-    outcomes: Vec<PacketOutcome>,
     loss: LossEstimator,
+    parity: ParityEncoder,
+    decoder: Decoder,
+    feedback: FeedbackCollector,
     controller: RateController,
-    pacer: TokenBucket,
+    pacer: Pacer,
     receive_limiter: TokenBucket,
     delivery_limiter: TokenBucket,
+    sent_at: Micros,
     received_at: Micros,
     acknowledged_at: Micros,
-    ping_deadline: Micros,
-    /// When the last packet with a message or a shard was sent.
-    data_sent_at: Micros,
-    /// In how many packets the last small message was sent.
-    copy_count: usize,
+    /// When the last packet with data or a ping was sent.
+    ack_requested_at: Micros,
+    remaining_probe_count: u8,
+    next_short_packet_at: Micros,
     /// Priorities that dropped a message and have not drained since.
     has_overflowed: [bool; 3],
     sent_bytes: u64,
@@ -115,17 +118,20 @@ impl Link {
             reassemblers: Default::default(),
             sent: SentPackets::new(round_trip.max(1)),
             received: ReceivedPackets::default(),
-            outcomes: Vec::new(),
             loss: LossEstimator::default(),
-            controller: RateController::new(now, config.max_rate),
-            pacer: TokenBucket::new(),
+            parity: ParityEncoder::default(),
+            decoder: Decoder::default(),
+            feedback: FeedbackCollector::default(),
+            controller: RateController::default(),
+            pacer: Pacer::new(config.max_rate),
             receive_limiter: TokenBucket::new(),
             delivery_limiter: TokenBucket::new(),
+            sent_at: now,
             received_at: now,
             acknowledged_at: now,
-            ping_deadline: now,
-            data_sent_at: 0,
-            copy_count: 1,
+            ack_requested_at: now,
+            remaining_probe_count: 0,
+            next_short_packet_at: 0,
             has_overflowed: [false; 3],
             sent_bytes: 0,
             retransmission_count: 0,
@@ -133,16 +139,16 @@ impl Link {
         }
     }
 
-    /// Sets how many bytes of frames fit in one packet. It may fall while messages are in flight.
+    /// Sets the length of a full packet. It may fall while messages are in flight.
     pub fn set_packet_capacity(&mut self, packet_capacity: usize) {
         self.packet_capacity = packet_capacity.max(MIN_PACKET_CAPACITY);
     }
 
     /// Queues a message, or drops it if the queue of `priority` is full.
-    pub fn push_message(&mut self, priority: Priority, payload: &Arc<Payload>) {
+    pub fn push_message(&mut self, now: Micros, priority: Priority, message: &Bytes) {
         let queue = &mut self.queues[priority as usize];
-        if queue.get_waiting_bytes() < self.config.queue_bytes {
-            queue.push_message(Arc::clone(payload));
+        if queue.get_unsent_bytes() < self.config.queue_bytes {
+            queue.push_message(now, message.clone());
         } else {
             self.record_overflow(priority);
         }
@@ -157,11 +163,16 @@ impl Link {
     pub fn take_overflow_recovery(&mut self) -> bool {
         let mut has_recovered = false;
         for (queue, has_overflowed) in self.queues.iter().zip(&mut self.has_overflowed) {
-            if queue.get_waiting_bytes() <= self.config.queue_bytes / 2 {
+            if queue.get_unsent_bytes() <= self.config.queue_bytes / 2 {
                 has_recovered |= std::mem::take(has_overflowed);
             }
         }
         has_recovered
+    }
+
+    /// Returns the number and the frames of the bytes of a [`Packet`] from the peer.
+    pub fn split_packet<'a>(&self, packet: &'a [u8]) -> Option<(u64, &'a [u8])> {
+        wire::split_packet(packet, self.received.get_expected_number())
     }
 
     /// Processes the frames of packet `number`, and passes completed messages to `deliver`.
@@ -169,7 +180,7 @@ impl Link {
         &mut self,
         now: Micros,
         number: u64,
-        mut frames: &[u8],
+        frames: &[u8],
         mut deliver: impl FnMut(Bytes),
     ) -> Result<(), LinkError> {
         // The margin keeps a correct sender at `max_rate` clear of the limit.
@@ -177,25 +188,57 @@ impl Link {
         self.delivery_limiter.refill_tokens(now, MAX_DELIVERIES_PER_S, DELIVERY_BURST);
         let is_limited =
             self.receive_limiter.get_tokens() < 0.0 || self.delivery_limiter.get_tokens() < 0.0;
+        let reveals_loss = number > self.received.get_expected_number();
         if is_limited || !self.received.insert_packet(now, number) {
             return Ok(());
         }
         self.received_at = now;
+        if frames.len() >= LARGE_PACKET_BYTES {
+            self.received.record_large_packet(now, number);
+        }
         self.receive_limiter.spend_tokens(frames.len() + PACKET_OVERHEAD_BYTES);
-        let mut needs_ack = false;
-        while !frames.is_empty() {
-            let frame = Frame::decode(&mut frames)?;
-            needs_ack |= !matches!(frame, Frame::Ack(_));
-            if let Some(message) = self.handle_frame(now, frame)? {
-                self.delivery_limiter.spend_tokens(1);
-                deliver(message);
+        let Some((mask, symbol)) = wire::parse_symbol(frames) else {
+            if reveals_loss {
+                self.received.schedule_ack(now, LOSS_ACK_DELAY);
+            }
+            return self.handle_frames(now, frames, false, &mut deliver);
+        };
+        if mask == 0 {
+            self.decoder.insert_source(number, symbol);
+            self.handle_frames(now, symbol, false, &mut deliver)?;
+        } else {
+            self.decoder.insert_parity(number, mask, symbol);
+        }
+        self.receive_limiter.spend_tokens(self.decoder.take_work_bytes() / DECODING_COST_DIVISOR);
+        while let Some((number, frames)) = self.decoder.pop_restored_source() {
+            if self.received.insert_packet(now, number) {
+                self.received.record_restoration();
+                self.handle_frames(now, &frames, true, &mut deliver)?;
             }
         }
-        if needs_ack {
-            let max_delay = (self.sent.get_round_trip() / 2).clamp(MIN_ACK_DELAY, MAX_ACK_DELAY);
-            self.received.schedule_ack(now, max_delay);
-        }
         Ok(())
+    }
+
+    /// Returns what the acks since the last call showed.
+    pub fn take_feedback(&mut self) -> Feedback {
+        self.feedback.close_interval(self.sent.get_round_trip())
+    }
+
+    /// Returns the time that the egress takes for one byte, less `error_count` standard errors.
+    pub fn get_byte_duration_us(&self, error_count: f64) -> f64 {
+        self.feedback.get_dispersion().get_byte_duration_us(error_count)
+    }
+
+    /// Returns the growth of the one-way delay since the path's queue was last empty.
+    pub fn get_excess_delay_us(&self) -> f64 {
+        self.controller.get_excess_delay_us()
+    }
+
+    /// Sets the rate limit and the share of parity. `shared` is the congestion of the egress.
+    pub fn update_rates(&mut self, now: Micros, feedback: Feedback, shared: Congestion) {
+        self.controller.record_feedback(now, feedback, shared);
+        self.pacer.set_rate(now, self.controller.get_rate(now).min(self.config.max_rate));
+        self.update_parity();
     }
 
     /// Returns the time since the last new packet from the peer.
@@ -216,61 +259,86 @@ impl Link {
         }
     }
 
-    pub fn get_statistics(&self) -> LinkStatistics {
+    /// Returns how long a batch now waits in the link's queue and in those of the path.
+    pub fn get_queue_delay(&self, now: Micros) -> Micros {
+        self.queues[Priority::Batch as usize].get_queue_delay(now)
+            + self.controller.get_congestion().queue_us as Micros
+    }
+
+    pub fn get_statistics(&self, now: Micros) -> LinkStatistics {
+        let queue_delay_us = self.get_queue_delay(now);
         LinkStatistics {
             connected: true,
             round_trip_us: self.sent.get_round_trip(),
             loss_ppm: (self.loss.get_loss() * 1e6) as u32,
-            is_congested: self.loss.is_overflowing()
-                || self.controller.has_recent_signal(self.acknowledged_at),
-            queued_bytes: self.queues.iter().map(|queue| queue.get_waiting_bytes() as u64).sum(),
+            is_congested: queue_delay_us > 20 * MILLISECOND + self.sent.get_round_trip() / 10,
+            queue_delay_us,
+            queued_bytes: self.get_unsent_bytes() as u64,
             sent_bytes: self.sent_bytes,
             retransmission_count: self.retransmission_count,
-            rate_limit: self.controller.get_rate() as u64,
+            rate_limit: self.pacer.get_rate() as u64,
             ..LinkStatistics::default()
         }
     }
 
-    fn handle_frame(&mut self, now: Micros, frame: Frame<'_>) -> Result<Option<Bytes>, LinkError> {
-        match frame {
-            Frame::Ping => Ok(None),
-            Frame::Ack(ack) => self.handle_ack(now, &ack).map(|()| None),
-            Frame::Message { priority, id, bytes } => {
-                self.reassemblers[priority as usize].insert_message(id, bytes)
-            }
-            Frame::Shard { priority, id, shard } => {
-                let reassembler = &mut self.reassemblers[priority as usize];
-                let message = reassembler.insert_shard(id, shard);
-                self.receive_limiter
-                    .spend_tokens(reassembler.take_decoding_work() / DECODING_COST_DIVISOR);
-                message
-            }
-        }
+    fn get_unsent_bytes(&self) -> usize {
+        self.queues.iter().map(SendQueue::get_unsent_bytes).sum()
     }
 
-    fn handle_ack(&mut self, now: Micros, ack: &Ack) -> Result<(), LinkError> {
-        let sample = self.sent.handle_ack(now, ack, &mut self.outcomes)?;
-        if sample.is_some() {
-            if now - self.acknowledged_at > OUTAGE_GAP {
-                self.controller.discard_signals(now);
-            }
-            self.acknowledged_at = now;
-        }
-        for PacketOutcome { packet, is_lost } in self.outcomes.drain(..) {
-            self.loss.record_packet(now, is_lost);
-            self.controller.record_packet(packet.sent_at, packet.bytes, is_lost);
-            for (priority, shard) in packet.contents {
-                let queue = &mut self.queues[priority as usize];
-                if !is_lost {
-                    queue.handle_acknowledged(shard);
-                } else if let count @ 1.. = queue.handle_lost(shard) {
-                    self.retransmission_count += count as u64;
-                    self.retransmitted_at = Some(now);
+    fn update_parity(&mut self) {
+        // Parity for the loss at a full buffer would add to the congestion.
+        let is_protected = self.config.redundancy && !self.loss.is_bursty();
+        let loss = if is_protected { self.loss.get_loss() } else { 0.0 };
+        self.parity.set_path(loss, self.sent.get_round_trip(), self.controller.get_delivery_rate());
+    }
+
+    /// The ack in a restored packet is skipped, because its timing is that of the parity.
+    fn handle_frames(
+        &mut self,
+        now: Micros,
+        mut frames: &[u8],
+        is_restored: bool,
+        deliver: &mut impl FnMut(Bytes),
+    ) -> Result<(), LinkError> {
+        while frames.first().is_some_and(|first_byte| *first_byte != PADDING) {
+            match Frame::decode(&mut frames)? {
+                Frame::Ack(_) if is_restored => {}
+                Frame::Ack(ack) => self.handle_ack(now, &ack)?,
+                Frame::Ping => self.received.schedule_ack(now, MAX_ACK_DELAY),
+                Frame::Fragment(priority, fragment) => {
+                    self.received.schedule_ack(now, MAX_ACK_DELAY);
+                    let reassembler = &mut self.reassemblers[priority as usize];
+                    if let Some(message) = reassembler.insert_fragment(fragment)? {
+                        self.delivery_limiter.spend_tokens(1);
+                        deliver(message);
+                    }
                 }
             }
         }
+        Ok(())
+    }
+
+    fn handle_ack(&mut self, now: Micros, ack: &Ack) -> Result<(), LinkError> {
+        let sample = self.sent.handle_ack(now, ack, |packet, is_lost| {
+            self.loss.record_packet(now, is_lost);
+            self.feedback.record_packet(packet.bytes, is_lost);
+            if is_lost && !packet.contents.is_empty() {
+                self.retransmission_count += 1;
+                self.retransmitted_at = Some(now);
+            }
+            for (priority, span) in packet.contents {
+                let queue = &mut self.queues[priority as usize];
+                if is_lost { queue.handle_lost(span) } else { queue.handle_acknowledged(span) }
+            }
+        })?;
         if let Some(sample) = sample {
-            self.controller.record_round_trip(now, sample);
+            self.acknowledged_at = now;
+            self.loss.record_restorations(sample.restored_count);
+            self.feedback.record_sample(sample);
+        }
+        if self.retransmitted_at == Some(now) {
+            // The first retransmission on a path that has become lossy already gets parity.
+            self.update_parity();
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use crate::Micros;
 /// A range is reported in this many acks, so that even a burst of lost acks causes no retransmission.
 const REPORT_COUNT: u8 = 32;
 /// This many unacknowledged packets are acknowledged without delay.
-const ACK_THRESHOLD_PACKETS: usize = 128;
+const ACK_THRESHOLD_PACKETS: usize = 64;
 /// The largest gap or length that an ack frame can hold.
 const MAX_SPAN: u64 = u16::MAX as u64;
 
@@ -22,74 +22,106 @@ struct ReceivedRange {
 
 #[derive(Default)]
 pub struct ReceivedPackets {
-    /// Ascending and disjoint.
+    /// Ascending, and neither overlapping nor adjacent.
     ranges: VecDeque<ReceivedRange>,
     /// Lower numbers are no longer tracked, and count as duplicates.
     first_tracked: u64,
-    newest_received_at: Micros,
+    highest_received_at: Micros,
+    /// The number and the arrival time of the last large packet since the last ack.
+    large_packet: Option<(u64, Micros)>,
     unacknowledged_count: usize,
+    restored_count: u16,
     ack_deadline: Option<Micros>,
 }
 
 impl ReceivedPackets {
+    /// Returns one more than the highest number.
+    pub fn get_expected_number(&self) -> u64 {
+        self.ranges.back().map_or(0, |range| range.numbers.end)
+    }
+
     /// Records `number`, and returns false if it is a duplicate or too old to tell.
     pub fn insert_packet(&mut self, now: Micros, number: u64) -> bool {
         let Some(end) = number.checked_add(1).filter(|_| number >= self.first_tracked) else {
             return false;
         };
         let index = self.ranges.iter().rposition(|range| range.numbers.start <= number);
+        if index.is_some_and(|index| number < self.ranges[index].numbers.end) {
+            return false;
+        }
         let next_index = index.map_or(0, |index| index + 1);
-        let is_newest = next_index == self.ranges.len();
-        let range = ReceivedRange { numbers: number..end, remaining_reports: REPORT_COUNT };
-        match index.and_then(|index| self.ranges.get_mut(index)) {
-            Some(previous) if number < previous.numbers.end => return false,
+        let mut range = ReceivedRange { numbers: number..end, remaining_reports: REPORT_COUNT };
+        match self.ranges.get(next_index) {
+            None => self.highest_received_at = now,
+            Some(next) if next.numbers.start == end => {
+                range.numbers.end = next.numbers.end;
+                self.ranges.remove(next_index);
+            }
+            Some(_) => {}
+        }
+        match index.map(|index| &mut self.ranges[index]) {
             Some(previous) if number == previous.numbers.end => {
-                *previous = ReceivedRange { numbers: previous.numbers.start..end, ..range };
+                range.numbers.start = previous.numbers.start;
+                *previous = range;
             }
             _ => self.ranges.insert(next_index, range),
         }
-        if is_newest {
-            self.newest_received_at = now;
+        if self.ranges.len() > 2 * MAX_ACK_RANGES
+            && let Some(oldest) = self.ranges.pop_front()
+        {
+            self.first_tracked = oldest.numbers.end;
         }
-        if self.ranges.len() > 2 * MAX_ACK_RANGES {
-            self.forget_oldest_range();
-        }
+        self.unacknowledged_count += 1;
         true
+    }
+
+    pub fn record_large_packet(&mut self, now: Micros, number: u64) {
+        self.large_packet = Some((number, now));
+    }
+
+    /// Counts a packet that was lost and restored from parity.
+    pub fn record_restoration(&mut self) {
+        self.restored_count = self.restored_count.wrapping_add(1);
     }
 
     /// Requests an ack within `max_delay`.
     pub fn schedule_ack(&mut self, now: Micros, max_delay: Micros) {
-        self.unacknowledged_count += 1;
         let is_urgent = self.unacknowledged_count >= ACK_THRESHOLD_PACKETS;
         let deadline = if is_urgent { now } else { now + max_delay };
-        self.ack_deadline = Some(self.ack_deadline.map_or(deadline, |old| old.min(deadline)));
+        self.ack_deadline = Some(self.get_ack_deadline().min(deadline));
     }
 
-    /// Returns when an ack must be sent, if one is pending.
-    pub fn get_ack_deadline(&self) -> Option<Micros> {
-        self.ack_deadline
+    /// Returns when an ack must be sent, even in a packet of its own.
+    pub fn get_ack_deadline(&self) -> Micros {
+        self.ack_deadline.unwrap_or(Micros::MAX)
     }
 
-    /// Returns the ack to send now, if one is pending.
+    /// Returns the ack to send now, if a packet has arrived since the last one.
     pub fn take_ack(&mut self, now: Micros) -> Option<Ack> {
-        self.ack_deadline.take()?;
-        self.unacknowledged_count = 0;
+        self.ack_deadline = None;
+        if std::mem::take(&mut self.unacknowledged_count) == 0 {
+            return None;
+        }
         let mut ranges: SmallVec<[Range<u64>; 8]> = SmallVec::new();
         for range in self.ranges.iter_mut().rev().take_while(|range| range.remaining_reports > 0) {
             let Range { start, end } = range.numbers;
-            let gap = ranges.last().map_or(0, |newer| newer.start - end);
+            let gap = ranges.last().map_or(0, |higher| higher.start - end);
             if gap > MAX_SPAN || ranges.len() == MAX_ACK_RANGES {
                 break;
             }
             ranges.push(start.max(end.saturating_sub(MAX_SPAN))..end);
             range.remaining_reports -= 1;
         }
-        Some(Ack { delay: now.saturating_sub(self.newest_received_at), ranges })
-    }
-
-    fn forget_oldest_range(&mut self) {
-        if let Some(range) = self.ranges.pop_front() {
-            self.first_tracked = range.numbers.end;
-        }
+        let sample = self.large_packet.take().and_then(|(number, received_at)| {
+            Some((u8::try_from(self.get_expected_number() - 1 - number).ok()?, received_at))
+        });
+        let (sample_distance, received_at) = sample.unwrap_or((0, self.highest_received_at));
+        Some(Ack {
+            sample_distance,
+            received_at: received_at as u32,
+            delay: now.saturating_sub(self.highest_received_at),
+            restored_count: self.restored_count,
+            ranges,
+        })
     }
 }

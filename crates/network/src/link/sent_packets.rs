@@ -1,41 +1,52 @@
 //! Tracks sent packets until each is acknowledged or lost, and measures the round trip.
 //!
-//! A packet is lost only if a later one is acknowledged, never by a timeout alone. So a sudden
-//! rise of the round trip causes no retransmission. Pings provide the later packet.
+//! A packet is lost only if a later one is acknowledged, never by a timeout alone. So a stall or
+//! a sudden rise of the round trip causes no retransmission. Pings provide the later packet.
 
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
-use super::send_queue::ShardId;
+use super::parity::MAX_RESTORATION_DELAY;
+use super::send_queue::Span;
 use super::wire::Ack;
-use super::{LinkError, MAX_ACK_DELAY};
+use super::{KEEPALIVE_INTERVAL, LinkError};
+use crate::erasure::WINDOW_LENGTH;
 use crate::{MILLISECOND, Micros, Priority};
 
-/// A packet is lost once the packet this many numbers later is acknowledged.
+/// A packet without parity is lost once the packet this many numbers later is acknowledged.
 const REORDERING_THRESHOLD: u64 = 3;
-const ROUND_TRIP_SAMPLE_COUNT: usize = 5;
+const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
 
-pub type PacketContents = SmallVec<[(Priority, ShardId); 2]>;
+pub type PacketContents = SmallVec<[(Priority, Span); 2]>;
 
 pub struct SentPacket {
     pub sent_at: Micros,
-    pub bytes: usize,
+    pub bytes: u32,
+    /// Estimated bytes of all links that were ahead of it at the egress, if it is large.
+    pub backlog_bytes: Option<f32>,
+    /// Whether parity covers it.
+    pub is_protected: bool,
     pub contents: PacketContents,
 }
 
-/// What an ack revealed about one packet.
-pub struct PacketOutcome {
-    pub packet: SentPacket,
-    pub is_lost: bool,
+/// What an ack measured for its sampled packet.
+pub struct AckSample {
+    /// The one-way delay plus the offset between the two clocks, in wrapping microseconds.
+    pub transit_time: u32,
+    pub backlog_bytes: Option<f32>,
+    /// Packets that the peer has restored from parity since the last sample.
+    pub restored_count: u32,
 }
 
 pub struct SentPackets {
-    /// Indexed by packet number minus `first_number`. `None` is an acknowledged packet.
+    /// Indexed by packet number minus `first_number`. `None` is a resolved packet.
     packets: VecDeque<Option<SentPacket>>,
     first_number: u64,
-    /// One more than the largest acknowledged number.
+    /// One more than the highest acknowledged number.
     acknowledged_end: u64,
+    highest_acknowledged_sent_at: Micros,
+    restored_count: u16,
     round_trip_samples: [Micros; ROUND_TRIP_SAMPLE_COUNT],
     round_trip: Micros,
 }
@@ -46,12 +57,14 @@ impl SentPackets {
             packets: VecDeque::new(),
             first_number: 0,
             acknowledged_end: 0,
+            highest_acknowledged_sent_at: 0,
+            restored_count: 0,
             round_trip_samples: [round_trip; ROUND_TRIP_SAMPLE_COUNT],
             round_trip,
         }
     }
 
-    /// Returns the median of the newest samples.
+    /// Returns the median of the latest samples.
     pub fn get_round_trip(&self) -> Micros {
         self.round_trip
     }
@@ -61,41 +74,46 @@ impl SentPackets {
         Some(self.packets.front()?.as_ref()?.sent_at)
     }
 
-    /// Records a packet and returns its number.
-    pub fn insert_packet(&mut self, packet: SentPacket) -> u64 {
-        self.packets.push_back(Some(packet));
-        self.get_next_number() - 1
+    pub fn get_next_number(&self) -> u64 {
+        self.first_number + self.packets.len() as u64
     }
 
-    /// Appends the packets that `ack` resolves to `outcomes`. Returns a round-trip sample if
-    /// `ack` covers a newer packet than any before.
+    pub fn insert_packet(&mut self, packet: SentPacket) {
+        self.packets.push_back(Some(packet));
+    }
+
+    /// Calls `resolve` with each packet that `ack` resolves, and whether it is lost. Returns a
+    /// sample if `ack` covers a higher packet than any before.
     pub fn handle_ack(
         &mut self,
         now: Micros,
         ack: &Ack,
-        outcomes: &mut Vec<PacketOutcome>,
-    ) -> Result<Option<Micros>, LinkError> {
+        mut resolve: impl FnMut(SentPacket, bool),
+    ) -> Result<Option<AckSample>, LinkError> {
         let end = ack.ranges.first().map_or(0, |range| range.end);
         if end > self.get_next_number() || ack.ranges.iter().any(|range| range.is_empty()) {
             return Err(LinkError::InvalidAck);
         }
-        let sample = self.sample_round_trip(now, end, ack.delay);
-        self.acknowledged_end = self.acknowledged_end.max(end);
+        let sample = self.record_highest_packet(now, end, ack);
+        let round_trip = self.round_trip.max(self.round_trip_samples[0]);
+        let max_age = round_trip + (round_trip / 8).max(MILLISECOND);
         let mut ranges = ack.ranges.iter().rev().peekable();
-        // Visits packets in the order of sending, which the loss estimator relies on.
-        let mut is_resolved_prefix = true;
         for (number, slot) in (self.first_number..self.acknowledged_end).zip(&mut self.packets) {
             while ranges.next_if(|range| range.end <= number).is_some() {}
-            let Some(packet) = slot else { continue };
             let is_acknowledged = ranges.peek().is_some_and(|range| range.start <= number);
-            let is_lost = !is_acknowledged
-                && is_resolved_prefix
-                && (number + REORDERING_THRESHOLD < self.acknowledged_end
-                    || now - packet.sent_at > get_loss_delay(self.round_trip, sample));
-            if is_acknowledged || is_lost {
-                outcomes.extend(slot.take().map(|packet| PacketOutcome { packet, is_lost }));
-            } else {
-                is_resolved_prefix = false;
+            let is_lost = |packet: &SentPacket| match packet.is_protected {
+                true => {
+                    number + WINDOW_LENGTH < self.acknowledged_end
+                        || packet.sent_at + MAX_RESTORATION_DELAY
+                            < self.highest_acknowledged_sent_at
+                }
+                false => {
+                    number + REORDERING_THRESHOLD < self.acknowledged_end
+                        || now - packet.sent_at > max_age
+                }
+            };
+            if let Some(packet) = slot.take_if(|packet| is_acknowledged || is_lost(packet)) {
+                resolve(packet, !is_acknowledged);
             }
         }
         while self.packets.pop_front_if(|slot| slot.is_none()).is_some() {
@@ -104,28 +122,24 @@ impl SentPackets {
         Ok(sample)
     }
 
-    fn get_next_number(&self) -> u64 {
-        self.first_number + self.packets.len() as u64
-    }
-
-    fn sample_round_trip(&mut self, now: Micros, end: u64, ack_delay: Micros) -> Option<Micros> {
+    fn record_highest_packet(&mut self, now: Micros, end: u64, ack: &Ack) -> Option<AckSample> {
         if end <= self.acknowledged_end {
             return None;
         }
         let packet = self.packets.get((end - 1 - self.first_number) as usize)?.as_ref()?;
-        let elapsed = now - packet.sent_at;
-        let sample = elapsed.saturating_sub(ack_delay.min(2 * MAX_ACK_DELAY)).max(1);
+        (self.acknowledged_end, self.highest_acknowledged_sent_at) = (end, packet.sent_at);
+        let ack_delay = ack.delay.min(2 * KEEPALIVE_INTERVAL);
         self.round_trip_samples.rotate_right(1);
-        self.round_trip_samples[0] = sample;
+        self.round_trip_samples[0] = (now - packet.sent_at).saturating_sub(ack_delay).max(1);
         let mut sorted = self.round_trip_samples;
         sorted.sort_unstable();
         self.round_trip = sorted[ROUND_TRIP_SAMPLE_COUNT / 2];
-        Some(sample)
+        let index = (end - 1 - self.first_number).checked_sub(ack.sample_distance.into());
+        let packet =
+            index.and_then(|index| self.packets[index as usize].as_ref()).unwrap_or(packet);
+        let transit_time = ack.received_at.wrapping_sub(packet.sent_at as u32);
+        let restored_count = ack.restored_count.wrapping_sub(self.restored_count).into();
+        self.restored_count = ack.restored_count;
+        Some(AckSample { transit_time, backlog_bytes: packet.backlog_bytes, restored_count })
     }
-}
-
-/// Returns the age at which an overtaken packet is lost.
-fn get_loss_delay(round_trip: Micros, sample: Option<Micros>) -> Micros {
-    let round_trip = round_trip.max(sample.unwrap_or(0));
-    round_trip + (round_trip / 8).max(MILLISECOND)
 }

@@ -1,218 +1,247 @@
-//! Decides what a link sends next, and packs it into packets.
+//! Decides when a link sends, and packs its messages back to back into packets.
+//!
+//! A burst holds everything that is queued, so only its last packet is short. Short packets have
+//! a budget. Within it a message leaves at once, and beyond it the message waits for the next burst.
 
-use super::payload::Encoding;
-use super::redundancy::{choose_copy_count, choose_parity_count};
-use super::send_queue::ShardId;
+use bytes::{BufMut, Bytes, BytesMut};
+
+use super::parity::MAX_RESTORATION_DELAY;
+use super::send_queue::SendQueue;
 use super::sent_packets::{PacketContents, SentPacket};
-use super::wire::Frame;
-use super::{Link, PACKET_OVERHEAD_BYTES};
+use super::wire::{
+    FRAGMENT_HEADER_BYTES, Frame, LARGE_PACKET_BYTES, NUMBER_BYTES, PADDING, SYMBOL_HEADER_BYTES,
+    encode_symbol_header,
+};
+use super::{KEEPALIVE_INTERVAL, Link, MAX_ACK_DELAY, PACKET_OVERHEAD_BYTES};
+use crate::egress::{Egress, PacketKind, UPDATE_INTERVAL};
+use crate::token_bucket::advance_schedule;
 use crate::{MILLISECOND, Micros, Priority};
 
-/// The pacer allows a burst of this many seconds at the rate limit, so a batch leaves at once.
-const BURST_SECONDS: f64 = 0.016;
-/// Control messages may overdraw the pacer by this much, so they do not wait for batches.
-const CONTROL_DEBT_BYTES: f64 = 96_000.0;
-/// The share of the burst that bulk messages leave for batches.
-const BULK_RESERVE: f64 = 0.5;
-/// A paced link waits for this many seconds of tokens, so that it sends several packets at once.
-const PACING_QUANTUM_SECONDS: f64 = 0.002;
 /// A link sends only pings after this long without an ack.
 const STALL_TIMEOUT: Micros = 500 * MILLISECOND;
-const IDLE_PING_INTERVAL: Micros = 40 * MILLISECOND;
-/// The shortest time between data and the ping that reveals its loss.
-const MIN_PROBE_DELAY: Micros = 10 * MILLISECOND;
-
-/// While packets of small messages are repeated, they are this frequent at most. That pays for
-/// the copies with a negligible delay.
-const COPY_INTERVALS_PER_ROUND_TRIP: Micros = 40;
-const MAX_COPY_INTERVAL: Micros = 5 * MILLISECOND;
+/// The time between unacknowledged data and each of the pings that reveal its loss.
+const PROBE_INTERVAL: Micros = MAX_ACK_DELAY + 10 * MILLISECOND;
+const PROBE_COUNT: u8 = 2;
+/// A link that has received nothing for this long has missed a keepalive, and keeps probing.
+const SILENCE_THRESHOLD: Micros = KEEPALIVE_INTERVAL * 3 / 2;
+/// Short packets that a quiet link may send in a row.
+const SHORT_PACKET_BURST: Micros = 8;
+/// Packets are cut from buffers of this size, which saves an allocation for each.
+const BUFFER_BYTES: usize = 1 << 16;
 
 /// A finished packet, before encryption.
-pub struct Packet<'a> {
+pub struct Packet {
     pub number: u64,
-    pub frames: &'a [u8],
-    /// Whether it holds one shard. Any other packet may be followed by a copy of itself.
-    pub has_shard: bool,
+    /// The low bits of the number, then the frames.
+    pub bytes: Bytes,
+    /// Whether it takes more than half of the capacity, so that no two such fit in one datagram.
+    pub is_large: bool,
 }
 
-/// The packet under construction, and where finished packets go.
-struct PacketWriter<'a, E> {
-    now: Micros,
-    frames: &'a mut Vec<u8>,
-    contents: PacketContents,
-    /// Whether `contents` holds a shard, which fills the packet and is never repeated.
-    has_shard: bool,
-    emit: E,
+impl Packet {
+    pub fn get_frames(&self) -> &[u8] {
+        &self.bytes[NUMBER_BYTES..]
+    }
+}
+
+/// Where the packets of one burst are built, charged and sent.
+pub struct PacketWriter<'a, E> {
+    pub now: Micros,
+    pub egress: &'a mut Egress,
+    /// Empty between packets. The links of a thread share it.
+    pub buffer: &'a mut BytesMut,
+    pub emit: E,
 }
 
 impl Link {
-    /// Calls `emit` with each packet that is due. `scratch` is an empty
-    /// buffer that the links of a thread share.
-    pub fn write_packets(&mut self, now: Micros, scratch: &mut Vec<u8>, emit: impl FnMut(Packet)) {
-        self.pacer.refill_tokens(now, self.controller.get_rate(), self.get_burst_bytes());
-        let contents = PacketContents::new();
-        let mut writer = PacketWriter { now, frames: scratch, contents, has_shard: false, emit };
-        if now - self.acknowledged_at < STALL_TIMEOUT {
-            for priority in self.get_write_order() {
-                self.write_queue(priority, &mut writer);
-            }
+    /// Returns when [`Self::write_packets`] should next be called.
+    pub fn get_deadline(&self, now: Micros, egress: &Egress) -> Micros {
+        let mut send_time = Micros::MAX;
+        for priority in self.list_sendable_priorities(now) {
+            send_time = send_time
+                .min(self.pacer.get_send_time(priority).max(egress.get_send_time(priority)));
         }
-        if writer.contents.is_empty() && now >= self.ping_deadline {
-            Frame::Ping.encode(writer.frames);
-            self.ping_deadline = now + IDLE_PING_INTERVAL;
-        }
-        let is_ack_due = self.received.get_ack_deadline().is_some_and(|deadline| now >= deadline);
-        if (is_ack_due || !writer.frames.is_empty())
-            && let Some(ack) = self.received.take_ack(now)
+        if send_time < self.next_short_packet_at
+            && self.get_unsent_bytes() < self.packet_capacity
+            && !self.queues[..Priority::Bulk as usize].iter().any(SendQueue::has_unfinished_message)
         {
-            self.write_frame(&Frame::Ack(ack), &mut writer);
+            send_time = self.next_short_packet_at;
         }
-        self.finish_packet(&mut writer);
+        let timers = [self.get_ack_deadline(), self.parity.get_deadline()];
+        timers.into_iter().fold(send_time.min(self.get_probe_deadline()), Micros::min)
     }
 
-    /// Returns when [`Self::write_packets`] should next be called. Control messages wait for
-    /// `send_interval` after the last data, unless something else is sent first.
-    pub fn get_deadline(&self, now: Micros, send_interval: Micros) -> Micros {
-        let ack_deadline = self.received.get_ack_deadline().unwrap_or(Micros::MAX);
-        let mut deadline = ack_deadline.min(self.ping_deadline);
-        if now - self.acknowledged_at >= STALL_TIMEOUT {
-            return deadline;
+    /// Sends one burst.
+    pub fn write_packets(&mut self, writer: &mut PacketWriter<impl FnMut(Packet)>) {
+        let now = writer.now;
+        self.pacer.refill_tokens(now);
+        let max_sent_bytes = self.sent_bytes + writer.egress.get_quantum_bytes();
+        while self.sent_bytes < max_sent_bytes
+            && let Some(priority) = self.select_priority(now, writer.egress)
+        {
+            self.write_data_packet(priority, writer);
+            self.write_parity_packet(false, writer);
         }
-        let copy_interval = if self.copy_count > 1 {
-            self.sent.get_round_trip() / COPY_INTERVALS_PER_ROUND_TRIP
-        } else {
-            0
-        };
-        let send_interval = send_interval.max(copy_interval.min(MAX_COPY_INTERVAL));
-        for priority in Priority::ALL {
-            if self.queues[priority as usize].has_sendable_shard() {
-                let rate = self.controller.get_rate();
-                let tokens = self.get_min_tokens(priority) + rate * PACING_QUANTUM_SECONDS;
-                let held_until = if priority == Priority::Control {
-                    self.data_sent_at + send_interval
-                } else {
-                    0
-                };
-                deadline = deadline.min(self.pacer.get_refill_time(tokens, rate).max(held_until));
-            }
-        }
-        deadline
-    }
-
-    fn get_burst_bytes(&self) -> f64 {
-        self.controller.get_rate() * BURST_SECONDS
-    }
-
-    /// Returns the pacer balance that a packet of `priority` requires.
-    fn get_min_tokens(&self, priority: Priority) -> f64 {
-        match priority {
-            Priority::Control => -CONTROL_DEBT_BYTES - self.packet_capacity as f64,
-            Priority::Batch => 0.0,
-            Priority::Bulk => BULK_RESERVE * self.get_burst_bytes(),
+        self.write_parity_packet(true, writer);
+        let is_probe_due = now >= self.get_probe_deadline();
+        if is_probe_due || now >= self.get_ack_deadline() {
+            self.write_ack_packet(is_probe_due, writer);
         }
     }
 
-    /// One segmented send can end with a short packet but not begin with one. So a batch that
-    /// fits in one such send goes first, which saves a system call and delays nothing.
-    fn get_write_order(&self) -> [Priority; 3] {
-        let batch_bytes = self.queues[Priority::Batch as usize].get_waiting_bytes();
-        if (1..60_000).contains(&batch_bytes) && (batch_bytes as f64) < self.pacer.get_tokens() {
-            [Priority::Batch, Priority::Control, Priority::Bulk]
-        } else {
-            Priority::ALL
-        }
+    /// A keepalive is an ack that nothing requested. Those of all links share a wake-up.
+    fn get_ack_deadline(&self) -> Micros {
+        let keepalive_at = self.sent_at - self.sent_at % UPDATE_INTERVAL + KEEPALIVE_INTERVAL;
+        self.received.get_ack_deadline().min(keepalive_at)
     }
 
-    /// Returns the loss to protect against. A link without headroom adds no redundancy.
-    fn get_protected_loss(&self, now: Micros) -> f64 {
-        let has_headroom = self.controller.has_headroom(now)
-            && !self.loss.is_bursty()
-            && self.pacer.get_tokens() > BULK_RESERVE / 2.0 * self.get_burst_bytes();
-        if self.config.redundancy && has_headroom { self.loss.get_loss() } else { 0.0 }
+    fn get_probe_deadline(&self) -> Micros {
+        let has_open_message = || self.queues.iter().any(SendQueue::has_open_message);
+        let earliest = self.ack_requested_at + PROBE_INTERVAL;
+        if self.remaining_probe_count > 0 && has_open_message() {
+            return earliest;
+        }
+        earliest.max(self.received_at + SILENCE_THRESHOLD)
     }
 
-    fn write_queue(&mut self, priority: Priority, writer: &mut PacketWriter<impl FnMut(Packet)>) {
-        if !self.queues[priority as usize].has_sendable_shard() {
-            return;
+    fn list_sendable_priorities(&self, now: Micros) -> impl Iterator<Item = Priority> {
+        let is_stalled = now - self.acknowledged_at >= STALL_TIMEOUT;
+        Priority::ALL.into_iter().filter(move |priority| {
+            !is_stalled && self.queues[*priority as usize].has_sendable_fragment()
+        })
+    }
+
+    /// Returns the most urgent priority that has data and may send it.
+    fn select_priority(&self, now: Micros, egress: &Egress) -> Option<Priority> {
+        self.list_sendable_priorities(now)
+            .find(|priority| self.pacer.admits_packet(*priority) && egress.admits_packet(*priority))
+    }
+
+    /// Returns the length of a full source symbol, if a packet of `priority` gets parity. Bulk
+    /// data is not urgent, and parity would lengthen a backlog.
+    fn get_symbol_bytes(&self, now: Micros, priority: Priority) -> Option<usize> {
+        let space = self.packet_capacity - NUMBER_BYTES - SYMBOL_HEADER_BYTES;
+        let symbol_bytes = self.parity.get_symbol_bytes(space)?;
+        let max_queue_delay = MAX_RESTORATION_DELAY.max(self.sent.get_round_trip() / 4);
+        let is_backlogged = self.queues[priority as usize].get_queue_delay(now) > max_queue_delay;
+        (priority != Priority::Bulk && !is_backlogged).then_some(symbol_bytes)
+    }
+
+    fn write_data_packet(
+        &mut self,
+        first_priority: Priority,
+        writer: &mut PacketWriter<impl FnMut(Packet)>,
+    ) {
+        const SYMBOL_OFFSET: usize = NUMBER_BYTES + SYMBOL_HEADER_BYTES;
+        let now = writer.now;
+        let symbol_bytes =
+            self.get_symbol_bytes(now, first_priority).filter(|_| writer.egress.has_headroom());
+        let capacity = symbol_bytes.map_or(self.packet_capacity, |bytes| SYMBOL_OFFSET + bytes);
+        self.begin_packet(writer.buffer);
+        if symbol_bytes.is_some() {
+            encode_symbol_header(0, writer.buffer);
         }
-        let min_tokens = self.get_min_tokens(priority);
-        let round_trip = self.sent.get_round_trip();
-        while self.pacer.get_tokens() >= min_tokens {
-            let loss =
-                if priority == Priority::Bulk { 0.0 } else { self.get_protected_loss(writer.now) };
-            let get_parity_count = |data_count| choose_parity_count(data_count, loss, round_trip);
+        self.write_ack(now, writer.buffer);
+        let mut draft = PacketDraft::new(PacketKind::Short);
+        draft.is_protected = symbol_bytes.is_some();
+        while let Some(priority) = self.select_priority(now, writer.egress) {
             let queue = &mut self.queues[priority as usize];
-            let Some((shard, encoding)) = queue.pop_shard(self.packet_capacity, get_parity_count)
-            else {
-                return;
+            let Some((span, fragment)) = queue.pop_fragment(capacity - writer.buffer.len()) else {
+                break;
             };
-            self.write_shard(priority, shard, &encoding, writer);
+            draft.bulk_bytes += if priority == Priority::Bulk { fragment.bytes.len() } else { 0 };
+            draft.contents.push((priority, span));
+            Frame::Fragment(priority, fragment).encode(writer.buffer);
         }
+        if capacity - writer.buffer.len() <= FRAGMENT_HEADER_BYTES {
+            // One segmented send needs packets of equal length.
+            writer.buffer.resize(capacity, PADDING);
+            draft.kind = PacketKind::Full;
+        } else {
+            let interval = writer.egress.get_short_packet_interval();
+            self.next_short_packet_at =
+                advance_schedule(self.next_short_packet_at, now, interval, SHORT_PACKET_BURST);
+        }
+        (self.ack_requested_at, self.remaining_probe_count) = (now, PROBE_COUNT);
+        let packet = self.finish_packet(draft, writer);
+        if symbol_bytes.is_some() {
+            self.parity.insert_source(now, packet.number, packet.bytes.slice(SYMBOL_OFFSET..));
+        }
+        (writer.emit)(packet);
     }
 
-    fn write_shard(
+    fn write_parity_packet(
         &mut self,
-        priority: Priority,
-        shard: ShardId,
-        encoding: &Encoding,
+        is_end_of_burst: bool,
         writer: &mut PacketWriter<impl FnMut(Packet)>,
     ) {
-        let frame = encoding.get_frame(priority, shard.message_id, shard.index.into());
-        let is_shard = matches!(frame, Frame::Shard { .. });
-        if is_shard {
-            self.finish_packet(writer);
-        }
-        self.write_frame(&frame, writer);
-        writer.contents.push((priority, shard));
-        if is_shard {
-            writer.has_shard = true;
-            self.finish_packet(writer);
+        let number = self.sent.get_next_number();
+        // The symbol is too long if the path MTU has fallen since its sources were sent.
+        if let Some((mask, symbol)) = self.parity.take_parity(writer.now, number, is_end_of_burst)
+            && NUMBER_BYTES + SYMBOL_HEADER_BYTES + symbol.len() <= self.packet_capacity
+        {
+            self.begin_packet(writer.buffer);
+            encode_symbol_header(mask, writer.buffer);
+            writer.buffer.put_slice(&symbol);
+            let packet = self.finish_packet(PacketDraft::new(PacketKind::Parity), writer);
+            (writer.emit)(packet);
         }
     }
 
-    fn write_frame(&mut self, frame: &Frame, writer: &mut PacketWriter<impl FnMut(Packet)>) {
-        if writer.frames.len() + frame.get_encoded_length() > self.packet_capacity {
-            self.finish_packet(writer);
+    fn write_ack_packet(&mut self, is_probe: bool, writer: &mut PacketWriter<impl FnMut(Packet)>) {
+        self.begin_packet(writer.buffer);
+        self.write_ack(writer.now, writer.buffer);
+        if is_probe {
+            Frame::Ping.encode(writer.buffer);
+            self.ack_requested_at = writer.now;
+            self.remaining_probe_count = self.remaining_probe_count.saturating_sub(1);
         }
-        frame.encode(writer.frames);
+        let packet = self.finish_packet(PacketDraft::new(PacketKind::Ack), writer);
+        (writer.emit)(packet);
     }
 
-    /// Emits the packet under construction, several times if it holds small messages.
-    fn finish_packet(&mut self, writer: &mut PacketWriter<impl FnMut(Packet)>) {
-        if writer.frames.is_empty() {
-            return;
+    fn write_ack(&mut self, now: Micros, buffer: &mut BytesMut) {
+        if let Some(ack) = self.received.take_ack(now) {
+            Frame::Ack(ack).encode(buffer);
         }
-        let contents = std::mem::take(&mut writer.contents);
-        let round_trip = self.sent.get_round_trip();
-        if !contents.is_empty() {
-            let probe_delay = (round_trip / 4).clamp(MIN_PROBE_DELAY, IDLE_PING_INTERVAL);
-            self.ping_deadline = writer.now + probe_delay;
-            self.data_sent_at = writer.now;
-        }
-        let is_urgent = contents.iter().any(|(priority, _)| *priority != Priority::Bulk);
-        if !writer.has_shard && is_urgent {
-            self.copy_count = choose_copy_count(self.get_protected_loss(writer.now), round_trip);
-            for _ in 1..self.copy_count {
-                for (priority, shard) in &contents {
-                    self.queues[*priority as usize].record_copy(*shard);
-                }
-                self.emit_packet(contents.clone(), writer);
-            }
-        }
-        self.emit_packet(contents, writer);
-        writer.frames.clear();
-        writer.has_shard = false;
     }
 
-    fn emit_packet(
-        &mut self,
-        contents: PacketContents,
-        writer: &mut PacketWriter<impl FnMut(Packet)>,
-    ) {
-        let bytes = writer.frames.len() + PACKET_OVERHEAD_BYTES;
-        self.pacer.spend_tokens(bytes);
-        self.sent_bytes += bytes as u64;
-        let number = self.sent.insert_packet(SentPacket { sent_at: writer.now, bytes, contents });
-        (writer.emit)(Packet { number, frames: writer.frames, has_shard: writer.has_shard });
+    fn begin_packet(&self, buffer: &mut BytesMut) {
+        if !buffer.try_reclaim(self.packet_capacity) {
+            *buffer = BytesMut::with_capacity(BUFFER_BYTES);
+        }
+        buffer.put_uint_le(self.sent.get_next_number(), NUMBER_BYTES);
+    }
+
+    fn finish_packet<E>(&mut self, draft: PacketDraft, writer: &mut PacketWriter<E>) -> Packet {
+        let PacketDraft { kind, bulk_bytes, is_protected, contents } = draft;
+        let (number, bytes) = (self.sent.get_next_number(), writer.buffer.split().freeze());
+        let wire_bytes = bytes.len() + PACKET_OVERHEAD_BYTES;
+        self.pacer.spend_tokens(wire_bytes);
+        self.sent_bytes += wire_bytes as u64;
+        self.sent_at = writer.now;
+        let backlog_bytes = writer.egress.record_packet(kind, wire_bytes, bulk_bytes);
+        self.sent.insert_packet(SentPacket {
+            sent_at: writer.now,
+            bytes: wire_bytes as u32,
+            backlog_bytes: (bytes.len() >= LARGE_PACKET_BYTES).then_some(backlog_bytes),
+            is_protected,
+            contents,
+        });
+        Packet { number, is_large: 2 * bytes.len() > self.packet_capacity + 16, bytes }
+    }
+}
+
+/// What is known about the packet under construction.
+struct PacketDraft {
+    kind: PacketKind,
+    bulk_bytes: usize,
+    is_protected: bool,
+    contents: PacketContents,
+}
+
+impl PacketDraft {
+    fn new(kind: PacketKind) -> Self {
+        Self { kind, bulk_bytes: 0, is_protected: false, contents: PacketContents::new() }
     }
 }

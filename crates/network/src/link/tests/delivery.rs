@@ -1,16 +1,12 @@
 //! Delays under loss and changing round trips, in virtual time.
 
-use bytes::Bytes;
+use proptest::collection::vec;
 use proptest::prelude::*;
-use rand::rngs::SmallRng;
-use rand::seq::SliceRandom;
-use rand::{Rng, SeedableRng};
 
 use super::simulation::{CONFIG, Simulation};
-use crate::erasure::MAX_PARITY_SHARDS;
+use crate::link::LinkConfig;
 use crate::link::reassembly::Reassembler;
-use crate::link::wire::Frame;
-use crate::link::{Link, LinkConfig, Payload};
+use crate::link::wire::{Fragment, split_packet};
 use crate::{MILLISECOND, Priority, SECOND};
 
 /// Returns the p99.9 delays of votes and batches at a round trip of 200 ms with 5% loss.
@@ -101,58 +97,31 @@ fn messages_in_flight_survive_every_change_of_the_packet_size() {
     }
 }
 
-#[test]
-fn late_frames_of_a_replaced_encoding_deliver_a_message_once() {
-    let message = Bytes::from_iter((0..6_000).map(|index| (index % 251) as u8));
-    let payload = Payload::new(message.clone());
-    let [whole, long, short] = [9_000, 3_100, 2_100].map(|bytes| payload.get_encoding(bytes));
-    // Each order completes the message with its last frame. Index 3 of `short` is parity.
-    for frames in [
-        vec![(&long, 0), (&short, 2), (&long, 1), (&short, 0), (&short, 3)],
-        vec![(&long, 0), (&short, 1), (&whole, 0)],
-    ] {
-        let mut link = Link::new(0, CONFIG, 1_000);
-        let mut deliveries = Vec::new();
-        for (number, (encoding, index)) in (0..).zip(frames.iter().chain(&frames)) {
-            let mut packet = Vec::new();
-            encoding.get_frame(Priority::Batch, 0, *index).encode(&mut packet);
-            let deliver = |bytes| deliveries.push((number + 1, bytes));
-            link.handle_packet(0, number, &packet, deliver).unwrap();
-        }
-        assert_eq!(deliveries, [(frames.len() as u64, message.clone())]);
-    }
-}
-
 proptest! {
     #[test]
-    fn any_sufficient_set_of_shards_restores_the_message_once(
-        length in 1_500..120_000_usize,
-        packet_capacity in 1_154..1_500_usize,
-        parity_count in 0..=MAX_PARITY_SHARDS,
-        seed: u64,
+    fn overlapping_fragments_in_any_order_deliver_a_message_once(
+        message in vec(any::<u8>(), 1..600),
+        spans in vec((0..600_usize, 0..300_usize), 0..40),
     ) {
-        let mut random = SmallRng::seed_from_u64(seed);
-        let mut message = vec![0; length];
-        random.fill_bytes(&mut message);
-        let payload = Payload::new(message.clone().into());
-        let encoding = payload.get_encoding(packet_capacity);
-        let data_count = encoding.get_data_shard_count();
-        let padded_length = data_count * usize::from(encoding.get_shard_bytes());
-        prop_assert!(padded_length <= payload.get_max_padded_length());
-        let mut indexes: Vec<_> = (0..data_count + parity_count).collect();
-        indexes.shuffle(&mut random);
-        let mut reassembler = Reassembler::default();
-        for (position, index) in indexes.into_iter().enumerate() {
-            let mut packet = Vec::new();
-            encoding.get_frame(Priority::Batch, 0, index).encode(&mut packet);
-            prop_assert!(packet.len() <= packet_capacity);
-            let Ok(Frame::Shard { shard, .. }) = Frame::decode(&mut packet.as_slice()) else {
-                panic!("shard {index} does not decode");
-            };
-            let delivered = reassembler.insert_shard(0, shard)?;
-            let expected = (position + 1 == data_count).then_some(message.as_slice());
-            prop_assert!(delivered.as_deref() == expected);
-            prop_assert_eq!(reassembler.insert_shard(0, shard)?, None);
+        let message_bytes = message.len();
+        let (mut reassembler, mut is_received) = (Reassembler::default(), vec![false; message_bytes]);
+        for (offset, length) in spans.into_iter().chain([(0, 300), (300, 300), (0, 600)]) {
+            let range = offset.min(message_bytes)..(offset + length).min(message_bytes);
+            let was_complete = !is_received.contains(&false);
+            is_received[range.clone()].fill(true);
+            let fragment = Fragment { id: 0, message_bytes, offset: range.start, bytes: &message[range] };
+            let expected = (!was_complete && !is_received.contains(&false)).then_some(&message[..]);
+            prop_assert!(reassembler.insert_fragment(fragment)?.as_deref() == expected);
         }
+    }
+
+    #[test]
+    fn a_truncated_packet_number_is_restored(
+        number in prop_oneof![0..1_u64 << 26, 0..1_u64 << 60],
+        distance in -8_000_000..8_000_000_i64,
+    ) {
+        let packet = [&number.to_le_bytes()[..3], b"frames"].concat();
+        let expected_number = number.saturating_add_signed(distance);
+        prop_assert_eq!(split_packet(&packet, expected_number), Some((number, &b"frames"[..])));
     }
 }

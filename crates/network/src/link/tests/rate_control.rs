@@ -57,3 +57,75 @@ fn heavy_random_loss_does_not_starve_the_link() {
     let period = simulation.run_traffic(2 * SECOND);
     assert!(simulation.get_goodput_mbit(&period) > 95.0);
 }
+
+#[test]
+fn uses_nearly_all_of_a_bottleneck_and_keeps_votes_fast() {
+    for round_trip_ms in [5, 50, 200] {
+        let mut simulation = Simulation::new(30, 5_000, CONFIG);
+        simulation.set_conditions(round_trip_ms, 0, Some(125));
+        simulation.run_traffic(2 * SECOND);
+        let period = simulation.run_traffic(4 * SECOND);
+        simulation.run_traffic(SECOND);
+        // Headers take 9% of the capacity.
+        let goodput_mbit = simulation.get_goodput_mbit(&period);
+        assert!(goodput_mbit > 0.86 * 125.0, "{goodput_mbit} Mbit/s at {round_trip_ms} ms");
+        let vote_delay = simulation.get_delay_quantile(Priority::Control, &period, 0.5);
+        assert!(vote_delay < round_trip_ms * 500 + 25 * MILLISECOND, "votes take {vote_delay} us");
+    }
+}
+
+#[test]
+fn a_step_of_the_load_and_the_round_trip_meets_no_limit() {
+    for has_earlier_load in [false, true] {
+        let mut simulation = Simulation::new(30, 20_000, CONFIG);
+        simulation.set_conditions(5, 0, None);
+        simulation.run_without_traffic(SECOND);
+        simulation.run_traffic(u64::from(has_earlier_load) * SECOND / 2);
+        simulation.set_conditions(200, 0, None);
+        simulation.batch_bytes = 50_000;
+        let period = simulation.run_traffic(SECOND);
+        simulation.run_without_traffic(SECOND);
+        let max_delay = simulation.get_delay_quantile(Priority::Batch, &period, 1.0);
+        assert!(max_delay < 110 * MILLISECOND, "a batch took {max_delay} us");
+    }
+}
+
+#[test]
+fn slow_peers_limit_only_their_own_links() {
+    let mut simulation = Simulation::new(30, 10_000, CONFIG);
+    simulation.set_conditions(50, 0, None);
+    simulation.set_slow_peers(15, 2);
+    let period = simulation.run_traffic(3 * SECOND);
+    assert_eq!(simulation.sum_statistic(|link| (link.rate_limit < 1_000_000).into()), 15);
+    simulation.run_without_traffic(SECOND);
+    let fast_deliveries = simulation.deliveries.iter().filter(|delivery| {
+        delivery.link_index >= 15 && delivery.delivered_at < delivery.sent_at + 32 * MILLISECOND
+    });
+    assert_eq!(fast_deliveries.count() as u64, 15 * 500 * period.end / SECOND);
+}
+
+#[test]
+fn measures_the_utilization_before_a_queue_stands() {
+    for (capacity_mbit, expected_percent) in
+        [(None, 0..10), (Some(560), 42..58), (Some(350), 70..90)]
+    {
+        let mut simulation = Simulation::new(30, 10_000, CONFIG);
+        simulation.set_conditions(50, 0, capacity_mbit);
+        simulation.run_traffic(SECOND);
+        let egress = simulation.get_egress_statistics();
+        assert!(expected_percent.contains(&egress.utilization_percent), "{egress:?}");
+        assert!(egress.queue_delay_us < 2 * MILLISECOND, "{egress:?}");
+    }
+}
+
+#[test]
+fn bulk_data_takes_only_the_spare_capacity() {
+    let mut simulation = Simulation::new(30, 5_000, CONFIG);
+    simulation.set_conditions(50, 0, Some(300));
+    simulation.run_traffic(SECOND);
+    simulation.broadcast_message(Priority::Bulk, 1 << 20);
+    let period = simulation.run_traffic(3 * SECOND);
+    simulation.run_traffic(100 * MILLISECOND);
+    assert!(simulation.get_delay_quantile(Priority::Batch, &period, 1.0) < 45 * MILLISECOND);
+    assert_eq!(simulation.deliveries.iter().filter(|d| d.bytes == 1 << 20).count(), 30);
+}

@@ -2,13 +2,16 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
+use crate::egress::{Egress, UPDATE_INTERVAL};
 use crate::emulator::{Bottleneck, EmulatedPath};
-use crate::link::{Link, LinkConfig, Packet, Payload};
-use crate::{LinkConditions, LinkStatistics, MILLISECOND, Micros, PeerConditions, Priority};
+use crate::link::{Link, LinkConfig, Packet, PacketWriter};
+use crate::{
+    EgressStatistics, LinkConditions, LinkStatistics, MILLISECOND, Micros, NetworkOptions,
+    PeerConditions, Priority,
+};
 
 pub const CONFIG: LinkConfig =
     LinkConfig { queue_bytes: 32 << 20, max_rate: 125e6, redundancy: true };
@@ -18,32 +21,83 @@ const VOTE_INTERVAL: Micros = 2_500;
 const VOTE_BYTES: usize = 200;
 const BATCH_INTERVAL: Micros = 10 * MILLISECOND;
 
+fn create_egress(link_count: usize) -> Egress {
+    Egress::new(NetworkOptions::default().control_packets_per_s as f64, link_count / 3)
+}
+
+/// Returns the packets of one burst of `link`, behind an egress of its own.
+pub fn write_packets(link: &mut Link, now: Micros) -> Vec<Packet> {
+    let (mut egress, mut packets) = (create_egress(1), Vec::new());
+    let (egress, buffer, emit) = (&mut egress, &mut BytesMut::new(), |packet| packets.push(packet));
+    link.write_packets(&mut PacketWriter { now, egress, buffer, emit });
+    packets
+}
+
 /// One end of a link, and the packets that it has sent.
 struct End {
     link: Link,
     path: EmulatedPath,
-    packet_capacity: usize,
-    in_flight: VecDeque<(Micros, u64, Vec<u8>)>,
+    /// Replaces the host's bottleneck.
+    own_bottleneck: Option<Bottleneck>,
+    in_flight: VecDeque<(Micros, Bytes)>,
 }
 
 impl End {
-    fn write_packets(&mut self, now: Micros, bottleneck: &Bottleneck) {
-        if self.link.get_deadline(now, 0) > now {
-            return;
+    fn deliver_packets(&mut self, now: Micros, to: &mut Link, mut deliver: impl FnMut(Bytes)) {
+        while let Some((_, packet)) = self.in_flight.pop_front_if(|next| next.0 <= now) {
+            let (number, frames) = to.split_packet(&packet).unwrap();
+            to.handle_packet(now, number, frames, &mut deliver).unwrap();
         }
-        let delay = self.path.sample_delay();
-        self.link.set_packet_capacity(self.packet_capacity);
-        self.link.write_packets(now, &mut Vec::new(), |Packet { number, frames, .. }| {
-            assert!(frames.len() <= self.packet_capacity);
-            if let Some(departure) = self.path.admit_packet(now, frames.len() + 27, bottleneck) {
-                self.in_flight.push_back((departure + delay, number, frames.to_vec()));
-            }
-        });
+    }
+}
+
+struct Host {
+    ends: Vec<End>,
+    egress: Egress,
+    bottleneck: Bottleneck,
+    buffer: BytesMut,
+    packet_capacity: usize,
+}
+
+impl Host {
+    fn new(seeds: Range<u64>, config: LinkConfig) -> Self {
+        let create_end = |seed| End {
+            link: Link::new(0, config, 5 * MILLISECOND),
+            path: EmulatedPath::new(0, seed),
+            own_bottleneck: None,
+            in_flight: VecDeque::new(),
+        };
+        let ends: Vec<_> = seeds.map(create_end).collect();
+        Self {
+            egress: create_egress(ends.len()),
+            ends,
+            bottleneck: Bottleneck::default(),
+            buffer: BytesMut::new(),
+            packet_capacity: PACKET_CAPACITY,
+        }
     }
 
-    fn deliver_packets(&mut self, now: Micros, to: &mut Link, mut deliver: impl FnMut(Bytes)) {
-        while let Some((_, number, frames)) = self.in_flight.pop_front_if(|next| next.0 <= now) {
-            to.handle_packet(now, number, &frames, &mut deliver).unwrap();
+    fn write_packets(&mut self, now: Micros) {
+        let Self { ends, egress, bottleneck, buffer, packet_capacity } = self;
+        for index in egress.begin_round(now, ends.len()) {
+            let End { link, path, own_bottleneck, in_flight } = &mut ends[index];
+            link.check_timeout(now).unwrap();
+            if link.get_deadline(now, egress) > now {
+                continue;
+            }
+            let (delay, bottleneck) =
+                (path.sample_delay(), own_bottleneck.as_ref().unwrap_or(bottleneck));
+            let emit = |Packet { bytes, .. }| {
+                assert!(bytes.len() <= *packet_capacity);
+                if let Some(departure) = path.admit_packet(now, bytes.len() + 30, bottleneck) {
+                    in_flight.push_back((departure + delay, bytes));
+                }
+            };
+            link.set_packet_capacity(*packet_capacity);
+            link.write_packets(&mut PacketWriter { now, egress, buffer, emit });
+        }
+        if now.is_multiple_of(UPDATE_INTERVAL) {
+            egress.update_rates(now, ends.iter_mut().map(|end| &mut end.link));
         }
     }
 }
@@ -52,32 +106,28 @@ pub struct Delivery {
     pub sent_at: Micros,
     pub delivered_at: Micros,
     pub bytes: usize,
+    pub link_index: usize,
 }
 
 pub struct Simulation {
     now: Micros,
-    batch_bytes: usize,
+    pub batch_bytes: usize,
+    pub batch_interval: Micros,
     pub deliveries: Vec<Delivery>,
-    links: Vec<[End; 2]>,
-    bottleneck: Bottleneck,
+    sender: Host,
+    receivers: Vec<Host>,
 }
 
 impl Simulation {
     pub fn new(link_count: u64, batch_bytes: usize, config: LinkConfig) -> Self {
-        let create_end = |seed| End {
-            link: Link::new(0, config, 5 * MILLISECOND),
-            path: EmulatedPath::new(0, seed),
-            packet_capacity: PACKET_CAPACITY,
-            in_flight: VecDeque::new(),
-        };
-        let links =
-            (0..link_count).map(|index| [2 * index, 2 * index + 1].map(create_end)).collect();
+        let create_receiver = |seed| Host::new(seed..seed + 1, config);
         Self {
             now: 0,
             batch_bytes,
+            batch_interval: BATCH_INTERVAL,
             deliveries: Vec::new(),
-            links,
-            bottleneck: Bottleneck::default(),
+            sender: Host::new(0..link_count, config),
+            receivers: (link_count..2 * link_count).map(create_receiver).collect(),
         }
     }
 
@@ -90,23 +140,33 @@ impl Simulation {
             max_packet_bytes: None,
         }];
         let conditions = LinkConditions { peers, bandwidth_mbit: None, isolated: false };
-        for [sender, receiver] in &mut self.links {
+        for (sender, receiver) in self.sender.ends.iter_mut().zip(&mut self.receivers) {
             sender
                 .path
                 .set_conditions(&LinkConditions { bandwidth_mbit: mbit, ..conditions.clone() });
-            receiver.path.set_conditions(&conditions);
+            receiver.ends[0].path.set_conditions(&conditions);
         }
     }
 
     /// Changes the size of the sender's packets. Larger ones that are in flight still arrive.
     pub fn set_packet_capacity(&mut self, packet_capacity: usize) {
-        self.links.iter_mut().for_each(|[sender, _]| sender.packet_capacity = packet_capacity);
+        self.sender.packet_capacity = packet_capacity;
+    }
+
+    /// Gives each of the first `count` links a bottleneck of `mbit` and no delay.
+    pub fn set_slow_peers(&mut self, count: usize, mbit: u32) {
+        let conditions = LinkConditions { bandwidth_mbit: Some(mbit), ..Default::default() };
+        for end in &mut self.sender.ends[..count] {
+            end.own_bottleneck = Some(Bottleneck::default());
+            end.path.set_conditions(&conditions);
+        }
     }
 
     pub fn broadcast_message(&mut self, priority: Priority, length: usize) {
         let message = self.now.to_le_bytes().into_iter().cycle().take(length).collect();
-        let payload = Arc::new(Payload::new(message));
-        self.links.iter_mut().for_each(|[sender, _]| sender.link.push_message(priority, &payload));
+        for end in &mut self.sender.ends {
+            end.link.push_message(self.now, priority, &message);
+        }
     }
 
     /// Broadcasts votes and batches for `duration`, and returns that period.
@@ -116,12 +176,16 @@ impl Simulation {
             if self.now.is_multiple_of(VOTE_INTERVAL) {
                 self.broadcast_message(Priority::Control, VOTE_BYTES);
             }
-            if self.now.is_multiple_of(BATCH_INTERVAL) {
+            if self.now.is_multiple_of(self.batch_interval) {
                 self.broadcast_message(Priority::Batch, self.batch_bytes);
             }
             self.run_tick();
         }
         period
+    }
+
+    pub fn run_without_traffic(&mut self, duration: Micros) {
+        (0..duration / TICK).for_each(|_| self.run_tick());
     }
 
     /// Returns the delay of the votes, or else the batches, that were sent in `period`.
@@ -133,13 +197,13 @@ impl Simulation {
     ) -> Micros {
         let (bytes, interval) = match priority {
             Priority::Control => (VOTE_BYTES, VOTE_INTERVAL),
-            _ => (self.batch_bytes, BATCH_INTERVAL),
+            _ => (self.batch_bytes, self.batch_interval),
         };
         let selected =
             self.deliveries.iter().filter(|d| d.bytes == bytes && period.contains(&d.sent_at));
         let mut delays: Vec<_> = selected.map(|d| d.delivered_at - d.sent_at).collect();
         delays.sort_unstable();
-        let expected_count = self.links.len() as u64 * (period.end - period.start) / interval;
+        let expected_count = self.receivers.len() as u64 * (period.end - period.start) / interval;
         assert!(delays.len() as u64 <= expected_count, "a message was delivered twice");
         let index = ((expected_count - 1) as f64 * quantile) as usize;
         delays.get(index).copied().unwrap_or(Micros::MAX)
@@ -153,26 +217,33 @@ impl Simulation {
 
     /// Returns the sum of one statistic over the sender's links.
     pub fn sum_statistic(&self, select: fn(LinkStatistics) -> u64) -> u64 {
-        self.links.iter().map(|[sender, _]| select(sender.link.get_statistics())).sum()
+        self.sender.ends.iter().map(|end| select(end.link.get_statistics(self.now))).sum()
+    }
+
+    pub fn get_egress_statistics(&self) -> EgressStatistics {
+        self.sender.egress.get_statistics()
     }
 
     fn run_tick(&mut self) {
         let now = self.now;
-        let first_index = (now / TICK) as usize * 7 / 3;
-        for offset in 0..self.links.len() {
-            let index = (first_index + offset) % self.links.len();
-            let [sender, receiver] = &mut self.links[index];
+        for (link_index, host) in self.receivers.iter_mut().enumerate() {
+            let sender = &mut self.sender.ends[link_index];
+            let receiver = &mut host.ends[0];
             receiver.deliver_packets(now, &mut sender.link, |_| panic!("unexpected message"));
             sender.deliver_packets(now, &mut receiver.link, |message| {
                 let stamp = *message.first_chunk::<8>().unwrap();
-                assert!(message.chunks(8).all(|chunk| stamp.starts_with(chunk)), "corrupt message");
+                assert!(message[8..] == message[..message.len() - 8], "corrupt message");
                 let sent_at = u64::from_le_bytes(stamp);
-                self.deliveries.push(Delivery { sent_at, delivered_at: now, bytes: message.len() });
+                self.deliveries.push(Delivery {
+                    sent_at,
+                    delivered_at: now,
+                    bytes: message.len(),
+                    link_index,
+                });
             });
-            sender.write_packets(now, &self.bottleneck);
-            receiver.write_packets(now, &self.bottleneck);
-            sender.link.check_timeout(now).unwrap();
+            host.write_packets(now);
         }
+        self.sender.write_packets(now);
         self.now += TICK;
     }
 }

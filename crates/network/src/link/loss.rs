@@ -1,19 +1,11 @@
-//! Estimates a link's loss, and derives how much redundancy its messages need.
+//! Estimates a link's random loss, which parity can repair.
 
-use crate::erasure::{MAX_DATA_SHARDS, MAX_PARITY_SHARDS};
 use crate::{MILLISECOND, Micros, SECOND};
 
-/// Redundancy grows until a coded message's expected wait for retransmissions is below this.
-/// That is one message in 10,000 at a round trip of 200 ms, and one in 250 at 5 ms.
-const CODED_EXPECTED_WAIT_US: f64 = 20.0;
-/// The same for small messages. It is higher because quorums hide a late vote.
-const SMALL_EXPECTED_WAIT_US: f64 = 100.0;
-const MAX_COPY_COUNT: usize = 3;
 /// Longer runs of lost packets come from outages or full buffers, where parity does not help.
 const MAX_RANDOM_RUN: u32 = 3;
 /// Bounds how long one outage suspends redundancy.
 const MAX_COUNTED_BURST: u32 = 16;
-const OVERFLOW_LOSS: f64 = 0.02;
 /// Keeps one loss on an idle link from being read as a high rate.
 const MIN_SAMPLE_COUNT: f64 = 100.0;
 
@@ -47,7 +39,6 @@ pub struct LossEstimator {
     fast: DecayingRate,
     slow: DecayingRate,
     bursts: DecayingRate,
-    recent_bursts: DecayingRate,
     decayed_at: Micros,
     run_length: u32,
 }
@@ -60,7 +51,6 @@ impl LossEstimator {
             self.fast.decay_counts(elapsed, 150 * MILLISECOND);
             self.slow.decay_counts(elapsed, SECOND);
             self.bursts.decay_counts(elapsed, SECOND);
-            self.recent_bursts.decay_counts(elapsed, 150 * MILLISECOND);
             self.decayed_at = now;
         }
         if is_lost {
@@ -73,7 +63,13 @@ impl LossEstimator {
         self.fast.add_run(random_count);
         self.slow.add_run(random_count);
         self.bursts.add_run(burst_count.min(MAX_COUNTED_BURST));
-        self.recent_bursts.add_run(burst_count.min(MAX_COUNTED_BURST));
+    }
+
+    /// Records that `count` of the delivered packets were lost and restored from parity.
+    pub fn record_restorations(&mut self, count: u32) {
+        for rate in [&mut self.fast, &mut self.slow] {
+            rate.lost_count = (rate.lost_count + f64::from(count)).min(rate.packet_count);
+        }
     }
 
     /// Returns the probability of random loss. The fast average is discounted for its noise, so
@@ -82,44 +78,9 @@ impl LossEstimator {
         self.slow.get_rate().max(0.7 * self.fast.get_rate())
     }
 
-    /// Returns whether a buffer on the path is overflowing now.
-    pub fn is_overflowing(&self) -> bool {
-        self.recent_bursts.get_rate() > OVERFLOW_LOSS
-    }
-
     /// Returns whether packets are lost in bursts, as behind a full buffer. Its short runs of
     /// losses are then not random either.
     pub fn is_bursty(&self) -> bool {
         self.bursts.get_rate() > self.slow.get_rate() / 3.0
     }
-}
-
-/// Returns how many parity shards a message of `data_count` shards needs.
-pub fn choose_parity_count(data_count: usize, loss: f64, round_trip: Micros) -> usize {
-    if !(2..=MAX_DATA_SHARDS).contains(&data_count) {
-        return 0;
-    }
-    let target = CODED_EXPECTED_WAIT_US / round_trip as f64;
-    count_extra_packets(data_count, loss, target, (data_count / 2 + 1).min(MAX_PARITY_SHARDS))
-}
-
-/// Returns in how many packets a small message is sent.
-pub fn choose_copy_count(loss: f64, round_trip: Micros) -> usize {
-    let target = SMALL_EXPECTED_WAIT_US / round_trip as f64;
-    1 + count_extra_packets(1, loss, target, MAX_COPY_COUNT - 1)
-}
-
-/// Returns the fewest extra packets, up to `limit`, with which fewer than `needed_count` arrive
-/// with probability at most `target`. Losses before the last needed arrival follow a negative
-/// binomial distribution.
-fn count_extra_packets(needed_count: usize, loss: f64, target: f64, limit: usize) -> usize {
-    let mut term = (1.0 - loss).powi(needed_count as i32);
-    let mut failure = 1.0 - term;
-    let mut extra_count = 0;
-    while failure > target && extra_count < limit {
-        term *= loss * (needed_count + extra_count) as f64 / (extra_count + 1) as f64;
-        failure -= term;
-        extra_count += 1;
-    }
-    extra_count
 }

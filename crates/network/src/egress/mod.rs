@@ -1,0 +1,272 @@
+//! What the links of one thread share, without I/O: the bandwidth and the packet rate of the
+//! replica's own interface.
+//!
+//! Congestion that two thirds of the links see is at that interface. So a third of the peers can
+//! neither fake nor hide it, and a slow peer slows only its own link.
+
+mod pacer;
+mod rate_control;
+
+use std::f64::consts::GOLDEN_RATIO;
+
+pub use self::pacer::Pacer;
+pub use self::rate_control::{Congestion, Feedback, RateController};
+use crate::link::Link;
+use crate::{EgressStatistics, MILLISECOND, Micros, PacketCounts, Priority, SECOND};
+
+/// The interval of [`Egress::update_rates`].
+pub const UPDATE_INTERVAL: Micros = 20 * MILLISECOND;
+/// Bytes per second without a bottleneck.
+const MAX_RATE: f64 = 12.5e9;
+/// The egress is always paced at this multiple of its measured capacity.
+const CAPACITY_MARGIN: f64 = 1.05;
+/// Until a bottleneck is confirmed, that capacity is raised by this many standard errors.
+const CONFIDENCE_FACTOR: f64 = 2.0;
+const RATE_TIME_CONSTANT_US: f64 = 200_000.0;
+/// Bulk data starts at this many bytes per second, and grows by a factor in each interval.
+/// It thus fills a queue slowly enough for the rate controller to react before packets are lost.
+const INITIAL_BULK_RATE: f64 = 32e6;
+const BULK_GROWTH_FACTOR: f64 = 1.02;
+/// Bulk data fills the egress up to this utilization, but always gets a share of it.
+const MAX_BULK_UTILIZATION: f64 = 0.85;
+const MIN_BULK_SHARE: f64 = 0.1;
+const MAX_PROTECTED_UTILIZATION: f64 = 0.75;
+const LINKS_PER_BURST: f64 = 8.0;
+/// Short packets keep this share of their budget, however many full packets are sent.
+const MIN_SHORT_PACKET_SHARE: f64 = 0.2;
+
+/// What a link packet holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PacketKind {
+    Full,
+    Short,
+    Ack,
+    Parity,
+}
+
+/// A counter, and its recent rate per second.
+#[derive(Default)]
+struct Meter {
+    total: u64,
+    last_total: u64,
+    rate: f64,
+}
+
+impl Meter {
+    fn update_rate(&mut self, elapsed_us: f64) {
+        let count = self.total - std::mem::replace(&mut self.last_total, self.total);
+        let rate = count as f64 * SECOND as f64 / elapsed_us;
+        self.rate += elapsed_us / (elapsed_us + RATE_TIME_CONSTANT_US) * (rate - self.rate);
+    }
+}
+
+pub struct Egress {
+    controller: RateController,
+    pacer: Pacer,
+    bulk_pacer: Pacer,
+    /// Packets a second up to which short packets are sent without delay.
+    packet_budget: f64,
+    /// How many peers may be Byzantine.
+    fault_count: usize,
+    short_packet_interval: Micros,
+    min_short_packet_interval: Micros,
+    updated_at: Micros,
+    bytes: Meter,
+    bulk_bytes: Meter,
+    parity_bytes: Meter,
+    /// All packets but the short ones.
+    mandatory_packets: Meter,
+    packet_counts: PacketCounts,
+    queue_delay: Micros,
+    /// The best estimate, and an upper bound, in bytes per second.
+    capacity: f64,
+    max_capacity: f64,
+    /// A model of the interface's queue, and its time.
+    backlog: (f64, Micros),
+    /// The link that goes first, as a share of their number, and the full packets when it changed.
+    rotation: (f64, u64),
+}
+
+impl Egress {
+    pub fn new(packet_budget: f64, fault_count: usize) -> Self {
+        Self {
+            controller: RateController::default(),
+            pacer: Pacer::new(MAX_RATE),
+            bulk_pacer: Pacer::new(INITIAL_BULK_RATE),
+            packet_budget,
+            fault_count,
+            short_packet_interval: 0,
+            min_short_packet_interval: 0,
+            updated_at: 0,
+            bytes: Meter::default(),
+            bulk_bytes: Meter::default(),
+            parity_bytes: Meter::default(),
+            mandatory_packets: Meter::default(),
+            packet_counts: PacketCounts::default(),
+            queue_delay: 0,
+            capacity: MAX_RATE,
+            max_capacity: MAX_RATE,
+            backlog: (0.0, 0),
+            rotation: (0.0, 0),
+        }
+    }
+
+    pub fn set_min_short_packet_interval(&mut self, interval: Micros) {
+        self.min_short_packet_interval = interval;
+    }
+
+    /// Returns the order in which `link_count` links may each send one burst. It rotates by the
+    /// golden ratio, so the links share a limited rate evenly, and take every position in a broadcast.
+    pub fn begin_round(
+        &mut self,
+        now: Micros,
+        link_count: usize,
+    ) -> impl Iterator<Item = usize> + use<> {
+        self.pacer.refill_tokens(now);
+        self.bulk_pacer.refill_tokens(now);
+        let drain_rate = CAPACITY_MARGIN * self.max_capacity / SECOND as f64;
+        let drained_bytes = drain_rate * (now - self.backlog.1).max(1) as f64;
+        self.backlog = ((self.backlog.0 - drained_bytes).max(0.0), now);
+        if self.rotation.1 < self.packet_counts.full {
+            self.rotation = ((self.rotation.0 + GOLDEN_RATIO).fract(), self.packet_counts.full);
+        }
+        let first_index = (self.rotation.0 * link_count as f64) as usize;
+        (first_index..link_count).chain(0..first_index)
+    }
+
+    /// Feeds the acks since the last call to the rate controllers, and sets every limit.
+    pub fn update_rates<'a>(&mut self, now: Micros, links: impl Iterator<Item = &'a mut Link>) {
+        let elapsed_us = (now - std::mem::replace(&mut self.updated_at, now)).max(1) as f64;
+        let Self { bytes, bulk_bytes, parity_bytes, mandatory_packets, .. } = self;
+        for meter in [bytes, bulk_bytes, parity_bytes, mandatory_packets] {
+            meter.update_rate(elapsed_us);
+        }
+        let mut links: Vec<_> = links.collect();
+        self.update_controllers(now, &mut links);
+        self.update_capacity(&links);
+        let rate_limit = CAPACITY_MARGIN * self.max_capacity;
+        self.pacer.set_rate(now, self.controller.get_rate(now).min(rate_limit));
+        self.bulk_pacer.set_rate(now, self.compute_bulk_rate());
+        let short_packet_rate = (self.packet_budget - self.mandatory_packets.rate)
+            .max(MIN_SHORT_PACKET_SHARE * self.packet_budget);
+        self.short_packet_interval =
+            (SECOND as f64 * links.len() as f64 / short_packet_rate) as Micros;
+    }
+
+    fn update_controllers(&mut self, now: Micros, links: &mut [&mut Link]) {
+        let feedbacks: Vec<_> = links.iter_mut().map(|link| link.take_feedback()).collect();
+        let low_rank = self.get_rank(links.len(), 3);
+        for (link, feedback) in links.iter_mut().zip(&feedbacks) {
+            link.update_rates(now, *feedback, self.controller.get_congestion());
+        }
+        let round_trips = feedbacks.iter().map(|feedback| feedback.round_trip as f64);
+        let common = Feedback {
+            delay_us: select_value(links.iter().map(|link| link.get_excess_delay_us()), low_rank),
+            loss: select_value(feedbacks.iter().map(|feedback| feedback.loss), low_rank),
+            delivered_bytes: feedbacks.iter().map(|feedback| feedback.delivered_bytes).sum(),
+            round_trip: select_value(round_trips, Some(links.len() / 2)) as Micros,
+        };
+        self.controller.record_feedback(now, common, Congestion::default());
+        let queue_delays = links.iter().map(|link| link.get_queue_delay(now) as f64);
+        self.queue_delay = select_value(queue_delays, low_rank) as Micros;
+    }
+
+    fn update_capacity(&mut self, links: &[&mut Link]) {
+        let select_capacity = |error_count, rank| {
+            let durations_us = links.iter().map(|link| link.get_byte_duration_us(error_count));
+            1.0 / (select_value(durations_us, rank) / SECOND as f64).max(1.0 / MAX_RATE)
+        };
+        let estimate = select_capacity(0.0, self.get_rank(links.len(), 2));
+        self.capacity = estimate.min(self.controller.get_capacity());
+        self.max_capacity = if self.controller.get_capacity().is_finite() {
+            estimate
+        } else {
+            let error_count = CONFIDENCE_FACTOR / (links.len() as f64).sqrt();
+            select_capacity(error_count, self.get_rank(links.len(), 3))
+        };
+    }
+
+    /// Returns the rank below which one in `divisor` of the links lie. It is lowered until a
+    /// correct peer is at or above it, which matters if this thread serves only some peers.
+    fn get_rank(&self, link_count: usize, divisor: usize) -> Option<usize> {
+        link_count.checked_sub(self.fault_count + 1).min(Some(link_count / divisor))
+    }
+
+    fn compute_bulk_rate(&self) -> f64 {
+        let rate = match self.controller.is_congested() {
+            true => self.bulk_pacer.get_rate().min(self.bulk_bytes.rate / 2.0),
+            false => BULK_GROWTH_FACTOR * self.bulk_pacer.get_rate(),
+        };
+        let other_rate = self.bytes.rate - self.bulk_bytes.rate;
+        let capacity = self.max_capacity.min(self.controller.get_capacity());
+        rate.min(INITIAL_BULK_RATE.max(2.0 * self.bulk_bytes.rate))
+            .min(MAX_BULK_UTILIZATION * capacity - other_rate)
+            .max(MIN_BULK_SHARE * capacity.min(INITIAL_BULK_RATE))
+    }
+
+    /// Returns whether the capacity suffices for the urgent messages and their parity.
+    pub fn has_headroom(&self) -> bool {
+        let urgent_rate = self.bytes.rate - self.bulk_bytes.rate - self.parity_bytes.rate;
+        urgent_rate < MAX_PROTECTED_UTILIZATION * self.capacity
+    }
+
+    pub fn admits_packet(&self, priority: Priority) -> bool {
+        self.pacer.admits_packet(priority)
+            && (priority != Priority::Bulk || self.bulk_pacer.admits_packet(Priority::Batch))
+    }
+
+    /// Returns when a burst of `priority` should start.
+    pub fn get_send_time(&self, priority: Priority) -> Micros {
+        let send_time = self.pacer.get_send_time(priority);
+        match priority {
+            Priority::Bulk => send_time.max(self.bulk_pacer.get_send_time(Priority::Batch)),
+            _ => send_time,
+        }
+    }
+
+    /// Returns how many bytes a link may send in one round.
+    pub fn get_quantum_bytes(&self) -> u64 {
+        (self.pacer.get_burst_bytes() / LINKS_PER_BURST) as u64
+    }
+
+    /// Returns the least mean interval between the short packets of one link.
+    pub fn get_short_packet_interval(&self) -> Micros {
+        self.short_packet_interval.max(self.min_short_packet_interval)
+    }
+
+    /// Charges a packet of `bytes`, of which `bulk_bytes` are bulk data. Returns the estimated
+    /// bytes ahead of it in the interface's queue.
+    pub fn record_packet(&mut self, kind: PacketKind, bytes: usize, bulk_bytes: usize) -> f32 {
+        self.pacer.spend_tokens(bytes);
+        self.bulk_pacer.spend_tokens(bulk_bytes);
+        self.bytes.total += bytes as u64;
+        self.bulk_bytes.total += bulk_bytes as u64;
+        self.parity_bytes.total += if kind == PacketKind::Parity { bytes as u64 } else { 0 };
+        self.mandatory_packets.total += u64::from(kind != PacketKind::Short);
+        *match kind {
+            PacketKind::Full => &mut self.packet_counts.full,
+            PacketKind::Short => &mut self.packet_counts.short,
+            PacketKind::Ack => &mut self.packet_counts.ack,
+            PacketKind::Parity => &mut self.packet_counts.parity,
+        } += 1;
+        self.backlog.0 += bytes as f64;
+        self.backlog.0 as f32
+    }
+
+    pub fn get_statistics(&self) -> EgressStatistics {
+        let utilization = (self.bytes.rate / self.capacity).min(1.0);
+        EgressStatistics {
+            sent_bytes_per_s: self.bytes.rate as u64,
+            utilization_percent: (100.0 * utilization).round() as u8,
+            queue_delay_us: self.queue_delay,
+            packet_counts: self.packet_counts,
+        }
+    }
+}
+
+/// Returns the value at `rank` in ascending order, or 0 if there is none.
+fn select_value(values: impl Iterator<Item = f64>, rank: Option<usize>) -> f64 {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable_by(f64::total_cmp);
+    rank.and_then(|rank| values.get(rank).copied()).unwrap_or(0.0)
+}

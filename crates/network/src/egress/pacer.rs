@@ -1,0 +1,73 @@
+//! A rate limit that serves the priorities in order.
+//!
+//! Batches leave in bursts of a few milliseconds, also while the limit binds. That saves system
+//! calls, and the dispersion of each burst measures the capacity.
+
+use crate::token_bucket::TokenBucket;
+use crate::{Micros, Priority};
+
+/// A burst is this many seconds at the rate, within the following bounds.
+const BURST_SECONDS: f64 = 0.008;
+const MIN_BURST_BYTES: f64 = 16_384.0;
+/// It also bounds how long the thread sends before it receives again.
+const MAX_BURST_BYTES: f64 = 524_288.0;
+/// Control messages may overdraw the bucket by this much, so they do not wait for batches.
+const CONTROL_DEBT_BYTES: f64 = 160_000.0;
+/// An empty bucket admits batches again at this share of a burst. Bulk data gets only the rest.
+const RESUME_SHARE: f64 = 0.7;
+const BULK_RESUME_SHARE: f64 = 0.85;
+
+pub struct Pacer {
+    bucket: TokenBucket,
+    /// Bytes per second.
+    rate: f64,
+    is_exhausted: bool,
+}
+
+impl Pacer {
+    pub fn new(rate: f64) -> Self {
+        Self { bucket: TokenBucket::new(), rate, is_exhausted: false }
+    }
+
+    pub fn get_rate(&self) -> f64 {
+        self.rate
+    }
+
+    pub fn set_rate(&mut self, now: Micros, rate: f64) {
+        self.refill_tokens(now);
+        self.rate = rate;
+    }
+
+    pub fn get_burst_bytes(&self) -> f64 {
+        (self.rate * BURST_SECONDS).clamp(MIN_BURST_BYTES, MAX_BURST_BYTES)
+    }
+
+    pub fn refill_tokens(&mut self, now: Micros) {
+        self.bucket.refill_tokens(now, self.rate, self.get_burst_bytes());
+        self.is_exhausted &= self.bucket.get_tokens() < RESUME_SHARE * self.get_burst_bytes();
+    }
+
+    pub fn spend_tokens(&mut self, bytes: usize) {
+        self.bucket.spend_tokens(bytes);
+        self.is_exhausted |= self.bucket.get_tokens() <= 0.0;
+    }
+
+    pub fn admits_packet(&self, priority: Priority) -> bool {
+        match priority {
+            Priority::Control => self.bucket.get_tokens() > -CONTROL_DEBT_BYTES,
+            Priority::Batch => !self.is_exhausted,
+            Priority::Bulk => self.bucket.get_tokens() > RESUME_SHARE * self.get_burst_bytes(),
+        }
+    }
+
+    /// Returns when a burst of `priority` should start.
+    pub fn get_send_time(&self, priority: Priority) -> Micros {
+        let tokens = match priority {
+            Priority::Bulk => BULK_RESUME_SHARE * self.get_burst_bytes(),
+            _ if !self.is_exhausted => return 0,
+            Priority::Batch => RESUME_SHARE * self.get_burst_bytes(),
+            Priority::Control => -CONTROL_DEBT_BYTES / 2.0,
+        };
+        self.bucket.get_refill_time(tokens, self.rate)
+    }
+}
