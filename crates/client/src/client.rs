@@ -18,6 +18,9 @@ pub(crate) const DEFAULT_QUERY_TIMEOUT: Micros = 10 * SECOND;
 /// The time after its expiry in which a request gets the receipt that says so. A request that is
 /// submitted again after its expiry waits this long too.
 const EXPIRY_MARGIN: Micros = 5 * SECOND;
+/// How often an active terminal renews the connection to its standby replica. A process that ends
+/// sooner opens none.
+const STANDBY_RENEWAL_INTERVAL: Micros = 5 * SECOND;
 
 /// Returns the emulated one-way delay to a replica.
 pub type DelayFunction = Arc<dyn Fn(ReplicaId) -> Duration + Send + Sync>;
@@ -37,6 +40,7 @@ pub struct ClientOptions {
 pub(crate) struct State {
     pub(crate) terminal: Terminal,
     home_connection: Option<Connection>,
+    standby_renewed_at: Micros,
     waiters: BTreeMap<Ticket, oneshot::Sender<Completion>>,
 }
 
@@ -69,6 +73,17 @@ impl Shared {
             }
         }
         result
+    }
+
+    fn connect_standby(self: &Arc<Self>, state: &mut State, now: Micros) {
+        state.standby_renewed_at = now;
+        if let Some(replica) = state.terminal.select_standby_replica(now) {
+            self.queue_command(
+                &mut state.home_connection,
+                replica,
+                Command::Reserve(Arc::downgrade(self)),
+            );
+        }
     }
 
     /// Queues `command` on an open connection to `replica`.
@@ -137,20 +152,25 @@ impl Client {
         let state = Mutex::new(State {
             terminal: Terminal::new(cluster.clone(), signer.clone(), home_replica),
             home_connection: None,
+            standby_renewed_at: cluster.get_time(),
             waiters: BTreeMap::new(),
         });
         Self(Arc::new(Shared { cluster, home_replica, options, state, signer }))
     }
 
-    /// Connects to the home replica, unless a connection exists.
+    /// Connects to the home replica, unless a connection exists, and then in the background to the
+    /// standby replica.
     pub async fn connect(&self) -> Result<(), ClientError> {
         let replica = self.0.home_replica;
         let (sender, receiver) = oneshot::channel();
         let command = Command::ReportStatus(sender);
         self.0.queue_command(&mut self.0.state.lock().home_connection, replica, command);
         let address = &self.0.cluster.get_genesis().members[usize::from(replica)].client_address;
-        (receiver.await.unwrap_or_else(|_| Err("the connection closed".into())))
-            .map_err(|reason| ClientError::Connection { replica, address: address.clone(), reason })
+        (receiver.await.unwrap_or_else(|_| Err("the connection closed".into()))).map_err(
+            |reason| ClientError::Connection { replica, address: address.clone(), reason },
+        )?;
+        self.0.update_state(|state, now| self.0.connect_standby(state, now));
+        Ok(())
     }
 
     /// Signs a request under an id that no other request has, whatever processes share the key. The
@@ -251,6 +271,9 @@ impl Client {
         let (ticket, mut deadline) = self.0.update_state(|state, now| {
             let ticket = submit(&mut state.terminal, now);
             state.waiters.insert(ticket, sender);
+            if now >= state.standby_renewed_at + STANDBY_RENEWAL_INTERVAL {
+                self.0.connect_standby(state, now);
+            }
             (ticket, state.terminal.get_deadline(ticket))
         });
         let _guard = CancelGuard(&self.0, ticket);

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use wulan_types::{Committee, Ed25519, Genesis, Micros, Receipt, SignatureScheme};
 
@@ -10,13 +11,15 @@ use crate::connection::ConnectionPool;
 use crate::health::Health;
 use crate::verifier::Verifier;
 
+type TlsConfigCell = OnceLock<Result<Arc<rustls::ClientConfig>, String>>;
+
 /// The genesis, the verified signatures, and what the process has learnt about each replica.
 pub struct Cluster {
     genesis: Arc<Genesis>,
-    pub(crate) verifier: Verifier,
-    pub(crate) health: Health,
-    pub(crate) tls_configs: Vec<OnceLock<Result<Arc<rustls::ClientConfig>, String>>>,
-    pub(crate) connection_pool: ConnectionPool,
+    health: Mutex<Health>,
+    pub(crate) verifier: Arc<Verifier>,
+    pub(crate) tls_configs: Arc<[TlsConfigCell]>,
+    pub(crate) connection_pool: Arc<ConnectionPool>,
     pub(crate) started_at: Instant,
 }
 
@@ -34,13 +37,30 @@ impl Cluster {
         genesis.validate_contents()?;
         let replica_count = genesis.members.len();
         Ok(Arc::new(Self {
-            verifier: Verifier::new(genesis.create_committee(scheme)),
-            health: Health::new(replica_count),
-            tls_configs: vec![OnceLock::new(); replica_count],
-            connection_pool: ConnectionPool::default(),
+            verifier: Arc::new(Verifier::new(genesis.create_committee(scheme))),
+            health: Health::new(replica_count).into(),
+            tls_configs: vec![OnceLock::new(); replica_count].into(),
+            connection_pool: Arc::default(),
             started_at: Instant::now(),
             genesis,
         }))
+    }
+
+    /// Creates a cluster whose terminals measure and choose replicas independently of this one's,
+    /// as those of another machine would. Verified signatures and connection groups stay shared.
+    pub fn create_independent_view(&self) -> Arc<Self> {
+        Arc::new(Self {
+            genesis: self.genesis.clone(),
+            health: Health::new(self.get_committee().get_size()).into(),
+            verifier: self.verifier.clone(),
+            tls_configs: self.tls_configs.clone(),
+            connection_pool: self.connection_pool.clone(),
+            started_at: self.started_at,
+        })
+    }
+
+    pub(crate) fn lock_health(&self) -> MutexGuard<'_, Health> {
+        self.health.lock()
     }
 
     /// Returns the genesis.

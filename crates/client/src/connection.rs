@@ -20,7 +20,8 @@ use tokio_rustls::client::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use wulan_network::tls;
 use wulan_types::{
-    ClientMessage, MAX_SERVER_MESSAGE_BYTES, ReplicaId, ServerMessage, decode, encode_into,
+    CLIENT_PROTOCOL, ClientMessage, Digest, MAX_SERVER_MESSAGE_BYTES, ReplicaId, ServerMessage,
+    decode, encode_into,
 };
 
 pub(crate) use self::pool::ConnectionPool;
@@ -31,9 +32,7 @@ use crate::{Cluster, ConnectionFailure, DelayFunction};
 /// Bounds a handshake and a write, and with that the queue to a replica that does not read.
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
 /// An unneeded connection to another replica than the home replica closes after this time.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// TCP and TLS 1.3 take two round trips.
-const HANDSHAKE_DELAY_COUNT: u32 = 4;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const READ_BUFFER_BYTES: usize = 2_048;
 const MAX_WRITE_BYTES: usize = 64 * 1024;
 const MAX_DELAYED_MESSAGES: usize = 4_096;
@@ -41,6 +40,8 @@ const MAX_DELAYED_MESSAGES: usize = 4_096;
 pub(crate) enum Command {
     /// The replies to `message` go to `sender`.
     Send { message: ClientMessage, sender: Weak<Shared> },
+    /// Keeps the connection open while it leads to the terminal's standby replica.
+    Reserve(Weak<Shared>),
     /// Asks for the result of the handshake.
     ReportStatus(oneshot::Sender<Result<(), String>>),
 }
@@ -58,6 +59,12 @@ impl Link {
     fn get_delay(&self) -> Option<Duration> {
         let delay = self.delay_to_replica.as_ref()?(self.replica);
         (!delay.is_zero()).then_some(delay)
+    }
+
+    async fn emulate_delays(&self, count: u32) {
+        if let Some(delay) = self.get_delay() {
+            sleep(count * delay).await;
+        }
     }
 
     fn get_release_time(&self) -> Option<Instant> {
@@ -131,6 +138,7 @@ impl Task {
         while let Some((command, _)) = commands.recv().await {
             match (command, &connect_error) {
                 (Command::Send { message, sender }, _) => self.add_route(&message, sender),
+                (Command::Reserve(sender), _) => self.add_reservation(sender),
                 (Command::ReportStatus(caller), Some(error)) => {
                     drop(caller.send(Err(error.to_string())));
                 }
@@ -145,25 +153,35 @@ impl Task {
     }
 
     async fn connect_stream(&self) -> io::Result<Box<TlsStream<TcpStream>>> {
-        if let Some(delay) = self.link.get_delay() {
-            sleep(HANDSHAKE_DELAY_COUNT * delay).await;
-        }
+        self.link.emulate_delays(2).await;
         let index = usize::from(self.link.replica);
         let member = &self.cluster.get_genesis().members[index];
         let config = self.cluster.tls_configs[index].get_or_init(|| {
-            let config = tls::create_client_config(&member.transport_key.0);
-            config.map(Arc::new).map_err(|error| error.to_string())
+            let mut config = tls::create_client_config(&member.transport_key.0)
+                .map_err(|error| error.to_string())?;
+            config.alpn_protocols = vec![CLIENT_PROTOCOL.to_vec()];
+            Ok(Arc::new(config))
         });
         let connector = TlsConnector::from(config.clone().map_err(io::Error::other)?);
         let stream = dialing::connect_name(&member.client_address).await?;
         stream.set_nodelay(true)?;
         let server_name = stream.peer_addr()?.ip().into();
-        connector.connect(server_name, stream).await.map(Box::new)
+        let stream = connector.connect(server_name, stream).await?;
+        // The round trip of TLS, and the delay of the messages that have waited for it.
+        self.link.emulate_delays(3).await;
+        Ok(Box::new(stream))
     }
 
     fn add_route(&self, message: &ClientMessage, sender: Weak<Shared>) {
         let digest = message.compute_digest(&self.cluster.get_committee().cluster_id);
         self.routes.lock().add_route(self.cluster.get_time(), digest, sender);
+    }
+
+    /// Adds a route under the terminal's key, which no reply names.
+    fn add_reservation(&self, sender: Weak<Shared>) {
+        if let Some(key) = sender.upgrade().map(|sender| sender.signer.get_public_key()) {
+            self.routes.lock().add_route(self.cluster.get_time(), Digest(key.0), sender);
+        }
     }
 
     fn list_senders(&self) -> Vec<Arc<Shared>> {
@@ -188,6 +206,7 @@ impl Task {
             }
             match command {
                 Command::Send { message, .. } => append_frame(&mut buffer, &message),
+                Command::Reserve(sender) => self.add_reservation(sender),
                 Command::ReportStatus(caller) => drop(caller.send(Ok(()))),
             }
             if commands.is_empty() || buffer.len() >= MAX_WRITE_BYTES {

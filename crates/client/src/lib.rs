@@ -1,7 +1,7 @@
 //! The terminal SDK: signing, retry, failover and receipt verification.
 //!
 //! [`Terminal`] holds all the logic and does no I/O. [`Client`] drives it over TLS with tokio, and
-//! the simulator drives it on virtual time. `docs/client.md` lists the retry rules.
+//! the simulator drives it on virtual time. `docs/client.md` explains how it chooses replicas.
 
 mod client;
 mod cluster;

@@ -13,7 +13,7 @@ use wulan_types::{
 };
 
 use self::router::Router;
-use self::submission::{AttemptState, Submission};
+use self::submission::{AttemptState, Routing, Submission};
 use crate::{Cluster, Resolution};
 
 /// Names one submission. The same bytes may be submitted several times at once.
@@ -71,21 +71,15 @@ pub enum ConnectionFailure {
     Malformed,
 }
 
-/// A request that was also sent to the suspected home replica.
-struct Probe {
-    digest: Digest,
-    sent_at: Micros,
-}
-
 /// The state machine of one terminal. All terminals of a [`Cluster`] use one monotonic clock, and
 /// every `replica` argument is a member.
 pub struct Terminal {
+    cluster: Arc<Cluster>,
     signer: Arc<dyn Signer>,
     router: Router,
     submissions: BTreeMap<Ticket, Box<Submission>>,
     /// The certificate of the last full receipt on each connection.
     certificates: BTreeMap<ReplicaId, BlockCertificate>,
-    probe: Option<Probe>,
     last_created_at: Micros,
     submission_count: u64,
 }
@@ -94,11 +88,11 @@ impl Terminal {
     /// Creates a terminal that prefers `home_replica`.
     pub fn new(cluster: Arc<Cluster>, signer: Arc<dyn Signer>, home_replica: ReplicaId) -> Self {
         Self {
-            router: Router::new(cluster, &signer.get_public_key(), home_replica),
+            router: Router::new(cluster.clone(), &signer.get_public_key(), home_replica),
+            cluster,
             signer,
             submissions: BTreeMap::new(),
             certificates: BTreeMap::new(),
-            probe: None,
             last_created_at: 0,
             submission_count: 0,
         }
@@ -121,7 +115,8 @@ impl Terminal {
         Request::sign(&*self.signer, self.get_cluster_id(), created_at, operation, remittance)
     }
 
-    /// Submits `request` to `replica`, or by default to the first replica that is not suspected.
+    /// Submits `request` to `replica`, or by default to the entry replica. During an overload
+    /// the request may complete as `Busy` without being sent.
     pub fn submit_request(
         &mut self,
         now: Micros,
@@ -130,18 +125,14 @@ impl Terminal {
         timeout: Micros,
     ) -> Ticket {
         let digest = request.digest;
-        let message = ClientMessage::Request(request);
-        let entry_replica = replica.unwrap_or_else(|| self.router.select_entry_replica(now));
-        let home_replica = self.router.home_replica;
-        if replica.is_none()
-            && entry_replica != home_replica
-            && self.router.cluster.health.lock_replica(home_replica).claim_probe(now)
-        {
-            self.probe = Some(Probe { digest, sent_at: now });
-            let message = message.clone();
-            self.router.outputs.push(Output::Send { replica: home_replica, message });
+        if self.cluster.lock_health().overload.claim_local_refusal(now) {
+            let (ticket, completion) =
+                (self.create_ticket(digest), Completion::Refused(Refusal::Busy));
+            self.router.outputs.push(Output::Complete { ticket, completion });
+            return ticket;
         }
-        self.start_submission(now, digest, message, entry_replica, timeout)
+        let routing = replica.map_or(Routing::Entry, Routing::Fixed);
+        self.start_submission(now, digest, ClientMessage::Request(request), routing, timeout)
     }
 
     /// Signs and submits a query.
@@ -155,8 +146,12 @@ impl Terminal {
         let created_at = self.allocate_creation_time(unix_time);
         let signed = SignedQuery::sign(&*self.signer, self.get_cluster_id(), created_at, kind);
         let digest = signed.query.compute_digest(self.get_cluster_id());
-        let replica = self.router.select_entry_replica(now);
-        self.start_submission(now, digest, ClientMessage::Query(signed), replica, timeout)
+        self.start_submission(now, digest, ClientMessage::Query(signed), Routing::Entry, timeout)
+    }
+
+    fn create_ticket(&mut self, digest: Digest) -> Ticket {
+        self.submission_count += 1;
+        Ticket { digest, number: self.submission_count }
     }
 
     fn start_submission(
@@ -164,21 +159,21 @@ impl Terminal {
         now: Micros,
         digest: Digest,
         message: ClientMessage,
-        replica: ReplicaId,
+        routing: Routing,
         timeout: Micros,
     ) -> Ticket {
-        self.submission_count += 1;
-        let ticket = Ticket { digest, number: self.submission_count };
+        let ticket = self.create_ticket(digest);
         let mut submission = Box::new(Submission {
+            digest,
+            routing,
             message,
             attempts: Vec::with_capacity(1),
             submitted_at: now,
             retry_at: now,
             latest_retry_at: now,
             expires_at: now.saturating_add(timeout),
-            retry_count: 0,
         });
-        self.router.start_round(now, &mut submission, replica);
+        self.router.start_submission(now, &mut self.cluster.lock_health(), &mut submission);
         self.submissions.insert(ticket, submission);
         ticket
     }
@@ -195,22 +190,31 @@ impl Terminal {
         if now >= submission.expires_at {
             self.complete_submission(ticket, Completion::Timeout);
         } else if now >= submission.retry_at {
-            self.router.retry_submission(now, submission);
+            self.router.hedge_submission(now, &mut self.cluster.lock_health(), submission);
         }
     }
 
     /// Forgets a submission without a completion.
     pub fn cancel_submission(&mut self, ticket: Ticket) {
-        self.submissions.remove(&ticket);
+        if self.submissions.remove(&ticket).is_some() {
+            self.cluster.lock_health().budget.release_search(ticket.digest);
+        }
     }
 
-    /// Returns whether the connection to `replica` is awaited or would carry the next request.
+    /// Returns the replica that takes over from the home replica. A driver that connects to it in
+    /// advance needs no handshake for a hedge or a failover.
+    pub fn select_standby_replica(&mut self, now: Micros) -> Option<ReplicaId> {
+        let standby = self.router.find_standby_replica(now, &self.cluster.lock_health());
+        standby.inspect(|&replica| self.router.promote_replica(replica))
+    }
+
+    /// Returns whether the connection to `replica` is awaited or leads to the standby.
     pub fn needs_connection(&self, now: Micros, replica: ReplicaId) -> bool {
         let is_awaited = |submission: &Submission| {
             submission.list_waiting().any(|attempt| attempt.replica == replica)
         };
         self.submissions.values().any(|submission| is_awaited(submission))
-            || self.router.select_entry_replica(now) == replica
+            || self.router.find_standby_replica(now, &self.cluster.lock_health()) == Some(replica)
     }
 
     /// Moves the submissions that waited for `replica` to other replicas.
@@ -220,11 +224,12 @@ impl Terminal {
         replica: ReplicaId,
         failure: ConnectionFailure,
     ) {
-        let health = &self.router.cluster.health;
         match failure {
             ConnectionFailure::Closed => {}
-            ConnectionFailure::Unreachable => health.lock_replica(replica).record_failure(now),
-            ConnectionFailure::Malformed => health.lock_replica(replica).record_invalid_answer(now),
+            ConnectionFailure::Unreachable => {
+                self.cluster.lock_health().get_replica_mut(replica).record_failure(now)
+            }
+            ConnectionFailure::Malformed => self.record_invalid_answer(now, replica),
         }
         self.certificates.remove(&replica);
         self.fail_attempts(now, replica);
@@ -245,12 +250,15 @@ impl Terminal {
         replica: ReplicaId,
         message: ServerMessage,
     ) {
-        self.router.cluster.health.lock_replica(replica).record_reply();
         let is_valid = match message {
             ServerMessage::Receipt(receipt) => self.handle_receipt(now, replica, receipt),
             ServerMessage::ShortReceipt { .. } => false,
             ServerMessage::Refusal { digest, reason } => {
                 self.handle_refusal(now, replica, digest, reason);
+                true
+            }
+            ServerMessage::Notice { notice, .. } => {
+                self.router.handle_notice(now, &mut self.cluster.lock_health(), replica, notice);
                 true
             }
             ServerMessage::Answer { digest, answer } => self
@@ -259,7 +267,7 @@ impl Terminal {
                 .is_none_or(|ticket| self.handle_answer(now, replica, ticket, answer)),
         };
         if !is_valid {
-            self.router.cluster.health.lock_replica(replica).record_invalid_answer(now);
+            self.record_invalid_answer(now, replica);
             self.fail_attempts(now, replica);
         }
     }
@@ -269,8 +277,12 @@ impl Terminal {
         self.router.outputs.drain(..)
     }
 
+    fn record_invalid_answer(&self, now: Micros, replica: ReplicaId) {
+        self.cluster.lock_health().get_replica_mut(replica).record_invalid_answer(now);
+    }
+
     fn get_cluster_id(&self) -> &Digest {
-        &self.router.cluster.get_committee().cluster_id
+        &self.cluster.get_committee().cluster_id
     }
 
     /// Lists the submissions of `digest` that were sent to `replica`.
@@ -284,33 +296,35 @@ impl Terminal {
 
     /// Returns false if the receipt is invalid.
     fn handle_receipt(&mut self, now: Micros, replica: ReplicaId, receipt: Box<Receipt>) -> bool {
-        if !self.router.cluster.verify_receipt(&receipt) {
+        if !self.cluster.verify_receipt(&receipt) {
             return false;
         }
         let digest = receipt.proof.entry.request_digest;
-        let is_home = replica == self.router.home_replica;
-        if let Some(probe) = self.probe.take_if(|probe| is_home && probe.digest == digest) {
-            self.router.record_probe_receipt(now, probe.sent_at);
-        }
         let tickets = self.list_tickets(digest, replica);
         let receipts = std::iter::repeat_n(receipt, tickets.len());
         for (ticket, receipt) in tickets.into_iter().zip(receipts) {
-            self.router.record_receipt(now, &self.submissions[&ticket], replica);
+            self.router.record_receipt(
+                now,
+                &mut self.cluster.lock_health(),
+                &self.submissions[&ticket],
+                replica,
+            );
             self.complete_submission(ticket, Completion::Receipt(receipt));
         }
         true
     }
 
     fn handle_refusal(&mut self, now: Micros, replica: ReplicaId, digest: Digest, reason: Refusal) {
-        let health = &self.router.cluster.health;
         let mut state = AttemptState::Refused(reason);
         if reason == Refusal::NotReady {
-            health.lock_replica(replica).record_failure(now);
+            self.cluster.lock_health().get_replica_mut(replica).record_failure(now);
             state = AttemptState::Failed;
-        } else if reason == Refusal::Busy {
-            health.record_busy(now, replica);
         }
         for ticket in self.list_tickets(digest, replica) {
+            // A query is refused for want of disk reads, which says nothing about requests.
+            if reason == Refusal::Busy && self.submissions[&ticket].is_request() {
+                self.cluster.lock_health().overload.record_busy(now, replica);
+            }
             self.end_attempt(now, ticket, replica, state.clone());
         }
     }
@@ -323,7 +337,7 @@ impl Terminal {
         ticket: Ticket,
         answer: QueryAnswer,
     ) -> bool {
-        let cluster = &self.router.cluster;
+        let cluster = &self.cluster;
         let ClientMessage::Query(signed) = &self.submissions[&ticket].message else { return false };
         let completion = match (&signed.query.kind, answer) {
             (QueryKind::Lookup { id }, QueryAnswer::Receipt(receipt))
@@ -394,22 +408,31 @@ impl Terminal {
         let Some(submission) = self.submissions.get_mut(&ticket) else { return };
         let is_lookup_answer = submission.get_lookup_id().is_some()
             && matches!(state, AttemptState::Absent(_) | AttemptState::Refused(Refusal::Undecided));
+        let is_busy = state == AttemptState::Refused(Refusal::Busy) && submission.is_request();
         if !submission.end_attempt(replica, state) {
             return;
         }
-        if let Some(completion) = submission.find_completion(now, &self.router.cluster) {
+        let mut health = self.cluster.lock_health();
+        let accepts_busy = is_busy && self.router.accept_busy(now, &mut health);
+        if let Some(completion) =
+            submission.find_completion(self.cluster.get_committee(), accepts_busy)
+        {
+            if is_busy {
+                health.overload.start_throttle(now);
+            }
+            drop(health);
             return self.complete_submission(ticket, completion);
         }
         // A negative result of a lookup needs f + 1 answers, so those are requested in parallel.
-        let weak_quorum = self.router.cluster.get_committee().get_weak_quorum();
+        let weak_quorum = self.cluster.get_committee().get_weak_quorum();
         let parallel_count = weak_quorum.saturating_sub(submission.attempts.len());
         let is_waiting = submission.list_waiting().next().is_some();
         let count = usize::from(!is_waiting).max(if is_lookup_answer { parallel_count } else { 0 });
-        (0..count).for_each(|_| self.router.fail_over(now, submission));
+        (0..count).for_each(|_| self.router.fail_over(now, &health, submission));
     }
 
     fn complete_submission(&mut self, ticket: Ticket, completion: Completion) {
-        self.submissions.remove(&ticket);
+        self.cancel_submission(ticket);
         self.router.outputs.push(Output::Complete { ticket, completion });
     }
 }

@@ -30,6 +30,7 @@ pub use emulator::{LinkConditions, PeerConditions};
 pub use message::{MAX_MESSAGE_BYTES, Outgoing, Priority, Receiver};
 pub use network::Network;
 pub use statistics::{EgressStatistics, LinkStatistics, PacketCounts};
+pub use token_bucket::TokenBucket;
 
 /// A duration, or the time since the network started, in microseconds.
 type Micros = u64;

@@ -9,6 +9,7 @@ pub struct TokenBucket {
 
 impl TokenBucket {
     /// Creates a bucket that the first [`Self::refill_tokens`] fills to its capacity.
+    #[allow(clippy::new_without_default)]
     pub fn new() -> Self {
         Self { tokens: f64::INFINITY, updated_at: 0 }
     }
@@ -17,7 +18,7 @@ impl TokenBucket {
     pub fn refill_tokens(&mut self, now: Micros, rate: f64, capacity: f64) {
         let elapsed_seconds = now.saturating_sub(self.updated_at) as f64 / SECOND as f64;
         self.tokens = (self.tokens + rate * elapsed_seconds).min(capacity);
-        self.updated_at = now;
+        self.updated_at = self.updated_at.max(now);
     }
 
     pub fn spend_tokens(&mut self, cost: usize) {

@@ -27,7 +27,7 @@ use crate::process::{
 };
 use crate::sampler::{ConditionsWatcher, Sampler};
 use crate::status::StatusSource;
-use crate::terminals::{Reply, bind_listener, serve_client_port};
+use crate::terminals::{Reply, bind_listener, create_acceptor, serve_client_port};
 use crate::verifier::Verifier;
 use crate::workers::{JobQueues, Recorder, start_encoder};
 use crate::{ClientPortConfig, Gateway, Home, TerminationSignals, raise_file_limit};
@@ -184,9 +184,7 @@ impl Node {
         let address = config.client_listen_address;
         let listener = bind_listener(address)
             .with_context(|| format!("cannot listen on client_listen_address {address}"))?;
-        let tls_config =
-            wulan_network::tls::create_server_config(&self.home.secrets.transport_seed)?;
-        let acceptor = Arc::new(tls_config).into();
+        let acceptor = create_acceptor(&self.home.secrets.transport_seed)?;
         let limits =
             ClientPortConfig { max_connections: self.limits.client, ..config.client_port.clone() };
         tokio::spawn(serve_client_port(listener, acceptor, self.gateway.clone(), limits));

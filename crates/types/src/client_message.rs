@@ -13,6 +13,9 @@ pub const MAX_CLIENT_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + 5;
 /// The largest message from a replica.
 pub const MAX_SERVER_MESSAGE_BYTES: usize = 4 * 1024 * 1024;
 
+/// The ALPN identifier of a terminal that understands [`Notice`].
+pub const CLIENT_PROTOCOL: &[u8] = b"wulan-client/2";
+
 /// A message from a terminal.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ClientMessage {
@@ -62,6 +65,20 @@ pub enum ServerMessage {
         digest: Digest,
         answer: QueryAnswer,
     },
+    /// Precedes the reply to the message `digest`, and needs [`CLIENT_PROTOCOL`].
+    Notice {
+        digest: Digest,
+        notice: Notice,
+    },
+}
+
+/// A replica's unverified hint. It refuses nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Notice {
+    /// The client port is above its rate: use another replica for a few seconds.
+    Redirect,
+    /// The cluster certifies no blocks, so a copy to another replica will not help.
+    Stalled,
 }
 
 impl ServerMessage {
@@ -70,7 +87,9 @@ impl ServerMessage {
         match self {
             Self::Receipt(receipt) => receipt.proof.entry.request_digest,
             Self::ShortReceipt { proof, .. } => proof.entry.request_digest,
-            Self::Refusal { digest, .. } | Self::Answer { digest, .. } => *digest,
+            Self::Refusal { digest, .. }
+            | Self::Answer { digest, .. }
+            | Self::Notice { digest, .. } => *digest,
         }
     }
 

@@ -44,6 +44,9 @@ impl RouteTable {
         let Entry::Occupied(mut entry) = self.routes.entry(reply.get_digest()) else {
             return Vec::new();
         };
+        if matches!(reply, ServerMessage::Notice { .. }) {
+            return remove_duplicates(entry.get().senders.clone());
+        }
         if matches!(reply, ServerMessage::Receipt(_)) || entry.get().senders.len() == 1 {
             return remove_duplicates(entry.remove().senders);
         }

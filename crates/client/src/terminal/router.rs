@@ -1,25 +1,36 @@
 //! Chooses the replicas that a submission is sent to, and when.
+//!
+//! A request goes to one entry replica. A second replica gets a copy once the request is late (a
+//! hedge), or at once to compare the two (a probe). The first receipt decides which is used next.
 
 use std::sync::Arc;
 
-use wulan_types::{Micros, PublicKey, ReplicaId, hash_value};
+use wulan_types::{MILLISECOND, Micros, Notice, PublicKey, Refusal, ReplicaId, SECOND, hash_value};
 
 use super::Output;
-use super::submission::{Attempt, AttemptState, Submission};
+use super::submission::{Attempt, AttemptState, Routing, Submission};
 use crate::Cluster;
-use crate::health::{INITIAL_TIMEOUT, MAX_TIMEOUT};
+use crate::health::{BusyEvidence, Health, Lateness};
 
-/// A request that is overtaken by this many timeouts is lost, even at a replica that answers others.
-const LOSS_TIMEOUT_COUNT: u64 = 3;
+const MAX_HEDGE_DELAY: Micros = SECOND;
+/// From this age a submission may search: each round doubles its replicas, up to f + 1.
+const SEARCH_AGE: Micros = 1_500 * MILLISECOND;
+/// A terminal takes one fixed value from each range, so that terminals do not act together.
+const ROUND_INTERVAL_RANGE: (Micros, Micros) = (750 * MILLISECOND, SECOND);
+const STALLED_ROUND_INTERVAL_RANGE: (Micros, Micros) = (1_500 * MILLISECOND, 2 * SECOND);
+const PROBE_INTERVAL_RANGE: (Micros, Micros) = (2 * SECOND, 3 * SECOND);
+/// The number of late requests after which the entry replica is probed.
+const LATE_COUNT_RANGE: (u64, u64) = (3, 11);
+const REDIRECT_DURATION_RANGE: (Micros, Micros) = (2 * SECOND, 4 * SECOND);
+/// `Busy` from fewer than f + 1 replicas ends a request only this soon after a receipt.
+const SERVICE_WINDOW: Micros = 10 * SECOND;
 
 pub(super) struct Router {
-    pub(super) cluster: Arc<Cluster>,
-    pub(super) home_replica: ReplicaId,
-    /// The home replica, then the others in an order that differs between terminals. A replica that
-    /// wins a retry moves to the front of those.
+    cluster: Arc<Cluster>,
+    /// The home replica, the standby, and the others in an order that differs between terminals.
     order: Vec<ReplicaId>,
-    /// Uniform in 0..256, and fixed for the terminal.
-    jitter: u64,
+    redirected_until: Micros,
+    jitter: u8,
     pub(super) outputs: Vec<Output>,
 }
 
@@ -29,134 +40,216 @@ impl Router {
         order.sort_by_cached_key(|&replica| {
             (replica != home_replica).then(|| hash_value("failover", &(key, replica)))
         });
-        Self { cluster, home_replica, order, jitter: u64::from(key.0[0]), outputs: Vec::new() }
+        Self { cluster, order, redirected_until: 0, jitter: key.0[0], outputs: Vec::new() }
     }
 
-    fn is_suspected(&self, now: Micros, replica: ReplicaId) -> bool {
-        self.cluster.health.lock_replica(replica).is_suspected(now)
+    fn get_home_replica(&self) -> ReplicaId {
+        self.order[0]
+    }
+
+    fn apply_jitter(&self, (low, high): (u64, u64)) -> u64 {
+        low + (high - low) * u64::from(self.jitter) / 256
+    }
+
+    /// Returns the first replica after the home replica that is not avoided.
+    pub(super) fn find_standby_replica(&self, now: Micros, health: &Health) -> Option<ReplicaId> {
+        self.order[1..].iter().copied().find(|&other| !health.get_replica(other).is_avoided(now))
     }
 
     /// Returns the replica that a new request goes to.
-    pub(super) fn select_entry_replica(&self, now: Micros) -> ReplicaId {
-        let is_usable = |&replica: &ReplicaId| {
-            let health = self.cluster.health.lock_replica(replica);
-            !health.is_suspected(now)
-                && self.jitter < health.get_share(now)
-                && (replica == self.home_replica || !health.is_overdue(now))
-        };
-        let replicas = || self.order.iter().copied();
-        (replicas().find(is_usable))
-            .or_else(|| replicas().find(|&replica| !self.is_suspected(now, replica)))
-            .unwrap_or(self.home_replica)
+    fn select_entry_replica(&self, now: Micros, health: &Health) -> ReplicaId {
+        let home_replica = self.get_home_replica();
+        let is_away =
+            now < self.redirected_until || health.get_replica(home_replica).is_avoided(now);
+        is_away.then(|| self.find_standby_replica(now, health)).flatten().unwrap_or(home_replica)
     }
 
-    fn add_jitter(&self, duration: Micros) -> Micros {
-        duration + duration * self.jitter / 1_024
+    /// Returns the latency above which a request at `replica` is late. Ordering takes at least two
+    /// round trips, so the one to another bank's replica adds at most half.
+    fn get_threshold(&self, health: &Health, replica: ReplicaId) -> Micros {
+        let threshold = health.latency.get_threshold();
+        if replica == self.get_home_replica() { threshold } else { threshold * 3 / 2 }
     }
 
-    /// Sends `submission` to `replica`, and returns the time at which its reply is late.
-    fn send_to(&mut self, now: Micros, submission: &mut Submission, replica: ReplicaId) -> Micros {
+    fn get_hedge_delay(&self, health: &Health, replica: ReplicaId) -> Micros {
+        self.get_threshold(health, replica).min(MAX_HEDGE_DELAY)
+    }
+
+    /// A redirect names no target and counts only from the home replica, so it attracts nobody.
+    pub(super) fn handle_notice(
+        &mut self,
+        now: Micros,
+        health: &mut Health,
+        replica: ReplicaId,
+        notice: Notice,
+    ) {
+        match notice {
+            Notice::Redirect if replica == self.get_home_replica() => {
+                self.redirected_until = now + self.apply_jitter(REDIRECT_DURATION_RANGE);
+            }
+            Notice::Redirect => {}
+            Notice::Stalled => health.get_replica_mut(replica).record_stall_report(now),
+        }
+    }
+
+    fn send_copy(&mut self, now: Micros, submission: &mut Submission, replica: ReplicaId) {
         submission.attempts.retain(|attempt| attempt.replica != replica);
         submission.attempts.push(Attempt { replica, sent_at: now, state: AttemptState::Waiting });
         self.outputs.push(Output::Send { replica, message: submission.message.clone() });
-        let mut health = self.cluster.health.lock_replica(replica);
-        health.record_transmission(now);
-        let timeout = health.get_timeout();
-        // Faulty replicas can raise their own timeouts, so those must not pace the search for a
-        // correct one.
-        let is_searching = submission.retry_count > 0
-            && submission.attempts.len() < self.cluster.get_committee().get_weak_quorum();
-        let limit = if is_searching { INITIAL_TIMEOUT } else { MAX_TIMEOUT };
-        now + self
-            .add_jitter((timeout + timeout * u64::from(submission.retry_count) / 2).min(limit))
     }
 
-    /// Sends `submission` to `replica` and restarts its timer.
-    pub(super) fn start_round(
+    /// Sends a new submission and starts its timer.
+    pub(super) fn start_submission(
         &mut self,
         now: Micros,
+        health: &mut Health,
         submission: &mut Submission,
-        replica: ReplicaId,
     ) {
-        submission.retry_at = self.send_to(now, submission, replica);
-        submission.latest_retry_at = now + self.add_jitter(INITIAL_TIMEOUT);
+        health.budget.record_submission();
+        let replica = match submission.routing {
+            Routing::Fixed(replica) => replica,
+            _ => self.select_entry_replica(now, health),
+        };
+        let can_probe = submission.routing == Routing::Entry && submission.is_request();
+        let probed = can_probe.then(|| self.claim_probe(now, health, replica)).flatten();
+        match probed {
+            Some(pair) => {
+                submission.routing = Routing::Probe;
+                pair.into_iter().for_each(|replica| self.send_copy(now, submission, replica));
+            }
+            None => self.send_copy(now, submission, replica),
+        }
+        submission.retry_at = now + self.get_hedge_delay(health, replica);
+        submission.latest_retry_at = now + MAX_HEDGE_DELAY;
     }
 
-    /// Sends `submission` to one more replica that is neither tried nor suspected, if one exists.
-    pub(super) fn fail_over(&mut self, now: Micros, submission: &mut Submission) {
-        let candidates = self.order.iter().copied().filter(|&replica| {
-            submission.find_attempt(replica).is_none() && !self.is_suspected(now, replica)
-        });
-        let is_overdue =
-            |&replica: &ReplicaId| self.cluster.health.lock_replica(replica).is_overdue(now);
-        if let Some(replica) = candidates.min_by_key(is_overdue) {
-            let late_at = self.send_to(now, submission, replica);
+    /// Returns a replica to probe and the one to compare it with: an avoided home replica with
+    /// the entry replica, or an entry replica that is often late with the next one.
+    fn claim_probe(
+        &self,
+        now: Micros,
+        health: &mut Health,
+        entry_replica: ReplicaId,
+    ) -> Option<[ReplicaId; 2]> {
+        let (home_replica, interval) =
+            (self.get_home_replica(), self.apply_jitter(PROBE_INTERVAL_RANGE));
+        let home = health.get_replica_mut(home_replica);
+        if entry_replica != home_replica && home.is_avoided(now) && home.claim_probe(now, interval)
+        {
+            return Some([home_replica, entry_replica]);
+        }
+        let late_count = health.get_replica(entry_replica).count_late_requests();
+        if u64::from(late_count) < self.apply_jitter(LATE_COUNT_RANGE) {
+            return None;
+        }
+        let mut others = self.order.iter().copied().filter(|&other| other != entry_replica);
+        let other = others.find(|&other| !health.get_replica(other).is_avoided(now))?;
+        let is_due = health.get_replica_mut(entry_replica).claim_probe(now, interval);
+        is_due.then_some([entry_replica, other])
+    }
+
+    /// Returns the best replica for another copy of `submission`: one that has not had it or has
+    /// had it longest ago, and among those one that has answered since.
+    fn select_next_replica(
+        &self,
+        now: Micros,
+        health: &Health,
+        submission: &Submission,
+    ) -> ReplicaId {
+        let rank_replica = |&replica: &ReplicaId| {
+            let sent_at = submission.find_attempt(replica).map(|attempt| attempt.sent_at);
+            let state = health.get_replica(replica);
+            // An avoidance may be outdated, so it only postpones a replica.
+            let delay = if state.is_avoided(now) { MAX_HEDGE_DELAY } else { 0 };
+            let due_at = sent_at.unwrap_or(submission.submitted_at) + delay;
+            (sent_at.is_some(), due_at, !state.has_answered_after(submission.submitted_at))
+        };
+        self.order.iter().copied().min_by_key(rank_replica).unwrap_or(self.get_home_replica())
+    }
+
+    /// Sends `submission` to one more replica that is neither tried nor avoided, if one exists.
+    pub(super) fn fail_over(&mut self, now: Micros, health: &Health, submission: &mut Submission) {
+        let replica = self.select_next_replica(now, health, submission);
+        if submission.find_attempt(replica).is_none()
+            && !health.get_replica(replica).is_avoided(now)
+        {
+            self.send_copy(now, submission, replica);
+            let late_at = now + self.get_hedge_delay(health, replica);
             submission.retry_at = submission.retry_at.max(late_at.min(submission.latest_retry_at));
         }
     }
 
-    /// Handles the expiry of the retry timer. Without evidence against the replicas that hold the
-    /// submission, the whole cluster may be slow, so the retry needs the process's budget.
-    pub(super) fn retry_submission(&mut self, now: Micros, submission: &mut Submission) {
-        let has_evidence = submission.list_waiting().all(|attempt| self.is_lost(now, attempt))
-            && self.order.iter().any(|&replica| !self.is_suspected(now, replica));
-        if !has_evidence && !self.cluster.health.claim_speculative_retry(now) {
-            let timeout = self.cluster.health.lock_replica(self.home_replica).get_timeout();
-            submission.retry_at = now + (timeout / 4).max((now - submission.submitted_at) / 8);
-            return;
+    /// Handles the expiry of the retry timer.
+    pub(super) fn hedge_submission(
+        &mut self,
+        now: Micros,
+        health: &mut Health,
+        submission: &mut Submission,
+    ) {
+        let copy_count = self.claim_copies(now, health, submission);
+        for _ in 0..copy_count {
+            self.send_copy(now, submission, self.select_next_replica(now, health, submission));
         }
-        let committee = self.cluster.get_committee();
+        if copy_count == 0 {
+            let age = now - submission.submitted_at;
+            let delay = self.get_hedge_delay(health, self.get_home_replica());
+            submission.retry_at = now + (delay / 4).max(age / 8).min(MAX_HEDGE_DELAY / 2);
+        } else {
+            submission.retry_at = now + self.apply_jitter(ROUND_INTERVAL_RANGE);
+        }
+        submission.latest_retry_at = submission.retry_at;
+    }
+
+    /// Returns how many more replicas get the late `submission`. Without evidence against those
+    /// that have it, the whole cluster may be slow, so the copies need budget.
+    fn claim_copies(&self, now: Micros, health: &mut Health, submission: &Submission) -> usize {
+        let age = now - submission.submitted_at;
+        let is_served = health.has_receipt_within(now, MAX_HEDGE_DELAY);
+        let is_stalled = !is_served && health.is_stall_reported(now);
+        let open_count =
+            submission.list_waiting().filter(|attempt| !self.is_lost(now, health, attempt)).count();
+        let is_allowed = if open_count == 0 && self.find_standby_replica(now, health).is_some() {
+            true
+        } else if age < self.get_hedge_delay(health, self.get_home_replica()) {
+            false
+        } else {
+            let can_hedge = open_count <= 1 && !is_stalled && !health.overload.is_throttled(now);
+            let interval = self.apply_jitter(STALLED_ROUND_INTERVAL_RANGE);
+            let can_search = age >= SEARCH_AGE
+                && (!is_stalled || now >= submission.get_last_send_time() + interval);
+            (can_search && health.budget.claim_search(now, submission.digest, is_served))
+                || (can_hedge && health.budget.claim_hedge())
+        };
+        let (committee, attempt_count) = (self.cluster.get_committee(), submission.attempts.len());
         // One correct replica answers a request, but a lookup may need f + 1.
-        let missing_count = match submission.get_lookup_id() {
-            Some(_) => committee.get_size() - submission.attempts.len(),
-            None => committee.get_weak_quorum().saturating_sub(submission.list_waiting().count()),
+        let target_count = match submission.get_lookup_id() {
+            Some(_) => committee.get_size(),
+            None if age >= SEARCH_AGE && !is_stalled => committee.get_weak_quorum(),
+            None => 0,
         };
-        submission.retry_count += 1;
-        for _ in 0..submission.attempts.len().min(missing_count).max(1) {
-            let replica = self.select_retry_replica(now, submission);
-            self.start_round(now, submission, replica);
-        }
+        usize::from(is_allowed) * target_count.saturating_sub(attempt_count).clamp(1, attempt_count)
     }
 
-    /// Prefers replicas that have not had `submission`, and among them one that owes the process no
-    /// reply. The few retries that the budget allows then go to different replicas.
-    fn select_retry_replica(&self, now: Micros, submission: &Submission) -> ReplicaId {
-        let rank_replica = |&replica: &ReplicaId| {
-            let sent_at = submission.find_attempt(replica).map(|attempt| attempt.sent_at);
-            let health = self.cluster.health.lock_replica(replica);
-            // A suspicion may be wrong, so it only postpones a replica's turn.
-            let is_avoided = health.is_suspected(now) || health.is_overdue(now);
-            let delay = if is_avoided { MAX_TIMEOUT } else { 0 };
-            let due_at = sent_at.map_or(submission.submitted_at, |sent_at| sent_at + 1) + delay;
-            (due_at, health.get_awaited_time(now).is_some())
-        };
-        self.order.iter().copied().min_by_key(rank_replica).unwrap_or(self.home_replica)
+    /// Returns whether `attempt` will probably get no answer.
+    fn is_lost(&self, now: Micros, health: &Health, attempt: &Attempt) -> bool {
+        health.get_replica(attempt.replica).is_suspected(now)
+            || health.get_overtaking_time(attempt.sent_at)
+                >= self.get_hedge_delay(health, attempt.replica)
     }
 
-    /// Returns whether `attempt` will probably get no answer. Suspects its replica if that has
-    /// been silent while later requests were saved.
-    fn is_lost(&self, now: Micros, attempt: &Attempt) -> bool {
-        let overtaking_time = self.cluster.health.get_overtaking_time(attempt.sent_at);
-        let mut health = self.cluster.health.lock_replica(attempt.replica);
-        if health.is_suspected(now) {
-            return true;
-        }
-        let timeout = health.get_timeout();
-        if overtaking_time >= timeout / 2 && health.is_silent_since(now.saturating_sub(timeout)) {
-            health.record_failure(now);
-            return true;
-        }
-        overtaking_time >= (LOSS_TIMEOUT_COUNT * timeout).min(MAX_TIMEOUT)
-    }
-
-    /// Records the home replica's receipt of a probe. It counts only if it would have been timely
-    /// at the replica that is used instead.
-    pub(super) fn record_probe_receipt(&self, now: Micros, sent_at: Micros) {
-        let health = &self.cluster.health;
-        let entry_replica = self.select_entry_replica(now);
-        let timeout = health.lock_replica(entry_replica).get_timeout();
-        if entry_replica == self.home_replica || now <= sent_at + timeout {
-            health.record_receipt(now, self.home_replica, sent_at, false);
+    /// Returns whether `Busy` ends a request although fewer than f + 1 replicas refused it.
+    pub(super) fn accept_busy(&mut self, now: Micros, health: &mut Health) -> bool {
+        match health.overload.get_evidence(now) {
+            BusyEvidence::WeakQuorum => true,
+            BusyEvidence::ReplicasInUse if health.has_receipt_within(now, SERVICE_WINDOW) => {
+                let is_verification = health.overload.claim_verification(now, self.jitter);
+                if is_verification {
+                    // The standby may collude with the home replica, so the next replica replaces it.
+                    self.order[1..].rotate_left(1);
+                }
+                !is_verification
+            }
+            BusyEvidence::ReplicasInUse | BusyEvidence::None => false,
         }
     }
 
@@ -164,32 +257,75 @@ impl Router {
     pub(super) fn record_receipt(
         &mut self,
         now: Micros,
+        health: &mut Health,
         submission: &Submission,
         replica: ReplicaId,
     ) {
-        let health = &self.cluster.health;
         let Some(winner) = submission.find_attempt(replica) else { return };
-        if submission.attempts.len() > 1
-            && let Some(index) = self.order[1..].iter().position(|&other| other == replica)
-        {
-            self.order[1..=index + 1].rotate_right(1);
+        // The caller chooses a replica to repeat a request, whose receipt may be stored already.
+        if matches!(submission.routing, Routing::Fixed(_)) {
+            return health.get_replica_mut(replica).record_receipt(now, winner.sent_at);
         }
-        let was_retried = submission.list_waiting().any(|other| other.sent_at > winner.sent_at);
-        health.record_receipt(now, replica, winner.sent_at, was_retried);
-        health.record_progress(submission.submitted_at);
+        let is_timely = now - winner.sent_at <= self.get_threshold(health, replica);
+        let is_shared = submission.list_waiting().count() > 1;
+        let shared_latency = is_shared.then(|| now - submission.get_last_send_time());
+        let mut is_failover = false;
         for loser in submission.attempts.iter().take_while(|attempt| attempt.replica != replica) {
-            let mut health = health.lock_replica(loser.replica);
-            match loser.state {
-                AttemptState::Waiting
-                    if loser.sent_at < winner.sent_at && health.is_silent_since(loser.sent_at) =>
-                {
-                    health.record_failure(now);
-                }
-                // This process may have run out of file descriptors, which is no fault of the replica.
-                AttemptState::Failed if loser.replica != self.home_replica => {}
-                _ if health.is_suspected(now) => {}
-                _ => health.add_penalty(now),
+            if loser.sent_at < winner.sent_at || loser.state != AttemptState::Waiting {
+                is_failover = true;
+                self.record_loss(now, health, loser);
             }
+        }
+        if is_failover {
+            self.promote_replica(replica);
+        } else if submission.routing == Routing::Probe {
+            health.get_replica_mut(submission.attempts[0].replica).record_probe(is_timely);
+        } else if is_timely {
+            health.get_replica_mut(replica).record_timely_request();
+        } else {
+            let threshold = health.latency.get_threshold();
+            let lateness = match shared_latency {
+                Some(latency) if (threshold / 4..threshold * 3 / 2).contains(&latency) => {
+                    Lateness::AfterHedge
+                }
+                _ => Lateness::Unexplained,
+            };
+            health.get_replica_mut(replica).record_late_request(now, lateness);
+        }
+        if let Some(latency) = shared_latency {
+            health.latency.record_shared_sample(now, latency);
+        } else {
+            health.latency.record_single_sample(now, now - winner.sent_at);
+        }
+        health.get_replica_mut(replica).record_receipt(now, winner.sent_at);
+        health.overload.record_receipt(now, replica);
+        health.record_progress(now, submission.submitted_at);
+    }
+
+    /// Records that a later copy was answered before `loser`.
+    fn record_loss(&self, now: Micros, health: &mut Health, loser: &Attempt) {
+        let is_waiting = loser.state == AttemptState::Waiting;
+        let is_excused = match loser.state {
+            // This process may have run out of file descriptors.
+            AttemptState::Failed => loser.replica != self.get_home_replica(),
+            AttemptState::Refused(Refusal::Busy) => health.overload.count_busy_replicas(now) > 1,
+            _ => false,
+        };
+        let state = health.get_replica_mut(loser.replica);
+        if is_waiting && !state.has_answered_after(loser.sent_at) {
+            state.record_failure(now);
+        } else if !is_excused {
+            state.record_late_request(now, Lateness::Outperformed);
+        }
+        if is_waiting {
+            health.budget.refund_hedge();
+        }
+    }
+
+    /// Makes `replica` the standby, unless it is the home replica.
+    pub(super) fn promote_replica(&mut self, replica: ReplicaId) {
+        if let Some(index) = self.order[1..].iter().position(|&other| other == replica) {
+            self.order[1..=index + 1].rotate_right(1);
         }
     }
 }

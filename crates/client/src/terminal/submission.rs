@@ -1,11 +1,11 @@
 //! One request or query in flight, and the rule that ends it without a receipt.
 
 use wulan_types::{
-    Absence, ClientMessage, Micros, QueryKind, Refusal, ReplicaId, RequestId, Signed,
+    Absence, ClientMessage, Committee, Digest, Micros, QueryKind, Refusal, ReplicaId, RequestId,
+    Signed,
 };
 
 use super::Completion;
-use crate::Cluster;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum AttemptState {
@@ -23,7 +23,18 @@ pub(super) struct Attempt {
     pub(super) state: AttemptState,
 }
 
+/// How the first replica of a submission is chosen.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Routing {
+    Entry,
+    /// Two replicas got it at once. The first attempt is that of the probed one.
+    Probe,
+    Fixed(ReplicaId),
+}
+
 pub(super) struct Submission {
+    pub(super) digest: Digest,
+    pub(super) routing: Routing,
     pub(super) message: ClientMessage,
     pub(super) attempts: Vec<Attempt>,
     pub(super) submitted_at: Micros,
@@ -31,10 +42,17 @@ pub(super) struct Submission {
     /// No refusal or failure postpones `retry_at` beyond this time.
     pub(super) latest_retry_at: Micros,
     pub(super) expires_at: Micros,
-    pub(super) retry_count: u32,
 }
 
 impl Submission {
+    pub(super) fn is_request(&self) -> bool {
+        matches!(self.message, ClientMessage::Request(_))
+    }
+
+    pub(super) fn get_last_send_time(&self) -> Micros {
+        self.attempts.last().map_or(self.submitted_at, |attempt| attempt.sent_at)
+    }
+
     pub(super) fn find_attempt(&self, replica: ReplicaId) -> Option<&Attempt> {
         self.attempts.iter().find(|attempt| attempt.replica == replica)
     }
@@ -68,9 +86,13 @@ impl Submission {
             if matches!(signed.query.kind, QueryKind::Receipts { .. }))
     }
 
-    /// Returns the completion that the refusals and absences so far justify.
-    pub(super) fn find_completion(&self, now: Micros, cluster: &Cluster) -> Option<Completion> {
-        let committee = cluster.get_committee();
+    /// Returns the completion that the refusals and absences so far justify. `accepts_busy` says
+    /// that one `Busy` suffices.
+    pub(super) fn find_completion(
+        &self,
+        committee: &Committee,
+        accepts_busy: bool,
+    ) -> Option<Completion> {
         let mut absences = Vec::new();
         let mut refusals = Vec::new();
         for attempt in &self.attempts {
@@ -90,9 +112,7 @@ impl Submission {
             refusals.len() + absences.len() >= committee.get_weak_quorum()
         } else if reason == Refusal::Busy {
             // A replica that has not answered has probably accepted the request.
-            !is_waiting
-                && (refusals.len() >= committee.get_weak_quorum()
-                    || cluster.health.is_overloaded(now))
+            !is_waiting && (refusals.len() >= committee.get_weak_quorum() || accepts_busy)
         } else if reason == Refusal::TooOld && self.needs_payloads() {
             // Any replica that has not been asked may hold them.
             false

@@ -33,6 +33,8 @@ pub struct LoadPlan {
     pub record_file: PathBuf,
     /// The terminals of each thread.
     pub terminals: Vec<Vec<TerminalIndex>>,
+    /// How many terminals share their connections to other replicas than their home replica.
+    pub connection_group_size: usize,
     pub emulates_links: bool,
     /// Connects on demand, and skips the requests that were due before the process started.
     pub is_resumed: bool,

@@ -28,6 +28,7 @@ pub(super) struct Shared {
     pub started_at: OnceLock<Micros>,
     workload: Arc<Workload>,
     cluster: Arc<Cluster>,
+    connection_group_size: usize,
     emulates_links: bool,
     is_resumed: bool,
     drain_deadline: Micros,
@@ -40,6 +41,7 @@ impl Shared {
             started_at: OnceLock::new(),
             workload,
             cluster,
+            connection_group_size: plan.connection_group_size,
             emulates_links: plan.emulates_links,
             is_resumed: plan.is_resumed,
             drain_deadline: plan.drain_deadline.unwrap_or(Micros::MAX),
@@ -67,18 +69,17 @@ impl Shared {
         let delay_functions: Vec<_> = banks
             .map(|bank| self.emulates_links.then(|| self.create_delay_function(bank)))
             .collect();
-        // Real terminals are separate machines, so the groups are as small as the limit on open
-        // files allows: a group has at most four failover connections for five terminals.
-        let group_size = self.cluster.get_committee().get_size() as TerminalIndex * 5 / 4;
-        let create_client = |&terminal| {
+        let create_client = |(index, &terminal)| {
             let bank = self.workload.get_bank(terminal);
             let delay_to_replica = delay_functions[usize::from(bank)].clone();
-            let connection_group = u64::from(bank) << 32 | u64::from(terminal / group_size);
+            let connection_group =
+                u64::from(bank) << 32 | (index / self.connection_group_size) as u64;
             let options = ClientOptions { delay_to_replica, connection_group, timeout: None };
             let signer = self.workload.create_signer(&Ed25519, terminal);
-            Client::new(self.cluster.clone(), signer, bank, options)
+            // A real terminal is a separate machine, and learns nothing from the others.
+            Client::new(self.cluster.create_independent_view(), signer, bank, options)
         };
-        terminals.iter().map(create_client).collect()
+        terminals.iter().enumerate().map(create_client).collect()
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::watch;
 use wulan_node::get_unix_time;
-use wulan_types::Micros;
+use wulan_types::{Micros, get_fault_bound};
 
 use super::child::Child;
 use super::plan::{Plan, count_cores};
@@ -17,8 +17,8 @@ use crate::records::Observations;
 use crate::statistics::Latencies;
 
 pub(super) const RECORD_EXTENSION: &str = "requests";
-/// Half of a process's files are left for failover and retry connections.
-const MAX_TERMINALS_PER_PROCESS: usize = 10_000;
+/// The files of a terminal in a connection group of 1.25 times the replica count.
+const GROUPED_FILE_COUNT: usize = 2;
 /// Keeps a thread well below saturation, so that its queue adds no latency. On a saturated
 /// machine that means below the share of a core that the scheduler gives each thread.
 const MAX_RATE_PER_THREAD: f64 = 2_000.0;
@@ -46,8 +46,16 @@ pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
         return Vec::new();
     }
     let file_limit = usize::try_from(wulan_node::raise_file_limit()).unwrap_or(usize::MAX);
+    let replica_count = plan.scenario.replicas;
+    // A terminal that searches has f + 1 connections, and one more that it no longer needs.
+    let ungrouped_file_count = GROUPED_FILE_COUNT + get_fault_bound(replica_count);
+    let count_processes =
+        |file_count: usize| terminals.len().div_ceil((file_limit / file_count).max(1));
+    // Each process verifies every block's signatures, which would take CPU from local replicas.
+    let is_grouped = count_processes(ungrouped_file_count) > 1
+        && !plan.placement.list_local_replicas().is_empty();
     let process_count =
-        terminals.len().div_ceil((file_limit / 2).clamp(1, MAX_TERMINALS_PER_PROCESS));
+        count_processes(if is_grouped { GROUPED_FILE_COUNT } else { ungrouped_file_count });
     let rates = plan.scenario.phases.iter().flat_map(|phase| phase.rate.get_bounds());
     let rate_share = terminals.len() as f64 / f64::from(plan.scenario.terminals);
     let peak_rate = rates.fold(0.0, f64::max) * rate_share;
@@ -63,6 +71,7 @@ pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
             genesis_file: plan.get_genesis_file(),
             record_file: plan.get_host_directory().join(file_name),
             terminals: threads.map(Vec::from).collect(),
+            connection_group_size: if is_grouped { replica_count * 5 / 4 } else { 1 },
             emulates_links: !plan.arguments.process_options.no_emulation,
             is_resumed: plan.is_resumed(),
             drain_deadline: plan.get_drain_deadline(),

@@ -58,7 +58,8 @@ impl Terminals {
     fn get_terminal(&mut self, index: TerminalIndex) -> &mut Terminal {
         self.terminals[index as usize].get_or_insert_with(|| {
             let signer = self.workload.create_signer(&HashScheme, index);
-            Box::new(Terminal::new(self.cluster.clone(), signer, self.workload.get_bank(index)))
+            let cluster = self.cluster.create_independent_view();
+            Box::new(Terminal::new(cluster, signer, self.workload.get_bank(index)))
         })
     }
 

@@ -135,7 +135,7 @@ impl Summary {
             hosts: run.host_count,
             check: summarize_check(&run, &witness),
             warnings: list_missed_leader_faults(&run, &faults),
-            phases: phase::summarize_phases(&run.scenario, &statistics, &usage, &epochs),
+            phases: phase::summarize_phases(&run.scenario, &statistics, &usage, &faults, &epochs),
             faults,
             epochs,
             seconds: list_seconds(&statistics),

@@ -8,13 +8,15 @@ use wulan_types::ProtocolKind;
 
 use super::stages::{StageSummary, summarize_stages};
 use super::{EpochSummary, convert_to_seconds, find_worst_latency};
-use crate::records::ProcessUsage;
+use crate::records::{FaultRecord, ProcessUsage};
 use crate::scenario::Scenario;
 use crate::statistics::{Latencies, LoadStatistics, PhaseStatistics, SecondStatistics};
 
 const MEGABYTE: f64 = 1_000_000.0;
 /// What `settled_p99_ms` leaves out of a phase that is longer than this.
 const SETTLING_SECOND_COUNT: usize = 5;
+/// A fault that ends with its phase is recorded slightly later.
+const MIN_FAULT_OVERLAP_S: f64 = 0.25;
 
 /// One phase. `docs/lab.md` defines each field.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -31,6 +33,9 @@ pub struct PhaseSummary {
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
     pub worst_bank_p99_ms: Option<f64>,
+    /// Present if a fault of the scenario hits a replica during the phase.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fault_impact: Option<FaultImpact>,
     pub settled_p99_ms: Option<f64>,
     pub longest_gap_ms: f64,
     pub protocol_switches: usize,
@@ -55,10 +60,18 @@ pub struct PhaseSummary {
     pub stages: Vec<StageSummary>,
 }
 
+/// The latency of the banks whose replica has a fault, and of the others.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct FaultImpact {
+    pub faulty_banks_p99_ms: Option<f64>,
+    pub other_banks_p99_ms: Option<f64>,
+}
+
 pub(super) fn summarize_phases(
     scenario: &Scenario,
     statistics: &LoadStatistics,
     usage: &[ProcessUsage],
+    faults: &[FaultRecord],
     epochs: &[EpochSummary],
 ) -> Vec<PhaseSummary> {
     let phases = scenario.phases.iter().zip(scenario.list_phase_intervals()).enumerate();
@@ -73,7 +86,9 @@ pub(super) fn summarize_phases(
             stages: summarize_stages(durations),
             ..PhaseSummary::default()
         };
-        summary.add_requests(&statistics.phases.get(index).cloned().unwrap_or_default());
+        let requests = statistics.phases.get(index).cloned().unwrap_or_default();
+        summary.add_requests(&requests);
+        summary.add_fault_impact(&requests, faults);
         summary.add_seconds(&statistics.seconds);
         summary.add_epochs(epochs);
         summary.add_usage(usage.iter().filter(|usage| usage.phase_index == index));
@@ -107,6 +122,23 @@ impl PhaseSummary {
         self.worst_bank_p99_ms = find_worst_latency(self.bank_p99_ms.iter().copied());
         self.send_lag_p99_ms = statistics.send_lags.get_percentile_ms(0.99).unwrap_or_default();
         self.refusal_reasons = statistics.refusals.clone();
+    }
+
+    fn add_fault_impact(&mut self, statistics: &PhaseStatistics, faults: &[FaultRecord]) {
+        let is_faulty = |bank: usize| {
+            faults.iter().any(|fault| {
+                let overlap_s = fault.end_s.min(self.end_s) - fault.start_s.max(self.start_s);
+                usize::from(fault.replica) == bank && overlap_s > MIN_FAULT_OVERLAP_S
+            })
+        };
+        let (mut faulty, mut others) = (Latencies::default(), Latencies::default());
+        for (bank, latencies) in statistics.banks.iter().enumerate() {
+            if is_faulty(bank) { &mut faulty } else { &mut others }.merge_latencies(latencies);
+        }
+        self.fault_impact = (faulty.offered > 0 && others.offered > 0).then(|| FaultImpact {
+            faulty_banks_p99_ms: faulty.get_percentile_ms(0.99),
+            other_banks_p99_ms: others.get_percentile_ms(0.99),
+        });
     }
 
     fn add_seconds(&mut self, seconds: &[SecondStatistics]) {

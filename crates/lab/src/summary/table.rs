@@ -120,12 +120,18 @@ impl Summary {
                 }
                 None => format!("{}:{}", fault.kind, fault.replica),
             });
+        let impact = phase.fault_impact.iter().map(|impact| {
+            let [faulty, others] =
+                [impact.faulty_banks_p99_ms, impact.other_banks_p99_ms].map(format_milliseconds);
+            format!("faulty={faulty} others={others}")
+        });
         writeln!(output, "{}", phase.name)?;
         for (label, items) in [
             ("protocols", protocols.collect::<Vec<_>>()),
             ("thread cores", threads.collect()),
             ("refusals", refusals.collect()),
             ("faults", returns.collect()),
+            ("p99 ms of banks", impact.collect()),
             ("p99 ms by second", series.collect()),
         ] {
             if !items.is_empty() {

@@ -58,7 +58,7 @@ impl ApiResult {
             Some(ServerMessage::Refusal { reason, .. }) => {
                 Self::Refused { code: reason, message: reason.to_string() }
             }
-            Some(ServerMessage::ShortReceipt { .. }) | None => {
+            Some(ServerMessage::ShortReceipt { .. } | ServerMessage::Notice { .. }) | None => {
                 Self::Unknown { message: "no reply arrived before the timeout" }
             }
         }

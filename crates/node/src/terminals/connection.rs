@@ -10,11 +10,17 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
-use wulan_types::{ClientMessage, Digest, Height, Refusal};
+use wulan_network::{NetworkError, tls};
+use wulan_types::{
+    CLIENT_PROTOCOL, ClientMessage, Digest, Height, Micros, Notice, Refusal, SECOND, ServerMessage,
+};
 
 use super::framing::{FrameReader, append_frame};
+use super::notices::PortMonitor;
+use super::session::Delivery;
 use super::{ClientPortConfig, Gateway, Session};
 use crate::api::accept_socket;
+use crate::clock::Clock;
 
 const LISTEN_BACKLOG: u32 = 8_192;
 /// For partly received large messages. Connections without an enrolled key have their own.
@@ -27,6 +33,18 @@ const ACCEPTS_PER_INTERVAL: u64 = 50;
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(10);
 /// Evicted connections that may still hold their descriptors.
 const MAX_CLOSING_COUNT: usize = 16;
+/// The messages of one read cost a segment, its reply, and an ack for each.
+const PACKETS_PER_READ: usize = 4;
+const NOTICE_INTERVAL: Micros = SECOND;
+
+/// Creates the TLS configuration of the client port.
+pub(crate) fn create_acceptor(transport_seed: &[u8; 32]) -> Result<TlsAcceptor, NetworkError> {
+    let mut config = tls::create_server_config(transport_seed)?;
+    config.alpn_protocols = vec![CLIENT_PROTOCOL.to_vec()];
+    // Resumption saves no round trip, and the session cache is far smaller than a bank.
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config).into())
+}
 
 /// Opens a listener that a restarted process can bind again at once.
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -69,6 +87,8 @@ pub(crate) async fn serve_client_port(
 
 pub(super) struct ClientPort {
     gateway: Arc<Gateway>,
+    monitor: PortMonitor,
+    clock: Clock,
     io_timeout: Duration,
     /// Indexed by whether the connection is authenticated.
     frame_budgets: [Arc<Semaphore>; 2],
@@ -78,6 +98,8 @@ impl ClientPort {
     pub fn new(gateway: Arc<Gateway>, config: &ClientPortConfig) -> Self {
         Self {
             gateway,
+            monitor: PortMonitor::new(config.max_packets_per_s),
+            clock: Clock::new(),
             io_timeout: Duration::from_millis(config.io_timeout_ms),
             frame_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(FRAME_BUDGET_BYTES))),
         }
@@ -89,7 +111,8 @@ impl ClientPort {
         socket.set_nodelay(true)?;
         let handshake = Box::pin(acceptor.accept(socket));
         let mut stream = Box::new(self.limit_operation(session, handshake).await?);
-        self.serve_stream(&mut stream, session).await
+        let accepts_notices = stream.get_ref().1.alpn_protocol().is_some();
+        self.serve_stream(&mut stream, session, accepts_notices).await
     }
 
     /// Runs `operation` until it ends, the timeout passes or the session is closed.
@@ -115,7 +138,9 @@ impl ClientPort {
         &self,
         stream: &mut (impl AsyncBufRead + AsyncWrite + Unpin),
         session: &Arc<Session>,
+        accepts_notices: bool,
     ) -> io::Result<()> {
+        let mut next_notice_at = if accepts_notices { 0 } else { Micros::MAX };
         let mut reader = FrameReader::default();
         let mut frame_deadline = None;
         let mut certified_height = None;
@@ -138,7 +163,7 @@ impl ClientPort {
             if input_length == 0 {
                 break;
             }
-            match self.submit_frames(&mut reader, &mut input, session) {
+            match self.submit_frames(&mut reader, &mut input, session, &mut next_notice_at) {
                 Ok(0) if frame_deadline.is_some() => {}
                 Ok(_) => {
                     frame_deadline =
@@ -161,15 +186,46 @@ impl ClientPort {
         reader: &mut FrameReader,
         input: &mut &[u8],
         session: &Arc<Session>,
+        next_notice_at: &mut Micros,
     ) -> Result<usize, Refusal> {
         let byte_budget = &self.frame_budgets[usize::from(session.is_authenticated())];
         let mut message_count = 0;
         while let Some(frame) = reader.read_frame(input, byte_budget)? {
             let message = ClientMessage::decode(frame).map_err(|_| Refusal::Malformed)?;
+            if message_count == 0 {
+                self.send_notice(session, &message, PACKETS_PER_READ, next_notice_at);
+            }
             self.gateway.submit_message(session, message);
             message_count += 1;
         }
         Ok(message_count)
+    }
+
+    /// Counts `message` as `packet_count` packets, and queues a notice if one is due.
+    fn send_notice(
+        &self,
+        session: &Session,
+        message: &ClientMessage,
+        packet_count: usize,
+        next_notice_at: &mut Micros,
+    ) {
+        let ClientMessage::Request(request) = message else { return };
+        let now = self.clock.get_time();
+        let notice = match (
+            self.monitor.record_message(now),
+            self.monitor.charge_packets(now, packet_count),
+        ) {
+            (true, _) => Notice::Stalled,
+            (false, false) => Notice::Redirect,
+            (false, true) => return,
+        };
+        if now >= *next_notice_at && !self.gateway.is_isolated() {
+            *next_notice_at = now + NOTICE_INTERVAL;
+            session.push_delivery(Delivery::Message(ServerMessage::Notice {
+                digest: request.digest,
+                notice,
+            }));
+        }
     }
 
     /// Writes the queued replies, and returns whether there were any.
@@ -182,6 +238,9 @@ impl ClientPort {
         let deliveries = session.take_deliveries();
         if deliveries.is_empty() {
             return Ok(false);
+        }
+        if deliveries.iter().any(Delivery::is_progress) {
+            self.monitor.record_reply();
         }
         let write_all = async {
             let mut buffer = Vec::with_capacity(2_048);

@@ -3,11 +3,12 @@
 mod connection;
 mod framing;
 mod gateway;
+mod notices;
 mod session;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::connection::{bind_listener, serve_client_port};
+pub(crate) use self::connection::{bind_listener, create_acceptor, serve_client_port};
 pub(crate) use self::framing::append_frame;
 pub use self::gateway::Gateway;
 pub(crate) use self::gateway::Reply;
@@ -22,10 +23,13 @@ pub struct ClientPortConfig {
     pub max_connections: usize,
     /// The time allowed for a TLS handshake, for the rest of a started message, and for a write.
     pub io_timeout_ms: u64,
+    /// Above this rate, in both directions together, the replica redirects terminals to other
+    /// replicas. It still serves every request.
+    pub max_packets_per_s: u32,
 }
 
 impl Default for ClientPortConfig {
     fn default() -> Self {
-        Self { max_connections: 18_000, io_timeout_ms: 10_000 }
+        Self { max_connections: 18_000, io_timeout_ms: 10_000, max_packets_per_s: 64_000 }
     }
 }

@@ -50,6 +50,12 @@ impl Delivery {
         Some(message)
     }
 
+    /// Returns whether it shows that the replica makes progress.
+    pub fn is_progress(&self) -> bool {
+        use ServerMessage::{Notice, Refusal as Refused};
+        !matches!(self, Self::Message(Notice { .. } | Refused { reason: Refusal::Busy, .. }))
+    }
+
     fn estimate_bytes(&self) -> usize {
         size_of::<Self>()
             + match self {

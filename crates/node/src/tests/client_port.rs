@@ -10,7 +10,7 @@ use wulan_network::tls;
 use wulan_replica::ConnectionId;
 
 use super::*;
-use crate::terminals::{Reply, append_frame, bind_listener, serve_client_port};
+use crate::terminals::{Reply, append_frame, bind_listener, create_acceptor, serve_client_port};
 use crate::{ClientPortConfig, Gateway};
 
 const TRANSPORT_SEED: [u8; 32] = [3; 32];
@@ -36,14 +36,20 @@ impl Port {
         );
         let listener = bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
         let address = listener.local_addr().unwrap();
-        let acceptor = Arc::new(tls::create_server_config(&TRANSPORT_SEED).unwrap()).into();
+        let acceptor = create_acceptor(&TRANSPORT_SEED).unwrap();
         tokio::spawn(serve_client_port(listener, acceptor, gateway.clone(), config));
         Self { fixture, gateway, address }
     }
 
     async fn open_connection(&self) -> Connection {
+        self.open_connection_with(Vec::new()).await
+    }
+
+    async fn open_connection_with(&self, alpn_protocols: Vec<Vec<u8>>) -> Connection {
         let key = tls::derive_transport_key(&TRANSPORT_SEED).unwrap();
-        let connector = TlsConnector::from(Arc::new(tls::create_client_config(&key).unwrap()));
+        let mut config = tls::create_client_config(&key).unwrap();
+        config.alpn_protocols = alpn_protocols;
+        let connector = TlsConnector::from(Arc::new(config));
         let socket = TcpStream::connect(self.address).await.unwrap();
         Connection(connector.connect(tls::SERVER_NAME.try_into().unwrap(), socket).await.unwrap())
     }
@@ -236,4 +242,21 @@ async fn in_process_submissions_get_their_replies_in_order() {
         (valid.digest, Refusal::InvalidSignature)
     );
     assert_eq!(*repeat, replies[0]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_port_above_its_rate_serves_all_and_redirects_terminals_that_accept_notices() {
+    let port =
+        Port::start_port(ClientPortConfig { max_packets_per_s: 0, ..ClientPortConfig::default() });
+    for alpn_protocols in [vec![], vec![CLIENT_PROTOCOL.to_vec()]] {
+        let mut connection = port.open_connection_with(alpn_protocols.clone()).await;
+        connection.send_requests(&[port.fixture.sign_request(1, 0)]).await;
+        let (id, request) = port.wait_for_requests(1).remove(0);
+        let expected = ServerMessage::Notice { digest: request.digest, notice: Notice::Redirect };
+        port.send_receipts(id, 1, &[request]);
+        if !alpn_protocols.is_empty() {
+            assert_eq!(connection.read_message().await, Some(expected));
+        }
+        assert!(matches!(connection.read_message().await, Some(ServerMessage::Receipt(_))));
+    }
 }

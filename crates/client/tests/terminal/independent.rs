@@ -1,0 +1,211 @@
+//! Terminals of bank 0 that each know only their own 1.5 requests a second.
+
+use std::collections::{HashMap, HashSet};
+
+use wulan_client::Completion;
+use wulan_types::*;
+
+use crate::harness::*;
+
+const TERMINAL_COUNT: usize = 100;
+const NORMAL_INTERVAL: Micros = 2 * SECOND / 3 / TERMINAL_COUNT as Micros;
+const ROUND_TRIP: Micros = 50 * MILLISECOND;
+/// Ordering takes between these times, depending on the digest.
+const LATENCY_RANGE: (Micros, Micros) = (140 * MILLISECOND, 210 * MILLISECOND);
+const FAULT_START: Micros = 20 * SECOND;
+const FAULT_END: Micros = 60 * SECOND;
+
+/// How one replica treats one copy.
+enum Service {
+    /// It submits the copy after the first delay, and sends the receipt the second delay late.
+    Serve(Micros, Micros),
+    Notify(Notice, Micros),
+    React(Reaction),
+}
+use Service::*;
+
+struct Run {
+    trace: Trace,
+    /// Beyond each terminal's connections to its home replica and its standby.
+    handshake_count: usize,
+}
+
+impl Run {
+    /// Returns the sorted latencies of the requests that were submitted in `interval`.
+    fn list_latencies(&self, interval: std::ops::Range<Micros>) -> Vec<Micros> {
+        let completions = self.trace.completions.iter().filter(|entry| interval.contains(&entry.0));
+        let mut latencies: Vec<_> = completions.map(|entry| entry.1).collect();
+        latencies.sort_unstable();
+        latencies
+    }
+
+    fn count_copies(&self) -> usize {
+        self.trace.sends.len() - self.trace.completions.len()
+    }
+}
+
+/// Runs 80 s, with a request in each `fault_interval` during the fault. As in a real cluster, every
+/// replica that has a request answers it once any of them has got it ordered.
+fn run_terminals(
+    fault_interval: Micros,
+    mut serve: impl FnMut(Micros, ReplicaId, &Request) -> Service,
+) -> Run {
+    let is_faulty = |time| (FAULT_START..FAULT_END).contains(&time);
+    let advance_time = |&time: &Micros| {
+        let interval = if is_faulty(time) { fault_interval } else { NORMAL_INTERVAL };
+        Some(time + interval * (u64::from(hash_value("interval", &time).0[0]) + 1) / 128)
+    };
+    let due_times =
+        std::iter::successors(Some(1), advance_time).take_while(|&time| time < 80 * SECOND);
+    let (mut commit_times, mut connections) = (HashMap::new(), HashSet::new());
+    let terminals = create_independent_terminals(TERMINAL_COUNT as u32);
+    let trace = run_script(terminals, due_times, |now, replica, request| {
+        connections.extend((replica != 0).then_some((request.id.terminal, replica)));
+        let service =
+            if is_faulty(now) { serve(now - FAULT_START, replica, request) } else { Serve(0, 0) };
+        let (notice, submission_delay, reply_delay) = match service {
+            Serve(submission_delay, reply_delay) => (None, submission_delay, reply_delay),
+            Notify(notice, submission_delay) => (Some(notice), submission_delay, 0),
+            React(reaction) => return reaction,
+        };
+        let (low, high) = LATENCY_RANGE;
+        let arrived_at = now + if replica == 0 { 0 } else { ROUND_TRIP / 2 };
+        let latency = low + (high - low) * u64::from(request.digest.0[0]) / 255;
+        let committed_at = commit_times.entry(request.digest).or_insert(Micros::MAX);
+        *committed_at = (arrived_at + submission_delay + latency).min(*committed_at);
+        let delay = arrived_at.max(*committed_at) + reply_delay + arrived_at - 2 * now;
+        notice.map_or(AnswerAfter(delay), |notice| NotifyAndAnswer(notice, delay))
+    });
+    let standby_count =
+        connections.iter().map(|connection| connection.0).collect::<HashSet<_>>().len();
+    Run { trace, handshake_count: connections.len() - standby_count }
+}
+
+fn run_faulty_home(serve: impl Fn(Micros) -> Service) -> Run {
+    run_terminals(
+        NORMAL_INTERVAL,
+        |elapsed, replica, _| if replica == 0 { serve(elapsed) } else { Serve(0, 0) },
+    )
+}
+
+#[test]
+fn healthy_cluster_gets_no_copies() {
+    assert_eq!(run_faulty_home(|_| Serve(0, 0)).count_copies(), 0);
+}
+
+#[test]
+fn home_that_falls_behind_at_any_rate_is_left_and_tried_again() {
+    for lag_per_s in [5, 10, 20, 40, 100, 500] {
+        let run = run_faulty_home(|elapsed| Serve(0, elapsed * lag_per_s / 1_000));
+        let latencies = run.list_latencies(FAULT_START..FAULT_START + 20 * SECOND);
+        let latency = latencies[latencies.len() * 99 / 100];
+        assert!(latency <= 2 * LATENCY_RANGE.1, "p99 {latency}, lag {lag_per_s} ms/s");
+        assert_eq!(run.trace.get_worst_latency(FAULT_END + 5 * SECOND), LATENCY_RANGE.1);
+        assert_eq!(run.handshake_count, 0);
+    }
+}
+
+#[test]
+fn killed_home_costs_a_round_trip_and_no_handshake() {
+    let run = run_faulty_home(|_| React(Disconnect));
+    assert!(run.trace.get_worst_latency(0) <= LATENCY_RANGE.1 + ROUND_TRIP + MILLISECOND);
+    assert_eq!(run.handshake_count, 0);
+}
+
+/// It orders nothing, but is the first to deliver the receipt of each copy.
+#[test]
+fn censoring_home_does_not_keep_its_terminals() {
+    let run = run_faulty_home(|_| Serve(100 * SECOND, 0));
+    let latencies = run.list_latencies(FAULT_END - 10 * SECOND..FAULT_END);
+    let late_count =
+        latencies.iter().filter(|&&latency| latency > LATENCY_RANGE.1 + ROUND_TRIP).count();
+    assert!(late_count * 8 < latencies.len(), "{late_count} of {} are late", latencies.len());
+    assert!(run.trace.get_worst_latency(0) < 2 * SECOND);
+}
+
+#[test]
+fn redirect_moves_the_excess_without_copies_and_only_from_the_home_replica() {
+    let mut next_admission_at = 0;
+    let run = run_terminals(NORMAL_INTERVAL, |elapsed, replica, _| {
+        if replica != 0 || elapsed + SECOND / 5 < next_admission_at {
+            return Notify(Notice::Redirect, 0);
+        }
+        next_admission_at = next_admission_at.max(elapsed) + 3 * NORMAL_INTERVAL;
+        Serve(0, 0)
+    });
+    let home_count =
+        run.trace.count_sends(FAULT_END - 10 * SECOND, 0) - run.trace.count_sends(FAULT_END, 0);
+    assert!((500..750).contains(&home_count), "{home_count} of 1,500, with a limit of 500");
+    assert_eq!((run.count_copies(), run.handshake_count), (0, 0));
+    assert_eq!(run.trace.get_worst_latency(FAULT_END + 5 * SECOND), LATENCY_RANGE.1);
+}
+
+#[test]
+fn latency_jump_causes_few_copies_and_no_handshake() {
+    for delay in [100 * MILLISECOND, 450 * MILLISECOND, SECOND] {
+        let run = run_terminals(NORMAL_INTERVAL, |_, _, _| Serve(delay, 0));
+        let copy_count = run.count_copies();
+        assert!(copy_count <= 7 * TERMINAL_COUNT, "{copy_count} copies of 6,000, delay {delay}");
+        assert_eq!(run.handshake_count, 0);
+    }
+}
+
+#[test]
+fn reported_stall_of_five_seconds_causes_at_most_three_handshakes_for_each_terminal() {
+    let run = run_terminals(NORMAL_INTERVAL, |elapsed, _, _| {
+        let delay = (5 * SECOND).saturating_sub(elapsed);
+        let is_reported = elapsed >= 750 * MILLISECOND && delay > 0;
+        if is_reported { Notify(Notice::Stalled, delay) } else { Serve(delay, 0) }
+    });
+    let (copy_count, handshake_count) = (run.count_copies(), run.handshake_count);
+    assert!(copy_count <= 6 * TERMINAL_COUNT, "{copy_count} copies");
+    assert!(handshake_count <= 3 * TERMINAL_COUNT, "{handshake_count} handshakes");
+}
+
+#[test]
+fn request_is_saved_although_the_first_ten_replicas_report_a_false_stall() {
+    let react = crate::fail_first_ten(|_, _| NotifyAndAnswer(Notice::Stalled, 100 * SECOND));
+    let latency = run_requests(create_independent_terminals(1), [1], react).get_worst_latency(0);
+    assert!(latency <= 24 * SECOND, "latency {latency}");
+}
+
+#[test]
+fn fivefold_overload_is_mostly_refused_before_it_is_sent() {
+    let (capacity_interval, mut next_admission_at) = (2 * MILLISECOND, 0);
+    let (mut sent_count, mut admitted_count) = (0, 0);
+    let run = run_terminals(capacity_interval / 5, |elapsed, _, _| {
+        sent_count += 1;
+        if elapsed + SECOND / 2 < next_admission_at {
+            return React(Refuse(Refusal::Busy));
+        }
+        next_admission_at = next_admission_at.max(elapsed) + capacity_interval;
+        admitted_count += 1;
+        Serve(next_admission_at - elapsed, 0)
+    });
+    let completions = run.trace.completions.iter();
+    let (saved, refused): (Vec<_>, Vec<_>) =
+        completions.partition(|entry| matches!(entry.2, Completion::Receipt(_)));
+    let saved_count =
+        saved.iter().filter(|entry| (FAULT_START..FAULT_END).contains(&entry.0)).count();
+    assert!(saved_count >= 19_400, "{saved_count} saved and {admitted_count} admitted of 20,000");
+    assert!(sent_count <= 32_000, "{sent_count} of 100,000 sent");
+    assert!(run.handshake_count <= 10 * TERMINAL_COUNT, "{} handshakes", run.handshake_count);
+    assert!(refused.iter().all(|entry| entry.0 < FAULT_END + SECOND));
+}
+
+#[test]
+fn home_and_standby_that_refuse_half_do_not_keep_their_terminals() {
+    let mut standbys = HashMap::new();
+    let run = run_terminals(NORMAL_INTERVAL, |_, replica, request| {
+        let is_faulty =
+            replica == 0 || *standbys.entry(request.id.terminal).or_insert(replica) == replica;
+        if is_faulty && request.digest.0[1] < 128 {
+            React(Refuse(Refusal::Busy))
+        } else {
+            Serve(0, 0)
+        }
+    });
+    let mut completions =
+        run.trace.completions.iter().filter(|entry| entry.0 >= FAULT_END - 3 * SECOND);
+    assert!(completions.all(|entry| matches!(entry.2, Completion::Receipt(_))));
+}
