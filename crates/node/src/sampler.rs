@@ -36,11 +36,12 @@ pub(crate) struct Sampler {
 impl Sampler {
     pub fn send_environment(&self, cpu_permille: u16) {
         let statistics = self.storage.get_statistics();
+        let egress = self.peers.network.get_egress_statistics();
         self.inbox.push_completions([Event::Environment(Environment {
             links: self.peers.get_measurements(),
             cpu_permille,
-            egress_permille: 0,
-            egress_queue_us: 0,
+            egress_permille: 10 * u16::from(egress.utilization_percent),
+            egress_queue_us: egress.queue_delay_us,
             sync_us: statistics.sync_us,
             clock_offset_us: get_unix_time() as i64 - self.clock.get_time() as i64,
             is_disk_full: statistics.is_disk_full,

@@ -11,7 +11,7 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
-use wulan_network::{LinkStatistics, Network};
+use wulan_network::{EgressStatistics, LinkStatistics, Network};
 use wulan_replica::{Problem, ReplicaStatus};
 use wulan_storage::{HistoryHealth, Storage};
 use wulan_types::{Digest, Genesis, Micros, Policy, SECOND};
@@ -41,6 +41,8 @@ pub struct NodeStatus {
     pub time: Micros,
     /// One for each member.
     pub links: Vec<LinkStatistics>,
+    #[serde(default)]
+    pub egress: EgressStatistics,
     /// The size that the kernel granted to the UDP buffers, if the transport has any.
     pub socket_buffer_bytes: Option<usize>,
     pub requested_socket_buffer_bytes: usize,
@@ -114,6 +116,7 @@ impl StatusSource {
             summary: String::new(),
             time: get_unix_time(),
             links: network.get_link_statistics(),
+            egress: network.get_egress_statistics(),
             socket_buffer_bytes: network.get_socket_buffer_bytes(),
             requested_socket_buffer_bytes: self.requested_buffer_bytes,
             uptime_us: now,

@@ -2,10 +2,11 @@
 
 use std::sync::atomic::AtomicU64;
 
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
+use wulan_network::{EgressStatistics, PacketCounts};
 use wulan_replica::{MemberHealth, MemberStatus, Standing};
 use wulan_types::{Micros, ProtocolKind, SECOND};
 
@@ -22,6 +23,7 @@ pub(super) fn encode_metrics(status: Option<&NodeStatus>, activity: &Activity) -
     if let Some(status) = status {
         register_status(&mut registry, status);
         register_members(&mut registry, status);
+        register_egress(&mut registry, &status.egress);
     }
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
@@ -163,6 +165,20 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         "1 for the current protocol",
         create_family("protocol", protocols),
     );
+}
+
+fn register_egress(registry: &mut Registry, egress: &EgressStatistics) {
+    let utilization = ConstGauge::new(f64::from(egress.utilization_percent) / 100.0);
+    registry.register("egress_ratio", "Send rate of the links over their capacity", utilization);
+    let PacketCounts { full, short, ack, parity, total } = egress.packet_counts;
+    let quic = total.saturating_sub(full + short + ack + parity);
+    let family = Family::<Label, Counter>::default();
+    for (kind, count) in
+        [("full", full), ("short", short), ("ack", ack), ("parity", parity), ("quic", quic)]
+    {
+        family.get_or_create(&[("kind", kind.into())]).inc_by(count);
+    }
+    registry.register("sent_packets", "UDP packets sent to members", family);
 }
 
 fn register_members(registry: &mut Registry, status: &NodeStatus) {
