@@ -56,6 +56,8 @@ pub struct Prime {
     turnarounds: WindowMaximum,
     /// The view of the samples in `turnarounds`.
     sampled_view: u64,
+    /// When that view was first sampled. The wait for its first proposal is not a turnaround.
+    sampled_since: Option<Micros>,
     next_report_at: Micros,
 }
 
@@ -75,6 +77,7 @@ impl Prime {
             round_trips: WindowMaximum::default(),
             turnarounds: WindowMaximum::default(),
             sampled_view: 0,
+            sampled_since: None,
             next_report_at: setup.now,
         }
     }
@@ -97,11 +100,12 @@ impl Prime {
     fn measure_turnaround(&mut self, host: &dyn Host, pacemaker: &Pacemaker) -> Micros {
         if self.sampled_view != pacemaker.get_view() {
             self.sampled_view = pacemaker.get_view();
-            self.turnarounds = WindowMaximum::default();
+            (self.turnarounds, self.sampled_since) = Default::default();
         }
         let now = host.get_time();
         let wait = pacemaker.measure_wait(now, host.get_leader_overdue_at());
-        self.turnarounds.add_sample(now, TURNAROUND_WINDOW, wait)
+        let sampled_duration = now - *self.sampled_since.get_or_insert(now);
+        self.turnarounds.add_sample(now, TURNAROUND_WINDOW, wait.min(sampled_duration))
     }
 
     /// Lists one field of each member's recent report for the sampled view, or zero.
