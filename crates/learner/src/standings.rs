@@ -155,12 +155,16 @@ impl Standings {
         let typical_delay = compute_median(self.voter_delays_us.iter().copied());
         let round_trip_us = conditions.map_or(0, |conditions| conditions.round_trip_us);
         let delay_limit = 2 * typical_delay + round_trip_us / 4 + 5_000;
+        // More than f silent lanes prove censorship, which must not rank the censor's colluders first.
+        let is_live = conditions.map(|conditions| &conditions.is_live).filter(|is_live| {
+            is_live.iter().filter(|&&is_live| is_live).count() >= get_quorum(is_live.len())
+        });
         let get_standing = |(member, record): (usize, &LeaderRecord)| {
             if input.barred_leaders.contains(&(member as ReplicaId)) {
                 Standing::Barred
             } else if record.failed_in.is_some_and(|failed_in| failed_in + 1 >= input.epoch) {
                 Standing::Deposed
-            } else if conditions.is_some_and(|conditions| !conditions.is_live[member]) {
+            } else if is_live.is_some_and(|is_live| !is_live[member]) {
                 Standing::Silent
             } else if record.barred_until > input.epoch {
                 Standing::FailedLeader { barred_until: record.barred_until }
@@ -185,10 +189,11 @@ pub(crate) struct Ranking<'a> {
 }
 
 impl Ranking<'_> {
-    /// Keeps `incumbent` until it fails.
+    /// Keeps `incumbent` until it fails in this term. After an outage every member has an earlier
+    /// failure, and terms of one epoch would be too short to detect a slow leader.
     pub fn choose_leader(&self, incumbent: ReplicaId, random: &mut Random) -> ReplicaId {
         match self.standings[usize::from(incumbent)] {
-            Standing::Good | Standing::Remote => incumbent,
+            Standing::Good | Standing::Remote | Standing::FailedLeader { .. } => incumbent,
             _ => self.draw_successor(incumbent, random),
         }
     }

@@ -64,6 +64,25 @@ fn failing_leaders_never_repeat_before_all_have_led() {
 }
 
 #[test]
+fn leader_stays_although_every_member_has_failed_before() {
+    let mut fixture = Fixture::new(PBFT, NEAR);
+    for _ in 0..REPLICA_COUNT {
+        let leader = fixture.get_leader();
+        fixture.decide_with(|input| input.alarms.push(Alarm::SlowLeader(leader)));
+    }
+    let leader = fixture.get_leader();
+    assert!(fixture.run_epochs(10).iter().all(|epoch| epoch.leader_order[0] == leader));
+}
+
+#[test]
+fn censor_cannot_put_its_colluders_at_the_front() {
+    let mut fixture = Fixture::new(PBFT, NEAR);
+    fixture.run_epochs(2);
+    let record = fixture.decide_with(|input| input.lane_batch_counts[10..].fill(0));
+    assert_eq!(usize::from(record.decision.configuration.trusted_count), REPLICA_COUNT);
+}
+
+#[test]
 fn slow_voter_leaves_the_active_quorum_and_ends_the_fast_path_wait() {
     let mut fixture = Fixture::new(Policy::Fixed(ProtocolKind::Sbft), NEAR);
     assert!(fixture.run_epochs(2)[1].fast_path_wait_us > 0);
