@@ -121,6 +121,16 @@ fn leader_that_ends_epochs_early_with_stale_tips_is_replaced() {
     }
 }
 
+#[test]
+fn voters_pace_a_leader_that_proposes_an_epoch_at_once() {
+    let outcome = run_bursts(PBFT, |_| 0);
+    let min_duration_s = Parameters::default().epoch_duration_us as f64 / SECOND as f64 / 2.0;
+    let block_count = list_decisions(&outcome).next().unwrap().decision.configuration.block_count;
+    for pair in outcome.summary.epochs.windows(2).filter(|pair| pair[0].blocks > block_count / 2) {
+        assert!(pair[1].start_s - pair[0].start_s > min_duration_s, "{pair:?}");
+    }
+}
+
 /// Runs PBFT at n = 10 with members 0 to 2 withholding their votes. `get_delay` takes each of
 /// member 0's proposals and its receiver.
 fn run_delays(get_delay: impl Fn(&Vote, &Cut, ReplicaId) -> Micros) -> RunOutcome {
