@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Committee, Digest, Environment, Genesis, Keyring, Micros, Recipients, Record, Refusal,
-    ReplicaId, SECOND, ServerMessage,
+    Committee, Digest, Environment, Genesis, Keyring, MILLISECOND, Micros, Recipients, Record,
+    Refusal, ReplicaId, SECOND, ServerMessage,
 };
 
 use crate::job::Task;
 use crate::peers::Peers;
 use crate::{Action, ConnectionId, Job, PeerMessage, ReplicaConfig, Setup};
 
-/// The utilisation from which background transfers get a fraction of their rate.
+/// The utilisation, or the delay in the own send queues, from which background transfers get a fraction of their rate.
 const LOADED_PERMILLE: u16 = 750;
+const LOADED_QUEUE_DELAY: Micros = 10 * MILLISECOND;
 const LOADED_RATE_DIVISOR: u64 = 8;
 
 pub(crate) struct Context {
@@ -64,8 +65,9 @@ impl Context {
 
     /// Returns the bytes a second for each kind of background transfer. They yield to payments.
     pub fn get_background_rate(&self) -> u64 {
-        let is_loaded =
-            self.environment.is_congested || self.environment.cpu_permille >= LOADED_PERMILLE;
+        let Environment { cpu_permille, egress_permille, egress_queue_us, .. } = self.environment;
+        let is_loaded = cpu_permille.max(egress_permille) >= LOADED_PERMILLE
+            || egress_queue_us >= LOADED_QUEUE_DELAY;
         (self.config.history_fill_bytes_per_s / if is_loaded { LOADED_RATE_DIVISOR } else { 1 })
             .max(1)
     }

@@ -44,6 +44,7 @@ pub struct PhaseSummary {
     pub replica_peak_rss_mb: f64,
     pub replica_peak_open_files: u64,
     pub replica_peak_disk_mb: f64,
+    pub replica_mean_disk_mb: f64,
     pub replica_mean_cores: f64,
     pub replica_max_cores: f64,
     /// The mean over the replicas, by thread name.
@@ -180,6 +181,7 @@ impl PhaseSummary {
         for usage in &replicas {
             self.replica_mean_cores += count_cores(usage.cpu_us) / running_count;
             self.replica_max_cores = self.replica_max_cores.max(count_cores(usage.cpu_us));
+            self.replica_mean_disk_mb += usage.peak_disk_bytes as f64 / MEGABYTE / running_count;
             for (name, &cpu_us) in &usage.thread_cpu_us {
                 *self.replica_thread_cores.entry(name.clone()).or_default() +=
                     count_cores(cpu_us) / running_count;

@@ -88,6 +88,8 @@ pub(crate) struct CustodyState {
     /// What the previous review required of every member, and what the next one will.
     due_height: Height,
     next_due_height: Height,
+    /// The median acknowledged height at the previous review.
+    median_height: Height,
     /// Every member that was not replaced has acknowledged this height at a review.
     repaired_height: Height,
     replacements: Replacements,
@@ -136,10 +138,15 @@ impl CustodyState {
 
     /// Returns the height below which f + 1 members have pruned. No copy is required there.
     pub fn get_retained_height(&self, committee: &Committee) -> Height {
+        let index = self.holders.len() - committee.get_weak_quorum();
+        self.first_height.max(self.select_ack(index, |ack| ack.oldest_height))
+    }
+
+    /// Returns the height at `index` in ascending order.
+    fn select_ack(&self, index: usize, get_height: impl Fn(CustodyAck) -> Height) -> Height {
         let mut heights: Vec<_> =
-            self.holders.iter().map(|holder| holder.ack.oldest_height).collect();
-        let index = heights.len() - committee.get_weak_quorum();
-        self.first_height.max(*heights.select_nth_unstable(index).1)
+            self.holders.iter().map(|holder| get_height(holder.ack)).collect();
+        *heights.select_nth_unstable(index).1
     }
 
     fn find_lowest_ack(&self, get_height: impl Fn(CustodyAck) -> Height) -> Height {
@@ -212,9 +219,12 @@ impl CustodyState {
         }
         self.since_review_us = 0;
         self.due_height = std::mem::replace(&mut self.next_due_height, self.last_height);
+        // When most members are late the cluster is overloaded, and more copies would add to that.
+        let median_height = self.select_ack(self.holders.len() / 2, |ack| ack.named_height);
+        let median_height = std::mem::replace(&mut self.median_height, median_height);
         let mut candidates = Vec::new();
         for id in committee.get_ids() {
-            let is_overdue = self.is_overdue(id);
+            let is_overdue = self.is_overdue(id) && self.get_ack(id).named_height < median_height;
             let holder = &mut self.holders[usize::from(id)];
             holder.accusations.retain(|_, expires_at| *expires_at > ledger_time);
             holder.overdue_review_count =
@@ -227,7 +237,6 @@ impl CustodyState {
                 candidates.push((self.first_height.max(self.get_ack(id).named_height + 1), id));
             }
         }
-        // Under overload many may be late, and copies for all of them would make that worse.
         candidates.sort_unstable();
         candidates.truncate(committee.get_fault_bound());
         let replacements =

@@ -91,7 +91,7 @@ fn at_most_f_members_are_replaced_and_their_substitutes_are_spread_evenly() {
     let mut fixture = Fixture::new();
     fixture.execute_blocks(6, 2);
     let earlier: Vec<_> = (0..900).map(|position| fixture.get_substitutes(position)).collect();
-    fixture.execute_blocks(6, 25);
+    fixture.execute_blocks(6, 14);
     assert_eq!(fixture.list_replaced(Height::MAX), Vec::from_iter(0..10));
     let mut copy_counts = [0; 31];
     for (position, earlier) in (0..).zip(earlier) {
@@ -141,4 +141,13 @@ fn a_jump_of_ledger_time_makes_no_member_overdue() {
         fixture.state.review_holders(&fixture.cluster.committee, height * 3_600 * SECOND);
     }
     assert!(!fixture.state.is_overdue(0));
+}
+
+#[test]
+fn nobody_is_replaced_while_most_members_are_late() {
+    let mut fixture = Fixture::new();
+    fixture.execute_blocks(6, 0);
+    fixture.execute_blocks(12, 20);
+    assert!(fixture.state.is_overdue(0));
+    assert_eq!(fixture.list_replaced(Height::MAX), [0; 0]);
 }
