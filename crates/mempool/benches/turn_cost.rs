@@ -6,27 +6,27 @@ mod cluster;
 
 use cluster::{Cluster, Counters, Results};
 use wulan_mempool::MempoolConfig;
-use wulan_types::{MILLISECOND, SECOND};
+use wulan_types::{MILLISECOND, Replication, SECOND};
 
 const MEASURED_SECONDS: usize = 2;
 
 fn main() {
     println!(
-        "rate rtt_ms verification us/turn largest_bank_us/turn turns/s ack_messages/s acks/s verifiers forwarded% p99_ms refused duplicates peak_mb"
+        "rate rtt_ms replication us/turn largest_bank_us/turn turns/s ack_messages/s acks/s verifiers forwarded% p99_ms refused duplicates peak_mb"
     );
     for (rate, round_trip_ms) in
         [(0, 50), (60_000, 6), (60_000, 50), (60_000, 200), (150_000, 50), (300_000, 200)]
     {
-        for (label, cpu_permille) in [("all", 0), ("assigned", 900)] {
-            print!("{rate} {round_trip_ms} {label} ");
-            measure_cluster(rate, round_trip_ms, cpu_permille);
+        for replication in Replication::ALL {
+            print!("{rate} {round_trip_ms} {replication} ");
+            measure_cluster(rate, round_trip_ms, replication);
         }
     }
 }
 
-fn measure_cluster(rate: u64, round_trip_ms: u64, cpu_permille: u16) {
+fn measure_cluster(rate: u64, round_trip_ms: u64, replication: Replication) {
     let mut cluster = Cluster::new(31, round_trip_ms * MILLISECOND, MempoolConfig::default());
-    cluster.cpu_permille = cpu_permille;
+    cluster.replication = replication;
     cluster.jitter = 2 * MILLISECOND;
     cluster.run_for(SECOND);
     cluster.set_load(rate, 25);

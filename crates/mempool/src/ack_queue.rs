@@ -1,39 +1,54 @@
 //! Coalesces acks into one message for all lanes.
 
-use wulan_types::{BatchId, MILLISECOND, Micros};
+use wulan_types::{BatchId, MILLISECOND, Micros, ReplicaId};
 
-/// How long an ack that no request waits for may wait for company.
-const DEFERRED_ACK_DELAY: Micros = 20 * MILLISECOND;
+use crate::DeliveryTag;
+
+/// How long a delivery, or the ack of an empty batch, waits for a message that is sent anyway.
+pub const DEFERRED_ACK_DELAY: Micros = 20 * MILLISECOND;
 /// How often the newest ack of every lane is repeated, in case a message was lost.
 const REFRESH_INTERVAL: Micros = 250 * MILLISECOND;
+
+/// The most deliveries of one sender in one message. The latest one also frees earlier batches.
+pub const MAX_DELIVERIES: usize = 16;
 
 #[derive(Default)]
 pub struct AckQueue {
     acks: Vec<BatchId>,
-    first_queued_at: Micros,
-    is_urgent: bool,
+    deliveries: Vec<(ReplicaId, DeliveryTag)>,
+    send_at: Option<Micros>,
     sent_at: Micros,
     refresh_at: Micros,
 }
 
 impl AckQueue {
-    pub fn push_ack(&mut self, now: Micros, id: BatchId, is_urgent: bool) {
-        if self.acks.is_empty() {
-            self.first_queued_at = now;
-        }
+    /// Queues an ack that leaves `interval` after the previous message, or is deferred.
+    pub fn push_ack(&mut self, now: Micros, id: BatchId, interval: Option<Micros>) {
         self.acks.push(id);
-        self.is_urgent |= is_urgent;
+        self.schedule_message(
+            interval.map_or(now + DEFERRED_ACK_DELAY, |interval| self.sent_at + interval),
+        );
     }
 
-    pub fn get_deadline(&self, ack_interval: Micros) -> Micros {
-        let send_at = if self.is_urgent {
-            self.sent_at + ack_interval
-        } else if self.acks.is_empty() {
-            Micros::MAX
-        } else {
-            self.first_queued_at + DEFERRED_ACK_DELAY
-        };
-        send_at.min(self.refresh_at)
+    pub fn push_delivery(&mut self, now: Micros, sender: ReplicaId, tag: DeliveryTag) {
+        if self.deliveries.iter().filter(|entry| entry.0 == sender).count() < MAX_DELIVERIES {
+            self.deliveries.push((sender, tag));
+        } else if let Some(latest) = self.deliveries.iter_mut().rfind(|entry| entry.0 == sender) {
+            latest.1 = tag;
+        }
+        self.schedule_message(now + DEFERRED_ACK_DELAY);
+    }
+
+    fn schedule_message(&mut self, time: Micros) {
+        self.send_at = Some(self.send_at.map_or(time, |send_at| send_at.min(time)));
+    }
+
+    pub fn get_deadline(&self) -> Micros {
+        self.send_at.unwrap_or(Micros::MAX).min(self.refresh_at)
+    }
+
+    pub fn take_deliveries(&mut self) -> Vec<(ReplicaId, DeliveryTag)> {
+        std::mem::take(&mut self.deliveries)
     }
 
     /// Returns the queued acks, and whether the message must also repeat earlier ones.
@@ -44,7 +59,7 @@ impl AckQueue {
             self.refresh_at = now + REFRESH_INTERVAL;
         }
         self.sent_at = now;
-        self.is_urgent = false;
+        self.send_at = None;
         (std::mem::take(&mut self.acks), is_refresh)
     }
 }

@@ -15,21 +15,6 @@ pub(crate) const MAX_RESPONSE_WEIGHT: usize = 2 * MEBIBYTE;
 /// The memory charged for a batch beside its payload. It also bounds the count of empty batches.
 const BATCH_OVERHEAD_BYTES: usize = 1024;
 
-/// Which batches this replica verifies as soon as they arrive.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum VerificationPolicy {
-    /// `Assigned` while the CPU is saturated, otherwise `All`.
-    #[default]
-    Adaptive,
-    /// Every batch. Certification then takes one message delay after the broadcast.
-    All,
-    /// Only lanes whose owners name this replica. It skips over half of the signature checks, but
-    /// certification takes one more delay, so fix it only where the CPU is always the limit.
-    /// See `journal/lane-verification.md`.
-    Assigned,
-}
-
 /// Settings of the mempool. The `cluster_` limits are divided evenly among the lanes, and should
 /// be the same on all replicas.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +22,7 @@ pub enum VerificationPolicy {
 pub struct MempoolConfig {
     /// How often an idle lane seals an empty batch.
     pub heartbeat_interval_us: Micros,
-    /// The least time between two ack messages. It doubles while the CPU is saturated.
+    /// The least time between two ack messages.
     pub ack_interval_us: Micros,
     /// The payload size at which a batch is sealed before its interval ends.
     pub batch_bytes: usize,
@@ -48,9 +33,6 @@ pub struct MempoolConfig {
     pub lane_batches_per_s: u64,
     /// The queueing delay, beyond the network's latency, at which overload gives `Busy`.
     pub max_queueing_delay_us: Micros,
-    pub verification_policy: VerificationPolicy,
-    /// How many assigned verifiers a lane has beyond f + 1.
-    pub spare_verifier_count: usize,
     pub is_forwarding_enabled: bool,
     /// A replica forwards once its egress exceeds this share of the mean over all live lanes.
     pub egress_share_percent: u64,
@@ -74,8 +56,6 @@ impl Default for MempoolConfig {
             cluster_window_bytes: 372 * MEBIBYTE,
             lane_batches_per_s: 500,
             max_queueing_delay_us: 400 * MILLISECOND,
-            verification_policy: VerificationPolicy::Adaptive,
-            spare_verifier_count: 2,
             is_forwarding_enabled: true,
             egress_share_percent: 110,
             min_egress_bytes_per_s: 50_000_000,
@@ -96,6 +76,8 @@ pub(crate) struct Limits {
     pub receive_window: usize,
     /// The pending weight up to which a receiver stores proposed and vouched batches.
     pub fetch_window: usize,
+    /// The bytes in flight to one peer: half a second at the lane's rate limit.
+    pub peer_window: usize,
     bytes_per_s: u64,
     requests_per_s: u64,
     min_batch_cost: Nanos,
@@ -104,13 +86,15 @@ pub(crate) struct Limits {
 impl Limits {
     pub fn new(config: &MempoolConfig, lane_count: usize) -> Self {
         let send_window = (config.cluster_window_bytes / lane_count).max(MAX_BATCH_BYTES);
+        let bytes_per_s = config.cluster_bytes_per_s / lane_count as u64;
         Self {
             // The margin holds the request that crosses the limit, the header and the controls.
             batch_bytes: config.batch_bytes.clamp(1, MAX_BATCH_BYTES - 3 * MAX_REQUEST_BYTES),
             send_window,
             receive_window: send_window.saturating_mul(3) / 2,
             fetch_window: send_window.saturating_mul(3),
-            bytes_per_s: config.cluster_bytes_per_s / lane_count as u64,
+            peer_window: (bytes_per_s as usize / 2).max(MAX_RESPONSE_WEIGHT),
+            bytes_per_s,
             requests_per_s: config.cluster_requests_per_s / lane_count as u64,
             min_batch_cost: compute_cost(1, config.lane_batches_per_s),
         }
@@ -144,4 +128,9 @@ pub(crate) fn compute_request_weight(request: &Request) -> usize {
 /// Both forms have the weight of the full one, which may replace the compact one at any time.
 pub(crate) fn compute_batch_weight(batch: &Batch) -> usize {
     batch.get_full_length() + batch.requests.len() * size_of::<Request>() + BATCH_OVERHEAD_BYTES
+}
+
+/// Returns the memory of this form of `batch`.
+pub(crate) fn compute_form_weight(batch: &Batch) -> usize {
+    compute_batch_weight(batch) - (batch.get_full_length() - batch.get_bytes().len())
 }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Batch, Environment, Keyring, Micros, Recipients, ReplicaId};
+use wulan_types::{
+    Batch, Environment, Keyring, Micros, Recipients, ReplicaId, ReplicaSet, Replication,
+};
 
 use crate::ack_queue::AckQueue;
 use crate::config::Limits;
@@ -20,10 +22,13 @@ pub struct Context {
     pub timing: Timing,
     pub environment: Environment,
     pub ack_queue: AckQueue,
-    /// Until when this replica's own ingress counts as the reason for missing batches.
-    pub backlogged_until: Micros,
-    /// How long that backlog may hold up a fetch, or the return of a forward.
-    pub max_postponement: Micros,
+    pub replication: Replication,
+    /// The holders of the next own batch, or `None` under full replication.
+    pub holders: Option<ReplicaSet>,
+    /// The member that proposes next.
+    pub leader: Option<ReplicaId>,
+    /// Whether that member stays the leader, and proposes batches that only it has acked.
+    pub has_verifying_leader: bool,
     /// Held batches that have become vouched since the previous poll.
     pub vouched_batches: Vec<Arc<Batch>>,
     pub outputs: Vec<Output>,
@@ -40,8 +45,10 @@ impl Context {
             timing: Timing::new(&config),
             environment: Environment::default(),
             ack_queue: AckQueue::default(),
-            backlogged_until: 0,
-            max_postponement: 0,
+            replication: Replication::Full,
+            holders: None,
+            leader: None,
+            has_verifying_leader: false,
             vouched_batches: Vec::new(),
             outputs: Vec::new(),
             keyring,
@@ -53,13 +60,9 @@ impl Context {
         self.now = self.now.max(now);
     }
 
-    pub fn is_backlogged(&self) -> bool {
-        self.now < self.backlogged_until
-    }
-
-    /// Returns how much lateness the own backlog explains.
-    pub fn get_postponement(&self) -> Micros {
-        if self.is_backlogged() { self.max_postponement } else { 0 }
+    /// Returns the leader, if it saves a message delay by receiving every batch in full.
+    pub fn get_verifying_leader(&self) -> Option<ReplicaId> {
+        self.leader.filter(|_| self.has_verifying_leader)
     }
 
     pub fn get_replica_count(&self) -> usize {
@@ -85,9 +88,5 @@ impl Context {
 
     pub fn send_message(&mut self, peer: ReplicaId, message: Message) {
         self.outputs.push(Output::Send { to: Recipients::One(peer), message });
-    }
-
-    pub fn send_batch(&mut self, peer: ReplicaId, batch: Arc<Batch>) {
-        self.outputs.push(Output::SendBatch { to: Recipients::One(peer), batch });
     }
 }

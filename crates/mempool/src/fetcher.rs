@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchId, MILLISECOND, Micros, ReplicaId, SECOND, Tip};
+use wulan_types::{
+    Batch, BatchId, MILLISECOND, Micros, Observation, ReplicaId, ReplicaSet, SECOND, Tip,
+};
 
 use crate::config::MAX_RESPONSE_WEIGHT;
 use crate::context::Context;
-use crate::lane::{Lane, MissingBatch, Need, Response};
+use crate::lane::{Lane, Need, Response};
 use crate::rate::{Throttle, compute_cost};
 use crate::recent_batches::RecentBatches;
-use crate::{FetchRange, Message};
+use crate::{FetchRange, Message, Output};
 
 pub const MAX_RANGES_PER_MESSAGE: usize = 256;
 /// How far a requester may run ahead of `fetch_bytes_per_s`.
@@ -25,8 +27,20 @@ const HEDGED_SOURCE_COUNT: usize = 3;
 const HEDGED_FETCHES_PER_S: u64 = 200;
 const HEDGING_BURST: Micros = 100 * MILLISECOND;
 const MIN_RELIABILITY: i8 = -8;
-/// How often a lane without room, or behind a backlog, looks again at what it needs.
-const FULL_WINDOW_RETRY_INTERVAL: Micros = 50 * MILLISECOND;
+
+/// The attempts to fetch one batch.
+pub struct FetchAttempts {
+    pub due_at: Micros,
+    pub attempt_count: u32,
+    /// The peers asked in the latest attempt.
+    pub sources: Vec<ReplicaId>,
+}
+
+impl Default for FetchAttempts {
+    fn default() -> Self {
+        Self { due_at: Micros::MAX, attempt_count: 0, sources: Vec::new() }
+    }
+}
 
 struct Source {
     /// Positive if the peer has been delivering, negative if it has been failing.
@@ -83,34 +97,57 @@ impl Fetcher {
         }
     }
 
-    /// Credits `peer` with a needed batch.
-    pub fn record_delivery(&mut self, context: &Context, peer: ReplicaId, batch: &Batch) {
+    /// Credits `peer` with a needed batch of another lane.
+    pub fn record_delivery(&mut self, context: &mut Context, peer: ReplicaId, batch: &Batch) {
+        context.outputs.push(Output::Observation(Observation::LaneFetch { lane: batch.id.lane }));
         let source = &mut self.sources[usize::from(peer)];
         source.reliability = (source.reliability + 1).min(1);
         let cost = compute_cost(batch.get_bytes().len(), context.config.fetch_bytes_per_s);
         source.throttle.charge_cost(context.now, cost);
     }
 
-    /// Queues a request for each missing batch of `lane` that is due and has at least `min_need`.
+    /// Queues a request for each batch of `lane` that is due and has at least `min_need`.
     pub fn request_missing(&mut self, context: &Context, lane: &mut Lane, min_need: Need) {
         for tip in lane.list_due_tips(context.now) {
             let Some(need) = lane.get_need(tip) else { continue };
-            let is_postponed = context.is_backlogged()
-                && lane.stream.may_deliver(context.now, tip)
-                && lane.missing.get_mut(&tip).is_some_and(|missing| {
-                    let postponed_at = *missing.postponed_at.get_or_insert(context.now);
-                    context.now < postponed_at + context.get_postponement()
-                });
-            let is_allowed =
-                !is_postponed && need >= min_need && lane.has_room(context, tip, Some(need));
+            let is_allowed = need >= min_need && lane.has_room(context, tip, Some(need));
             let range = is_allowed.then(|| FetchRange {
                 tip: lane.get_batch_id(tip),
                 above_position: lane.find_fetch_floor(tip, need),
+                needs_full_form: need == Need::Proposed,
             });
             self.update_missing(context, lane, tip, range);
         }
+        let full_form_at = self.request_full_forms(context, lane);
         lane.fetch_at =
-            lane.missing.values().map(|entry| entry.fetch_at).min().unwrap_or(Micros::MAX);
+            lane.missing.values().map(|entry| entry.fetch.due_at).fold(full_form_at, Micros::min);
+    }
+
+    /// Fetches the full forms of the compact ones that have stayed unvouched. Returns when the next
+    /// is due.
+    fn request_full_forms(&mut self, context: &Context, lane: &mut Lane) -> Micros {
+        let mut next_due_at = Micros::MAX;
+        for held in lane.batches.values_mut().filter(|held| held.is_unverifiable()) {
+            let (id, fetch) = (held.batch.id, &mut held.full_form_fetch);
+            if fetch.due_at <= context.now {
+                let holders = held.batch.header.value.partial.map(|partial| partial.holders);
+                let holders = holders.unwrap_or_default();
+                // All others wait one attempt for the acks of these, or every delay of a holder
+                // would cost a full broadcast.
+                let missing_ack_count = context.weak_quorum.saturating_sub(held.acks.get_count());
+                let is_selected = fetch.attempt_count > 0
+                    || compute_standby_rank(context, id.lane, holders) <= missing_ack_count;
+                let sources = match is_selected {
+                    true => self.choose_sources(context, id.lane, held.acks, fetch),
+                    false => Vec::new(),
+                };
+                let range =
+                    FetchRange { tip: id, above_position: id.position - 1, needs_full_form: true };
+                self.start_attempt(context, fetch, sources, range);
+            }
+            next_due_at = next_due_at.min(fetch.due_at);
+        }
+        next_due_at
     }
 
     fn update_missing(
@@ -122,50 +159,67 @@ impl Fetcher {
     ) {
         let Some(missing) = lane.missing.get_mut(&tip) else { return };
         if missing.is_unreferenced()
-            && (range.is_none() || missing.attempt_count >= MAX_UNREFERENCED_ATTEMPTS)
+            && (range.is_none() || missing.fetch.attempt_count >= MAX_UNREFERENCED_ATTEMPTS)
         {
             lane.missing.remove(&tip);
             return;
         }
         let Some(range) = range else {
-            missing.fetch_at = context.now + FULL_WINDOW_RETRY_INTERVAL;
+            missing.fetch.due_at = context.now + context.timing.get_fetch_delay();
             return;
         };
-        // Only a batch that certainly exists can discredit a source.
-        if missing.attempt_count > 0 && missing.need >= Some(Need::Vouched) {
-            for &peer in &missing.sources {
+        // Only a batch that certainly exists can count against a source.
+        if missing.fetch.attempt_count > 0 && missing.need >= Some(Need::Vouched) {
+            for &peer in &missing.fetch.sources {
                 let source = &mut self.sources[usize::from(peer)];
                 source.reliability = (source.reliability.min(0) - 1).max(MIN_RELIABILITY);
             }
         }
-        missing.sources = self.choose_sources(context, lane.owner, missing);
-        missing.fetch_at = context.now + context.timing.get_fetch_timeout(missing.attempt_count);
-        missing.attempt_count = missing.attempt_count.saturating_add(1);
+        let sources = if missing.need == Some(Need::Announced) {
+            context.is_peer(lane.owner).then_some(lane.owner).into_iter().collect()
+        } else {
+            self.choose_sources(context, lane.owner, missing.acks, &missing.fetch)
+        };
         missing.response = Response { above_position: range.above_position, weight: 0 };
-        for &peer in &missing.sources {
+        self.start_attempt(context, &mut missing.fetch, sources, range);
+    }
+
+    fn start_attempt(
+        &mut self,
+        context: &Context,
+        fetch: &mut FetchAttempts,
+        sources: Vec<ReplicaId>,
+        range: FetchRange,
+    ) {
+        for &peer in &sources {
             self.request_count += 1;
             self.sources[usize::from(peer)].request_number = self.request_count;
             self.requests.entry(peer).or_default().push(range);
         }
+        *fetch = FetchAttempts {
+            due_at: context.now + context.timing.get_fetch_timeout(fetch.attempt_count),
+            attempt_count: fetch.attempt_count.saturating_add(1),
+            sources,
+        };
     }
 
     fn choose_sources(
         &mut self,
         context: &Context,
         owner: ReplicaId,
-        missing: &MissingBatch,
+        acks: ReplicaSet,
+        fetch: &FetchAttempts,
     ) -> Vec<ReplicaId> {
-        if missing.need == Some(Need::Announced) {
-            return context.is_peer(owner).then_some(owner).into_iter().collect();
-        }
         // Acks can be lost, so later attempts take every peer in turn, the least recently asked first.
-        let is_selective = missing.attempt_count < 3;
+        let is_selective = fetch.attempt_count < 3;
         let mut peers: Vec<_> = context.keyring.get_peers().collect();
         peers.sort_by_cached_key(|&peer| {
             let source = &self.sources[usize::from(peer)];
             let preference = is_selective.then(|| {
                 (
-                    !missing.acks.contains(peer),
+                    !acks.contains(peer),
+                    // A correct leader has what it proposes, so it is not blamed for faulty ackers.
+                    fetch.attempt_count == 0 || context.leader != Some(peer),
                     !source.throttle.is_ready(context.now),
                     -source.reliability,
                     peer == owner,
@@ -174,16 +228,21 @@ impl Fetcher {
             });
             (
                 !context.is_connected(peer),
-                missing.sources.contains(&peer),
+                fetch.sources.contains(&peer),
                 preference,
                 source.request_number,
             )
         });
         let is_proven =
             peers.first().is_some_and(|&peer| self.sources[usize::from(peer)].reliability > 0);
-        let is_hedged = (missing.attempt_count > 0 || !is_proven)
+        let is_hedged = (fetch.attempt_count > 0 || !is_proven)
             && self.hedging.admit_cost(context.now, compute_cost(1, HEDGED_FETCHES_PER_S));
-        peers.truncate(if is_hedged { HEDGED_SOURCE_COUNT } else { 1 });
+        peers.truncate(match fetch.attempt_count {
+            _ if !is_hedged => 1,
+            0 | 1 => HEDGED_SOURCE_COUNT,
+            // These include a correct acker, or all ackers.
+            _ => HEDGED_SOURCE_COUNT.max(context.weak_quorum),
+        });
         peers
     }
 
@@ -195,4 +254,16 @@ impl Fetcher {
             }
         }
     }
+}
+
+/// Returns how many members outside `holders` lie between `owner` and this replica in the ring of
+/// members, or zero if this replica is a holder.
+fn compute_standby_rank(context: &Context, owner: ReplicaId, holders: ReplicaSet) -> usize {
+    let own_id = context.keyring.own_id;
+    if holders.contains(own_id) {
+        return 0;
+    }
+    let ring = (owner..context.get_replica_count() as ReplicaId).chain(0..owner);
+    let predecessors = ring.take_while(|&member| member != own_id);
+    predecessors.filter(|&member| !holders.contains(member) && context.is_connected(member)).count()
 }

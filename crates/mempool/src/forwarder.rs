@@ -108,7 +108,8 @@ impl Forwarder {
             fair_share: MAX_SHARE,
             offered: RateMeter::default(),
             share_throttle: Throttle::new(SHARE_BURST),
-            excess_throttle: Throttle::new(QUOTA_BURST),
+            // After a jump of the round trip, every target is overdue until its first confirmation.
+            excess_throttle: Throttle::new(UNCORROBORATED_DELAY),
             open: None,
             sent_at: 0,
             next_sequence_number: 0,
@@ -346,8 +347,6 @@ impl Forwarder {
             + context.timing.batch_interval
             + 2 * self.confirmation_delay.max(2 * context.timing.get_ack_delay())
             + REORDERING_MARGIN
-            // Behind the own backlog, every confirmation is late.
-            + context.get_postponement()
     }
 
     fn is_oldest_lost(&self, context: &Context, peer: ReplicaId) -> bool {
@@ -372,7 +371,10 @@ impl Forwarder {
                 && let Some(forward) = self.remove_forward(peer, 0)
             {
                 requests.extend(forward.requests);
+                // The forwards behind a lost one were confirmed earlier, so they are no samples.
+                let confirmation_delay = self.confirmation_delay;
                 self.remove_confirmed(context, peer);
+                self.confirmation_delay = confirmation_delay;
                 self.targets[usize::from(peer)].record_loss(context.now);
             }
         }

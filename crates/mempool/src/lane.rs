@@ -21,7 +21,7 @@ pub use self::ordering::OrderingState;
 pub use self::pipeline::{Durability, Validity};
 use crate::config::compute_batch_weight;
 use crate::context::Context;
-use crate::ingress::DirectStream;
+use crate::fetcher::FetchAttempts;
 use crate::rate::Throttle;
 use crate::{LaneProgress, Output};
 
@@ -48,8 +48,8 @@ pub struct HeldBatch {
     is_admitted: bool,
     /// Whether a vote waits for it.
     is_awaited: bool,
-    /// When to verify it even if this replica is not assigned to the lane.
-    verify_at: Micros,
+    /// The fetch of the full form, which starts if the compact one stays unvouched.
+    pub full_form_fetch: FetchAttempts,
     acked_at: Option<Micros>,
 }
 
@@ -70,17 +70,10 @@ pub struct Lane {
     pub pending_weight: usize,
     pub pending_request_count: usize,
     pub newest_header: Option<Signed<BatchHeader>>,
-    /// Whether the owner has asked this replica to verify its batches.
-    pub is_assigned: bool,
-    /// How many unassigned replicas replace a late verifier before this one.
-    pub standby_rank: usize,
     /// When [`Self::process_batches`] has work.
     pub process_at: Micros,
-    /// When a missing batch is next due to be fetched.
+    /// When a missing batch or full form is next due to be fetched.
     pub fetch_at: Micros,
-    /// Until when the owner is expected to withhold batches, so that fetches start at once.
-    pub withholding_until: Micros,
-    pub stream: DirectStream,
     pub restriction: Option<Restriction>,
     admitted_weight: usize,
     unacked: BTreeSet<Tip>,
@@ -88,9 +81,6 @@ pub struct Lane {
     unresolved_acks: Vec<VecDeque<Tip>>,
     throttle: Throttle,
     evidence_at: Micros,
-    /// Includes every key of `missing` that is vouched or committed. Liars' acks can fill `missing`,
-    /// so the search for late batches reads only these.
-    vouched_tips: BTreeSet<Tip>,
     /// The executed position at the previous repetition of acks.
     refreshed_position: u64,
     /// How many acks above the lowest ones the current round of repetitions has covered.
@@ -125,12 +115,8 @@ impl Lane {
             pending_weight: 0,
             pending_request_count: 0,
             newest_header: None,
-            is_assigned: true,
-            standby_rank: 0,
             process_at: Micros::MAX,
             fetch_at: Micros::MAX,
-            withholding_until: 0,
-            stream: DirectStream::default(),
             restriction: None,
             admitted_weight: 0,
             unacked: BTreeSet::new(),
@@ -139,7 +125,6 @@ impl Lane {
             evidence_at: 0,
             refreshed_position: progress.executed.position,
             repeated_ack_count: 0,
-            vouched_tips: BTreeSet::new(),
         }
     }
 
@@ -207,13 +192,13 @@ impl Lane {
             parent_digest: batch.header.value.parent,
             batch,
             acks: ReplicaSet::default(),
-            durability: Durability::Volatile,
+            durability: Durability::default(),
             validity: Validity::Unknown,
             is_vouched: false,
             is_acked: false,
             is_admitted: false,
             is_awaited: false,
-            verify_at: Micros::MAX,
+            full_form_fetch: FetchAttempts::default(),
             acked_at: None,
         };
         self.batches.insert(tip, held);
@@ -380,7 +365,7 @@ impl Lane {
         let position = self.executed.position.saturating_add(1);
         for (_, held) in self.batches.range_mut(get_tip_range(position, position)) {
             if !held.is_acked && held.parent_digest != self.executed.digest {
-                held.repeat_write();
+                held.durability.require_rewrite();
             }
         }
     }

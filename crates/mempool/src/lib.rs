@@ -11,7 +11,7 @@ mod context;
 mod fairness;
 mod fetcher;
 mod forwarder;
-mod ingress;
+mod holders;
 mod lane;
 mod mempool;
 mod message;
@@ -19,16 +19,17 @@ mod producer;
 mod rate;
 mod recent_batches;
 mod request_index;
+mod send_window;
+mod sender;
 mod timing;
-mod verification;
 
 use std::sync::Arc;
 
 use wulan_types::{Batch, Evidence, Observation, Recipients, ReplicaId, Request, Tip};
 
-pub use config::{MempoolConfig, VerificationPolicy};
+pub use config::MempoolConfig;
 pub use mempool::Mempool;
-pub use message::{FetchRange, Message};
+pub use message::{DeliveryTag, FetchRange, Message};
 
 /// The state of one lane after the replica's executed prefix.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -50,7 +51,8 @@ pub enum Output {
         to: Recipients,
         batch: Arc<Batch>,
     },
-    /// Answered by [`Mempool::handle_batch_synced`].
+    /// Answered by [`Mempool::handle_batch_synced`]. The full form of a batch may follow its
+    /// compact one.
     Persist(Arc<Batch>),
     /// Answered by [`Mempool::handle_batch_verified`].
     Verify(Arc<Batch>),

@@ -9,9 +9,10 @@ use std::cell::RefCell;
 
 use wulan_types::{
     BatchHeader, BatchId, Environment, EpochConfiguration, Keyring, MILLISECOND, Micros,
-    Recipients, ReplicaId, SECOND, Signed, Tip, TipMode,
+    ProtocolKind, Recipients, ReplicaId, ReplicaSet, SECOND, Signed, Tip, TipMode,
 };
 
+use crate::ack_queue::MAX_DELIVERIES;
 use crate::context::Context;
 use crate::fairness::restrict_flooding_lanes;
 use crate::fetcher::{FETCH_BURST, Fetcher};
@@ -21,8 +22,8 @@ use crate::producer::Producer;
 use crate::rate::{Throttle, compute_cost};
 use crate::recent_batches::RecentBatches;
 use crate::request_index::RequestIndex;
-use crate::verification::{VerifierAssignment, compute_standby_rank, verifies_all_lanes};
-use crate::{LaneProgress, MempoolConfig, Message, Output};
+use crate::sender::Sender;
+use crate::{DeliveryTag, LaneProgress, MempoolConfig, Message, Output};
 
 /// How often slowly changing estimates are updated and caches are trimmed.
 const MAINTENANCE_INTERVAL: Micros = 50 * MILLISECOND;
@@ -49,10 +50,9 @@ pub struct Mempool {
     producer: Producer,
     fetcher: Fetcher,
     forwarder: Forwarder,
-    assignment: VerifierAssignment,
+    sender: Sender,
     executed_batches: RecentBatches,
     request_index: RefCell<RequestIndex>,
-    is_leading: bool,
     maintenance_at: Micros,
 }
 
@@ -79,10 +79,9 @@ impl Mempool {
             producer: Producer::new(lanes[usize::from(context.keyring.own_id)].executed),
             fetcher: Fetcher::new(replica_count),
             forwarder: Forwarder::new(&context),
-            assignment: VerifierAssignment::new(&context),
+            sender: Sender::new(&context),
             executed_batches: RecentBatches::new(context.config.retention_bytes),
             request_index: RefCell::new(RequestIndex::new(replica_count)),
-            is_leading: false,
             maintenance_at: 0,
             lanes,
             context,
@@ -97,13 +96,6 @@ impl Mempool {
         &self.lanes[self.get_own_index()]
     }
 
-    /// Estimates how long own batches queue on their way out. The links cannot tell, because the
-    /// queue may be in the kernel, the network or the receivers.
-    fn get_egress_delay(&self) -> Micros {
-        let age = self.get_own_lane().get_uncertified_age(self.context.now);
-        age.saturating_sub(self.context.timing.get_backlog_timeout())
-    }
-
     /// Turns the own lane on or off. It continues after [`Self::get_own_tip`], and resends its
     /// pending batches.
     pub fn set_producing(&mut self, now: Micros, is_producing: bool) {
@@ -113,7 +105,10 @@ impl Mempool {
             if let Some((&highest, _)) = self.get_own_lane().batches.last_key_value() {
                 self.producer.raise_tip(highest);
             }
-            self.context.keyring.get_peers().for_each(|peer| self.resend_own_batches(peer));
+            let pending = self.lanes[self.get_own_index()].batches.values();
+            for held in pending.filter(|held| held.durability.is_synced()) {
+                self.sender.add_own_batch(&self.context, held.batch.clone(), held.acks);
+            }
         }
     }
 
@@ -131,25 +126,37 @@ impl Mempool {
     /// Takes the driver's newest measurements.
     pub fn set_environment(&mut self, environment: &Environment) {
         self.context.environment.clone_from(environment);
-        self.context.timing.set_environment(self.context.now, environment);
+        self.context.timing.set_environment(environment);
     }
 
-    /// Takes the batch interval and the delayed lanes of the newest epoch.
+    /// Takes the batch interval, the modes and the delayed lanes of the newest epoch.
     pub fn set_configuration(&mut self, configuration: &EpochConfiguration) {
         self.context.timing.batch_interval = configuration.batch_interval_us.min(SECOND);
         self.context.timing.is_optimistic = configuration.tip_mode == TipMode::Optimistic;
+        self.context.replication = configuration.replication;
+        self.context.has_verifying_leader =
+            self.context.timing.is_optimistic && configuration.protocol != ProtocolKind::HotStuff2;
+        self.select_holders();
         for lane in &mut self.lanes {
             lane.ordering.is_delayed = configuration.delayed_lanes.contains(&lane.owner);
         }
     }
 
-    /// Sets whether this replica proposes. A leader verifies every batch at once, unless its CPU is
-    /// exhausted.
-    pub fn set_leading(&mut self, is_leading: bool) {
-        if is_leading && !self.is_leading {
-            self.lanes.iter_mut().for_each(|lane| lane.process_at = 0);
+    /// Sets the member that proposes next.
+    pub fn set_leader(&mut self, leader: ReplicaId) {
+        if self.context.leader.replace(leader) != Some(leader) && self.context.has_verifying_leader
+        {
+            self.select_holders();
         }
-        self.is_leading = is_leading;
+    }
+
+    /// Sets the members that become holders only if too few others respond.
+    pub fn set_excluded_holders(&mut self, members: ReplicaSet) {
+        self.sender.get_selector_mut().set_excluded(members);
+    }
+
+    fn select_holders(&mut self) {
+        self.sender.get_selector_mut().select_holders(&mut self.context);
     }
 
     /// Handles a message that the link has authenticated as coming from `from`.
@@ -159,12 +166,17 @@ impl Mempool {
             return;
         }
         match message {
-            Message::Acks { acks, incarnation, verifiers, accepts_forwards } => {
-                let lane = &mut self.lanes[usize::from(from)];
-                lane.is_assigned = verifiers.contains(&self.context.keyring.own_id);
-                lane.standby_rank = compute_standby_rank(&self.context, from, &verifiers);
+            Message::Acks { acks, incarnation, deliveries, accepts_forwards } => {
+                if !self.charge_ack_quota(from, acks.len()) {
+                    return;
+                }
+                let own_id = self.context.keyring.own_id;
+                let deliveries = deliveries.into_iter().filter(|&(sender, _)| sender == own_id);
+                for (_, tag) in deliveries.take(MAX_DELIVERIES) {
+                    self.sender.record_delivery(from, tag);
+                }
                 self.forwarder.set_accepting(from, accepts_forwards);
-                if incarnation >= lane.get_incarnation() {
+                if incarnation >= self.lanes[usize::from(from)].get_incarnation() {
                     self.record_acks(from, &acks);
                 }
             }
@@ -178,19 +190,21 @@ impl Mempool {
         }
     }
 
-    fn record_acks(&mut self, from: ReplicaId, acks: &[BatchId]) {
-        let context = &mut self.context;
+    fn charge_ack_quota(&mut self, from: ReplicaId, ack_count: usize) -> bool {
+        let context = &self.context;
         // Twice what a peer sends while every lane runs at its batch rate.
         let acks_per_s =
             context.config.lane_batches_per_s.saturating_mul(2 * self.lanes.len() as u64);
-        let cost = compute_cost(acks.len(), acks_per_s);
-        if !self.quotas[usize::from(from)].acks.admit_cost(context.now, cost) {
-            return;
-        }
+        let cost = compute_cost(ack_count.max(1), acks_per_s);
+        self.quotas[usize::from(from)].acks.admit_cost(context.now, cost)
+    }
+
+    fn record_acks(&mut self, from: ReplicaId, acks: &[BatchId]) {
+        let context = &mut self.context;
         for id in acks.iter().take(MAX_ACKS_PER_LANE * self.lanes.len()) {
             let Some(lane) = self.lanes.get_mut(usize::from(id.lane)) else { continue };
             if id.lane == context.keyring.own_id && lane.is_pending(id.get_tip()) {
-                self.assignment.record_ack(context.now, from);
+                self.sender.record_ack();
             }
             lane.record_ack(context, from, id.get_tip());
         }
@@ -204,10 +218,8 @@ impl Mempool {
         }
         let mut acks = Vec::new();
         self.lanes.iter_mut().for_each(|lane| lane.repeat_acks(true, &mut acks));
-        self.send_acks(&Recipients::One(peer), &acks);
-        if self.producer.is_producing {
-            self.resend_own_batches(peer);
-        }
+        self.send_acks(&Recipients::One(peer), &acks, Vec::new());
+        self.sender.reset_window(&self.lanes[self.get_own_index()], peer);
     }
 
     /// Ends a turn: runs timers, seals batches, and sends coalesced acks, fetches and forwards.
@@ -222,7 +234,8 @@ impl Mempool {
         let own_index = self.get_own_index();
         self.producer.seal_batches(&mut self.context, &mut self.lanes[own_index]);
         self.process_lanes();
-        if now >= self.context.ack_queue.get_deadline(self.context.timing.get_ack_interval()) {
+        self.sender.send_own_batches(&mut self.context, &self.lanes[own_index]);
+        if now >= self.context.ack_queue.get_deadline() {
             self.broadcast_acks();
         }
     }
@@ -231,18 +244,17 @@ impl Mempool {
         let now = self.context.now;
         self.maintenance_at = now + MAINTENANCE_INTERVAL;
         self.forwarder.update_share(&self.context);
-        self.assignment.update_verifiers(&self.context);
+        self.select_holders();
         self.fetcher.evict_expired(now);
         restrict_flooding_lanes(&self.context, &mut self.lanes, self.producer.is_congested());
     }
 
     fn process_lanes(&mut self) {
         let context = &mut self.context;
-        let verifies_all = verifies_all_lanes(context, self.is_leading);
         let certification_timeout = context.timing.get_certification_timeout();
         for lane in &mut self.lanes {
             if lane.process_at <= context.now {
-                lane.process_batches(context, verifies_all || lane.is_assigned);
+                lane.process_batches(context);
             }
             lane.ordering.review_optimism(context.now, certification_timeout);
         }
@@ -253,17 +265,25 @@ impl Mempool {
         if is_refresh {
             self.lanes.iter_mut().for_each(|lane| lane.repeat_acks(false, &mut acks));
         }
-        self.send_acks(&Recipients::AllPeers, &acks);
+        let deliveries = self.context.ack_queue.take_deliveries();
+        self.send_acks(&Recipients::AllPeers, &acks, deliveries);
     }
 
-    fn send_acks(&mut self, to: &Recipients, acks: &[BatchId]) {
+    fn send_acks(
+        &mut self,
+        to: &Recipients,
+        mut acks: &[BatchId],
+        mut deliveries: Vec<(ReplicaId, DeliveryTag)>,
+    ) {
         let accepts_forwards = !self.context.environment.is_congested
             && self.producer.has_spare_room(&self.context, self.get_own_lane());
         let incarnation = self.get_own_lane().get_incarnation();
-        for chunk in acks.chunks(MAX_ACKS_PER_LANE * self.lanes.len()) {
-            let verifiers = self.assignment.get_verifiers();
+        while !acks.is_empty() || !deliveries.is_empty() {
+            let (chunk, rest) = acks.split_at(acks.len().min(MAX_ACKS_PER_LANE * self.lanes.len()));
+            acks = rest;
+            let deliveries = std::mem::take(&mut deliveries);
             let message =
-                Message::Acks { acks: chunk.to_vec(), incarnation, verifiers, accepts_forwards };
+                Message::Acks { acks: chunk.to_vec(), incarnation, deliveries, accepts_forwards };
             self.context.outputs.push(Output::Send { to: to.clone(), message });
         }
     }
@@ -273,13 +293,15 @@ impl Mempool {
         let context = &self.context;
         let lane_deadlines = self.lanes.iter().map(|lane| lane.process_at.min(lane.fetch_at));
         let other_deadlines = [
-            context.ack_queue.get_deadline(context.timing.get_ack_interval()),
+            context.ack_queue.get_deadline(),
+            self.sender.get_deadline(context),
             self.producer.get_deadline(context, self.get_own_lane()),
             self.forwarder.get_deadline(),
         ];
         // A leader gets a turn when it can propose its next own batch.
+        let is_leading = context.leader == Some(context.keyring.own_id);
         let proposal_at =
-            self.is_leading.then(|| self.producer.find_disseminated_tip(context).1).flatten();
+            is_leading.then(|| self.producer.find_disseminated_tip(context).1).flatten();
         let deadlines = lane_deadlines.chain(other_deadlines).chain(proposal_at);
         deadlines.min().map(|deadline| deadline.max(context.now + 1))
     }

@@ -1,7 +1,7 @@
 //! Messages between mempools. Batches travel beside them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{BatchId, ReplicaId, Request};
+use wulan_types::{Batch, BatchId, ReplicaId, Request};
 
 /// A message on an authenticated link. Loss, duplication and reordering cost only time.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -11,8 +11,9 @@ pub enum Message {
         acks: Vec<BatchId>,
         /// That of the sender's lane. The acks end with it, because a rejoin means a lost disk.
         incarnation: u64,
-        /// The peers that the sender asks to verify its own batches at once.
-        verifiers: Vec<ReplicaId>,
+        /// The batches that have arrived since the previous message, each with the peer that sent
+        /// it. They free that peer's window, and promise nothing.
+        deliveries: Vec<(ReplicaId, DeliveryTag)>,
         /// Whether the sender's lane has room for forwarded requests.
         accepts_forwards: bool,
     },
@@ -40,4 +41,17 @@ impl Message {
 pub struct FetchRange {
     pub tip: BatchId,
     pub above_position: u64,
+    /// Whether the requester has to verify them.
+    pub needs_full_form: bool,
+}
+
+/// Identifies one form of a batch among those in flight on a link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DeliveryTag([u8; 4]);
+
+impl DeliveryTag {
+    pub fn new(batch: &Batch) -> Self {
+        let [first, second, third, fourth, ..] = batch.id.digest.0;
+        Self([first ^ u8::from(batch.is_full()), second, third, fourth])
+    }
 }

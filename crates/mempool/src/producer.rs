@@ -184,8 +184,14 @@ impl Producer {
         };
         let controls = self.controls.drain(..self.controls.len().min(MAX_BATCH_CONTROLS)).collect();
         let timestamp = context.environment.get_unix_time(now);
-        let batch =
-            Arc::new(Batch::sign(&context.keyring, self.tip, timestamp, controls, requests));
+        let batch = Arc::new(Batch::sign_with_holders(
+            &context.keyring,
+            self.tip,
+            timestamp,
+            controls,
+            requests,
+            context.holders,
+        ));
         self.tip = batch.id.get_tip();
         self.seal_times.push_back((self.tip, now));
         self.seal_at = self.seal_at.max(now + context.timing.batch_interval);

@@ -1,11 +1,12 @@
 //! A first-in, first-out cache of batches with a memory limit.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_types::{Batch, BatchId, Digest, Micros};
 
-use crate::config::compute_batch_weight;
+use crate::config::compute_form_weight;
 
 pub struct RecentBatches {
     batches: BTreeMap<BatchId, Arc<Batch>>,
@@ -53,8 +54,9 @@ impl RecentBatches {
     }
 
     pub fn insert_batch(&mut self, now: Micros, batch: Arc<Batch>) {
-        let (id, weight) = (batch.id, compute_batch_weight(&batch));
-        if self.batches.insert(id, batch).is_none() {
+        let (id, weight) = (batch.id, compute_form_weight(&batch));
+        if let Entry::Vacant(entry) = self.batches.entry(id) {
+            entry.insert(batch);
             self.insertions.push_back((now, self.generation, id));
             self.weight += weight;
         }
@@ -74,6 +76,6 @@ impl RecentBatches {
             .insertions
             .pop_front_if(|(_, generation, _)| self.generation - *generation >= self.pinned_count);
         let evicted = oldest.and_then(|(.., id)| self.batches.remove(&id));
-        evicted.map(|batch| self.weight -= compute_batch_weight(&batch)).is_some()
+        evicted.map(|batch| self.weight -= compute_form_weight(&batch)).is_some()
     }
 }

@@ -232,19 +232,22 @@ impl Replica {
         if self.snapshot_fetch.is_promising(context.now) {
             return;
         }
-        if self.mempool.is_ingress_backlogged() && !self.is_behind {
+        let state = &self.executor.state;
+        let has_next_cut = self
+            .epochs
+            .get_committed_cut(context, state.configuration.epoch, state.slot + 1)
+            .is_some();
+        let is_certified = state.height == self.certifier.certified_height;
+        // Only batches are missing, and a download would bypass their senders' windows.
+        if has_next_cut && is_certified && !self.is_behind {
             return;
         }
         // Faulty members can let only some replicas commit. The others must follow within a view's
         // timeout, or those ahead depose a correct leader that is behind.
-        let state = &self.executor.state;
         let is_excluded = context.peers.measure_lag(context.now, self.certifier.certified_height)
             > EXCLUSION_MARGIN + context.environment.get_quorum_round_trip()
-            && state.height == self.certifier.certified_height
-            && self
-                .epochs
-                .get_committed_cut(context, state.configuration.epoch, state.slot + 1)
-                .is_none();
+            && is_certified
+            && !has_next_cut;
         let needs_newest = self.is_behind || is_excluded || !self.epochs.is_voting();
         let heights = self.certifier.certified_height + 1..=Height::MAX;
         self.downloader.send_requests(context, heights, |peer| {

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use wulan_learner::{EpochProgress, Monitor, MonitorOutput};
 use wulan_mempool::{Mempool, Output};
 use wulan_types::{
-    BatchId, Control, Evidence, Keyring, MILLISECOND, Micros, NO_LEADER, Observation, Recipients,
-    Record, SECOND,
+    BatchId, Control, Evidence, Keyring, MILLISECOND, Micros, Observation, Recipients, Record,
+    SECOND,
 };
 
 use crate::certifier::Certifier;
@@ -200,7 +200,7 @@ impl Replica {
         self.epochs.start_protocols(&mut self.context, &mut self.mempool, first_voting_epoch);
         self.epochs.poll_protocols(&mut self.context, &mut self.mempool);
         let (_, leader, ..) = self.epochs.get_newest_progress();
-        self.mempool.set_leading([self.context.keyring.own_id, NO_LEADER].contains(&leader));
+        self.mempool.set_leader(leader);
     }
 
     /// Does the work that need not run in every turn.

@@ -34,6 +34,10 @@ impl ReplicaSet {
         self.0 & get_bit(member) != 0
     }
 
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
     pub fn get_count(self) -> usize {
         self.0.count_ones() as usize
     }

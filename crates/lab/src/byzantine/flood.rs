@@ -120,6 +120,7 @@ impl Flooder {
                 requests: requests(),
             }),
             3 => PeerMessage::Mempool(MempoolMessage::Fetch(vec![FetchRange {
+                needs_full_form: true,
                 tip: self.foreign_batch?,
                 above_position: 0,
             }])),
@@ -129,7 +130,7 @@ impl Flooder {
                 PeerMessage::Mempool(MempoolMessage::Acks {
                     acks,
                     incarnation: u64::MAX,
-                    verifiers: Vec::new(),
+                    deliveries: Vec::new(),
                     accepts_forwards: true,
                 })
             }

@@ -32,8 +32,8 @@ pub(super) fn ack_blindly(attacker: &Attacker, message: &PeerMessage, output: &m
 
 /// Returns acks that claim an incarnation which no rejoin ends.
 pub fn create_false_acks(acks: Vec<BatchId>) -> PeerMessage {
-    let (incarnation, verifiers) = (u64::MAX, Vec::new());
-    PeerMessage::Mempool(Message::Acks { acks, incarnation, verifiers, accepts_forwards: true })
+    let (incarnation, deliveries) = (u64::MAX, Vec::new());
+    PeerMessage::Mempool(Message::Acks { acks, incarnation, deliveries, accepts_forwards: true })
 }
 
 /// Keeps batches from f correct replicas, which differ between Byzantine replicas. Returns whether

@@ -6,7 +6,6 @@ mod strategy;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use wulan_mempool::VerificationPolicy;
 use wulan_replica::ReplicaConfig;
 use wulan_types::{
     MILLISECOND, Micros, Parameters, Policy, ProtocolKind, ReferenceLimits, ReplicaId, SECOND,
@@ -243,9 +242,6 @@ impl PlanSampler {
     fn sample_config(&mut self, is_stable: bool) -> ReplicaConfig {
         let mut config = ReplicaConfig::default();
         let mempool = &mut config.mempool;
-        mempool.verification_policy =
-            self.choose_item(&[VerificationPolicy::Adaptive, VerificationPolicy::Assigned]);
-        mempool.spare_verifier_count = self.choose_item(&[0, mempool.spare_verifier_count]);
         mempool.min_egress_bytes_per_s = self.choose_item(&[2_000, mempool.min_egress_bytes_per_s]);
         if !is_stable && self.rng.random_bool(0.3) {
             mempool.batch_bytes = self.choose_item(&[300, mempool.batch_bytes]);

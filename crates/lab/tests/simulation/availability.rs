@@ -11,12 +11,12 @@ use wulan_types::*;
 
 use crate::support::*;
 
-fn create_ack(id: BatchId, verifiers: Vec<ReplicaId>) -> PeerMessage {
+fn create_ack(id: BatchId) -> PeerMessage {
     let (acks, incarnation, accepts_forwards) = (vec![id], 0, false);
     PeerMessage::Mempool(wulan_mempool::Message::Acks {
         acks,
         incarnation,
-        verifiers,
+        deliveries: Vec::new(),
         accepts_forwards,
     })
 }
@@ -63,11 +63,7 @@ impl Takeover<'_, '_> {
     fn send_batch(&mut self, batch: &Arc<Batch>, receivers: &[ReplicaId]) {
         self.send_message(self.liars[0], receivers, PeerMessage::Batch(batch.clone()));
         for &liar in self.liars {
-            self.send_message(
-                liar,
-                &self.list_correct(),
-                create_ack(batch.id, self.list_correct()),
-            );
+            self.send_message(liar, &self.list_correct(), create_ack(batch.id));
         }
     }
 
@@ -244,9 +240,7 @@ fn batch_whose_only_correct_acker_lost_its_disk_is_not_committed() {
             Arc::make_mut(&mut proposal.cut).tips[6] = id.get_tip();
             let vote = Vote { digest: proposal.cut.compute_digest(), ..proposal.vote.value };
             proposal.vote = transit.keys.create_keyring(0).sign_value(vote);
-            transit
-                .injections
-                .extend([0, 6].map(|from| (from, transit.to, create_ack(id, vec![]))));
+            transit.injections.extend([0, 6].map(|from| (from, transit.to, create_ack(id))));
             has_proposed = true;
         }
     });

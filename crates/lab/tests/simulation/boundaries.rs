@@ -214,13 +214,13 @@ fn complaints_end_the_long_epoch_of_a_slow_leader() {
 
 #[test]
 fn mute_leader_costs_one_view_change_and_not_one_in_each_epoch() {
-    let mut plan = create_plan(4, Policy::Fixed(Pbft), 3 * SECOND);
+    let mut plan = create_plan(4, Policy::Fixed(Pbft), 6 * SECOND);
     let leader = run_checked(&create_plan(4, Policy::Fixed(Pbft), SECOND / 10)).statuses[0].leader;
     mark_byzantine(&mut plan, &[leader]);
     let outcome = run_scripted(&plan, |transit| {
         transit.drop_if(transit.from == leader && get_vote(&transit.message).is_some());
     });
-    assert!(outcome.summary.epochs.len() > 15);
+    assert!(outcome.summary.epochs.len() > 30);
     assert!((1..=2).contains(&outcome.coverage.counts["view_changes"]), "{:?}", outcome.coverage);
 }
 

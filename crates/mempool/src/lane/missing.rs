@@ -5,6 +5,7 @@ use wulan_types::{Batch, Micros, ReplicaId, ReplicaSet, Tip};
 use super::{Lane, get_parent_tip, get_tip_range};
 use crate::config::{MAX_RESPONSE_WEIGHT, compute_batch_weight};
 use crate::context::Context;
+use crate::fetcher::FetchAttempts;
 
 /// How many acks for missing batches are kept for each lane and peer.
 const MAX_UNRESOLVED_ACKS: usize = 128;
@@ -34,12 +35,7 @@ pub struct MissingBatch {
     pub acks: ReplicaSet,
     pub need: Option<Need>,
     pub has_child: bool,
-    pub fetch_at: Micros,
-    pub attempt_count: u32,
-    /// When a fetch was first due, but waited for a backlog.
-    pub postponed_at: Option<Micros>,
-    /// The peers asked in the newest attempt.
-    pub sources: Vec<ReplicaId>,
+    pub fetch: FetchAttempts,
     pub response: Response,
 }
 
@@ -58,24 +54,9 @@ impl Lane {
     pub fn list_due_tips(&self, now: Micros) -> Vec<Tip> {
         self.missing
             .iter()
-            .filter(|(_, entry)| entry.fetch_at <= now)
+            .filter(|(_, entry)| entry.fetch.due_at <= now)
             .map(|(&tip, _)| tip)
             .collect()
-    }
-
-    /// If vouched batches are overdue although the owner's stream flows, returns the longest time
-    /// for which one of them has been postponed.
-    pub fn measure_stream_lateness(&mut self, now: Micros) -> Option<Micros> {
-        let missing = &self.missing;
-        self.vouched_tips
-            .retain(|tip| missing.get(tip).is_some_and(|entry| entry.need >= Some(Need::Vouched)));
-        let vouched = self.vouched_tips.iter().map(|&tip| (tip, &missing[&tip]));
-        let late = vouched.filter(|&(tip, entry)| {
-            let is_overdue =
-                entry.fetch_at <= now || entry.attempt_count > 0 || entry.postponed_at.is_some();
-            is_overdue && self.stream.is_behind(now, tip)
-        });
-        late.map(|(_, entry)| now - entry.postponed_at.unwrap_or(now)).max()
     }
 
     fn track_missing(&mut self, tip: Tip) -> &mut MissingBatch {
@@ -83,10 +64,7 @@ impl Lane {
             acks: ReplicaSet::default(),
             need: None,
             has_child: false,
-            fetch_at: Micros::MAX,
-            attempt_count: 0,
-            postponed_at: None,
-            sources: Vec::new(),
+            fetch: FetchAttempts::default(),
             response: Response::default(),
         })
     }
@@ -100,26 +78,21 @@ impl Lane {
         let delay = if need == Need::Announced {
             // The transport's own retransmission is faster than a fetch from the owner.
             timing.get_fetch_timeout(1)
-        } else if context.now < self.withholding_until {
-            0
         } else {
             timing.get_fetch_delay()
-        } + self.stream.get_extra_delay(context.now);
+        };
         let missing = self.track_missing(tip);
         if missing.need >= Some(need) {
             return;
         }
         // A fetch that went only to the owner says nothing about the ackers.
-        if missing.attempt_count == 0 || missing.need == Some(Need::Announced) {
-            missing.fetch_at = missing.fetch_at.min(context.now + delay);
-            missing.attempt_count = 0;
+        if missing.fetch.attempt_count == 0 || missing.need == Some(Need::Announced) {
+            missing.fetch.due_at = missing.fetch.due_at.min(context.now + delay);
+            missing.fetch.attempt_count = 0;
         }
         missing.need = Some(need);
-        let fetch_at = missing.fetch_at;
+        let fetch_at = missing.fetch.due_at;
         self.fetch_at = self.fetch_at.min(fetch_at);
-        if need >= Need::Vouched {
-            self.vouched_tips.insert(tip);
-        }
     }
 
     pub(super) fn record_missing_ack(&mut self, context: &Context, acker: ReplicaId, tip: Tip) {
@@ -158,9 +131,9 @@ impl Lane {
                 // No correct replica need hold it any more, but an owner that has acked it still may.
                 missing.need = missing.acks.contains(self.owner).then_some(Need::Announced);
                 // The next need must start a new fetch.
-                missing.attempt_count = 0;
+                missing.fetch.attempt_count = 0;
                 if missing.need.is_none() {
-                    missing.fetch_at = Micros::MAX;
+                    missing.fetch.due_at = Micros::MAX;
                 }
             }
             !(had_ack && missing.is_unreferenced())
@@ -204,16 +177,16 @@ impl Lane {
     fn continue_fetch(&mut self, now: Micros, fetched: &MissingBatch, batch: &Batch) {
         let parent_tip = get_parent_tip(batch);
         let Some(parent) = self.missing.get_mut(&parent_tip) else { return };
-        if fetched.sources.is_empty() || !parent.sources.is_empty() {
+        if fetched.fetch.sources.is_empty() || !parent.fetch.sources.is_empty() {
             return;
         }
         let weight = fetched.response.weight + compute_batch_weight(batch);
         if weight < MAX_RESPONSE_WEIGHT && parent_tip.position > fetched.response.above_position {
-            parent.fetch_at = parent.fetch_at.max(fetched.fetch_at);
-            parent.sources.clone_from(&fetched.sources);
+            parent.fetch.due_at = parent.fetch.due_at.max(fetched.fetch.due_at);
+            parent.fetch.sources.clone_from(&fetched.fetch.sources);
             parent.response = Response { weight, ..fetched.response };
         } else {
-            parent.fetch_at = now;
+            parent.fetch.due_at = now;
             self.fetch_at = now;
         }
     }

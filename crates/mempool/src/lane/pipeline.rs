@@ -1,8 +1,9 @@
 //! Takes a held batch through rate limits, disk and verification to its ack.
 
 use std::ops::Bound;
+use std::sync::Arc;
 
-use wulan_types::{BatchId, Micros, Tip};
+use wulan_types::{Batch, BatchId, Micros, Tip};
 
 use super::{HeldBatch, Lane, Need, get_parent_tip, has_payload};
 use crate::Output;
@@ -12,13 +13,37 @@ use crate::context::Context;
 /// How many of a stalled lane's lowest acks a refresh repeats.
 const REPEATED_LOWEST_COUNT: usize = 8;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Durability {
-    Volatile,
-    Writing,
-    /// Being written, and to be written again afterwards.
-    Outdated,
-    Synced,
+/// The state of a batch's log records.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Durability {
+    has_record: bool,
+    needs_rewrite: bool,
+    unsynced_count: u32,
+}
+
+impl Durability {
+    pub const RESTORED: Self = Self { has_record: true, needs_rewrite: false, unsynced_count: 0 };
+
+    pub fn has_record(self) -> bool {
+        self.has_record
+    }
+
+    pub fn is_synced(self) -> bool {
+        !self.needs_write() && self.unsynced_count == 0
+    }
+
+    fn needs_write(self) -> bool {
+        !self.has_record || self.needs_rewrite
+    }
+
+    /// Makes the ack wait for a new log record, and so for the sync of all earlier records.
+    pub fn require_rewrite(&mut self) {
+        self.needs_rewrite = true;
+    }
+
+    pub fn record_sync(&mut self) {
+        self.unsynced_count = self.unsynced_count.saturating_sub(1);
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,36 +57,59 @@ pub enum Validity {
 impl HeldBatch {
     /// Outputs the batch's log record, unless it has one.
     pub fn start_write(&mut self, context: &mut Context) {
-        if self.durability == Durability::Volatile {
-            self.durability = Durability::Writing;
+        if self.durability.needs_write() {
+            let unsynced_count = self.durability.unsynced_count + 1;
+            self.durability = Durability { has_record: true, needs_rewrite: false, unsynced_count };
             context.outputs.push(Output::Persist(self.batch.clone()));
         }
     }
 
-    /// Makes the ack wait for a new log record, and so for the sync of all earlier records.
-    pub fn repeat_write(&mut self) {
-        self.durability = match self.durability {
-            Durability::Writing | Durability::Outdated => Durability::Outdated,
-            Durability::Volatile | Durability::Synced => Durability::Volatile,
-        };
+    /// Replaces the compact form if `batch` is the full one. If the compact form is logged, the full
+    /// one is logged at once, so that the log has whichever form executes.
+    pub fn upgrade_form(&mut self, context: &mut Context, batch: Arc<Batch>) {
+        if batch.get_form() > self.batch.get_form() {
+            self.batch = batch;
+            if self.durability.has_record {
+                self.durability.require_rewrite();
+                self.start_write(context);
+            }
+        }
     }
 
-    /// Starts verification if it is needed and due. Returns when it will be due otherwise.
-    fn start_verification(&mut self, context: &mut Context, is_verifier: bool) -> Micros {
-        if self.validity != Validity::Unknown || self.is_vouched {
+    /// Returns whether its ack needs either more acks or the full form.
+    pub fn is_unverifiable(&self) -> bool {
+        !self.is_vouched && !self.batch.is_full()
+    }
+
+    fn start_verification(&mut self, context: &mut Context) {
+        if self.validity == Validity::Unknown && !self.is_vouched && self.batch.is_full() {
+            self.validity = Validity::Verifying { started_at: context.now };
+            context.outputs.push(Output::Verify(self.batch.clone()));
+        }
+    }
+
+    /// Schedules the fetch of the full form, if it is needed. Returns when that is due.
+    fn schedule_full_form_fetch(&mut self, fetch_at: Micros) -> Micros {
+        if !self.is_unverifiable() {
             return Micros::MAX;
         }
-        // A batch without requests has one signature, and its acks are deferred.
-        if !is_verifier && !self.batch.requests.is_empty() && context.now < self.verify_at {
-            return self.verify_at;
-        }
-        self.validity = Validity::Verifying { started_at: context.now };
-        context.outputs.push(Output::Verify(self.batch.clone()));
-        Micros::MAX
+        let fetch = &mut self.full_form_fetch;
+        fetch.due_at = fetch.due_at.min(fetch_at);
+        fetch.due_at
+    }
+
+    fn queue_ack(&self, context: &mut Context) {
+        // Members with the compact form cannot vote until it is vouched.
+        let is_awaited = !context.timing.is_optimistic
+            || (self.batch.header.value.partial.is_some() && !self.is_vouched);
+        // An own batch is its own ack.
+        let interval = (self.batch.id.lane != context.keyring.own_id && has_payload(&self.batch))
+            .then(|| context.timing.get_ack_interval(is_awaited));
+        context.ack_queue.push_ack(context.now, self.batch.id, interval);
     }
 
     fn is_ready_for_ack(&self) -> bool {
-        self.durability == Durability::Synced
+        self.durability.is_synced()
             && (self.validity == Validity::Valid
                 || (self.is_vouched && self.validity != Validity::Invalid))
     }
@@ -69,7 +117,7 @@ impl HeldBatch {
 
 impl Lane {
     /// Advances every unacked batch whose pending ancestors are held, in order of position.
-    pub fn process_batches(&mut self, context: &mut Context, is_verifier: bool) {
+    pub fn process_batches(&mut self, context: &mut Context) {
         let mut process_at = Micros::MAX;
         let mut cursor = Bound::Unbounded;
         // Unless a batch is admitted or acked at this position, none above it can advance.
@@ -83,13 +131,13 @@ impl Lane {
                 break;
             }
             connected_position = parent_position;
-            process_at = process_at.min(self.process_batch(context, tip, is_verifier));
+            process_at = process_at.min(self.process_batch(context, tip));
         }
         self.process_at = process_at;
     }
 
     /// Returns when a timer lets the batch advance further.
-    fn process_batch(&mut self, context: &mut Context, tip: Tip, is_verifier: bool) -> Micros {
+    fn process_batch(&mut self, context: &mut Context, tip: Tip) -> Micros {
         let Some(is_parent_acked) = self.check_parent(tip) else { return Micros::MAX };
         let Some(held) = self.batches.get_mut(&tip) else { return Micros::MAX };
         let is_own = self.owner == context.keyring.own_id;
@@ -108,23 +156,20 @@ impl Lane {
             self.throttle.charge_cost(context.now, cost);
             held.is_admitted = true;
             self.admitted_weight += compute_batch_weight(&held.batch);
-            held.verify_at = held
-                .verify_at
-                .min(context.now + context.timing.get_verification_fallback(self.standby_rank));
+            let fetch_at = context.now + context.timing.get_vouching_timeout();
+            self.fetch_at = self.fetch_at.min(held.schedule_full_form_fetch(fetch_at));
         }
         held.start_write(context);
-        let verify_at = held.start_verification(context, is_verifier || is_own);
+        held.start_verification(context);
         if is_parent_acked && held.is_ready_for_ack() {
             held.is_acked = true;
             held.acked_at = Some(context.now);
-            // An own batch is its own ack.
-            let is_urgent = !is_own && has_payload(&held.batch);
-            context.ack_queue.push_ack(context.now, held.batch.id, is_urgent);
+            held.queue_ack(context);
             self.unacked.remove(&tip);
             self.ordering.record_acked(tip);
             self.record_ack(context, context.keyring.own_id, tip);
         }
-        verify_at
+        Micros::MAX
     }
 
     /// Returns whether the parent of `tip` is acked, or `None` if it blocks `tip` altogether.
@@ -137,10 +182,9 @@ impl Lane {
         (parent.is_admitted && parent.validity != Validity::Invalid).then_some(parent.is_acked)
     }
 
-    /// Speeds up the verification and the fetch of what a vote for `tip` waits for.
+    /// Schedules the fetch of what a vote for `tip` waits for.
     pub fn await_tip(&mut self, context: &mut Context, mut tip: Tip) {
-        let verify_at =
-            context.now + context.timing.get_urgent_verification_fallback(self.standby_rank);
+        let fetch_at = context.now + context.timing.get_fetch_delay();
         while self.is_pending(tip) {
             let Some(held) = self.batches.get_mut(&tip) else {
                 return self.require_batch(context, tip, Need::Proposed);
@@ -148,8 +192,7 @@ impl Lane {
             if held.is_acked || std::mem::replace(&mut held.is_awaited, true) {
                 return;
             }
-            held.verify_at = held.verify_at.min(verify_at);
-            self.process_at = self.process_at.min(verify_at);
+            self.fetch_at = self.fetch_at.min(held.schedule_full_form_fetch(fetch_at));
             tip = get_parent_tip(&held.batch);
         }
     }

@@ -2,38 +2,33 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchId, Micros, Observation, Recipients, ReplicaId, SECOND, Tip};
+use wulan_types::{Batch, BatchForm, BatchId, Micros, ReplicaId, Tip};
 
 use super::Mempool;
-use crate::config::{MAX_RESPONSE_WEIGHT, compute_batch_weight};
+use crate::config::{MAX_RESPONSE_WEIGHT, compute_batch_weight, compute_form_weight};
 use crate::fetcher::MAX_RANGES_PER_MESSAGE;
 use crate::lane::{Durability, Need, Validity, get_parent_tip};
 use crate::rate::compute_cost;
-use crate::{FetchRange, Output};
+use crate::sender::convert_to_form;
+use crate::{DeliveryTag, FetchRange};
 
-/// How long after a batch had to be fetched its lane's further fetches start without delay.
-const WITHHOLDING_DURATION: Micros = SECOND / 2;
-/// How long a backlog is assumed to last after it was last seen.
-const BACKLOG_DURATION: Micros = SECOND / 5;
-/// Allows for streams that share a backlog, but are not equally late.
-const POSTPONEMENT_MARGIN: Micros = SECOND / 2;
 /// How many headers of forks one owner can make this replica verify.
 const FORK_CHECKS_PER_S: u64 = 100;
 /// What a fetch is charged for each range, even if it finds nothing.
 const RANGE_OVERHEAD_BYTES: usize = 256;
 /// How many peers are served at `fetch_bytes_per_s`. More of them share that total evenly.
 const FULL_RATE_PEER_COUNT: u64 = 3;
-/// While own batches queue, most fetches ask for batches in that queue. Serving them would
-/// lengthen it, and so cause more fetches.
-const BACKLOGGED_RATE_DIVISOR: u64 = 32;
 
 impl Mempool {
     /// Restores a batch from the log: it is synced but unverified. No limit applies.
     pub fn restore_batch(&mut self, batch: Arc<Batch>) {
         let id = batch.id;
         let Some(lane) = self.lanes.get_mut(usize::from(id.lane)) else { return };
-        if let Some(held) = lane.insert_batch(&mut self.context, batch) {
-            held.durability = Durability::Synced;
+        if let Some(held) = lane.insert_batch(&mut self.context, batch.clone()) {
+            held.durability = Durability::RESTORED;
+            if batch.is_full() {
+                held.batch = batch;
+            }
         }
         if id.lane == self.context.keyring.own_id {
             self.producer.raise_tip(id.get_tip());
@@ -44,7 +39,8 @@ impl Mempool {
     pub fn insert_certified_batch(&mut self, batch: Arc<Batch>) {
         let Some(lane) = self.lanes.get_mut(usize::from(batch.id.lane)) else { return };
         let tip = batch.id.get_tip();
-        if let Some(held) = lane.insert_batch(&mut self.context, batch) {
+        if let Some(held) = lane.insert_batch(&mut self.context, batch.clone()) {
+            held.upgrade_form(&mut self.context, batch);
             held.start_write(&mut self.context);
             lane.mark_vouched(&mut self.context, tip);
         }
@@ -59,22 +55,30 @@ impl Mempool {
             return;
         }
         let lane = &mut self.lanes[lane_index];
-        if from == id.lane {
-            let is_duplicate = !lane.is_pending(tip) || lane.batches.contains_key(&tip);
-            lane.stream.record_batch(self.context.now, tip.position, is_duplicate);
-        }
+        self.context.ack_queue.push_delivery(self.context.now, from, DeliveryTag::new(&batch));
         if !lane.is_pending(tip) {
             if from == id.lane {
                 self.check_owners_fork(&batch);
             }
             return;
         }
-        if !lane.batches.contains_key(&tip) {
-            if self.accept_batch(from, &batch) {
-                self.adopt_staged_chain(id.lane, get_parent_tip(&batch));
-            } else {
-                self.fetcher.stage_batch(self.context.now, from, batch);
+        if let Some(held) = lane.batches.get_mut(&tip) {
+            // Otherwise faulty holders could make every replica store and verify a correct lane.
+            let is_expected = batch.get_assigned_form(self.context.keyring.own_id)
+                == BatchForm::Full
+                || (!held.is_vouched
+                    && (from == id.lane || held.full_form_fetch.attempt_count > 0));
+            if is_expected && batch.get_form() > held.batch.get_form() {
+                if from != id.lane {
+                    self.fetcher.record_delivery(&mut self.context, from, &batch);
+                }
+                held.upgrade_form(&mut self.context, batch);
+                lane.process_at = 0;
             }
+        } else if self.accept_batch(from, &batch) {
+            self.adopt_staged_chain(id.lane, get_parent_tip(&batch));
+        } else {
+            self.fetcher.stage_batch(self.context.now, from, batch);
         }
         // A correct owner sends only what it has synced and verified.
         if from == id.lane {
@@ -113,12 +117,6 @@ impl Mempool {
             let rivals = lane.list_rival_headers(context.now, batch, None);
             lane.report_fork(context, &batch.header, rivals);
             self.fetcher.record_delivery(context, from, batch);
-            lane.stream.newest_fetched_position =
-                lane.stream.newest_fetched_position.max(tip.position);
-            lane.withholding_until = context.now + WITHHOLDING_DURATION;
-            context.outputs.push(Output::Observation(Observation::LaneFetch { lane: owner }));
-        } else {
-            lane.withholding_until = 0;
         }
         lane.insert_batch(context, batch.clone());
         true
@@ -166,30 +164,8 @@ impl Mempool {
         }
     }
 
-    /// Returns whether batches are queueing on their way to this replica, so that asking for
-    /// second copies would only add to the queue.
-    pub fn is_ingress_backlogged(&self) -> bool {
-        self.context.is_backlogged()
-    }
-
-    /// Among the f + 1 latest streams one has a correct owner. So liars alone cannot postpone
-    /// fetches, and beside one slow link they gain only in proportion to its lateness.
-    fn detect_backlog(&mut self) {
-        let now = self.context.now;
-        let mut latenesses: Vec<_> =
-            self.lanes.iter_mut().filter_map(|lane| lane.measure_stream_lateness(now)).collect();
-        latenesses.sort_unstable();
-        if let Some(lateness) = latenesses.iter().nth_back(self.context.weak_quorum - 1) {
-            self.context.backlogged_until = now + BACKLOG_DURATION;
-            self.context.max_postponement = 2 * lateness + POSTPONEMENT_MARGIN;
-        }
-    }
-
     pub(super) fn fetch_missing_batches(&mut self) {
         let now = self.context.now;
-        if self.lanes.iter().any(|lane| lane.fetch_at <= now) {
-            self.detect_backlog();
-        }
         for owner in self.context.keyring.committee.get_ids() {
             let lane = &self.lanes[usize::from(owner)];
             if lane.fetch_at <= now {
@@ -207,25 +183,20 @@ impl Mempool {
         self.fetcher.send_requests(&mut self.context);
     }
 
-    /// Notes that the record of an [`Output::Persist`] is durable.
+    /// Notes that the record of an [`crate::Output::Persist`] is durable.
     pub fn handle_batch_synced(&mut self, now: Micros, id: BatchId) {
         self.context.set_time(now);
         let Some(lane) = self.lanes.get_mut(usize::from(id.lane)) else { return };
         let Some(held) = lane.batches.get_mut(&id.get_tip()) else { return };
-        held.durability = match held.durability {
-            Durability::Writing => Durability::Synced,
-            Durability::Outdated => Durability::Volatile,
-            Durability::Volatile | Durability::Synced => return,
-        };
+        held.durability.record_sync();
         lane.process_at = 0;
         let is_own = id.lane == self.context.keyring.own_id;
-        if is_own && held.durability == Durability::Synced && !held.is_vouched {
-            let batch = held.batch.clone();
-            self.context.outputs.push(Output::SendBatch { to: Recipients::AllPeers, batch });
+        if is_own && held.durability.is_synced() && !held.is_vouched {
+            self.sender.add_own_batch(&self.context, held.batch.clone(), held.acks);
         }
     }
 
-    /// Notes the result of an [`Output::Verify`].
+    /// Notes the result of an [`crate::Output::Verify`].
     pub fn handle_batch_verified(&mut self, now: Micros, id: BatchId, is_valid: bool) {
         self.context.set_time(now);
         let Some(lane) = self.lanes.get_mut(usize::from(id.lane)) else { return };
@@ -236,47 +207,53 @@ impl Mempool {
         self.context.timing.record_verification(self.context.now - started_at);
     }
 
-    pub(super) fn resend_own_batches(&mut self, peer: ReplicaId) {
-        for held in self.lanes[self.get_own_index()].batches.values() {
-            if held.durability == Durability::Synced && !held.acks.contains(peer) {
-                self.context.send_batch(peer, held.batch.clone());
-            }
-        }
-    }
-
     pub(super) fn serve_fetch(&mut self, peer: ReplicaId, ranges: &[FetchRange]) {
         let now = self.context.now;
         let busy_count = self.quotas.iter().filter(|quotas| quotas.fetches.is_busy(now)).count();
         let bytes_per_s =
             self.context.config.fetch_bytes_per_s.saturating_mul(FULL_RATE_PEER_COUNT)
-                / FULL_RATE_PEER_COUNT.max(busy_count as u64)
-                / if self.get_egress_delay() > 0 { BACKLOGGED_RATE_DIVISOR } else { 1 };
+                / FULL_RATE_PEER_COUNT.max(busy_count as u64);
         for range in ranges.iter().take(MAX_RANGES_PER_MESSAGE) {
             let mut id = range.tip;
             let mut response_weight = 0;
             while id.position > range.above_position && response_weight < MAX_RESPONSE_WEIGHT {
-                let batch = self.find_servable_batch(&id).cloned();
-                let weight = batch.as_deref().map_or(RANGE_OVERHEAD_BYTES, compute_batch_weight);
-                let cost = compute_cost(weight, bytes_per_s);
-                if !self.quotas[usize::from(peer)].fetches.admit_cost(now, cost) {
+                if !self.quotas[usize::from(peer)].fetches.is_ready(now) {
                     return;
                 }
+                let batch = self.prepare_response(peer, &id, range.needs_full_form);
+                let weight = batch.as_deref().map_or(RANGE_OVERHEAD_BYTES, compute_form_weight);
+                let cost = compute_cost(weight, bytes_per_s);
+                self.quotas[usize::from(peer)].fetches.charge_cost(now, cost);
                 let Some(batch) = batch else { break };
                 let parent = get_parent_tip(&batch);
                 id = BatchId { lane: id.lane, position: parent.position, digest: parent.digest };
-                response_weight += weight;
-                self.context.send_batch(peer, batch);
+                response_weight += compute_batch_weight(&batch);
+                if !self.sender.send_response(&mut self.context, peer, batch) {
+                    break;
+                }
             }
         }
     }
 
-    fn find_servable_batch(&self, id: &BatchId) -> Option<&Arc<Batch>> {
+    /// Returns the smallest form of the batch `id` with which `peer` can ack it.
+    fn prepare_response(
+        &self,
+        peer: ReplicaId,
+        id: &BatchId,
+        needs_full_form: bool,
+    ) -> Option<Arc<Batch>> {
+        let requested_form = if needs_full_form { BatchForm::Full } else { BatchForm::Compact };
         let Some(held) = self.lanes.get(usize::from(id.lane))?.batches.get(&id.get_tip()) else {
-            return self.executed_batches.get_batch(id);
+            return Some(convert_to_form(self.executed_batches.get_batch(id)?, requested_form));
         };
         // An own batch that leaves before its sync could be signed again, differently, after a crash.
-        let is_unsynced_own =
-            id.lane == self.context.keyring.own_id && held.durability != Durability::Synced;
-        (!is_unsynced_own).then_some(&held.batch)
+        if id.lane == self.context.keyring.own_id && !held.durability.is_synced() {
+            return None;
+        }
+        let form = match held.is_vouched {
+            true => requested_form,
+            false => requested_form.max(held.batch.get_assigned_form(peer)),
+        };
+        Some(convert_to_form(&held.batch, form))
     }
 }

@@ -8,7 +8,7 @@ use wulan_types::{
 };
 
 use super::Mempool;
-use crate::lane::{Durability, HeldBatch, Lane, Need};
+use crate::lane::{HeldBatch, Lane, Need};
 use crate::{LaneProgress, Output};
 
 /// How much later than expected a certification must be to count as an outage.
@@ -254,7 +254,7 @@ impl Mempool {
             let previous_weight = lane.pending_weight;
             let removed = lane.advance_prefix(progress);
             // Every executed batch has a log record. Others are forks or junk.
-            let is_logged = |held: &HeldBatch| held.durability != Durability::Volatile;
+            let is_logged = |held: &HeldBatch| held.durability.has_record();
             for held in removed.iter().filter(|held| is_logged(held) && !held.is_vouched) {
                 self.forwarder.record_batch(context, &held.batch);
             }

@@ -10,8 +10,9 @@ use rand_chacha::ChaCha8Rng;
 use wulan_mempool::{LaneProgress, Mempool, MempoolConfig, Message, Output};
 use wulan_types::testing::TestCluster;
 use wulan_types::{
-    AccountId, Batch, BatchId, Cut, Environment, Evidence, LinkMeasurement, MILLISECOND, Micros,
-    Observation, Operation, ReplicaId, Request, SECOND, Signer, Tip, TipMode,
+    AccountId, Batch, BatchForm, BatchId, Cut, Environment, EpochConfiguration, Evidence,
+    LinkMeasurement, MILLISECOND, Micros, Observation, Operation, ProtocolKind, ReplicaId,
+    Replication, Request, SECOND, Signer, Tip, TipMode,
 };
 
 const TICK: Micros = MILLISECOND;
@@ -48,6 +49,7 @@ pub struct Counters {
     pub forwarded_requests: usize,
     pub sealed_requests: usize,
     pub fetched_batches: usize,
+    pub received_batch_bytes: usize,
     pub ack_messages: usize,
     pub ack_entries: usize,
     pub turns: usize,
@@ -64,7 +66,7 @@ pub struct Replica {
     pub evidence: Vec<Evidence>,
     pub counters: Counters,
     disk: Vec<Arc<Batch>>,
-    persisted: BTreeSet<BatchId>,
+    persisted: BTreeMap<BatchId, BatchForm>,
     inbox: BTreeMap<(Micros, u64), Event>,
     noted_count: usize,
     committed_count: usize,
@@ -104,7 +106,7 @@ pub struct Cluster {
     pub drop_rule: DropRule,
     pub tip_mode: TipMode,
     pub is_stalled: bool,
-    pub cpu_permille: u16,
+    pub replication: Replication,
     pub executions_per_s: u64,
     pub results: Results,
     /// Accepted requests that replica 0 has not executed, by creation time.
@@ -123,7 +125,7 @@ impl Cluster {
         let create_replica = |id| {
             let mut mempool = Mempool::new(keys.create_keyring(id), config.clone(), &[]);
             mempool.set_producing(0, true);
-            mempool.set_leading(id == 0);
+            mempool.set_leader(0);
             Replica {
                 mempool,
                 is_up: true,
@@ -132,7 +134,7 @@ impl Cluster {
                 evidence: Vec::new(),
                 counters: Counters::default(),
                 disk: Vec::new(),
-                persisted: BTreeSet::new(),
+                persisted: BTreeMap::new(),
                 inbox: BTreeMap::new(),
                 noted_count: 0,
                 committed_count: 0,
@@ -155,7 +157,7 @@ impl Cluster {
             drop_rule: Box::new(|_, _, _| false),
             tip_mode: TipMode::Optimistic,
             is_stalled: false,
-            cpu_permille: 0,
+            replication: Replication::Full,
             executions_per_s: u64::MAX,
             results: Results::default(),
             outstanding: HashMap::new(),
@@ -220,10 +222,10 @@ impl Cluster {
         replica.mempool =
             Mempool::new(self.keys.create_keyring(id), self.config.clone(), &progress);
         replica.disk.iter().for_each(|batch| replica.mempool.restore_batch(batch.clone()));
-        replica.persisted = replica.disk.iter().map(|batch| batch.id).collect();
+        replica.persisted = replica.disk.iter().map(|batch| (batch.id, batch.get_form())).collect();
         replica.inbox.clear();
         replica.is_up = true;
-        replica.mempool.set_leading(id == 0);
+        replica.mempool.set_leader(0);
         replica.mempool.set_producing(self.now, true);
         for peer in self.keys.committee.get_ids() {
             self.replicas[usize::from(id)].mempool.handle_connected(self.now, peer);
@@ -253,6 +255,11 @@ impl Cluster {
     }
 
     fn update_environments(&mut self) {
+        let configuration = EpochConfiguration {
+            tip_mode: self.tip_mode,
+            replication: self.replication,
+            ..create_configuration(self.replicas.len())
+        };
         let link = LinkMeasurement {
             is_connected: true,
             round_trip_us: self.measured_round_trip,
@@ -261,14 +268,10 @@ impl Cluster {
         for (id, replica) in self.replicas.iter_mut().enumerate() {
             let mut links = vec![link; replica.executed.len()];
             links[id].round_trip_us = 0;
-            let cpu_permille = self.cpu_permille;
-            let environment = Environment {
-                links,
-                cpu_permille,
-                sync_us: SYNC_DURATION,
-                ..Environment::default()
-            };
+            let environment =
+                Environment { links, sync_us: SYNC_DURATION, ..Environment::default() };
             replica.mempool.set_environment(&environment);
+            replica.mempool.set_configuration(&configuration);
         }
     }
 
@@ -389,7 +392,7 @@ impl Cluster {
     fn record_execution(&mut self, id: ReplicaId, batch: &Batch) {
         assert!(self.verify_batch(batch), "replica {id} executed the invalid {batch:?}");
         let replica = &mut self.replicas[usize::from(id)];
-        assert!(replica.persisted.remove(&batch.id), "{batch:?} has no log record");
+        assert!(replica.persisted.remove(&batch.id).is_some(), "{batch:?} has no log record");
         replica.disk.retain(|stored| stored.id != batch.id);
         if id != 0 {
             return;
@@ -427,7 +430,8 @@ impl Cluster {
             }
             Output::SendBatch { to, batch } => (to, Packet::Batch(batch)),
             Output::Persist(batch) => {
-                assert!(replica.persisted.insert(batch.id), "{batch:?} was persisted twice");
+                let previous_form = replica.persisted.insert(batch.id, batch.get_form());
+                assert!(previous_form < Some(batch.get_form()), "{batch:?} was persisted twice");
                 return self.schedule_event(id, SYNC_DURATION, Event::Synced(batch));
             }
             Output::Verify(batch) => {
@@ -439,7 +443,12 @@ impl Cluster {
                 return self.schedule_event(id, TICK, Event::ForwardVerified(from, requests));
             }
             Output::Sealed(batch) => {
-                return replica.counters.sealed_requests += batch.requests.len();
+                replica.counters.sealed_requests += batch.requests.len();
+                // The cached result also stands for the compact form.
+                return assert!(
+                    self.verify_batch(&batch),
+                    "replica {id} sealed the invalid {batch:?}"
+                );
             }
             Output::Evidence(evidence) => return replica.evidence.push(evidence),
             Output::Observation(observation) => {
@@ -460,11 +469,12 @@ impl Replica {
                 self.mempool.handle_message(now, from, message)
             }
             Event::Packet(from, Packet::Batch(batch)) => {
+                self.counters.received_batch_bytes += batch.get_bytes().len();
                 self.mempool.handle_batch(now, from, batch)
             }
             Event::Synced(batch) => {
                 self.mempool.handle_batch_synced(now, batch.id);
-                if self.persisted.contains(&batch.id) {
+                if self.persisted.contains_key(&batch.id) {
                     self.disk.push(batch);
                 }
             }
@@ -478,4 +488,26 @@ impl Replica {
 
 fn convert_to_progress(executed: &[Tip]) -> Vec<LaneProgress> {
     executed.iter().map(|&executed| LaneProgress { executed, is_closed: false }).collect()
+}
+
+pub fn create_configuration(replica_count: usize) -> EpochConfiguration {
+    EpochConfiguration {
+        rules_version: wulan_types::BASE_RULES_VERSION,
+        version_1_tip: None,
+        epoch: 0,
+        protocol: ProtocolKind::Pbft,
+        leader_order: (0..replica_count as ReplicaId).collect(),
+        trusted_count: replica_count as u16,
+        block_count: 10,
+        overlap: 2,
+        max_duration_us: SECOND,
+        block_interval_us: BLOCK_INTERVAL,
+        batch_interval_us: 5 * MILLISECOND,
+        tip_mode: TipMode::Optimistic,
+        replication: wulan_types::Replication::Full,
+        active_lanes: (0..replica_count as ReplicaId).collect(),
+        fast_path_wait_us: 0,
+        view_timeout_us: SECOND,
+        delayed_lanes: Vec::new(),
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use wulan_mempool::{MempoolConfig, Message};
 use wulan_types::{
-    Batch, BatchId, MILLISECOND, ReplicaId, Request, SECOND, Tip, TipMode, hash_value,
+    Batch, BatchId, MILLISECOND, ReplicaId, Replication, Request, SECOND, Tip, TipMode, hash_value,
 };
 
 use crate::cluster::{Cluster, Packet, Results};
@@ -25,7 +25,9 @@ fn sign_batch(
     parent: Tip,
     requests: Vec<Request>,
 ) -> Arc<Batch> {
-    Arc::new(Batch::sign(&cluster.keys.create_keyring(lane), parent, 0, Vec::new(), requests))
+    let keyring = cluster.keys.create_keyring(lane);
+    let holders = (cluster.replication == Replication::Partial).then(|| vec![0, 1, 2, 5, 6].into());
+    Arc::new(Batch::sign_with_holders(&keyring, parent, 0, Vec::new(), requests, holders))
 }
 
 fn create_chain(cluster: &mut Cluster, length: usize) -> Vec<Arc<Batch>> {
@@ -50,7 +52,7 @@ fn send_liar_acks(cluster: &mut Cluster, acks: Vec<BatchId>) {
     let packet = Packet::Message(Message::Acks {
         acks,
         incarnation: u64::MAX,
-        verifiers: Vec::new(),
+        deliveries: Vec::new(),
         accepts_forwards: true,
     });
     for liar in LIARS {
@@ -64,12 +66,14 @@ fn list_executed_tips(cluster: &Cluster, lane: usize) -> Vec<Tip> {
 
 #[test]
 fn loss_reordering_and_duplication_cost_only_time() {
-    for (tip_mode, cpu_permille, live_count) in
-        [(TipMode::Optimistic, 0, 7), (TipMode::Certified, 900, 7), (TipMode::Optimistic, 900, 5)]
-    {
+    for (tip_mode, replication, live_count) in [
+        (TipMode::Optimistic, Replication::Full, 7),
+        (TipMode::Certified, Replication::Partial, 7),
+        (TipMode::Optimistic, Replication::Partial, 5),
+    ] {
         let mut cluster = create_small_cluster(20 * MILLISECOND);
         cluster.replicas[live_count..].iter_mut().for_each(|replica| replica.is_up = false);
-        (cluster.tip_mode, cluster.cpu_permille) = (tip_mode, cpu_permille);
+        (cluster.tip_mode, cluster.replication) = (tip_mode, replication);
         (cluster.loss_probability, cluster.duplication_probability) = (0.15, 0.05);
         cluster.jitter = 30 * MILLISECOND;
         cluster.set_load(1_500, 40);
@@ -110,9 +114,9 @@ fn forked_lane_executes_one_chain_and_yields_evidence() {
 
 #[test]
 fn bad_client_signature_that_all_liars_ack_never_executes() {
-    for cpu_permille in [0, 900] {
+    for replication in Replication::ALL {
         let mut cluster = create_cluster_with_liars();
-        cluster.cpu_permille = cpu_permille;
+        cluster.replication = replication;
         let valid = create_chain(&mut cluster, 1).remove(0);
         let mut bytes = cluster.create_request().get_bytes().to_vec();
         *bytes.last_mut().unwrap() ^= 1;
@@ -285,23 +289,7 @@ fn fetches_close_a_gap_at_full_load() {
 }
 
 #[test]
-fn backlogged_replica_fetches_no_second_copies() {
-    let mut cluster = create_small_cluster(20 * MILLISECOND);
-    cluster.set_load(3_500, 14);
-    cluster.run_for(SECOND / 2);
-    cluster.replicas[3].batch_queue_delay = 300 * MILLISECOND;
-    cluster.run_for(SECOND);
-    let fetched_count = cluster.replicas[3].counters.fetched_batches;
-    cluster.run_for(2 * SECOND);
-    assert!(cluster.replicas[3].mempool.is_ingress_backlogged());
-    assert_eq!(cluster.replicas[3].counters.fetched_batches, fetched_count);
-    cluster.replicas[3].batch_queue_delay = 0;
-    cluster.assert_drains_within(SECOND);
-    assert!(!cluster.replicas[3].mempool.is_ingress_backlogged());
-}
-
-#[test]
-fn liars_and_one_slow_link_postpone_fetches_for_a_bounded_time() {
+fn faulty_owners_and_one_slow_link_do_not_postpone_fetches() {
     let mut cluster = create_cluster_with_liars();
     cluster.set_load(1_000, 20);
     cluster.replicas[3].batch_queue_delay = 200 * MILLISECOND;
@@ -313,8 +301,7 @@ fn liars_and_one_slow_link_postpone_fetches_for_a_bounded_time() {
         std::iter::successors(Some(first), sign_child).take(4).collect::<Vec<_>>()
     });
     // Replica 3 gets only the first batches, but again and again, so the liars' streams flow.
-    let mut was_backlogged = false;
-    for step in 0..25 {
+    for step in 0..7 {
         for chain in &chains {
             send_batches(&mut cluster, &chain[..1], &[3]);
             if step == 5 {
@@ -323,9 +310,7 @@ fn liars_and_one_slow_link_postpone_fetches_for_a_bounded_time() {
             }
         }
         cluster.run_for(100 * MILLISECOND);
-        was_backlogged |= cluster.replicas[3].mempool.is_ingress_backlogged();
     }
-    assert!(was_backlogged);
     for chain in &chains {
         let executed = list_executed_tips(&cluster, usize::from(chain[3].id.lane));
         assert_eq!(executed, [chain[3].id.get_tip(); 5]);

@@ -38,25 +38,6 @@ fn optimistic_tips_save_one_delay() {
 }
 
 #[test]
-fn saturated_replicas_skip_most_verification_without_delay() {
-    let run_cluster = |cpu_permille| {
-        let mut cluster = Cluster::new(31, 50 * MILLISECOND, MempoolConfig::default());
-        cluster.cpu_permille = cpu_permille;
-        cluster.run_for(300 * MILLISECOND);
-        cluster.set_load(6_200, 3);
-        cluster.run_for(500 * MILLISECOND);
-        cluster.assert_drains_within(300 * MILLISECOND);
-        let verified_count = cluster.sum_counter(|counters| counters.verified_requests);
-        (verified_count / cluster.results.latencies.len(), cluster.results.compute_percentile(99))
-    };
-    let (all_count, all_latency) = run_cluster(100);
-    let (assigned_count, assigned_latency) = run_cluster(800);
-    let (exhausted_count, _) = run_cluster(900);
-    assert_eq!((all_count, assigned_count, exhausted_count), (30, 12, 10));
-    assert!(assigned_latency <= all_latency + 10 * MILLISECOND, "{assigned_latency} {all_latency}");
-}
-
-#[test]
 fn only_the_largest_bank_forwards_and_the_other_lanes_share_its_load() {
     let mut cluster = create_small_cluster(50 * MILLISECOND);
     cluster.set_load(3_500, 60);
@@ -154,20 +135,6 @@ fn long_stall_keeps_memory_flat_and_ends_at_once() {
     cluster.run_for(SECOND);
     assert_eq!(cluster.results.refused_count, 0);
     cluster.assert_drains_within(200 * MILLISECOND);
-}
-
-#[test]
-fn few_replicas_replace_a_late_verifier_on_an_exhausted_cpu() {
-    let mut cluster = Cluster::new(31, 10 * MILLISECOND, MempoolConfig::default());
-    cluster.cpu_permille = 950;
-    cluster.run_for(400 * MILLISECOND);
-    cluster.set_load(6_200, 3);
-    (cluster.replicas[20].is_up, cluster.replicas[20].rate) = (false, 0);
-    cluster.run_for(150 * MILLISECOND);
-    cluster.assert_drains_within(300 * MILLISECOND);
-    let verified_count = cluster.sum_counter(|counters| counters.verified_requests);
-    let verifier_count = verified_count as f64 / cluster.results.latencies.len() as f64;
-    assert!((10.0..11.5).contains(&verifier_count), "{verifier_count}");
 }
 
 #[test]

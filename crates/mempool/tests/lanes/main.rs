@@ -3,4 +3,6 @@
 mod cluster;
 mod faults;
 mod load;
+mod partial;
 mod single;
+mod windows;

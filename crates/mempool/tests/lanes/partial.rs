@@ -1,0 +1,163 @@
+//! Partial replication among 31 replicas. Replica 0 leads.
+
+use std::sync::Arc;
+
+use wulan_mempool::{MempoolConfig, Message};
+use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, Replication, SECOND, Tip, TipMode};
+
+use crate::cluster::{Cluster, Counters, Packet, Results};
+
+const ROUND_TRIP: Micros = 50 * MILLISECOND;
+/// Equal banks, so nothing is forwarded.
+const BANK_RATE: u64 = 200;
+const FAULTY_OWNER: ReplicaId = 21;
+
+fn create_cluster(replication: Replication, tip_mode: TipMode) -> Cluster {
+    let mut cluster = Cluster::new(31, ROUND_TRIP, MempoolConfig::default());
+    (cluster.replication, cluster.tip_mode) = (replication, tip_mode);
+    cluster.run_for(300 * MILLISECOND);
+    cluster
+}
+
+/// Resets the counters, and runs the load until all of it has executed.
+fn run_load(cluster: &mut Cluster, duration: Micros) {
+    cluster.results = Results::default();
+    for replica in &mut cluster.replicas {
+        (replica.rate, replica.counters) = (BANK_RATE, Counters::default());
+    }
+    cluster.run_for(duration);
+    cluster.assert_drains_within(8 * cluster.round_trip);
+}
+
+/// Returns the percentage of all requests that each replica has verified.
+fn list_verified_percentages(cluster: &Cluster) -> Vec<usize> {
+    let counts = cluster.replicas.iter().map(|replica| replica.counters.verified_requests);
+    counts.map(|count| count * 100 / cluster.results.latencies.len()).collect()
+}
+
+fn compute_verifier_count(cluster: &Cluster) -> f64 {
+    let verified_count = cluster.sum_counter(|counters| counters.verified_requests);
+    verified_count as f64 / cluster.results.latencies.len() as f64
+}
+
+#[test]
+fn f_plus_2_peers_verify_each_request_without_another_message_delay() {
+    let [(full_count, full_latency), (partial_count, partial_latency)] =
+        [Replication::Full, Replication::Partial].map(|replication| {
+            let mut cluster = create_cluster(replication, TipMode::Optimistic);
+            run_load(&mut cluster, SECOND / 2);
+            assert_eq!(cluster.sum_counter(|counters| counters.fetched_batches), 0);
+            (compute_verifier_count(&cluster), cluster.results.compute_percentile(99))
+        });
+    assert_eq!((full_count, partial_count), (30.0, 12.0));
+    assert!(partial_latency <= full_latency + 3 * MILLISECOND, "{partial_latency} {full_latency}");
+}
+
+#[test]
+fn holders_are_balanced_and_only_an_optimistic_leader_holds_every_lane() {
+    for (tip_mode, leader_percentage) in [(TipMode::Optimistic, 96), (TipMode::Certified, 38)] {
+        let mut cluster = create_cluster(Replication::Partial, tip_mode);
+        run_load(&mut cluster, SECOND / 4);
+        let percentages = list_verified_percentages(&cluster);
+        assert_eq!(percentages[0], leader_percentage);
+        assert!(percentages[1..].iter().all(|share| (35..=38).contains(share)), "{percentages:?}");
+    }
+}
+
+#[test]
+fn crash_of_ten_holders_costs_one_hedge_and_the_rest_share_their_load() {
+    let mut cluster = create_cluster(Replication::Partial, TipMode::Optimistic);
+    // The links still count as connected, so only the missing acks reveal the crash.
+    cluster.replicas[5..15].iter_mut().for_each(|replica| replica.is_up = false);
+    run_load(&mut cluster, 400 * MILLISECOND);
+    let latency = cluster.results.compute_percentile(100);
+    assert!(latency < 7 * ROUND_TRIP, "{latency}");
+    run_load(&mut cluster, 100 * MILLISECOND);
+    assert_eq!(compute_verifier_count(&cluster), 12.0);
+    let percentages = list_verified_percentages(&cluster);
+    assert!(percentages[1..].iter().all(|&share| share <= 58), "{percentages:?}");
+}
+
+#[test]
+fn slow_member_stops_being_a_holder_and_delays_nobody() {
+    let mut cluster = create_cluster(Replication::Partial, TipMode::Optimistic);
+    run_load(&mut cluster, SECOND / 4);
+    let expected_latency = cluster.results.compute_percentile(100);
+    cluster.replicas[9].batch_queue_delay = 150 * MILLISECOND;
+    run_load(&mut cluster, SECOND);
+    assert!(cluster.results.compute_percentile(100) <= expected_latency + 2 * MILLISECOND);
+    assert!(compute_verifier_count(&cluster) <= 12.1, "{}", compute_verifier_count(&cluster));
+    let [slow_bytes, normal_bytes] =
+        [9, 10].map(|id| cluster.replicas[id].counters.received_batch_bytes);
+    assert!(slow_bytes < normal_bytes * 2 / 3, "{slow_bytes} {normal_bytes}");
+}
+
+#[test]
+fn round_trip_jump_causes_few_extra_full_copies() {
+    let mut cluster = create_cluster(Replication::Partial, TipMode::Optimistic);
+    cluster.measured_round_trip = 5 * MILLISECOND;
+    cluster.round_trip = 150 * MILLISECOND;
+    run_load(&mut cluster, 400 * MILLISECOND);
+    assert!(compute_verifier_count(&cluster) <= 12.5, "{}", compute_verifier_count(&cluster));
+}
+
+#[test]
+fn holders_that_ack_only_to_the_owner_cannot_stop_its_lane() {
+    let mut cluster = create_cluster(Replication::Partial, TipMode::Certified);
+    cluster.drop_rule = Box::new(|from, to, _| (2..12).contains(&from) && to != 1);
+    cluster.replicas[1].rate = BANK_RATE;
+    cluster.run_for(SECOND / 2);
+    cluster.replicas[2..12].iter_mut().for_each(|replica| replica.is_up = false);
+    cluster.assert_drains_within(SECOND);
+    assert!(cluster.results.compute_percentile(100) < 15 * ROUND_TRIP);
+}
+
+/// Ten faulty members ack a batch of one of them, which names all of them and three correct members
+/// as holders. Only `full_recipients` get its full form. Returns the batch's tip.
+fn send_faulty_batch(cluster: &mut Cluster, full_recipients: &[ReplicaId]) -> Tip {
+    let owner = usize::from(FAULTY_OWNER);
+    cluster.replicas[owner..].iter_mut().for_each(|replica| replica.is_up = false);
+    cluster.run_for(300 * MILLISECOND);
+    let (keyring, parent) =
+        (cluster.keys.create_keyring(FAULTY_OWNER), cluster.replicas[0].executed[owner]);
+    let (requests, holders) = (vec![cluster.create_request()], Some((18..31).collect()));
+    let full = Batch::sign_with_holders(&keyring, parent, 0, Vec::new(), requests, holders);
+    let (id, compact) = (full.id, full.create_compact_form().expect("the batch has holders"));
+    let forms = [compact, full].map(|batch| Packet::Batch(Arc::new(batch)));
+    let acks = Packet::Message(Message::Acks {
+        acks: vec![id],
+        incarnation: 0,
+        deliveries: Vec::new(),
+        accepts_forwards: false,
+    });
+    for to in 0..FAULTY_OWNER {
+        cluster.send_packet(FAULTY_OWNER, to, &forms[usize::from(full_recipients.contains(&to))]);
+        (FAULTY_OWNER..31).for_each(|from| cluster.send_packet(from, to, &acks));
+    }
+    id.get_tip()
+}
+
+#[test]
+fn batch_executes_only_if_a_correct_replica_has_verified_its_full_form() {
+    for full_recipients in [&[][..], &[0], &[7], &[18]] {
+        let mut cluster = create_cluster(Replication::Partial, TipMode::Optimistic);
+        let tip = send_faulty_batch(&mut cluster, full_recipients);
+        cluster.replicas[1].rate = BANK_RATE;
+        cluster.run_for(SECOND);
+        assert!(cluster.results.latencies.len() > 150, "the other lanes stalled");
+        for replica in &cluster.replicas[..usize::from(FAULTY_OWNER)] {
+            let has_executed = replica.executed[usize::from(FAULTY_OWNER)] == tip;
+            assert_eq!(has_executed, !full_recipients.is_empty(), "{full_recipients:?}");
+        }
+    }
+}
+
+#[test]
+fn voters_fetch_a_full_form_that_only_the_leader_has() {
+    let mut cluster = create_cluster(Replication::Partial, TipMode::Optimistic);
+    cluster.drop_rule =
+        Box::new(|from, _, packet| from >= FAULTY_OWNER && matches!(packet, Packet::Message(_)));
+    let tip = send_faulty_batch(&mut cluster, &[0]);
+    cluster.run_for(7 * ROUND_TRIP);
+    assert_eq!(cluster.replicas[3].executed[usize::from(FAULTY_OWNER)], tip);
+}
