@@ -65,7 +65,8 @@ pub struct EgressStatistics {
     /// The mean of about the last 200 ms.
     pub sent_bytes_per_s: u64,
     /// That rate as a share of the capacity. The capacity is measured from how much later the end
-    /// of a broadcast arrives than its start, so it is known before a queue stands.
+    /// of a broadcast arrives than its start, so it is known before a queue stands. If the
+    /// network thread is nearer to its limit, this is the share of its time.
     pub utilization_percent: u8,
     /// The standing queue that the links have in common.
     pub queue_delay_us: u64,

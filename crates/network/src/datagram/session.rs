@@ -26,6 +26,7 @@ pub struct PollContext<'a> {
     pub context: &'a Context,
     pub router: &'a mut Router,
     pub packet_buffer: &'a mut BytesMut,
+    pub receive_buffer: &'a mut BytesMut,
     pub quic_buffer: &'a mut Vec<u8>,
 }
 

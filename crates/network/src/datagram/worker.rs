@@ -53,6 +53,7 @@ pub struct Worker {
     is_isolated: bool,
     log_due_at: Micros,
     packet_buffer: BytesMut,
+    receive_buffer: BytesMut,
     quic_buffer: Vec<u8>,
     burst_buffer: Vec<u8>,
 }
@@ -89,6 +90,7 @@ impl Worker {
             is_isolated: false,
             log_due_at: 0,
             packet_buffer: BytesMut::new(),
+            receive_buffer: BytesMut::new(),
             quic_buffer: Vec::new(),
             burst_buffer: Vec::new(),
         })
@@ -165,8 +167,10 @@ impl Worker {
         let timeout = Timespec { tv_sec: 0, tv_nsec: (duration * 1_000) as _ };
         // An interrupted wait only starts the next iteration early.
         let result = poll(&mut descriptors, Some(&timeout));
-        let now = self.context.get_time();
-        self.coalescing.record_wake_up(now, now.checked_sub(wake_at).filter(|_| result.is_ok()));
+        let resumed_at = self.context.get_time();
+        let lag = resumed_at.checked_sub(wake_at).filter(|_| result.is_ok());
+        self.coalescing.record_wake_up(resumed_at, lag);
+        self.egress.record_idle_time(resumed_at - now);
         if !descriptors[0].revents().is_empty() {
             self.mailbox.clear_signal();
         }
@@ -224,6 +228,7 @@ impl Worker {
             context: &self.context,
             router: &mut self.router,
             packet_buffer: &mut self.packet_buffer,
+            receive_buffer: &mut self.receive_buffer,
             quic_buffer: &mut self.quic_buffer,
         };
         (polling, &mut self.peers, &mut self.sockets, &mut self.burst_buffer)
@@ -249,20 +254,13 @@ impl Worker {
     fn handle_packets(&mut self, batch: &mut ReceiveBatch) {
         let (mut polling, peers, sockets, _) = self.begin_iteration(self.context.get_time());
         for (metadata, buffer) in batch.list_buffers() {
-            let is_protected = |packet| exported_keys::parse_sender(packet).is_some();
-            let stride = metadata.stride.max(1);
-            // quinn must own its packets. One copy of the buffer spares two allocations for each.
-            let has_quic_packet = !buffer.chunks(stride).all(is_protected);
-            let mut copy = if has_quic_packet { BytesMut::from(&*buffer) } else { BytesMut::new() };
-            for packet in buffer.chunks_mut(stride) {
-                let owned = has_quic_packet.then(|| copy.split_to(packet.len()));
+            for packet in buffer.chunks_mut(metadata.stride.max(1)) {
                 if let Some(sender) = exported_keys::parse_sender(packet) {
                     if let Some(peer) = peers.find_peer(sender) {
                         peer.handle_protected_packet(&polling, packet);
                     }
-                } else if let Some(owned) = owned
-                    && let Some(reply) =
-                        handle_quic_packet(&mut polling, peers, sockets, metadata, owned)
+                } else if let Some(reply) =
+                    handle_quic_packet(&mut polling, peers, sockets, metadata, packet)
                 {
                     let (route, packets) =
                         (Route::from(&reply), &polling.quic_buffer[..reply.size]);
@@ -279,15 +277,17 @@ fn handle_quic_packet(
     peers: &mut PeerTable,
     sockets: &Sockets,
     metadata: &RecvMeta,
-    packet: BytesMut,
+    packet: &[u8],
 ) -> Option<Transmit> {
+    // quinn must own the packet. It releases it at once, so the next one reuses the memory.
+    polling.receive_buffer.extend_from_slice(packet);
     polling.quic_buffer.clear();
     match polling.router.endpoint.handle(
         polling.instant,
         metadata.addr,
         metadata.dst_ip,
         None,
-        packet,
+        polling.receive_buffer.split(),
         polling.quic_buffer,
     )? {
         DatagramEvent::ConnectionEvent(handle, event) => {

@@ -4,15 +4,18 @@
 //! Congestion that two thirds of the links see is at that interface. So a third of the peers can
 //! neither fake nor hide it, and a slow peer slows only its own link.
 
+mod meters;
 mod pacer;
 mod rate_control;
 
 use std::f64::consts::GOLDEN_RATIO;
 
+use self::meters::Meters;
+pub use self::meters::PacketKind;
 pub use self::pacer::Pacer;
 pub use self::rate_control::{Congestion, Feedback, RateController};
 use crate::link::Link;
-use crate::{EgressStatistics, MILLISECOND, Micros, PacketCounts, Priority, SECOND};
+use crate::{EgressStatistics, MILLISECOND, Micros, Priority, SECOND};
 
 /// The interval of [`Egress::update_rates`].
 pub const UPDATE_INTERVAL: Micros = 20 * MILLISECOND;
@@ -22,7 +25,6 @@ const MAX_RATE: f64 = 12.5e9;
 const CAPACITY_MARGIN: f64 = 1.05;
 /// Until a bottleneck is confirmed, that capacity is raised by this many standard errors.
 const CONFIDENCE_FACTOR: f64 = 2.0;
-const RATE_TIME_CONSTANT_US: f64 = 200_000.0;
 /// Bulk data starts at this many bytes per second, and grows by a factor in each interval.
 /// It thus fills a queue slowly enough for the rate controller to react before packets are lost.
 const INITIAL_BULK_RATE: f64 = 32e6;
@@ -35,31 +37,6 @@ const LINKS_PER_BURST: f64 = 8.0;
 /// Short packets keep this share of their budget, however many full packets are sent.
 const MIN_SHORT_PACKET_SHARE: f64 = 0.2;
 
-/// What a link packet holds.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum PacketKind {
-    Full,
-    Short,
-    Ack,
-    Parity,
-}
-
-/// A counter, and its recent rate per second.
-#[derive(Default)]
-struct Meter {
-    total: u64,
-    last_total: u64,
-    rate: f64,
-}
-
-impl Meter {
-    fn update_rate(&mut self, elapsed_us: f64) {
-        let count = self.total - std::mem::replace(&mut self.last_total, self.total);
-        let rate = count as f64 * SECOND as f64 / elapsed_us;
-        self.rate += elapsed_us / (elapsed_us + RATE_TIME_CONSTANT_US) * (rate - self.rate);
-    }
-}
-
 pub struct Egress {
     controller: RateController,
     pacer: Pacer,
@@ -70,13 +47,7 @@ pub struct Egress {
     fault_count: usize,
     short_packet_interval: Micros,
     min_short_packet_interval: Micros,
-    updated_at: Micros,
-    bytes: Meter,
-    bulk_bytes: Meter,
-    parity_bytes: Meter,
-    /// All packets but the short ones.
-    mandatory_packets: Meter,
-    packet_counts: PacketCounts,
+    meters: Meters,
     queue_delay: Micros,
     /// The best estimate, and an upper bound, in bytes per second.
     capacity: f64,
@@ -97,12 +68,7 @@ impl Egress {
             fault_count,
             short_packet_interval: 0,
             min_short_packet_interval: 0,
-            updated_at: 0,
-            bytes: Meter::default(),
-            bulk_bytes: Meter::default(),
-            parity_bytes: Meter::default(),
-            mandatory_packets: Meter::default(),
-            packet_counts: PacketCounts::default(),
+            meters: Meters::default(),
             queue_delay: 0,
             capacity: MAX_RATE,
             max_capacity: MAX_RATE,
@@ -127,8 +93,9 @@ impl Egress {
         let drain_rate = CAPACITY_MARGIN * self.max_capacity / SECOND as f64;
         let drained_bytes = drain_rate * (now - self.backlog.1).max(1) as f64;
         self.backlog = ((self.backlog.0 - drained_bytes).max(0.0), now);
-        if self.rotation.1 < self.packet_counts.full {
-            self.rotation = ((self.rotation.0 + GOLDEN_RATIO).fract(), self.packet_counts.full);
+        if self.rotation.1 < self.meters.get_packet_counts().full {
+            self.rotation =
+                ((self.rotation.0 + GOLDEN_RATIO).fract(), self.meters.get_packet_counts().full);
         }
         let first_index = (self.rotation.0 * link_count as f64) as usize;
         (first_index..link_count).chain(0..first_index)
@@ -136,18 +103,14 @@ impl Egress {
 
     /// Feeds the acks since the last call to the rate controllers, and sets every limit.
     pub fn update_rates<'a>(&mut self, now: Micros, links: impl Iterator<Item = &'a mut Link>) {
-        let elapsed_us = (now - std::mem::replace(&mut self.updated_at, now)).max(1) as f64;
-        let Self { bytes, bulk_bytes, parity_bytes, mandatory_packets, .. } = self;
-        for meter in [bytes, bulk_bytes, parity_bytes, mandatory_packets] {
-            meter.update_rate(elapsed_us);
-        }
+        self.meters.update_rates(now);
         let mut links: Vec<_> = links.collect();
         self.update_controllers(now, &mut links);
         self.update_capacity(&links);
         let rate_limit = CAPACITY_MARGIN * self.max_capacity;
         self.pacer.set_rate(now, self.controller.get_rate(now).min(rate_limit));
         self.bulk_pacer.set_rate(now, self.compute_bulk_rate());
-        let short_packet_rate = (self.packet_budget - self.mandatory_packets.rate)
+        let short_packet_rate = (self.packet_budget - self.meters.get_rates().mandatory_packets)
             .max(MIN_SHORT_PACKET_SHARE * self.packet_budget);
         self.short_packet_interval =
             (SECOND as f64 * links.len() as f64 / short_packet_rate) as Micros;
@@ -193,21 +156,23 @@ impl Egress {
     }
 
     fn compute_bulk_rate(&self) -> f64 {
+        let rates = self.meters.get_rates();
         let rate = match self.controller.is_congested() {
-            true => self.bulk_pacer.get_rate().min(self.bulk_bytes.rate / 2.0),
+            true => self.bulk_pacer.get_rate().min(rates.bulk_bytes / 2.0),
             false => BULK_GROWTH_FACTOR * self.bulk_pacer.get_rate(),
         };
-        let other_rate = self.bytes.rate - self.bulk_bytes.rate;
+        let other_rate = rates.bytes - rates.bulk_bytes;
         let capacity = self.max_capacity.min(self.controller.get_capacity());
-        rate.min(INITIAL_BULK_RATE.max(2.0 * self.bulk_bytes.rate))
+        rate.min(INITIAL_BULK_RATE.max(2.0 * rates.bulk_bytes))
             .min(MAX_BULK_UTILIZATION * capacity - other_rate)
             .max(MIN_BULK_SHARE * capacity.min(INITIAL_BULK_RATE))
     }
 
     /// Returns whether the capacity suffices for the urgent messages and their parity.
     pub fn has_headroom(&self) -> bool {
-        let urgent_rate = self.bytes.rate - self.bulk_bytes.rate - self.parity_bytes.rate;
-        urgent_rate < MAX_PROTECTED_UTILIZATION * self.capacity
+        let rates = self.meters.get_rates();
+        rates.bytes - rates.bulk_bytes - rates.parity_bytes
+            < MAX_PROTECTED_UTILIZATION * self.capacity
     }
 
     pub fn admits_packet(&self, priority: Priority) -> bool {
@@ -239,27 +204,26 @@ impl Egress {
     pub fn record_packet(&mut self, kind: PacketKind, bytes: usize, bulk_bytes: usize) -> f32 {
         self.pacer.spend_tokens(bytes);
         self.bulk_pacer.spend_tokens(bulk_bytes);
-        self.bytes.total += bytes as u64;
-        self.bulk_bytes.total += bulk_bytes as u64;
-        self.parity_bytes.total += if kind == PacketKind::Parity { bytes as u64 } else { 0 };
-        self.mandatory_packets.total += u64::from(kind != PacketKind::Short);
-        *match kind {
-            PacketKind::Full => &mut self.packet_counts.full,
-            PacketKind::Short => &mut self.packet_counts.short,
-            PacketKind::Ack => &mut self.packet_counts.ack,
-            PacketKind::Parity => &mut self.packet_counts.parity,
-        } += 1;
+        self.meters.record_packet(kind, bytes, bulk_bytes);
         self.backlog.0 += bytes as f64;
         self.backlog.0 as f32
     }
 
+    pub fn record_idle_time(&mut self, duration: Micros) {
+        self.meters.record_idle_time(duration);
+    }
+
     pub fn get_statistics(&self) -> EgressStatistics {
-        let utilization = (self.bytes.rate / self.capacity).min(1.0);
+        let rates = self.meters.get_rates();
+        // The time for short packets does not count, because they become fewer under load.
+        let busy_share = (1.0 - rates.idle_us / SECOND as f64)
+            * ((rates.bytes - rates.short_bytes) / rates.bytes.max(1.0));
+        let utilization = (rates.bytes / self.capacity).max(busy_share).min(1.0);
         EgressStatistics {
-            sent_bytes_per_s: self.bytes.rate as u64,
+            sent_bytes_per_s: rates.bytes as u64,
             utilization_percent: (100.0 * utilization).round() as u8,
             queue_delay_us: self.queue_delay,
-            packet_counts: self.packet_counts,
+            packet_counts: self.meters.get_packet_counts(),
         }
     }
 }

@@ -96,6 +96,7 @@ impl Host {
             link.set_packet_capacity(*packet_capacity);
             link.write_packets(&mut PacketWriter { now, egress, buffer, emit });
         }
+        egress.record_idle_time(TICK);
         if now.is_multiple_of(UPDATE_INTERVAL) {
             egress.update_rates(now, ends.iter_mut().map(|end| &mut end.link));
         }
