@@ -10,6 +10,12 @@ use crate::statistics::{compute_median, select_rank};
 
 /// A lane without a batch for less time than this may just be idle.
 const MIN_SILENCE_US: u64 = SECOND / 3;
+/// The least gain for a switch, with all reports.
+const MARGIN_PERCENT: i64 = 5;
+/// The margin grows by this much as the share of missing reports goes from none to all.
+const MISSING_REPORTS_MARGIN_PERCENT: i64 = 30;
+/// Gains below this are noise, whatever their share.
+const MIN_MARGIN_US: i64 = 1_000;
 
 pub(crate) struct Conditions {
     pub report_count: usize,
@@ -115,6 +121,17 @@ impl Conditions {
                 (0..replica_count).any(|lane| is_fetched(report, lane))
             }),
         })
+    }
+
+    /// Returns the gain that justifies leaving a choice with an estimated latency of `estimate_us`.
+    pub fn compute_margin(&self, estimate_us: i64) -> i64 {
+        let replica_count = self.is_live.len() as i64;
+        let missing_count = replica_count - self.report_count as i64;
+        let percent =
+            MARGIN_PERCENT + MISSING_REPORTS_MARGIN_PERCENT * missing_count / replica_count;
+        // The reported latency shows how much the estimate misses.
+        let latency_us = i64::from(self.tail_latency_us).clamp(estimate_us, 3 * estimate_us);
+        (latency_us * percent / 100).max(MIN_MARGIN_US)
     }
 
     pub fn export_summary(&self) -> AgreedConditions {

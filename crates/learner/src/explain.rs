@@ -117,8 +117,8 @@ fn describe_reason(reason: &Reason) -> String {
             let excess = format_duration(*excess_us);
             format!("leader {leader} adds {excess}, member {successor} takes over")
         }
-        Reason::NomineeIsFaster { nominee, gain_us } => {
-            format!("leader {nominee} saves the worst bank {}", format_duration(*gain_us))
+        Reason::FasterLeader { leader, gain_us } => {
+            format!("leader {leader} saves the worst bank {}", format_duration(*gain_us))
         }
         Reason::ProtocolExcluded(protocol) => format!("the consortium's rules exclude {protocol}"),
         Reason::RulesActivated(version) => format!("rules version {version} is activated"),
@@ -177,7 +177,7 @@ fn describe_configuration(configuration: &EpochConfiguration) -> Vec<String> {
 
 fn describe_scores(record: &DecisionRecord) -> Vec<String> {
     let configuration = &record.decision.configuration;
-    let chosen = (Arm::from_configuration(configuration), configuration.leader_order.first());
+    let chosen = Arm::from_configuration(configuration);
     let mut scores: Vec<_> = record.decision.scores.iter().collect();
     if scores.is_empty() {
         return Vec::new();
@@ -190,7 +190,7 @@ fn describe_scores(record: &DecisionRecord) -> Vec<String> {
     let format_estimate = |value| if value == 0 { "-".into() } else { format_duration(value) };
     lines.extend(scores.iter().map(|score| {
         let arm = Arm::from_score(score);
-        let marker = if (arm, Some(&score.leader)) == chosen { '*' } else { ' ' };
+        let marker = if arm == chosen { '*' } else { ' ' };
         let [model, estimate] = [score.predicted_us, score.score_us].map(format_estimate);
         format!("{marker} {arm:<32}{:>7}{model:>12}{estimate:>12}", score.leader)
     }));

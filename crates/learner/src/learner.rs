@@ -8,6 +8,8 @@ use wulan_types::{
 
 use crate::arm::Arm;
 use crate::conditions::Conditions;
+use crate::features::Changes;
+use crate::leaders::LeaderSelection;
 use crate::model::Model;
 use crate::policies::{PolicyState, Situation};
 use crate::reports::ReportTable;
@@ -22,6 +24,8 @@ pub struct Learner {
     configuration: EpochConfiguration,
     reports: ReportTable,
     standings: Standings,
+    changes: Changes,
+    leader_selection: LeaderSelection,
     tuning: Tuning,
     policy: PolicyState,
 }
@@ -53,6 +57,8 @@ impl Learner {
             configuration: tuning.create_configuration(0, arm, leader_order, replica_count as u16),
             reports: ReportTable::new(replica_count),
             standings: Standings::new(replica_count),
+            changes: Changes::default(),
+            leader_selection: LeaderSelection::default(),
             tuning,
             policy,
         }
@@ -111,7 +117,7 @@ impl Learner {
         if leader != self.configuration.leader_order[0] {
             reasons.push(Reason::LeaderReplaced { successor: leader });
         }
-        let choice = self.policy.choose_action(&Situation {
+        let mut situation = Situation {
             cluster_id: &self.cluster_id,
             input,
             configuration: &self.configuration,
@@ -122,9 +128,18 @@ impl Learner {
             }),
             ranking: &ranking,
             leader,
+            changes: self.changes,
             has_failures,
-        });
-        let (leader_order, trusted_count) = ranking.draw_leader_order(choice.leader, &mut random);
+        };
+        situation.has_failures |= self.leader_selection.check_leader(&situation);
+        let choice = self.policy.choose_action(&situation);
+        reasons.push(choice.reason);
+        let successor = self.leader_selection.replace_slow_leader(&situation, &mut reasons);
+        let next_leader = successor.unwrap_or(leader);
+        let next_leader = (self.leader_selection)
+            .find_better_leader(&situation, choice.arm, next_leader, &mut reasons)
+            .unwrap_or(next_leader);
+        let (leader_order, trusted_count) = ranking.draw_leader_order(next_leader, &mut random);
         let EpochConfiguration { rules_version, version_1_tip, .. } = self.configuration;
         self.configuration = self.tuning.create_configuration(
             input.epoch.saturating_add(1),
@@ -143,10 +158,9 @@ impl Learner {
             self.configuration.max_duration_us *= 2;
             self.configuration.block_count *= 2;
         }
-        if let Some(slow_leader) = choice.slow_leader {
-            self.standings.bar_leader(slow_leader, input.epoch);
+        if successor.is_some() {
+            self.standings.bar_leader(leader, input.epoch);
         }
-        reasons.extend(choice.reasons);
         if self.configuration.protocol != choice.arm.protocol {
             reasons.push(Reason::ProtocolExcluded(choice.arm.protocol));
         }
@@ -159,6 +173,7 @@ impl Learner {
     }
 
     fn update_measurements(&mut self, conditions: &Conditions, has_failures: bool) {
+        self.changes.record_conditions(conditions);
         self.tuning.update_from_conditions(conditions);
         let order = &self.configuration.leader_order;
         // After a leader's failure, the lags describe another leader than the configured one.

@@ -7,7 +7,10 @@
 mod arm;
 mod audit;
 mod conditions;
+mod dwell;
 mod explain;
+mod features;
+mod leaders;
 mod learner;
 mod links;
 mod model;
@@ -21,5 +24,6 @@ mod tuning;
 pub use audit::{AuditError, AuditFinding, Auditor, verify_reports};
 pub use explain::{describe_reasons, explain_decision, explain_version_1_decision};
 pub use learner::Learner;
+pub use links::get_dispute_limit;
 pub use model::predict_latency;
 pub use monitor::{EpochProgress, Monitor, MonitorOutput};

@@ -1,9 +1,9 @@
 //! Agrees on the delay of each link from the claims of its two ends.
 //!
-//! Two correct members agree about their link, so every dispute has a faulty end. A member with
-//! more than f disputes is therefore faulty, and its claims are dropped. A link that is still
-//! disputed keeps both claims, as a lower and an upper bound. Two faulty ends can agree on a
-//! false delay; the triangle inequality over f + 1 third members limits that.
+//! Two correct members nearly always agree about their link. A member with well over f disputes is
+//! therefore faulty, and its claims are dropped. A link that is still disputed keeps both claims,
+//! as a lower and an upper bound. Two faulty ends can agree on a false delay; the triangle
+//! inequality over f + 1 third members limits that, and so does the longest correct link.
 
 use wulan_types::{get_fault_bound, get_quorum};
 
@@ -64,12 +64,7 @@ impl Links {
         let mut claims: Vec<&[u32]> = (0..replica_count)
             .map(|member| table.get_report(member).map_or(&[][..], |report| &report.round_trip_us))
             .collect();
-        let mut is_contradicted = find_contradicted_members(&claims);
-        let contradicted_count = is_contradicted.iter().filter(|&&flag| flag).count();
-        // More than f means that the links are changing or noisy, so a dispute proves nothing.
-        if contradicted_count > get_fault_bound(replica_count) {
-            is_contradicted.fill(false);
-        }
+        let is_contradicted = find_contradicted_members(&claims);
         for (row, _) in claims.iter_mut().zip(&is_contradicted).filter(|(_, flag)| **flag) {
             *row = &[];
         }
@@ -89,7 +84,27 @@ impl Links {
         }
         let mut links = Self { lower, upper, is_contradicted };
         links.apply_triangle_bounds();
+        links.apply_diameter_bound();
         links
+    }
+
+    /// Limits the lower bounds to the longest link that f + 1 members have, so at least one correct
+    /// member. A link between two faulty members then cannot look longer than all others.
+    fn apply_diameter_bound(&mut self) {
+        let replica_count = self.lower.get_size();
+        let correct_count = replica_count - get_fault_bound(replica_count);
+        let is_connected = |delay: &u32| *delay < MAX_DELAY_US / 4;
+        let find_longest = |member| {
+            self.lower.get_row(member).iter().copied().filter(is_connected).max().unwrap_or(0)
+        };
+        let mut longest_delays = Vec::from_iter((0..replica_count).map(find_longest));
+        let diameter = select_rank(&mut longest_delays, correct_count);
+        for (first, second) in iterate_pairs(replica_count) {
+            let delay = self.lower.get_row(first)[second];
+            if delay > diameter && is_connected(&delay) {
+                self.lower.set_delay(first, second, diameter);
+            }
+        }
     }
 
     /// Clamps each link to bounds that f + 1 third members support, so at least one correct one.
@@ -122,30 +137,26 @@ impl Links {
     }
 }
 
-/// Each member that is found leaves one faulty member fewer to explain the others' disputes.
+/// The limit exceeds f, because a correct member that all faulty ones dispute may also have a few
+/// noisy links to correct ones.
 fn find_contradicted_members(claims: &[&[u32]]) -> Vec<bool> {
-    let replica_count = claims.len();
-    let mut opponents = vec![Vec::new(); replica_count];
-    for (first, second) in iterate_pairs(replica_count) {
+    let mut dispute_counts = vec![0; claims.len()];
+    for (first, second) in iterate_pairs(claims.len()) {
         if let (Some(&one), Some(&other)) = (claims[first].get(second), claims[second].get(first))
             && !are_claims_close(one, other)
         {
-            opponents[first].push(second);
-            opponents[second].push(first);
+            dispute_counts[first] += 1;
+            dispute_counts[second] += 1;
         }
     }
-    let mut is_contradicted = vec![false; replica_count];
-    let mut unknown_fault_count = get_fault_bound(replica_count);
-    loop {
-        let count_disputes = |member: usize| {
-            opponents[member].iter().filter(|&&opponent| !is_contradicted[opponent]).count()
-        };
-        let Some(member) = (0..replica_count).find(|&member| {
-            !is_contradicted[member] && count_disputes(member) > unknown_fault_count
-        }) else {
-            return is_contradicted;
-        };
-        is_contradicted[member] = true;
-        unknown_fault_count = unknown_fault_count.saturating_sub(1);
-    }
+    let fault_bound = get_fault_bound(claims.len());
+    // At most f members are dropped. If more exceed the limit, the links are changing or noisy.
+    let correct_count = select_rank(&mut dispute_counts.clone(), claims.len() - fault_bound);
+    let limit = get_dispute_limit(claims.len()).max(correct_count);
+    dispute_counts.iter().map(|&count| count > limit).collect()
+}
+
+/// Returns how many of its links a member can dispute before its claims are dropped.
+pub fn get_dispute_limit(replica_count: usize) -> usize {
+    get_fault_bound(replica_count) * 3 / 2
 }

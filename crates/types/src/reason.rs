@@ -33,8 +33,8 @@ pub enum Reason {
         excess_us: Micros,
         successor: ReplicaId,
     },
-    NomineeIsFaster {
-        nominee: ReplicaId,
+    FasterLeader {
+        leader: ReplicaId,
         gain_us: Micros,
     },
     ProtocolExcluded(ProtocolKind),

@@ -3,9 +3,11 @@
 mod complaints;
 mod window;
 
+use std::collections::VecDeque;
+
 use wulan_types::{
-    Environment, Epoch, EpochConfiguration, MILLISECOND, Micros, Observation, ReplicaId, Report,
-    Slot,
+    Environment, Epoch, EpochConfiguration, LinkMeasurement, MILLISECOND, Micros, Observation,
+    ReplicaId, Report, Slot,
 };
 
 use crate::arm::Arm;
@@ -14,6 +16,8 @@ use window::Window;
 
 /// Covers the interval between polls.
 const REPORT_SLACK_US: Micros = 50 * MILLISECOND;
+/// A report has the least of this many round trip measurements, which leaves out short queues.
+const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
 
 /// Where the replica stands in its newest epoch.
 #[derive(Debug, Clone, Copy)]
@@ -40,6 +44,8 @@ pub struct Monitor {
     own_id: ReplicaId,
     replica_count: usize,
     environment: Environment,
+    /// The links of the latest environments.
+    recent_links: VecDeque<Vec<LinkMeasurement>>,
     window: Window,
     leader_watch: LeaderWatch,
     /// The newest epoch seen, with its arm and its configured leader.
@@ -58,6 +64,7 @@ impl Monitor {
             own_id,
             replica_count,
             environment: Environment::default(),
+            recent_links: VecDeque::new(),
             window: Window::new(replica_count, 0),
             leader_watch: LeaderWatch::new(replica_count),
             current: None,
@@ -70,6 +77,8 @@ impl Monitor {
     /// Stores the driver's newest measurements.
     pub fn set_environment(&mut self, environment: &Environment) {
         self.environment.clone_from(environment);
+        self.recent_links.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
+        self.recent_links.push_front(environment.links.clone());
         self.window.record_environment(environment);
     }
 
@@ -145,6 +154,17 @@ impl Monitor {
         now >= progress.started_at + duration.saturating_sub(lead_time).max(duration / 3)
     }
 
+    fn list_round_trips(&self) -> Vec<u32> {
+        let get_round_trip = |(peer, link): (usize, &LinkMeasurement)| {
+            let samples = self.recent_links.iter().filter_map(|links| links.get(peer));
+            (samples.filter(|sample| sample.is_connected && link.is_connected))
+                .filter_map(|sample| sample.round_trip_us.try_into().ok())
+                .min()
+                .unwrap_or(u32::MAX)
+        };
+        self.environment.links.iter().enumerate().map(get_round_trip).collect()
+    }
+
     fn create_report(
         &mut self,
         now: Micros,
@@ -154,6 +174,7 @@ impl Monitor {
         let window = std::mem::replace(&mut self.window, Window::new(self.replica_count, now));
         let report = Report {
             epoch,
+            round_trip_us: self.list_round_trips(),
             backlog_request_count: progress.backlog_request_count.try_into().unwrap_or(u32::MAX),
             ..window.into_report(now, &self.environment)
         };

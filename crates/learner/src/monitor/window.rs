@@ -106,15 +106,11 @@ impl Window {
         }
     }
 
-    /// Fills every field of a report but the epoch and the backlog.
+    /// Fills every field of a report but the epoch, the round trips and the backlog.
     pub fn into_report(mut self, now: Micros, environment: &Environment) -> Report {
         let duration = now.saturating_sub(self.started_at).max(1);
         self.record_environment(environment);
         Report {
-            round_trip_us: (environment.links.iter())
-                .map(|link| if link.is_connected { link.round_trip_us } else { Micros::MAX })
-                .map(clip_duration)
-                .collect(),
             loss_ppm: environment.links.iter().map(|link| link.loss_ppm).collect(),
             vote_lag_us: self.summarize_vote_lags(),
             lane_delay_us: (self.lane_delays.iter_mut())

@@ -2,7 +2,6 @@
 
 mod forest;
 mod learned;
-mod nomination;
 mod rewards;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,6 +11,7 @@ use wulan_types::{
 };
 
 use crate::arm::Arm;
+use crate::features::Changes;
 use crate::model::Model;
 use crate::reports::ReportTable;
 use crate::standings::Ranking;
@@ -38,18 +38,18 @@ pub(crate) struct Situation<'a> {
     pub ranking: &'a Ranking<'a>,
     /// The incumbent, or its successor if it failed.
     pub leader: ReplicaId,
-    /// Whether an alarm or a view change disturbed the epoch.
+    pub changes: Changes,
+    /// Whether an alarm, a view change or a slow leader disturbed the epoch.
     pub has_failures: bool,
 }
 
 impl Situation<'_> {
-    fn get_current_arm(&self) -> Arm {
+    pub fn get_current_arm(&self) -> Arm {
         Arm::from_configuration(self.configuration)
     }
 
     fn create_choice(&self, arm: Arm, reason: Reason) -> Choice {
-        let reasons = vec![reason];
-        Choice { arm, leader: self.leader, slow_leader: None, reasons, scores: Vec::new() }
+        Choice { arm, reason, scores: Vec::new() }
     }
 
     fn keep_without_reports(&self) -> Choice {
@@ -59,10 +59,7 @@ impl Situation<'_> {
 
 pub(crate) struct Choice {
     pub arm: Arm,
-    pub leader: ReplicaId,
-    /// A leader that the reports show to be slow, although no alarm named it.
-    pub slow_leader: Option<ReplicaId>,
-    pub reasons: Vec<Reason>,
+    pub reason: Reason,
     pub scores: Vec<CandidateScore>,
 }
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{Epoch, get_quorum};
 
 use crate::arm::Arm;
-use crate::conditions::Conditions;
+use crate::features::Features;
 use crate::reports::MAX_DELAY_US;
 use crate::statistics::compute_median;
 
@@ -17,53 +17,6 @@ const SETTLING_SAMPLE_COUNT: u8 = 3;
 const AVERAGING_DIVISOR: i32 = 4;
 /// An arm is forgotten after this many decisions in its context without a sample.
 const MEMORY_EPOCHS: u64 = 512;
-/// From this CPU utilisation on, queueing matters.
-pub(super) const CPU_PRESSURE_PERMILLE: u32 = 650;
-
-/// The conditions under which the model's errors are taken to be alike.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct Features {
-    least_round_trip_us: u32,
-    round_trip_us: u32,
-    loss_ppm: u32,
-    requests_per_s: u32,
-    cpu_permille: u32,
-}
-
-/// Returns whether the larger value is within `percent` of the smaller, after adding `offset` to both.
-fn are_close(first: u32, second: u32, offset: u64, percent: u64) -> bool {
-    u64::from(first.abs_diff(second)) * 100 <= (u64::from(first.min(second)) + offset) * percent
-}
-
-impl Features {
-    pub fn from_conditions(conditions: &Conditions) -> Self {
-        Self {
-            least_round_trip_us: conditions.least_round_trip_us,
-            round_trip_us: conditions.round_trip_us,
-            loss_ppm: conditions.loss_ppm,
-            requests_per_s: conditions.requests_per_s,
-            cpu_permille: conditions.cpu_permille.max(CPU_PRESSURE_PERMILLE - 150),
-        }
-    }
-
-    /// Compares the ranges of the round trip. Liars can widen a range, but not move it off the truth.
-    pub fn has_similar_network(&self, other: &Self) -> bool {
-        let start = self.least_round_trip_us.max(other.least_round_trip_us);
-        let end = self.round_trip_us.min(other.round_trip_us);
-        are_close(start.min(end), start, 10_000, 30)
-            && are_close(self.loss_ppm, other.loss_ppm, 5_000, 100)
-    }
-
-    /// Leaves out CPU utilisation, which depends on the arm.
-    pub fn has_similar_demand(&self, other: &Self) -> bool {
-        self.has_similar_network(other)
-            && are_close(self.requests_per_s, other.requests_per_s, 2_000, 60)
-    }
-
-    fn is_similar(&self, other: &Self) -> bool {
-        self.has_similar_demand(other) && self.cpu_permille.abs_diff(other.cpu_permille) <= 250
-    }
-}
 
 /// One reporter's observed minus predicted latency.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]

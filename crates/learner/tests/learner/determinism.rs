@@ -34,7 +34,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["bd61ba7899f749ad", "4968e784728eeca1", "8d5f3f1d0f8d2743"]);
+        assert_eq!(digests, ["28054d8da7942a13", "0e617da5d566dad0", "84512233be9085b0"]);
     }
 }
 

@@ -32,20 +32,29 @@ fn forest_tries_every_protocol_and_settles_on_the_best() {
 #[test]
 fn leader_stays_until_it_fails_and_then_goes_to_the_back() {
     let failures: [fn(&mut DecisionInput, &[ReplicaId]); 5] = [
-        |input, _| input.alarms.push(Alarm::SlowLeader(0)),
-        |input, _| (input.alarms, input.reports) = (vec![Alarm::Equivocation(0)], Vec::new()),
+        |input, order| input.alarms.push(Alarm::SlowLeader(order[0])),
+        |input, order| {
+            (input.alarms, input.reports) = (vec![Alarm::Equivocation(order[0])], Vec::new())
+        },
         |input, order| input.last_proposer = Some(order[1]),
-        |input, _| input.barred_leaders.push(0),
-        |input, _| input.lane_batch_counts[0] = 0,
+        |input, order| input.barred_leaders.push(order[0]),
+        |input, order| {
+            (input.lane_batch_counts[usize::from(order[0])], input.last_proposer) = (0, None)
+        },
     ];
     for fail_leader in failures {
         let mut fixture = Fixture::new(PBFT, Network::Sites);
-        assert!(fixture.run_epochs(5).iter().all(|epoch| epoch.leader_order[0] == 0));
+        assert!(fixture.run_epochs(5).iter().all(|epoch| epoch.leader_order[0] == 2));
         let order = fixture.get_configuration().leader_order.clone();
         let next = fixture.decide_with(|input| fail_leader(input, &order)).decision.configuration;
-        assert_eq!((next.leader_order[30], next.trusted_count), (0, 23));
+        assert_eq!((next.leader_order[30], next.trusted_count), (2, 23));
         let epochs = fixture.run_epochs(100);
-        assert!(epochs.iter().all(|epoch| epoch.leader_order[0] == next.leader_order[0]));
+        // A successor that was chosen without reports may be moved once.
+        assert!(epochs[4..].iter().all(|epoch| epoch.leader_order[0] == fixture.get_leader()));
+        assert_eq!(
+            (get_site(fixture.get_leader().into()), fixture.get_leader() == 2),
+            ('c', false)
+        );
         // The seven members of sites d and e are remote.
         assert_eq!(fixture.get_configuration().trusted_count, 24);
     }

@@ -7,13 +7,6 @@ use crate::model::Model;
 use crate::policies::Situation;
 use crate::policies::rewards::{Context, Evidence};
 
-/// The least gain for a switch, with all reports.
-const MARGIN_PERCENT: i64 = 5;
-/// The margin grows by this much as the share of missing reports goes from none to all.
-const MISSING_REPORTS_MARGIN_PERCENT: i64 = 30;
-/// Gains below this are noise, whatever their share.
-const MIN_MARGIN_US: i64 = 1_000;
-
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
     pub arm: Arm,
@@ -62,20 +55,11 @@ impl Scores {
             Candidate { arm, predicted_us, score_us, drift_us: context.get_drift(arm) }
         };
         let incumbent = create_candidate(incumbent_arm);
-        let missing_count = (order.len() - model.conditions.report_count) as i64;
-        let margin_percent =
-            MARGIN_PERCENT + MISSING_REPORTS_MARGIN_PERCENT * missing_count / order.len() as i64;
-        // Before the first reward, the reported latency shows how much the model misses.
-        let latency_us = match incumbent.drift_us {
-            Some(_) => incumbent.score_us,
-            None => i64::from(model.conditions.latency_us)
-                .clamp(incumbent.score_us, 3 * incumbent.score_us),
-        };
         Self {
             candidates: arms.iter().copied().map(create_candidate).collect(),
             incumbent,
             incumbent_evidence: context.get_evidence(incumbent_arm),
-            margin_us: (latency_us * margin_percent / 100).max(MIN_MARGIN_US),
+            margin_us: model.conditions.compute_margin(incumbent.score_us),
         }
     }
 

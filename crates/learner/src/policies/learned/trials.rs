@@ -7,8 +7,9 @@ use wulan_types::{Epoch, ProtocolKind, Reason, TipMode};
 
 use super::scores::{Candidate, Scores};
 use crate::arm::Arm;
+use crate::features::CPU_PRESSURE_PERMILLE;
 use crate::model::Model;
-use crate::policies::rewards::{CPU_PRESSURE_PERMILLE, Evidence};
+use crate::policies::rewards::Evidence;
 use crate::policies::{Choice, Situation};
 
 /// A trial takes at most two epochs, so in steady conditions trials take under 1% of the time.
