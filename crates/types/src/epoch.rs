@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use strum::EnumCount;
 
 use crate::{
     DecodeError, Digest, Epoch, Micros, ProtocolRules, Reason, ReplicaId, Report, RulesVersion,
@@ -25,6 +26,7 @@ use crate::{
     BorshDeserialize,
     Serialize,
     Deserialize,
+    EnumCount,
 )]
 #[serde(rename_all = "lowercase")]
 pub enum ProtocolKind {
@@ -49,7 +51,7 @@ pub enum Leadership {
 }
 
 impl ProtocolKind {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; Self::COUNT] = [
         Self::Pbft,
         Self::Zyzzyva,
         Self::Sbft,

@@ -80,3 +80,21 @@ fn documented_vectors_match_the_code() {
         "the page must hold:\n{expected}"
     );
 }
+
+#[test]
+fn protocol_lists_outside_rust_are_complete() {
+    let paths = [
+        "crates/node/src/api/openapi.yaml",
+        "crates/node/src/operator/dashboard.js",
+        "docs/protocols.md",
+        "docs/wire-format.md",
+        "tests/outside/genesis.py",
+    ];
+    for path in paths {
+        let text = std::fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR")));
+        let text = text.expect("the path is in the repository");
+        for protocol in ProtocolKind::ALL {
+            assert!(text.contains(&protocol.to_string()), "{path} does not name {protocol}");
+        }
+    }
+}

@@ -11,6 +11,14 @@ use crate::cluster::{Cluster, create_configuration};
 use crate::host::{UNAVAILABLE_POSITION, create_cut};
 use crate::liar::create_ballot;
 
+fn create_cluster(replica_count: usize, active_count: ReplicaId) -> Cluster {
+    let active_lanes = (0..active_count).collect();
+    Cluster::new(EpochConfiguration {
+        active_lanes,
+        ..create_configuration(Leaderless, replica_count)
+    })
+}
+
 fn sign_header(keyring: &Keyring, template: &Vote, content: RoundContent) -> Message {
     let digest = content.create_ballot(template.slot).digest;
     let vote = keyring.sign_value(Vote { digest, ..*template });
@@ -44,9 +52,7 @@ fn measure_round_spread(cluster: &Cluster, round: usize) -> Micros {
 
 #[test]
 fn cut_has_the_tip_of_each_active_lane_and_the_highest_citation() {
-    let configuration =
-        EpochConfiguration { active_lanes: vec![0, 1, 2], ..create_configuration(Leaderless, 4) };
-    let mut cluster = Cluster::new(configuration);
+    let mut cluster = create_cluster(4, 3);
     for (index, position) in [(0, 7), (1, 9)] {
         let citation = BatchId { lane: 3, position, digest: Digest::default() };
         cluster.nodes[index].host.citation = Some(citation);
@@ -59,9 +65,7 @@ fn cut_has_the_tip_of_each_active_lane_and_the_highest_citation() {
 
 #[test]
 fn crash_of_an_inactive_lane_causes_no_fallback() {
-    let configuration =
-        EpochConfiguration { active_lanes: vec![0, 1, 2], ..create_configuration(Leaderless, 4) };
-    let mut cluster = Cluster::new(configuration);
+    let mut cluster = create_cluster(4, 3);
     cluster.crash_node(3, true);
     cluster.assert_progress(190, 2 * SECOND);
     assert_eq!(cluster.get_instance(1).get_view(), 0);
@@ -195,6 +199,41 @@ fn fast_commit_that_one_replica_saw_survives_the_fallback() {
 }
 
 #[test]
+fn votes_of_all_active_lanes_are_no_fast_commit() {
+    let mut cluster = create_cluster(4, 3);
+    cluster.make_scripted(3);
+    cluster.assert_progress(1, SECOND);
+    assert_eq!(cluster.commits[&1].1, [3 * cluster.delay; 3]);
+}
+
+#[test]
+fn lock_beats_the_other_side_of_split_votes() {
+    let mut cluster = Cluster::with_defaults(Leaderless, 4);
+    cluster.make_scripted(3);
+    cluster.filter = Box::new(|from, to, message| match message {
+        Message::Vote(vote) if vote.value.view == 0 => to == 2,
+        Message::ViewChange(_) => from != 1,
+        _ => true,
+    });
+    for (index, position) in [(0, 1), (1, 2), (2, 2)] {
+        cluster.inject_message(3, index, create_header(&cluster, 3, 1, position));
+    }
+    let [minority_cut, locked_cut] = [1, 2].map(|position| {
+        let positions = [1, (1 << 32) + 1, (2 << 32) + 1, position];
+        let tips = positions.map(|position| Tip { position, ..Tip::default() }).to_vec();
+        Cut { proposer: NO_LEADER, tips, closes_epoch: false }
+    });
+    let lock = create_ballot(0, 1, &locked_cut);
+    cluster.inject_message(3, 2, Message::Vote(cluster.sign_vote(3, VoteKind::Prepare, lock)));
+    let claim = create_ballot(0, 1, &minority_cut);
+    let report = cluster.create_report(3, 1, &[claim], &[], &[&minority_cut]);
+    cluster.inject_message(3, 0, Message::ViewChange(Arc::new(report)));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.sent_votes[&(0, VoteKind::Prepare, 0, 1)].value.digest, claim.digest);
+    assert_eq!(cluster.sent_votes[&(0, VoteKind::Proposal, 1, 1)].value.digest, lock.digest);
+}
+
+#[test]
 fn restarted_replica_keeps_its_vote_when_it_derives_another_cut() {
     let mut cluster = Cluster::with_defaults(Leaderless, 4);
     cluster.make_scripted(3);
@@ -226,11 +265,7 @@ fn rounds_stop_without_work_and_one_lane_restarts_them_in_step() {
 
 #[test]
 fn faulty_lanes_move_neither_the_pace_nor_the_alignment() {
-    let configuration = EpochConfiguration {
-        active_lanes: (0..5).collect(),
-        ..create_configuration(Leaderless, 7)
-    };
-    let mut cluster = Cluster::new(configuration);
+    let mut cluster = create_cluster(7, 5);
     [5, 6].into_iter().for_each(|index| cluster.make_scripted(index));
     for step in 1..=100 {
         // Three replicas see rounds at three times the pace, and two at a tenth of it.

@@ -172,12 +172,11 @@ impl Choices {
         is_commit: bool,
         added: ReplicaSet,
     ) -> CheckResult {
-        let is_chained = protocol == ProtocolKind::HotStuff2;
-        let threshold = match protocol {
-            _ if is_commit => get_quorum(self.replica_count),
-            ProtocolKind::HotStuff2 => get_quorum(self.replica_count),
+        let (threshold, is_chained) = match protocol {
+            ProtocolKind::HotStuff2 => (get_quorum(self.replica_count), true),
+            _ if is_commit => (get_quorum(self.replica_count), false),
             ProtocolKind::Zyzzyva | ProtocolKind::Sbft | ProtocolKind::Leaderless => {
-                self.replica_count
+                (self.replica_count, false)
             }
             ProtocolKind::Pbft | ProtocolKind::CheapBft | ProtocolKind::Prime => return Ok(()),
         };
