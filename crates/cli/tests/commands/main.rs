@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod custody;
 mod deployment;
 mod harness;
 mod history;

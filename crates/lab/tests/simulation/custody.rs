@@ -1,0 +1,180 @@
+//! Payloads under partial replication: repair, acks, substitutes and spot checks.
+
+use wulan_lab::scenario::{FaultKind, Rate};
+use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, Transit, run_scripted_plan};
+use wulan_replica::{MemberHealth, PeerMessage, ReplicaStatus, TransferRequest, TransferResponse};
+use wulan_types::{
+    Control, Micros, Payload, Policy, ProtocolKind, ReplicaId, Replication, Request, SECOND,
+};
+
+use crate::support::{add_disruption, create_fault, create_plan, mark_byzantine, run_scripted};
+
+/// Ten members tolerate three faults, and six of them hold each batch.
+fn create_partial_plan(duration: Micros) -> Plan {
+    let mut plan =
+        create_plan(10, Policy::FixedWith(ProtocolKind::Pbft, Replication::Partial), duration);
+    plan.parameters.epoch_duration_us = SECOND;
+    plan.scenario.phases[0].rate = Rate::Constant(20.0);
+    plan
+}
+
+/// Returns the status of `member` in each whole second.
+fn record_statuses(
+    plan: &Plan,
+    member: ReplicaId,
+    mut script: impl FnMut(&mut Transit),
+) -> Vec<ReplicaStatus> {
+    let mut statuses = Vec::new();
+    run_scripted(plan, |transit| {
+        script(transit);
+        if transit.time >= statuses.len() as Micros * SECOND {
+            statuses.extend((transit.get_status)(member));
+        }
+    });
+    statuses
+}
+
+#[track_caller]
+fn assert_replicated_within(statuses: &[ReplicaStatus], duration_s: usize) {
+    assert!(statuses.len() > duration_s + 2);
+    for (second, (earlier, later)) in statuses.iter().zip(&statuses[duration_s..]).enumerate() {
+        assert!(
+            later.replicated_height >= earlier.certified_height,
+            "from second {second}: {later:?}"
+        );
+    }
+}
+
+/// Wipes f members at a time, until all but one have lost their disk.
+fn create_wiping_plan() -> Plan {
+    let mut plan = create_partial_plan(56 * SECOND);
+    for (start_s, replicas) in [(4, [0, 1, 2]), (29, [3, 4, 5]), (54, [6, 7, 8])] {
+        let interval = start_s * SECOND..start_s * SECOND + SECOND / 2;
+        add_disruption(&mut plan, interval, create_fault(FaultKind::Wipe, &replicas));
+    }
+    plan
+}
+
+#[test]
+fn no_payload_is_lost_when_members_are_wiped_in_turn() {
+    let statuses = record_statuses(&create_wiping_plan(), 9, |_| {});
+    assert!([20, 45].iter().all(|&second| statuses[second].fault_margin == 3));
+    assert!(statuses.iter().any(|status| status.member_health[3] == MemberHealth::MissingPayloads));
+}
+
+#[test]
+fn without_repair_the_same_wipes_lose_a_payload() {
+    let outcome = run_scripted_plan(&create_wiping_plan(), |transit| match &mut transit.message {
+        PeerMessage::TransferResponse {
+            response: TransferResponse::Payloads(payloads), ..
+        } => payloads.fill(None),
+        PeerMessage::TransferResponse { response: TransferResponse::Batches(batches), .. } => {
+            for batch in batches {
+                *batch = batch.create_compact_form().map_or(batch.clone(), Into::into);
+            }
+        }
+        _ => {}
+    });
+    let violations = outcome.summary.check.violations;
+    assert!(
+        violations.iter().any(|violation| violation.contains("payload lost")),
+        "{violations:?}"
+    );
+}
+
+#[test]
+fn holders_fetch_the_batches_that_their_owners_withhold() {
+    let mut plan = create_partial_plan(10 * SECOND);
+    add_disruption(&mut plan, 0..10 * SECOND, create_fault(FaultKind::WithholdData, &[0, 1]));
+    let mut repaired_count = 0;
+    // Members 8 and 9 get no full form of those lanes before they execute.
+    let statuses = record_statuses(&plan, 9, |transit| match &mut transit.message {
+        PeerMessage::Batch(batch) if batch.id.lane < 2 && transit.to >= 8 => {
+            *batch = batch.create_compact_form().map_or(batch.clone(), Into::into)
+        }
+        PeerMessage::TransferResponse {
+            response: TransferResponse::Payloads(payloads), ..
+        } => {
+            repaired_count +=
+                payloads.iter().filter(|payload| matches!(payload, Some(Payload::Batch(_)))).count()
+        }
+        _ => {}
+    });
+    assert!(repaired_count > 0);
+    assert_replicated_within(&statuses, 5);
+}
+
+#[test]
+fn substitutes_acknowledge_the_share_of_members_that_stay_down() {
+    let mut plan = create_partial_plan(16 * SECOND);
+    add_disruption(&mut plan, 3 * SECOND..NEVER, create_fault(FaultKind::Crash, &[1, 2, 3]));
+    let statuses = record_statuses(&plan, 9, |_| {});
+    assert_replicated_within(&statuses, 10);
+    assert_eq!(statuses[15].replaced_holders, (1..=3).collect());
+}
+
+#[test]
+fn spot_checks_expose_a_holder_that_discards_and_its_scrub_rebuilds_the_share() {
+    let mut plan = create_partial_plan(40 * SECOND);
+    add_disruption(
+        &mut plan,
+        3 * SECOND..39 * SECOND,
+        DisruptionKind::DiscardPayloads { replica: 2 },
+    );
+    let statuses = record_statuses(&plan, 9, |_| {});
+    let status = &statuses[38];
+    assert_eq!((status.member_health[2], status.fault_margin), (MemberHealth::MissingPayloads, 2));
+    assert_eq!(status.replaced_holders, (2..=2).collect());
+    assert!(status.replicated_height > statuses[30].certified_height);
+}
+
+#[test]
+fn requests_with_a_forged_signature_or_remittance_are_fetched_again() {
+    let (mut plan, mut forged_count) = (create_partial_plan(4 * SECOND), 0);
+    mark_byzantine(&mut plan, &[0, 1, 2]);
+    run_scripted(&plan, |transit| {
+        let PeerMessage::TransferResponse {
+            response: TransferResponse::Payloads(payloads), ..
+        } = &mut transit.message
+        else {
+            return;
+        };
+        for payload in payloads.iter_mut().filter(|_| transit.from < 3) {
+            let Some(Payload::Requests(requests)) = payload else { continue };
+            let mut bytes = requests[0].get_bytes().to_vec();
+            *bytes.iter_mut().nth_back(if transit.from == 0 { 64 } else { 63 }).unwrap() ^= 1;
+            requests[0] = Request::decode(bytes.into()).unwrap();
+            forged_count += 1;
+        }
+    });
+    assert!(forged_count > 0);
+}
+
+#[test]
+fn without_faults_no_batch_is_fetched_and_an_idle_cluster_orders_no_ack() {
+    let mut plan = create_partial_plan(4 * SECOND);
+    let mut idle_phase = plan.scenario.phases[0].clone();
+    (idle_phase.name, idle_phase.rate, idle_phase.duration_s) =
+        ("idle".into(), Rate::Constant(0.0), 10.0);
+    plan.scenario.phases.push(idle_phase);
+    let mut ack_times = Vec::new();
+    let statuses = record_statuses(&plan, 9, |transit| match &transit.message {
+        PeerMessage::Batch(batch)
+            if (transit.from, transit.to) == (0, 1) && transit.time < 14 * SECOND =>
+        {
+            let acks =
+                batch.controls.iter().filter(|control| matches!(control, Control::CustodyAck(_)));
+            ack_times.extend(acks.map(|_| transit.time));
+        }
+        PeerMessage::TransferRequest { request: TransferRequest::Payloads(keys), .. } => {
+            assert!(keys.iter().all(|key| !key.request_indexes.is_empty()))
+        }
+        _ => {}
+    });
+    assert!(
+        (3..=6).contains(&ack_times.len()) && ack_times.last() < Some(&(6 * SECOND)),
+        "{ack_times:?}"
+    );
+    assert_replicated_within(&statuses[..14], 2);
+    assert!(statuses[1..14].iter().all(|status| status.fault_margin == 3));
+}
