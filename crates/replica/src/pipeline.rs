@@ -262,6 +262,8 @@ impl Replica {
     pub(crate) fn advance_custody(&mut self) {
         let (context, state) = (&mut self.context, &self.executor.state);
         let certified_height = self.certifier.certified_height;
+        self.mempool
+            .set_excluded_holders(state.custody.get_replacements().get_members(Height::MAX));
         let mut controls = self.custody.poll(context, state, certified_height);
         if self.membership.is_admitted() && !self.is_behind {
             controls.extend(
