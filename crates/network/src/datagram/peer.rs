@@ -146,10 +146,12 @@ impl RemotePeer {
             self.schedule.reset_backoff();
         }
         self.advance_handshakes(polling);
+        // The link goes first, so that after a stall no handshake overtakes it and replaces it.
+        let deadline = self.run_connection(polling, output);
         for session in &mut self.handshakes {
             session.write_packets(polling.instant, polling.quic_buffer, output);
         }
-        self.run_connection(polling, output)
+        deadline
     }
 
     /// Closes the link, if there is one, and tells the peer.

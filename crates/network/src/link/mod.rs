@@ -97,9 +97,8 @@ pub struct Link {
     sent_at: Micros,
     received_at: Micros,
     acknowledged_at: Micros,
-    /// When the last packet with data or a ping was sent.
-    ack_requested_at: Micros,
-    remaining_probe_count: u8,
+    /// The time of the last new ack, the last ping, or the first data on an idle link.
+    probe_timer_start: Micros,
     next_short_packet_at: Micros,
     /// Priorities that dropped a message and have not drained since.
     has_overflowed: [bool; 3],
@@ -129,8 +128,7 @@ impl Link {
             sent_at: now,
             received_at: now,
             acknowledged_at: now,
-            ack_requested_at: now,
-            remaining_probe_count: 0,
+            probe_timer_start: now,
             next_short_packet_at: 0,
             has_overflowed: [false; 3],
             sent_bytes: 0,
@@ -332,7 +330,7 @@ impl Link {
             }
         })?;
         if let Some(sample) = sample {
-            self.acknowledged_at = now;
+            (self.acknowledged_at, self.probe_timer_start) = (now, now);
             self.loss.record_restorations(sample.restored_count);
             self.feedback.record_sample(sample);
         }

@@ -19,11 +19,11 @@ use crate::{MILLISECOND, Micros, Priority};
 
 /// A link sends only pings after this long without an ack.
 const STALL_TIMEOUT: Micros = 500 * MILLISECOND;
-/// The time between unacknowledged data and each of the pings that reveal its loss.
+/// While data is in flight and no ack arrives, pings reveal its loss at this interval. They are
+/// small, so they also pass a path whose MTU has fallen.
 const PROBE_INTERVAL: Micros = MAX_ACK_DELAY + 10 * MILLISECOND;
-const PROBE_COUNT: u8 = 2;
-/// A link that has received nothing for this long has missed a keepalive, and keeps probing.
-const SILENCE_THRESHOLD: Micros = KEEPALIVE_INTERVAL * 3 / 2;
+/// An idle link pings too, once it has missed a keepalive.
+const SILENCE_THRESHOLD: Micros = KEEPALIVE_INTERVAL + PROBE_INTERVAL;
 /// Short packets that a quiet link may send in a row.
 const SHORT_PACKET_BURST: Micros = 8;
 /// Packets are cut from buffers of this size, which saves an allocation for each.
@@ -75,6 +75,9 @@ impl Link {
     pub fn write_packets(&mut self, writer: &mut PacketWriter<impl FnMut(Packet)>) {
         let now = writer.now;
         self.pacer.refill_tokens(now);
+        if !self.has_open_message() && self.select_priority(now, writer.egress).is_some() {
+            self.probe_timer_start = now;
+        }
         let max_sent_bytes = self.sent_bytes + writer.egress.get_quantum_bytes();
         while self.sent_bytes < max_sent_bytes
             && let Some(priority) = self.select_priority(now, writer.egress)
@@ -96,12 +99,16 @@ impl Link {
     }
 
     fn get_probe_deadline(&self) -> Micros {
-        let has_open_message = || self.queues.iter().any(SendQueue::has_open_message);
-        let earliest = self.ack_requested_at + PROBE_INTERVAL;
-        if self.remaining_probe_count > 0 && has_open_message() {
-            return earliest;
+        let deadline = self.probe_timer_start + PROBE_INTERVAL;
+        if self.has_open_message() {
+            deadline
+        } else {
+            deadline.max(self.received_at + SILENCE_THRESHOLD)
         }
-        earliest.max(self.received_at + SILENCE_THRESHOLD)
+    }
+
+    fn has_open_message(&self) -> bool {
+        self.queues.iter().any(SendQueue::has_open_message)
     }
 
     fn list_sendable_priorities(&self, now: Micros) -> impl Iterator<Item = Priority> {
@@ -162,7 +169,6 @@ impl Link {
             self.next_short_packet_at =
                 advance_schedule(self.next_short_packet_at, now, interval, SHORT_PACKET_BURST);
         }
-        (self.ack_requested_at, self.remaining_probe_count) = (now, PROBE_COUNT);
         let packet = self.finish_packet(draft, writer);
         if symbol_bytes.is_some() {
             self.parity.insert_source(now, packet.number, packet.bytes.slice(SYMBOL_OFFSET..));
@@ -193,8 +199,7 @@ impl Link {
         self.write_ack(writer.now, writer.buffer);
         if is_probe {
             Frame::Ping.encode(writer.buffer);
-            self.ack_requested_at = writer.now;
-            self.remaining_probe_count = self.remaining_probe_count.saturating_sub(1);
+            self.probe_timer_start = writer.now;
         }
         let packet = self.finish_packet(PacketDraft::new(PacketKind::Ack), writer);
         (writer.emit)(packet);
