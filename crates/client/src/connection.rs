@@ -1,5 +1,7 @@
 //! The task that owns one TLS connection to one replica.
 
+mod datagram_path;
+mod datagram_socket;
 mod dialing;
 mod pool;
 mod routes;
@@ -18,12 +20,15 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+use wulan_network::client_datagram::DatagramCipher;
 use wulan_network::tls;
 use wulan_types::{
     CLIENT_PROTOCOL, ClientMessage, Digest, MAX_SERVER_MESSAGE_BYTES, ReplicaId, ServerMessage,
     decode, encode_into,
 };
 
+use self::datagram_path::DatagramPath;
+use self::datagram_socket::DatagramHandler;
 pub(crate) use self::pool::ConnectionPool;
 use self::routes::RouteTable;
 use crate::client::Shared;
@@ -75,7 +80,7 @@ impl Link {
 /// The handle of a connection. Dropping the last one closes the connection.
 #[derive(Clone)]
 pub(crate) struct Connection {
-    link: Link,
+    task: Weak<Task>,
     commands: mpsc::UnboundedSender<QueuedCommand>,
 }
 
@@ -83,14 +88,16 @@ impl Connection {
     pub(crate) fn open(shared: &Arc<Shared>, replica: ReplicaId) -> Self {
         let link = Link { replica, delay_to_replica: shared.options.delay_to_replica.clone() };
         let (commands, receiver) = mpsc::unbounded_channel();
-        let task = Task {
-            link: link.clone(),
+        let task = Arc::new(Task {
+            link,
             is_home: replica == shared.home_replica,
             cluster: shared.cluster.clone(),
             routes: Mutex::default(),
-        };
+            datagram_path: Mutex::default(),
+        });
+        let connection = Self { task: Arc::downgrade(&task), commands };
         tokio::spawn(task.run_connection(receiver));
-        Self { link, commands }
+        connection
     }
 
     pub(crate) fn is_open(&self) -> bool {
@@ -99,7 +106,15 @@ impl Connection {
 
     pub(crate) fn queue_command(&self, command: Command) {
         // If the connection has just closed, the submission's timer sends the message again.
-        let _ = self.commands.send((command, self.link.get_release_time()));
+        let Some(task) = self.task.upgrade() else { return };
+        let release_at = task.link.get_release_time();
+        if let Command::Send { message, sender } = &command {
+            task.add_route(message, sender.clone());
+            if release_at.is_none() && task.try_send_datagram(message) {
+                return;
+            }
+        }
+        let _ = self.commands.send((command, release_at));
     }
 }
 
@@ -108,6 +123,22 @@ struct Task {
     is_home: bool,
     cluster: Arc<Cluster>,
     routes: Mutex<RouteTable>,
+    datagram_path: Mutex<Option<DatagramPath>>,
+}
+
+impl DatagramHandler for Task {
+    fn handle_datagram(self: Arc<Self>, datagram: &mut [u8]) {
+        let message =
+            self.datagram_path.lock().as_mut().and_then(|path| path.open_datagram(datagram));
+        let Some(message) = message else { return };
+        let Some(release_at) = self.link.get_release_time() else {
+            return self.deliver_message(message);
+        };
+        tokio::spawn(async move {
+            sleep_until(release_at).await;
+            self.deliver_message(message);
+        });
+    }
 }
 
 fn classify_connect_error(error: &io::Error) -> ConnectionFailure {
@@ -118,12 +149,13 @@ fn classify_connect_error(error: &io::Error) -> ConnectionFailure {
 }
 
 impl Task {
-    async fn run_connection(self, mut commands: mpsc::UnboundedReceiver<QueuedCommand>) {
+    async fn run_connection(self: Arc<Self>, mut commands: mpsc::UnboundedReceiver<QueuedCommand>) {
         // Boxed, so that an established connection does not keep the handshake's memory.
         let handshake = Box::pin(timeout(IO_TIMEOUT, self.connect_stream())).await;
         let handshake = handshake.unwrap_or_else(|elapsed| Err(elapsed.into()));
         let (failure, connect_error) = match handshake {
             Ok(stream) => {
+                self.open_datagram_path(&stream).await;
                 let (reader, writer) = tokio::io::split(stream);
                 let failure = tokio::select! {
                     biased;
@@ -137,12 +169,11 @@ impl Task {
         commands.close();
         while let Some((command, _)) = commands.recv().await {
             match (command, &connect_error) {
-                (Command::Send { message, sender }, _) => self.add_route(&message, sender),
                 (Command::Reserve(sender), _) => self.add_reservation(sender),
                 (Command::ReportStatus(caller), Some(error)) => {
                     drop(caller.send(Err(error.to_string())));
                 }
-                (Command::ReportStatus(_), None) => {}
+                (Command::ReportStatus(_) | Command::Send { .. }, _) => {}
             }
         }
         for sender in self.list_senders() {
@@ -172,6 +203,24 @@ impl Task {
         Ok(Box::new(stream))
     }
 
+    /// Returns `None` if the connection has only its stream.
+    async fn open_datagram_path(self: &Arc<Self>, stream: &TlsStream<TcpStream>) -> Option<()> {
+        let (socket, session) = stream.get_ref();
+        session.alpn_protocol()?;
+        let address = socket.peer_addr().ok()?;
+        let socket = self.cluster.connection_pool.get_datagram_socket(address.is_ipv4())?;
+        socket.wait_until_writable().await.ok()?;
+        let cipher = DatagramCipher::from_session(session, rustls::Side::Client)?;
+        let path = DatagramPath::new(socket, address, cipher, Arc::<Self>::downgrade(self));
+        self.datagram_path.lock().insert(path).probe_path(self.cluster.get_time());
+        Some(())
+    }
+
+    fn try_send_datagram(&self, message: &ClientMessage) -> bool {
+        let now = self.cluster.get_time();
+        self.datagram_path.lock().as_mut().is_some_and(|path| path.try_send_message(now, message))
+    }
+
     fn add_route(&self, message: &ClientMessage, sender: Weak<Shared>) {
         let digest = message.compute_digest(&self.cluster.get_committee().cluster_id);
         self.routes.lock().add_route(self.cluster.get_time(), digest, sender);
@@ -196,15 +245,13 @@ impl Task {
     ) -> io::Result<()> {
         let mut buffer = Vec::new();
         while let Some((command, release_at)) = self.receive_command(commands).await {
-            // The route precedes every await, so that a failure reaches the sender.
-            if let Command::Send { message, sender } = &command {
-                self.add_route(message, sender.clone());
-            }
             if let Some(release_at) = release_at {
                 write_buffer(&mut writer, &mut buffer).await?;
                 sleep_until(release_at).await;
             }
             match command {
+                Command::Send { message, .. }
+                    if release_at.is_some() && self.try_send_datagram(&message) => {}
                 Command::Send { message, .. } => append_frame(&mut buffer, &message),
                 Command::Reserve(sender) => self.add_reservation(sender),
                 Command::ReportStatus(caller) => drop(caller.send(Ok(()))),

@@ -4,14 +4,16 @@
 mod support;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use support::{READ, create_receipt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, UdpSocket};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use wulan_client::{Client, ClientError, ClientOptions, Cluster, Resolution};
+use wulan_network::client_datagram::DatagramCipher;
 use wulan_network::tls;
 use wulan_types::testing::{TestCluster, create_member, derive_seed};
 use wulan_types::*;
@@ -24,8 +26,36 @@ enum Behaviour {
     UseWrongKey,
     SendGarbage,
     Close,
+    /// Answers this many requests in datagrams, and then ignores all datagrams.
+    AnswerDatagrams(usize),
 }
 use Behaviour::*;
+
+/// The requests that [`AnswerDatagrams`] has received in datagrams.
+static DATAGRAM_REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+async fn serve_datagrams(
+    keys: TestCluster,
+    socket: UdpSocket,
+    mut cipher: DatagramCipher,
+    answer_count: usize,
+) {
+    let mut buffer = [0; 2_000];
+    while let Ok((length, source)) = socket.recv_from(&mut buffer).await {
+        let message = cipher.open_datagram(&mut buffer[..length]).unwrap();
+        let reply = match decode(message) {
+            Ok(ClientMessage::Request(request)) => {
+                DATAGRAM_REQUEST_COUNT.fetch_add(1, Relaxed);
+                encode(&ServerMessage::Receipt(create_receipt(&keys, &request)))
+            }
+            _ => message.to_vec(),
+        };
+        if DATAGRAM_REQUEST_COUNT.load(Relaxed) <= answer_count {
+            let datagram = cipher.seal_message(|buffer| buffer.extend(reply)).unwrap();
+            socket.send_to(&datagram, source).await.unwrap();
+        }
+    }
+}
 
 async fn serve_terminals(
     keys: TestCluster,
@@ -34,9 +64,18 @@ async fn serve_terminals(
     behaviour: Behaviour,
 ) {
     let seed = derive_seed("transport", id, u32::from(behaviour == UseWrongKey));
-    let acceptor = TlsAcceptor::from(Arc::new(tls::create_server_config(&seed).unwrap()));
+    let mut config = tls::create_server_config(&seed).unwrap();
+    config
+        .alpn_protocols
+        .extend(matches!(behaviour, AnswerDatagrams(_)).then(|| CLIENT_PROTOCOL.to_vec()));
+    let acceptor = TlsAcceptor::from(Arc::new(config));
     while let Ok((stream, _)) = listener.accept().await {
         let Ok(mut stream) = acceptor.accept(stream).await else { continue };
+        if let AnswerDatagrams(answer_count) = behaviour {
+            let socket = UdpSocket::bind(listener.local_addr().unwrap()).await.unwrap();
+            let cipher = DatagramCipher::from_session(stream.get_ref().1, rustls::Side::Server);
+            tokio::spawn(serve_datagrams(keys.clone(), socket, cipher.unwrap(), answer_count));
+        }
         while let Ok(length) = stream.read_u32_le().await {
             let mut frame = vec![0; length as usize];
             stream.read_exact(&mut frame).await.unwrap();
@@ -155,4 +194,21 @@ async fn emulated_delay_applies_in_both_directions() {
     let started_at = Instant::now();
     save_request(client).await;
     assert!(started_at.elapsed() >= 2 * DELAY);
+}
+
+#[tokio::test]
+async fn requests_use_datagrams_and_return_to_the_stream_when_those_are_lost() {
+    let behaviours = [AnswerDatagrams(3), RefuseConnections, RefuseConnections, RefuseConnections];
+    let (client, _sockets) = start_servers(behaviours, ClientOptions::default());
+    for request_index in 0.. {
+        assert!(request_index < 600, "the client sends no datagrams");
+        save_request(client.clone()).await;
+        if DATAGRAM_REQUEST_COUNT.load(Relaxed) > 3 {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    save_request(client).await;
+    // The lost request, and at most one repetition within the path's timeout.
+    assert!((4..=5).contains(&DATAGRAM_REQUEST_COUNT.load(Relaxed)));
 }

@@ -4,6 +4,7 @@
 //! `docs/links.md` describes the protocol and its options.
 
 mod address;
+pub mod client_datagram;
 mod config;
 mod datagram;
 mod dial_schedule;

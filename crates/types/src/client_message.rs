@@ -13,7 +13,7 @@ pub const MAX_CLIENT_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + 5;
 /// The largest message from a replica.
 pub const MAX_SERVER_MESSAGE_BYTES: usize = 4 * 1024 * 1024;
 
-/// The ALPN identifier of a terminal that understands [`Notice`].
+/// The ALPN identifier of a terminal that understands [`Notice`] and may send datagrams.
 pub const CLIENT_PROTOCOL: &[u8] = b"wulan-client/2";
 
 /// A message from a terminal.

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
@@ -10,11 +11,14 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::Side;
+use wulan_network::client_datagram::DatagramCipher;
 use wulan_network::{NetworkError, tls};
 use wulan_types::{
     CLIENT_PROTOCOL, ClientMessage, Digest, Height, Micros, Notice, Refusal, SECOND, ServerMessage,
 };
 
+use super::datagram_port::DatagramPort;
 use super::framing::{FrameReader, append_frame};
 use super::notices::PortMonitor;
 use super::session::Delivery;
@@ -35,6 +39,7 @@ const ACCEPT_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CLOSING_COUNT: usize = 16;
 /// The messages of one read cost a segment, its reply, and an ack for each.
 const PACKETS_PER_READ: usize = 4;
+const PACKETS_PER_DATAGRAM: usize = 2;
 const NOTICE_INTERVAL: Micros = SECOND;
 
 /// Creates the TLS configuration of the client port.
@@ -62,7 +67,12 @@ pub(crate) async fn serve_client_port(
     gateway: Arc<Gateway>,
     config: ClientPortConfig,
 ) {
-    let port = Arc::new(ClientPort::new(gateway, &config));
+    let datagram_port = config.accepts_datagrams.then(|| {
+    let result = listener.local_addr().and_then(DatagramPort::bind_address);
+    result.inspect_err(|error| tracing::warn!(%error, "cannot listen for UDP on client_listen_address; terminals use TCP")).ok()
+});
+    let port = Arc::new(ClientPort::new(gateway, datagram_port.flatten(), &config));
+    tokio::spawn(port.clone().serve_datagrams());
     let permits = Arc::new(Semaphore::new(config.max_connections + MAX_CLOSING_COUNT));
     let mut accept_timer = interval(ACCEPT_INTERVAL);
     accept_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -85,8 +95,9 @@ pub(crate) async fn serve_client_port(
     }
 }
 
-pub(super) struct ClientPort {
+struct ClientPort {
     gateway: Arc<Gateway>,
+    datagram_port: Option<DatagramPort>,
     monitor: PortMonitor,
     clock: Clock,
     io_timeout: Duration,
@@ -95,9 +106,14 @@ pub(super) struct ClientPort {
 }
 
 impl ClientPort {
-    pub fn new(gateway: Arc<Gateway>, config: &ClientPortConfig) -> Self {
+    fn new(
+        gateway: Arc<Gateway>,
+        datagram_port: Option<DatagramPort>,
+        config: &ClientPortConfig,
+    ) -> Self {
         Self {
             gateway,
+            datagram_port,
             monitor: PortMonitor::new(config.max_packets_per_s),
             clock: Clock::new(),
             io_timeout: Duration::from_millis(config.io_timeout_ms),
@@ -105,14 +121,35 @@ impl ClientPort {
         }
     }
 
+    async fn serve_datagrams(self: Arc<Self>) {
+        let Some(datagram_port) = &self.datagram_port else { return };
+        loop {
+            if let Some((session, message)) = datagram_port.receive_request().await {
+                self.send_notice(&session, &message, PACKETS_PER_DATAGRAM);
+                self.gateway.submit_message(&session, message);
+            }
+        }
+    }
+
     async fn serve_socket(&self, socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<()> {
         let registration = self.gateway.register_connection();
         let session = &registration.session;
         socket.set_nodelay(true)?;
+        let address = socket.peer_addr()?;
         let handshake = Box::pin(acceptor.accept(socket));
         let mut stream = Box::new(self.limit_operation(session, handshake).await?);
-        let accepts_notices = stream.get_ref().1.alpn_protocol().is_some();
-        self.serve_stream(&mut stream, session, accepts_notices).await
+        let tls_session = stream.get_ref().1;
+        let mut _path_registration = None;
+        if tls_session.alpn_protocol().is_some() {
+            session.next_notice_at.store(0, Relaxed);
+            let path = self
+                .datagram_port
+                .as_ref()
+                .zip(DatagramCipher::from_session(tls_session, Side::Server));
+            _path_registration =
+                path.map(|(port, cipher)| port.register_session(session, cipher, address));
+        }
+        self.serve_stream(&mut stream, session).await
     }
 
     /// Runs `operation` until it ends, the timeout passes or the session is closed.
@@ -134,13 +171,11 @@ impl ClientPort {
     }
 
     /// Exchanges messages until either side ends the connection.
-    pub async fn serve_stream(
+    async fn serve_stream(
         &self,
         stream: &mut (impl AsyncBufRead + AsyncWrite + Unpin),
         session: &Arc<Session>,
-        accepts_notices: bool,
     ) -> io::Result<()> {
-        let mut next_notice_at = if accepts_notices { 0 } else { Micros::MAX };
         let mut reader = FrameReader::default();
         let mut frame_deadline = None;
         let mut certified_height = None;
@@ -163,7 +198,7 @@ impl ClientPort {
             if input_length == 0 {
                 break;
             }
-            match self.submit_frames(&mut reader, &mut input, session, &mut next_notice_at) {
+            match self.submit_frames(&mut reader, &mut input, session) {
                 Ok(0) if frame_deadline.is_some() => {}
                 Ok(_) => {
                     frame_deadline =
@@ -186,14 +221,16 @@ impl ClientPort {
         reader: &mut FrameReader,
         input: &mut &[u8],
         session: &Arc<Session>,
-        next_notice_at: &mut Micros,
     ) -> Result<usize, Refusal> {
         let byte_budget = &self.frame_budgets[usize::from(session.is_authenticated())];
         let mut message_count = 0;
         while let Some(frame) = reader.read_frame(input, byte_budget)? {
             let message = ClientMessage::decode(frame).map_err(|_| Refusal::Malformed)?;
             if message_count == 0 {
-                self.send_notice(session, &message, PACKETS_PER_READ, next_notice_at);
+                if let Some(path) = session.datagram_path.get() {
+                    path.revoke_credits();
+                }
+                self.send_notice(session, &message, PACKETS_PER_READ);
             }
             self.gateway.submit_message(session, message);
             message_count += 1;
@@ -202,13 +239,7 @@ impl ClientPort {
     }
 
     /// Counts `message` as `packet_count` packets, and queues a notice if one is due.
-    fn send_notice(
-        &self,
-        session: &Session,
-        message: &ClientMessage,
-        packet_count: usize,
-        next_notice_at: &mut Micros,
-    ) {
+    fn send_notice(&self, session: &Session, message: &ClientMessage, packet_count: usize) {
         let ClientMessage::Request(request) = message else { return };
         let now = self.clock.get_time();
         let notice = match (
@@ -219,8 +250,8 @@ impl ClientPort {
             (false, false) => Notice::Redirect,
             (false, true) => return,
         };
-        if now >= *next_notice_at && !self.gateway.is_isolated() {
-            *next_notice_at = now + NOTICE_INTERVAL;
+        if now >= session.next_notice_at.load(Relaxed) && !self.gateway.is_isolated() {
+            session.next_notice_at.store(now + NOTICE_INTERVAL, Relaxed);
             session.push_delivery(Delivery::Message(ServerMessage::Notice {
                 digest: request.digest,
                 notice,

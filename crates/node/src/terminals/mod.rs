@@ -1,6 +1,8 @@
 //! The terminals' side of a replica: connections, their limits, and the delivery of replies.
 
 mod connection;
+mod datagram_path;
+mod datagram_port;
 mod framing;
 mod gateway;
 mod notices;
@@ -26,10 +28,17 @@ pub struct ClientPortConfig {
     /// Above this rate, in both directions together, the replica redirects terminals to other
     /// replicas. It still serves every request.
     pub max_packets_per_s: u32,
+    /// Also listens for UDP on the client port, which halves the packets of a request.
+    pub accepts_datagrams: bool,
 }
 
 impl Default for ClientPortConfig {
     fn default() -> Self {
-        Self { max_connections: 18_000, io_timeout_ms: 10_000, max_packets_per_s: 64_000 }
+        Self {
+            max_connections: 18_000,
+            io_timeout_ms: 10_000,
+            max_packets_per_s: 64_000,
+            accepts_datagrams: true,
+        }
     }
 }

@@ -1,14 +1,15 @@
 //! The state of one connection that other threads share.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use wulan_replica::ConnectionId;
 use wulan_types::{CertifiedBlock, Digest, Height, Refusal, ServerMessage};
 
+use super::datagram_path::DatagramPath;
 use crate::activity::Counters;
 
 /// Reading pauses while this many messages await verification, so that one connection cannot
@@ -78,6 +79,9 @@ pub(crate) struct Session {
     /// The driver's time of the newest receipt or answer, or zero before the first. Only an
     /// enrolled key gets either.
     pub served_at: AtomicU64,
+    /// The earliest time of the next notice. It is infinite unless the terminal accepts notices.
+    pub(super) next_notice_at: AtomicU64,
+    pub(super) datagram_path: OnceLock<DatagramPath>,
     outbox: Mutex<Outbox>,
     change: Notify,
     unverified_count: AtomicU32,
@@ -96,6 +100,8 @@ impl Session {
         Arc::new(Self {
             id,
             served_at: AtomicU64::new(0),
+            next_notice_at: AtomicU64::new(u64::MAX),
+            datagram_path: OnceLock::new(),
             outbox: Mutex::default(),
             change: Notify::new(),
             unverified_count: AtomicU32::new(0),
@@ -156,11 +162,21 @@ impl Session {
         self.push_delivery(Delivery::Message(ServerMessage::Refusal { digest, reason }));
     }
 
-    /// Queues a reply, or closes the connection if its terminal reads too slowly.
     pub fn push_delivery(&self, delivery: Delivery) {
         if let Delivery::Message(ServerMessage::Refusal { reason, .. }) = &delivery {
             self.counters.count_refusal(*reason);
         }
+        let unsent = match self.datagram_path.get() {
+            Some(path) => path.queue_delivery(delivery),
+            None => Some(delivery),
+        };
+        if let Some(delivery) = unsent {
+            self.push_stream_delivery(delivery);
+        }
+    }
+
+    /// Queues a reply on the stream, or closes the connection if its terminal reads too slowly.
+    pub(super) fn push_stream_delivery(&self, delivery: Delivery) {
         let byte_count = delivery.estimate_bytes();
         let mut outbox = self.outbox.lock();
         let is_port_full = self.total_outbox_bytes.load(Relaxed) > MAX_TOTAL_OUTBOX_BYTES;

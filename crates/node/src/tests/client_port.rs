@@ -3,9 +3,11 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::Side;
+use wulan_network::client_datagram::{DatagramCipher, PATH_PROBE};
 use wulan_network::tls;
 use wulan_replica::ConnectionId;
 
@@ -259,4 +261,83 @@ async fn a_port_above_its_rate_serves_all_and_redirects_terminals_that_accept_no
         }
         assert!(matches!(connection.read_message().await, Some(ServerMessage::Receipt(_))));
     }
+}
+
+struct DatagramTerminal {
+    connection: Connection,
+    cipher: DatagramCipher,
+    socket: UdpSocket,
+}
+
+impl DatagramTerminal {
+    async fn open_terminal(port: &Port) -> Self {
+        let mut connection = port.open_connection_with(vec![CLIENT_PROTOCOL.to_vec()]).await;
+        // The port reads this request after it has registered the session's keys.
+        connection.send_requests(&[port.fixture.sign_request(1, 0)]).await;
+        port.wait_for_requests(1);
+        let cipher = DatagramCipher::from_session(connection.0.get_ref().1, Side::Client).unwrap();
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        socket.connect(port.address).await.unwrap();
+        Self { connection, cipher, socket }
+    }
+
+    fn seal_request(&mut self, request: &Request) -> Vec<u8> {
+        let message = ClientMessage::Request(request.clone());
+        self.cipher.seal_message(|buffer| encode_into(buffer, &message)).unwrap()
+    }
+
+    async fn receive_message(&mut self) -> Vec<u8> {
+        let mut buffer = [0; 2_000];
+        let length = timeout(TEST_TIMEOUT, self.socket.recv(&mut buffer)).await.unwrap().unwrap();
+        self.cipher.open_datagram(&mut buffer[..length]).unwrap().to_vec()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_datagram_earns_one_reply_in_a_datagram() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let mut terminal = DatagramTerminal::open_terminal(&port).await;
+    let probe = terminal.cipher.seal_message(|buffer| buffer.extend(PATH_PROBE)).unwrap();
+    terminal.socket.send(&probe).await.unwrap();
+    assert_eq!(terminal.receive_message().await, PATH_PROBE);
+
+    let datagram = terminal.seal_request(&port.fixture.sign_request(2, 900));
+    terminal.socket.send(&datagram).await.unwrap();
+    let (id, request) = port.wait_for_requests(1).remove(0);
+    let requests = [request.clone(), request];
+    port.send_receipts(id, 7, &requests);
+    let [first, second] = [0, 1].map(|index| {
+        ServerMessage::Receipt(Box::new(create_block(7, &requests).create_receipt(index).unwrap()))
+    });
+    assert_eq!(terminal.receive_message().await, encode(&first));
+    // The datagram may be lost, so the stream repeats its certificate.
+    assert_eq!(terminal.connection.read_message().await, Some(second));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replayed_and_malformed_datagrams_are_dropped() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let mut terminal = DatagramTerminal::open_terminal(&port).await;
+    let requests = [2, 3].map(|created_at| port.fixture.sign_request(created_at, 0));
+    let [first, second] = requests.each_ref().map(|request| terminal.seal_request(request));
+    let malformed = terminal.cipher.seal_message(|buffer| buffer.push(9)).unwrap();
+    for datagram in [&first, &first, &first[..10], &[], &[1; 3_000], &malformed, &second] {
+        terminal.socket.send(datagram).await.unwrap();
+    }
+    let received = port.wait_for_requests(2).into_iter().map(|(_, request)| request);
+    assert_eq!(Vec::from_iter(received), requests);
+}
+
+/// Only Linux routes all of 127.0.0.0/8 to loopback.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_datagram_from_another_address_than_the_connection_is_dropped() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let mut terminal = DatagramTerminal::open_terminal(&port).await;
+    let requests = [2, 3].map(|created_at| port.fixture.sign_request(created_at, 0));
+    let [first, second] = requests.each_ref().map(|request| terminal.seal_request(request));
+    let other_socket = UdpSocket::bind("127.0.0.2:0").await.unwrap();
+    other_socket.send_to(&first, port.address).await.unwrap();
+    terminal.socket.send(&second).await.unwrap();
+    assert_eq!(port.wait_for_requests(1)[0].1, requests[1]);
 }

@@ -1,0 +1,112 @@
+//! One session's state for datagrams, and the task that sends the replies of all sessions.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::net::UdpSocket;
+use tokio::sync::mpsc;
+use wulan_network::client_datagram::{DatagramCipher, PATH_PROBE};
+use wulan_types::{Refusal, ServerMessage, encode_into};
+
+use super::Session;
+use super::session::Delivery;
+
+/// Limits the burst of replies to one terminal, which no congestion control paces.
+const MAX_CREDIT_COUNT: u32 = 32;
+
+pub(super) type QueuedReply = (Weak<Session>, Delivery);
+
+struct PathState {
+    cipher: DatagramCipher,
+    /// The source of the terminal's last datagram.
+    address: SocketAddr,
+    /// Each request in a datagram allows one reply in a datagram.
+    credit_count: u32,
+}
+
+pub(super) struct DatagramPath {
+    state: Mutex<PathState>,
+    /// That of the TCP connection, so a forged source address cannot direct replies elsewhere.
+    terminal_ip: IpAddr,
+    session: Weak<Session>,
+    replies: mpsc::Sender<QueuedReply>,
+}
+
+impl DatagramPath {
+    pub fn new(
+        cipher: DatagramCipher,
+        address: SocketAddr,
+        session: &Arc<Session>,
+        replies: mpsc::Sender<QueuedReply>,
+    ) -> Self {
+        Self {
+            state: PathState { cipher, address, credit_count: 0 }.into(),
+            terminal_ip: address.ip(),
+            session: Arc::downgrade(session),
+            replies,
+        }
+    }
+
+    /// Returns the message of `datagram` if the session's terminal sent it.
+    pub fn open_datagram<'a>(
+        &self,
+        datagram: &'a mut [u8],
+        source: SocketAddr,
+    ) -> Option<&'a [u8]> {
+        if source.ip() != self.terminal_ip {
+            return None;
+        }
+        let mut state = self.state.lock();
+        let message = state.cipher.open_datagram(datagram)?;
+        state.address = source;
+        state.credit_count =
+            MAX_CREDIT_COUNT.min(state.credit_count + u32::from(message != PATH_PROBE));
+        Some(message)
+    }
+
+    /// Returns the datagram of a message and its destination.
+    pub fn seal_message(
+        &self,
+        append_message: impl FnOnce(&mut Vec<u8>),
+    ) -> Option<(Vec<u8>, SocketAddr)> {
+        let mut state = self.state.lock();
+        Some((state.cipher.seal_message(append_message)?, state.address))
+    }
+
+    /// Sends all replies on the stream until the next datagram arrives.
+    pub fn revoke_credits(&self) {
+        self.state.lock().credit_count = 0;
+    }
+
+    /// Queues `delivery` as a datagram, or returns it for the stream.
+    pub fn queue_delivery(&self, delivery: Delivery) -> Option<Delivery> {
+        let cost = match &delivery {
+            Delivery::Message(ServerMessage::Notice { .. }) => 0,
+            Delivery::Message(ServerMessage::Refusal { reason: Refusal::Busy, .. })
+            | Delivery::Receipt { .. } => 1,
+            Delivery::Message(_) => return Some(delivery),
+        };
+        let mut state = self.state.lock();
+        let permit = (state.credit_count > 0).then(|| self.replies.try_reserve().ok());
+        let Some(permit) = permit.flatten() else { return Some(delivery) };
+        state.credit_count -= cost;
+        permit.send((self.session.clone(), delivery));
+        None
+    }
+}
+
+/// Sends `replies`, and returns those that fit no datagram to their streams.
+pub(super) async fn send_replies(socket: Arc<UdpSocket>, mut replies: mpsc::Receiver<QueuedReply>) {
+    while let Some((session, delivery)) = replies.recv().await {
+        let Some((session, message)) = session.upgrade().zip(delivery.create_message(&mut None))
+        else {
+            continue;
+        };
+        let path = session.datagram_path.get();
+        match path.and_then(|path| path.seal_message(|buffer| encode_into(buffer, &message))) {
+            Some((datagram, address)) if socket.send_to(&datagram, address).await.is_ok() => {}
+            _ => session.push_stream_delivery(Delivery::Message(message)),
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The UDP socket of the client port. A request and its receipt need no TCP acks there.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tokio::net::UdpSocket;
+use tokio::sync::mpsc;
+use wulan_network::client_datagram::{
+    DatagramCipher, MAX_DATAGRAM_BYTES, PATH_PROBE, SessionId, bind_socket, parse_session_id,
+};
+use wulan_types::ClientMessage;
+
+use super::Session;
+use super::datagram_path::{DatagramPath, QueuedReply, send_replies};
+
+/// The kernel grants at most `net.core.rmem_max` and `net.core.wmem_max`.
+const SOCKET_BUFFER_BYTES: usize = 16 * 1024 * 1024;
+/// An element has under 256 bytes. Further replies use their streams.
+const REPLY_QUEUE_LENGTH: usize = 16_384;
+
+pub(super) struct DatagramPort {
+    socket: Arc<UdpSocket>,
+    sessions: RwLock<HashMap<SessionId, Arc<Session>>>,
+    replies: mpsc::Sender<QueuedReply>,
+}
+
+/// Removes its session from the port when dropped.
+pub(super) struct PathRegistration<'a>(&'a DatagramPort, SessionId);
+
+impl Drop for PathRegistration<'_> {
+    fn drop(&mut self) {
+        self.0.sessions.write().remove(&self.1);
+    }
+}
+
+impl DatagramPort {
+    pub fn bind_address(address: SocketAddr) -> io::Result<Self> {
+        let socket = Arc::new(bind_socket(address, SOCKET_BUFFER_BYTES)?);
+        let (replies, receiver) = mpsc::channel(REPLY_QUEUE_LENGTH);
+        tokio::spawn(send_replies(socket.clone(), receiver));
+        Ok(Self { socket, sessions: RwLock::default(), replies })
+    }
+
+    /// Accepts the datagrams of `session`, whose TCP connection comes from `address`.
+    pub fn register_session(
+        &self,
+        session: &Arc<Session>,
+        cipher: DatagramCipher,
+        address: SocketAddr,
+    ) -> PathRegistration<'_> {
+        let session_id = cipher.get_session_id();
+        session
+            .datagram_path
+            .get_or_init(|| DatagramPath::new(cipher, address, session, self.replies.clone()));
+        self.sessions.write().insert(session_id, session.clone());
+        PathRegistration(self, session_id)
+    }
+
+    /// Receives one datagram. Returns its request, unless it is a path probe or is dropped.
+    pub async fn receive_request(&self) -> Option<(Arc<Session>, ClientMessage)> {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        let (length, source) = self.socket.recv_from(&mut buffer).await.ok()?;
+        let datagram = buffer.get_mut(..length)?;
+        let session = self.sessions.read().get(parse_session_id(datagram)?)?.clone();
+        let path = session.datagram_path.get()?;
+        let message = path.open_datagram(datagram, source)?;
+        if message == PATH_PROBE {
+            let (echo, address) = path.seal_message(|buffer| buffer.extend(PATH_PROBE))?;
+            self.socket.send_to(&echo, address).await.ok();
+            return None;
+        }
+        let message = ClientMessage::decode(Bytes::copy_from_slice(message)).ok()?;
+        let is_request = matches!(message, ClientMessage::Request(_));
+        (is_request && session.can_read() && !session.has_exceeded_invalid_signatures())
+            .then_some((session, message))
+    }
+}
