@@ -10,7 +10,7 @@ use wulan_types::{
 
 use crate::Message;
 
-/// The longest time for which [`Host::create_cut`] returns no cut to a leader.
+/// The longest time for which [`Host::create_cut`] returns no cut to a leader that has a new tip.
 pub const IDLE_INTERVAL: Micros = 100 * MILLISECOND;
 
 /// What an instance asks the replica to do.
@@ -87,6 +87,10 @@ pub trait Host {
     fn get_oldest_unproposed_at(&self) -> Option<Micros>;
     /// Returns since when no lane's owner can have caused the wait of such a tip. It may be in the future.
     fn get_leader_overdue_at(&self) -> Option<Micros>;
+    /// Returns whether nothing waits for a commit, so that a correct leader may make no proposal.
+    fn is_idle(&self) -> bool {
+        false
+    }
     /// Takes one output. Outputs take effect in order.
     fn emit(&mut self, output: Output);
 }

@@ -68,6 +68,9 @@ impl Pacemaker {
         if pause > 0 {
             self.view_started_at = now;
         }
+        if host.is_idle() {
+            self.progress_at = now;
+        }
         self.next_tick_at = now + TICK_INTERVAL;
         context.timeouts.update(host, &context.keyring, &context.configuration);
         true

@@ -112,6 +112,21 @@ impl Mempool {
         }
     }
 
+    /// Sets whether the own lane's heartbeats are rare.
+    pub fn set_idle(&mut self, is_idle: bool) {
+        self.producer.set_idle(is_idle);
+    }
+
+    /// Seals a batch soon, unless the newest own batch is younger than `min_age`.
+    pub fn request_heartbeat(&mut self, now: Micros, min_age: Micros) {
+        self.producer.request_heartbeat(now, min_age);
+    }
+
+    /// Returns whether requests wait for the next own batch.
+    pub fn has_queued_requests(&self) -> bool {
+        self.producer.get_queued_count() > 0
+    }
+
     /// Returns the newest own batch that was sealed or restored here, or the executed tip if that
     /// is higher. Own batches that peers supply do not count, so they cannot hide an old disk.
     pub fn get_own_tip(&self) -> Tip {

@@ -19,6 +19,8 @@ const MAX_QUEUED_CONTROLS: usize = 256;
 /// Heartbeats slow down once the oldest pending batch has this age, and go at this interval.
 /// They never stop before the window's reserve is used, so ledger time is current after a stall.
 const STALLED_HEARTBEAT_INTERVAL: Micros = 2 * SECOND;
+/// Well below the step of a clock that ledger time takes for a jump.
+const IDLE_HEARTBEAT_INTERVAL: Micros = 30 * SECOND;
 
 pub struct Producer {
     pub is_producing: bool,
@@ -33,6 +35,7 @@ pub struct Producer {
     /// When queued requests and controls are sealed, unless they fill a batch sooner.
     seal_at: Micros,
     heartbeat_at: Micros,
+    is_idle: bool,
     throttle: Throttle,
     congestion: CongestionControl,
 }
@@ -49,6 +52,7 @@ impl Producer {
             seal_times: VecDeque::new(),
             seal_at: 0,
             heartbeat_at: 0,
+            is_idle: false,
             throttle: Throttle::new(SEND_BURST),
             congestion: CongestionControl::default(),
         }
@@ -61,6 +65,18 @@ impl Producer {
     pub fn raise_tip(&mut self, tip: Tip) {
         if tip.position > self.tip.position {
             self.tip = tip;
+        }
+    }
+
+    pub fn set_idle(&mut self, is_idle: bool) {
+        if std::mem::replace(&mut self.is_idle, is_idle) && !is_idle {
+            self.heartbeat_at = 0;
+        }
+    }
+
+    pub fn request_heartbeat(&mut self, now: Micros, min_age: Micros) {
+        if now.saturating_sub(self.seal_at) >= min_age {
+            self.heartbeat_at = 0;
         }
     }
 
@@ -220,7 +236,8 @@ impl Producer {
 
     /// Aligns heartbeats to Unix time, so that those of all lanes share one sync and one ack message.
     fn compute_heartbeat_delay(&self, context: &Context, unix_time: Micros) -> Micros {
-        let mut interval = context.timing.heartbeat_interval;
+        let mut interval =
+            if self.is_idle { IDLE_HEARTBEAT_INTERVAL } else { context.timing.heartbeat_interval };
         if self.get_oldest_age(context.now)
             > STALLED_HEARTBEAT_INTERVAL + context.timing.get_base_latency()
         {

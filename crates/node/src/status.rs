@@ -47,7 +47,7 @@ pub struct NodeStatus {
     pub socket_buffer_bytes: Option<usize>,
     pub requested_socket_buffer_bytes: usize,
     pub uptime_us: Micros,
-    /// The time since the certified height last rose.
+    /// The time since the certified height last rose, or the replica was last idle.
     pub stall_us: Micros,
     pub connection_count: usize,
     pub cpu_permille: u16,
@@ -84,7 +84,7 @@ impl StatusSource {
         let mut publication = self.publication.lock();
         let mut progressed_at = now;
         if let Some(previous) = publication.as_ref() {
-            if previous.replica.certified_height == replica.certified_height {
+            if previous.replica.certified_height == replica.certified_height && !replica.is_idle {
                 progressed_at = previous.progressed_at;
             }
             log_changes(&previous.replica, &replica);

@@ -14,7 +14,7 @@ use wulan_types::{
 
 use crate::complaints::Complaints;
 use crate::custody::CustodyState;
-use crate::ledger_time::LaneClocks;
+use crate::ledger_time::{BlockTime, LaneClocks};
 
 /// Returns whether `position` starts an incarnation, so that no batch has it.
 pub(crate) fn is_incarnation_start(position: u64) -> bool {
@@ -127,15 +127,22 @@ impl ChainState {
     }
 
     /// Moves to the next slot, and counts its cut and batches.
-    pub fn begin_block(&mut self, cut: &Cut, batches: &[Arc<Batch>], ledger_time: Micros) {
+    pub fn begin_block(&mut self, cut: &Cut, batches: &[Arc<Batch>], time: BlockTime) {
+        let BlockTime { ledger_time, idle_us } = time;
         self.height += 1;
         self.slot += 1;
         if self.ledger_time == 0 {
             (self.decided_at, self.snapshot_at) = (ledger_time, ledger_time);
         }
         let has_partial_batch = batches.iter().any(|batch| batch.header.value.partial.is_some());
-        self.custody.begin_block(self.height, ledger_time - self.ledger_time, has_partial_batch);
+        self.custody.begin_block(
+            self.height,
+            ledger_time - self.ledger_time - idle_us,
+            has_partial_batch,
+        );
         self.ledger_time = ledger_time;
+        self.decided_at += idle_us;
+        self.snapshot_at += idle_us;
         if !cut.tips.is_empty()
             && let Some(count) = self.input.proposal_counts.get_mut(usize::from(cut.proposer))
         {

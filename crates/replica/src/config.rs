@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use wulan_mempool::MempoolConfig;
-use wulan_types::{NEWEST_RULES_VERSION, ReplicaId, RulesVersion};
+use wulan_types::{Micros, NEWEST_RULES_VERSION, ReplicaId, RulesVersion, SECOND};
 
 /// The `[replica]` table of a replica's configuration.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub struct ReplicaConfig {
     pub served_bytes_per_s: u64,
     /// Bytes a second at which missed history is fetched in the background.
     pub history_fill_bytes_per_s: u64,
+    /// How long after the last load or change of membership heartbeats and epochs nearly stop.
+    /// It exceeds the snapshot interval, so that a restart has little to replay.
+    pub idle_timeout_us: Micros,
     /// Members whose logs the upgrade from rules version 1 does not wait for. It is empty because
     /// each one counts as a fault. Set it when the upgrade asks for it. See `journal/upgrades.md`.
     pub upgrade_absent_members: BTreeSet<ReplicaId>,
@@ -49,6 +52,7 @@ impl Default for ReplicaConfig {
             max_pending_requests: 400_000,
             served_bytes_per_s: 50_000_000,
             history_fill_bytes_per_s: 20_000_000,
+            idle_timeout_us: 20 * SECOND,
             upgrade_absent_members: BTreeSet::new(),
             rehearses_next_rules: false,
             synthetic_reference_count: 0,

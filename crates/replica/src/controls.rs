@@ -34,11 +34,14 @@ impl ChainState {
             &Control::SupportedRules(version) => {
                 self.members[usize::from(lane)].advertised_rules_version = version
             }
-            Control::Report(_) | Control::Version1Report(_) | Control::TerminalTime(_) => {}
             &Control::CustodyAck(ack) => self.custody.apply_ack(lane, ack),
             &Control::CustodyAccusation { holder } => {
                 self.custody.apply_accusation(lane, holder, self.ledger_time)
             }
+            Control::Report(_)
+            | Control::Version1Report(_)
+            | Control::TerminalTime(_)
+            | Control::ClockReadings(_) => {}
             Control::Complaint { epoch, leader } => self.apply_complaint(lane, *epoch, *leader),
             Control::Evidence(evidence) => {
                 if self.is_evidence_new(evidence)

@@ -3,36 +3,41 @@
 use wulan_ledger::Admission;
 use wulan_mempool::Message as MempoolMessage;
 use wulan_types::{
-    Control, MILLISECOND, Micros, Observation, Recipients, ReplicaId, Replication, Request,
+    Control, Digest, MILLISECOND, Micros, Observation, Query, QueryKind, Recipients, ReplicaId,
+    Replication, Request,
 };
 
+use crate::certifier::Certifier;
+use crate::executor::Executor;
 use crate::gateway::GatewayInputs;
+use crate::idle::DeferredLookup;
 use crate::job::TaskResult;
 use crate::ledger_time::MAX_CLOCK_STEP;
 use crate::membership::HANDSHAKE_INTERVAL;
 use crate::replica::PEER_DEMAND_INTERVAL;
 use crate::snapshots::LoadError;
 use crate::transfer::MemorySources;
-use crate::{Action, Event, HandshakeAnswer, PeerMessage, Replica, TransferResponse};
+use crate::{Action, ConnectionId, Event, HandshakeAnswer, PeerMessage, Replica, TransferResponse};
 
 /// How often a request of one peer's declined forwards is verified.
 const SAMPLE_INTERVAL: Micros = 10 * MILLISECOND;
 /// How often a replica orders a terminal's time while ledger time is far behind it.
 const TERMINAL_TIME_INTERVAL: Micros = 500 * MILLISECOND;
 
+fn create_gateway_inputs<'a>(
+    executor: &'a Executor,
+    certifier: &Certifier,
+    is_serving: bool,
+) -> GatewayInputs<'a> {
+    let (certified_height, certified_at) = (certifier.certified_height, certifier.certified_at);
+    GatewayInputs { ledger: &executor.ledger, certified_height, certified_at, is_serving }
+}
+
 impl Replica {
     pub(crate) fn dispatch_event(&mut self, now: Micros, event: Event) {
         self.context.now = now;
         self.confirm_clock_jump(&event);
-        let is_serving = self.is_serving();
-        let (certified_height, certified_at) =
-            (self.certifier.certified_height, self.certifier.certified_at);
-        let inputs = GatewayInputs {
-            ledger: &self.executor.ledger,
-            certified_height,
-            certified_at,
-            is_serving,
-        };
+        let inputs = create_gateway_inputs(&self.executor, &self.certifier, self.is_serving());
         let is_peer = |id| {
             id != self.context.keyring.own_id
                 && self.context.get_committee().get_ids().contains(&id)
@@ -63,7 +68,7 @@ impl Replica {
                 }
             }
             Event::Query { connection, digest, query } => {
-                self.gateway.handle_query(&mut self.context, &inputs, connection, digest, &query)
+                self.handle_query(connection, digest, query)
             }
             Event::Synced { record_count } => {
                 self.context.handle_synced(record_count);
@@ -83,6 +88,25 @@ impl Replica {
             }
             Event::JobFinished(result) => self.handle_task_result(result.0),
         }
+    }
+
+    fn handle_query(&mut self, connection: ConnectionId, digest: Digest, query: Query) {
+        let (QueryKind::Lookup { id }, Some(_)) =
+            (&query.kind, self.executor.ledger.get_bank(&query.terminal))
+        else {
+            return self.answer_query(connection, digest, &query);
+        };
+        let expires_at = *self.context.genesis.parameters.get_validity_window(id.created_at).end();
+        let lookup =
+            DeferredLookup { connection, digest, query, expires_at, received_at: self.context.now };
+        if let Some(lookup) = self.idle.defer_lookup(&self.context, lookup) {
+            self.answer_query(connection, digest, &lookup.query);
+        }
+    }
+
+    pub(crate) fn answer_query(&mut self, connection: ConnectionId, digest: Digest, query: &Query) {
+        let inputs = create_gateway_inputs(&self.executor, &self.certifier, self.is_serving());
+        self.gateway.handle_query(&mut self.context, &inputs, connection, digest, query)
     }
 
     /// Orders the time of an enrolled terminal if ledger time waits for one that agrees with it.
@@ -160,6 +184,7 @@ impl Replica {
             PeerMessage::SnapshotSignature(signature) => {
                 self.snapshots.add_signature(context, from, signature)
             }
+            PeerMessage::ClockReading(reading) => self.idle.add_reading(context, from, reading),
             PeerMessage::Resume => {
                 if context.peers.get_peer_mut(from).resume_limit.try_pass(now, PEER_DEMAND_INTERVAL)
                 {

@@ -439,6 +439,7 @@ impl Epochs {
                 instance.pacer.record_proposal(
                     context.now,
                     instance.configuration.protocol,
+                    &cut,
                     mempool.has_unproposed_payload(&cut.tips),
                 );
                 instance.slots.add_proposal(slot, cut);

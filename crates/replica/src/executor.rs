@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use wulan_ledger::{BlockExecution, Ledger};
 use wulan_types::{
-    Batch, Block, BlockHeader, Committee, Cut, DecisionRecord, Digest, Genesis, MerkleTree, Micros,
+    Batch, Block, BlockHeader, Committee, Cut, DecisionRecord, Digest, Genesis, MerkleTree,
     Parameters, Refusal, Signable, Slot, Tip, compute_summary_digest,
 };
 
 use crate::chain::ChainState;
-use crate::ledger_time::LaneClocks;
+use crate::ledger_time::{BlockTime, LaneClocks};
 
 /// A block whose requests have run but that may still be undone.
 struct TentativeBlock {
@@ -29,15 +29,15 @@ struct TentativeBlock {
 struct Frontier {
     tips: Vec<Tip>,
     clocks: LaneClocks,
-    ledger_time: Micros,
+    time: BlockTime,
 }
 
 impl Frontier {
-    fn add_batches(&mut self, batches: &[Arc<Batch>]) {
+    fn add_batches(&mut self, committee: &Committee, batches: &[Arc<Batch>]) {
         for batch in batches {
             self.tips[usize::from(batch.id.lane)] = batch.id.get_tip();
         }
-        self.ledger_time = self.clocks.advance_time(self.ledger_time, batches);
+        self.time = self.clocks.advance_time(committee, self.time.ledger_time, batches);
     }
 }
 
@@ -97,21 +97,26 @@ impl Executor {
     }
 
     /// Runs the requests of `batches`, which `cut` adds to [`Self::get_tentative_tips`].
-    pub fn execute_tentatively(&mut self, cut: Arc<Cut>, batches: Vec<Arc<Batch>>) {
+    pub fn execute_tentatively(
+        &mut self,
+        committee: &Committee,
+        cut: Arc<Cut>,
+        batches: Vec<Arc<Batch>>,
+    ) {
         let mut frontier = match self.tentative_blocks.back() {
             Some(block) => block.frontier.clone(),
             None => Frontier {
                 tips: self.state.get_executed_tips(),
                 clocks: self.state.clocks.clone(),
-                ledger_time: self.state.ledger_time,
+                time: self.state.ledger_time.into(),
             },
         };
-        frontier.add_batches(&batches);
+        frontier.add_batches(committee, &batches);
         let height = self.state.height + self.tentative_blocks.len() as u64 + 1;
         // While the time is in doubt, requests get no entry. Their terminals send them again.
-        let is_time_known = frontier.clocks.find_pending_jump(frontier.ledger_time).is_none();
+        let is_time_known = frontier.clocks.find_pending_jump(frontier.time.ledger_time).is_none();
         let requests = batches.iter().filter(|_| is_time_known).flat_map(|batch| &batch.requests);
-        let execution = self.ledger.execute_block(height, frontier.ledger_time, requests);
+        let execution = self.ledger.execute_block(height, frontier.time.ledger_time, requests);
         let tree = MerkleTree::new(&execution.entries);
         self.tentative_blocks.push_back(TentativeBlock { cut, batches, frontier, execution, tree });
     }
@@ -127,7 +132,7 @@ impl Executor {
         self.ledger.commit_block();
         let state = &mut self.state;
         state.clocks = frontier.clocks;
-        state.begin_block(&cut, &batches, frontier.ledger_time);
+        state.begin_block(&cut, &batches, frontier.time);
         for batch in &batches {
             batch.controls.iter().for_each(|control| {
                 state.apply_control(committee, parameters, batch.id.lane, control)

@@ -1,6 +1,7 @@
 //! Decides whether requests settle at this replica, and why not, and which members count as faulty.
 //!
-//! Every lane seals heartbeats, which take the path of a request. So an idle cluster is tested too.
+//! Every lane seals heartbeats, which take the path of a request. So an idle cluster is tested too,
+//! twice a minute.
 //! Nothing here affects agreement, and members' claims about themselves are taken on trust.
 
 use serde::{Deserialize, Serialize};
@@ -79,6 +80,7 @@ pub(crate) struct HealthMonitor {
     members: Vec<MemberProgress>,
     /// Unix time minus monotonic time, when the own clock last agreed with ledger time.
     agreed_clock_offset_us: Option<i64>,
+    idle_at: Micros,
 }
 
 impl HealthMonitor {
@@ -86,6 +88,7 @@ impl HealthMonitor {
         Self {
             members: vec![MemberProgress::default(); replica_count],
             agreed_clock_offset_us: None,
+            idle_at: 0,
         }
     }
 }
@@ -96,6 +99,9 @@ impl Replica {
         let now = self.context.now;
         if self.context.get_unix_time().abs_diff(self.executor.state.ledger_time) < STALL_TIMEOUT {
             self.health.agreed_clock_offset_us = Some(self.context.environment.clock_offset_us);
+        }
+        if self.idle.is_idle() {
+            self.health.idle_at = now;
         }
         let certified_tips = self.mempool.get_proposal_tips(now, TipMode::Certified);
         let committee = self.context.get_committee();
@@ -108,17 +114,21 @@ impl Replica {
             && activity.iter().filter(|&&is_active| is_active).count() >= committee.get_quorum();
         for (index, id) in committee.get_ids().enumerate() {
             let position = self.executor.state.get_member(id).executed.position;
-            let height = self.get_claim(id).certified_height;
+            let Progress { certified_height: height, is_idle, .. } = self.get_claim(id);
             let member = &mut self.health.members[index];
             let previous_position = member.lane_position.replace(position);
             if previous_position != Some(position) {
                 member.has_lane_advanced = previous_position.is_some();
+            }
+            if previous_position != Some(position) || is_idle {
                 (member.lane_advanced_at, member.acknowledged_at) = (now, now);
             }
             if certified_tips[index].position > position || !has_quorum || !activity[index] {
                 member.acknowledged_at = now;
             }
-            if std::mem::replace(&mut member.height, height) != height {
+            if std::mem::replace(&mut member.height, height) != height
+                || height >= self.certifier.certified_height
+            {
                 member.height_raised_at = now;
             }
         }
@@ -133,7 +143,13 @@ impl Replica {
         }
     }
 
-    fn is_silent(&self, now: Micros, id: ReplicaId) -> bool {
+    /// Returns whether blocks, or the own lane's heartbeats in them, are overdue.
+    pub(crate) fn has_stalled_lane(&self, now: Micros) -> bool {
+        let lane = &self.health.members[usize::from(self.context.keyring.own_id)];
+        now > lane.lane_advanced_at.min(self.certifier.certified_at) + STALL_TIMEOUT / 3
+    }
+
+    pub(crate) fn is_silent(&self, now: Micros, id: ReplicaId) -> bool {
         let link = self.context.environment.links.get(usize::from(id));
         id != self.context.keyring.own_id
             && (!link.is_some_and(|link| link.is_connected)
@@ -200,7 +216,8 @@ impl Replica {
         let is_jump_blocking = jump.is_some_and(|jump| {
             !jump.is_hold_complete || has_clock_stepped || self.gateway.get_pending_count() > 0
         });
-        let next_time = state.ledger_time.saturating_add(jump.map_or(0, |jump| jump.size_us));
+        let step = jump.map_or(self.idle.get_idle_duration(), |jump| jump.size_us);
+        let next_time = state.ledger_time.saturating_add(step);
         let clock_error = self.context.environment.get_unix_time(now).abs_diff(next_time);
         find_first_condition([
             (self.upgrade.is_some(), Problem::Upgrading),
@@ -210,7 +227,10 @@ impl Replica {
             (self.context.environment.is_disk_full, Problem::DiskFull),
             (state.get_member(own_id).closed_until > state.ledger_time, Problem::LaneClosed),
             (now > lane.acknowledged_at + STALL_TIMEOUT, Problem::BatchesLost),
-            (now >= self.certifier.certified_at + STALL_TIMEOUT, Problem::Stalled),
+            (
+                now >= self.certifier.certified_at.max(self.health.idle_at) + STALL_TIMEOUT,
+                Problem::Stalled,
+            ),
             (now > lane.lane_advanced_at + STALL_TIMEOUT, Problem::LaneStalled),
             (state.ledger_time == 0 || !lane.has_lane_advanced, Problem::Starting),
             (is_jump_blocking, Problem::ClockJump),

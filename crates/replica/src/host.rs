@@ -26,11 +26,25 @@ pub(crate) struct Pacer {
     proposed_at: Option<Micros>,
     /// Proposals that a chained protocol still needs to commit its newest payload.
     missing_successor_count: u32,
+    /// The same for its newest pending tip, which may be a heartbeat.
+    trailing_cut_count: u32,
+    /// When an idle interval last ended with nothing to propose.
+    skipped_at: Micros,
     pub wake_at: Option<Micros>,
 }
 
 impl Pacer {
-    pub fn record_proposal(&mut self, now: Micros, protocol: ProtocolKind, has_payload: bool) {
+    pub fn record_proposal(
+        &mut self,
+        now: Micros,
+        protocol: ProtocolKind,
+        cut: &Cut,
+        has_payload: bool,
+    ) {
+        self.trailing_cut_count = match protocol.get_leadership() {
+            Leadership::Rotating if cut.tips.iter().any(|tip| tip.position > 0) => CHAIN_LENGTH,
+            _ => self.trailing_cut_count.saturating_sub(1),
+        };
         self.proposed_at = Some(now);
         self.missing_successor_count = match protocol.get_leadership() {
             Leadership::Rotating if has_payload => CHAIN_LENGTH,
@@ -46,6 +60,11 @@ impl Pacer {
             .map(|proposed_at| proposed_at + interval)
             .filter(|&due_at| due_at > now);
         self.wake_at.is_none()
+    }
+
+    fn wait_for_idle_interval(&mut self, now: Micros) -> bool {
+        let skipped = self.skipped_at.saturating_sub(self.proposed_at.unwrap_or(0));
+        self.wait_for_interval(now, skipped + IDLE_INTERVAL)
     }
 }
 
@@ -127,7 +146,15 @@ impl Host for InstanceHost<'_> {
             || self.is_taking_over
             || self.pacer.missing_successor_count > 0
             || self.mempool.has_unproposed_payload(&tips);
-        if !is_needed && !self.pacer.wait_for_interval(now, IDLE_INTERVAL) {
+        if !is_needed && !self.pacer.wait_for_idle_interval(now) {
+            return None;
+        }
+        if !is_needed
+            && self.pacer.trailing_cut_count == 0
+            && self.mempool.count_unproposed_tips(&tips) == 0
+        {
+            // Restarting the interval collects the next heartbeats of all lanes in one cut.
+            (self.pacer.skipped_at, self.pacer.wake_at) = (now, Some(now + IDLE_INTERVAL));
             return None;
         }
         let cut =
@@ -146,7 +173,8 @@ impl Host for InstanceHost<'_> {
             || self.requests_executed_at.is_some_and(|time| now < time + ROUND_IDLE_TIMEOUT)
             || self.mempool.get_backlog_request_count() > 0
             || self.mempool.get_oldest_unproposed_at().is_some()
-            || self.pacer.wait_for_interval(now, IDLE_INTERVAL)
+            || (self.mempool.get_oldest_uncommitted_at().is_some()
+                && self.pacer.wait_for_interval(now, IDLE_INTERVAL))
     }
 
     fn seal_round(&mut self) -> RoundInput {
@@ -194,6 +222,14 @@ impl Host for InstanceHost<'_> {
     fn get_leader_overdue_at(&self) -> Option<Micros> {
         let overdue_at = self.mempool.get_leader_overdue_at().filter(|_| !self.is_closing)?;
         Some(overdue_at.max(self.voided_at))
+    }
+
+    /// Only a certified tip counts: its owner could show any other to the voters alone.
+    fn is_idle(&self) -> bool {
+        let proposed_at = self.pacer.proposed_at.unwrap_or(self.started_at);
+        self.context.now > proposed_at + 2 * IDLE_INTERVAL
+            && !self.is_closing
+            && self.mempool.get_oldest_uncommitted_at().is_none()
     }
 
     fn emit(&mut self, output: Output) {

@@ -9,15 +9,20 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use wulan_types::{Batch, Control, Micros, SECOND, get_fault_bound};
+use wulan_types::{
+    Batch, ClockReading, Committee, Control, MILLISECOND, Micros, ReplicaId, SECOND, Signed,
+    get_fault_bound,
+};
 
 /// The largest step that needs no confirmation. It bounds the outage that a wrong one causes.
 pub(crate) const MAX_CLOCK_STEP: Micros = 60 * SECOND;
 /// A jump is held for this long, plus its size over `HOLD_DIVISOR`: 4 s a day, 26 minutes a year.
 const MIN_HOLD_DURATION: Micros = 5 * SECOND;
 const HOLD_DIVISOR: Micros = 20_000;
-/// Exceeds the time between two batches of a running replica, also while consensus is stalled.
+/// Exceeds the time between two batches of a replica that is not idle, also during a stall.
 const MAX_HEARTBEAT_GAP: Micros = 3 * SECOND;
+/// What one step of an idle cluster counts towards the next epoch and snapshot.
+const IDLE_STEP_DURATION: Micros = 10 * MILLISECOND;
 
 /// A jump of most members' clocks that ledger time has not followed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,10 +33,26 @@ pub struct PendingJump {
     pub is_hold_complete: bool,
 }
 
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct BlockTime {
+    pub ledger_time: Micros,
+    /// The part of the step from the parent that brings the next epoch and snapshot no nearer.
+    pub idle_us: Micros,
+}
+
+impl From<Micros> for BlockTime {
+    fn from(ledger_time: Micros) -> Self {
+        Self { ledger_time, idle_us: 0 }
+    }
+}
+
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 struct LaneClock {
-    /// The timestamp of the newest executed batch.
+    /// The timestamp of the newest executed batch or reading.
     timestamp: Micros,
+    batch_timestamp: Micros,
+    /// After a forged reading, the lane's readings are not verified before this ledger time.
+    ignored_until: Micros,
     /// The first timestamp after the newest step of more than `MAX_CLOCK_STEP`.
     stepped_to: Micros,
     /// The newest [`Control::TerminalTime`] that the lane carried.
@@ -43,6 +64,7 @@ impl LaneClock {
     fn record_batch(&mut self, batch: &Batch) -> Micros {
         let timestamp = batch.header.value.timestamp;
         let previous = std::mem::replace(&mut self.timestamp, timestamp);
+        self.batch_timestamp = timestamp;
         if timestamp.abs_diff(previous) > MAX_CLOCK_STEP {
             self.stepped_to = timestamp;
         }
@@ -73,20 +95,81 @@ pub(crate) struct LaneClocks(Vec<LaneClock>);
 impl LaneClocks {
     /// Takes the timestamp of each lane's newest executed batch, or zero if it has none.
     pub fn new(timestamps: impl Iterator<Item = Micros>) -> Self {
-        let create_clock =
-            |timestamp| LaneClock { timestamp, stepped_to: timestamp, terminal_time: 0 };
+        let create_clock = |timestamp| LaneClock {
+            timestamp,
+            batch_timestamp: timestamp,
+            stepped_to: timestamp,
+            ..LaneClock::default()
+        };
         Self(timestamps.map(create_clock).collect())
     }
 
-    /// Records the batches of a block, and returns its ledger time. `previous` is its parent's.
-    pub fn advance_time(&mut self, previous: Micros, batches: &[Arc<Batch>]) -> Micros {
+    /// Returns what the owner of `lane` signs when its clock shows `timestamp`.
+    pub fn create_reading(&self, lane: ReplicaId, timestamp: Micros) -> ClockReading {
+        ClockReading { batch_timestamp: self.0[usize::from(lane)].batch_timestamp, timestamp }
+    }
+
+    /// Returns whether `reading`, if its signature is valid, advances its signer's clock.
+    pub fn is_new(&self, reading: &Signed<ClockReading>) -> bool {
+        let ClockReading { batch_timestamp, timestamp } = reading.value;
+        self.0.get(usize::from(reading.signer)).is_some_and(|lane| {
+            batch_timestamp == lane.batch_timestamp
+                && timestamp > lane.timestamp
+                && timestamp - batch_timestamp <= MAX_CLOCK_STEP
+        })
+    }
+
+    /// Applies the readings that `carrier` has ordered, and returns whether it did. It takes f + 1
+    /// new ones, so faulty members alone can cause neither verifications nor an idle step.
+    fn apply_readings(
+        &mut self,
+        committee: &Committee,
+        ledger_time: Micros,
+        carrier: usize,
+        readings: &[Signed<ClockReading>],
+    ) -> bool {
+        let new_readings: Vec<_> = readings.iter().filter(|reading| self.is_new(reading)).collect();
+        if self.0[carrier].ignored_until > ledger_time
+            || new_readings.len() < committee.get_weak_quorum()
+            || !new_readings.is_sorted_by(|left, right| left.signer < right.signer)
+        {
+            return false;
+        }
+        let checks = new_readings.iter().map(|reading| committee.create_signed_check(reading));
+        let checks: Option<Vec<_>> = checks.collect();
+        if !checks.is_some_and(|checks| committee.scheme.verify_all(&checks)) {
+            self.0[carrier].ignored_until = ledger_time.saturating_add(MAX_CLOCK_STEP);
+            return false;
+        }
+        for reading in new_readings {
+            self.0[usize::from(reading.signer)].timestamp = reading.value.timestamp;
+        }
+        true
+    }
+
+    /// Records the batches of a block, and returns its time. `previous` is its parent's ledger time.
+    pub fn advance_time(
+        &mut self,
+        committee: &Committee,
+        previous: Micros,
+        batches: &[Arc<Batch>],
+    ) -> BlockTime {
         let mut elapsed = vec![0; self.0.len()];
         for batch in batches {
             let lane = usize::from(batch.id.lane);
             elapsed[lane] += self.0[lane].record_batch(batch);
         }
         if previous == 0 {
-            return self.get_median();
+            return self.get_median().into();
+        }
+        let mut has_readings = false;
+        for batch in batches {
+            for control in &batch.controls {
+                if let Control::ClockReadings(readings) = control {
+                    has_readings |=
+                        self.apply_readings(committee, previous, batch.id.lane.into(), readings);
+                }
+            }
         }
         let trusted: Vec<_> = (self.0.iter())
             .map(|lane| if self.is_trusted(lane, previous) { lane.timestamp } else { 0 })
@@ -101,7 +184,11 @@ impl LaneClocks {
                 .collect(),
         );
         let has_stalled = stall_end.saturating_sub(previous) > MAX_HEARTBEAT_GAP;
-        median_time.max(if has_stalled { stall_end } else { previous })
+        let ledger_time = median_time.max(if has_stalled { stall_end } else { previous });
+        let step = ledger_time - previous;
+        let is_idle = !has_stalled && (has_readings || step > MAX_HEARTBEAT_GAP);
+        let idle_us = if is_idle { step.saturating_sub(IDLE_STEP_DURATION) } else { 0 };
+        BlockTime { ledger_time, idle_us }
     }
 
     /// Returns the jump that suspends execution at `ledger_time`, if there is one.

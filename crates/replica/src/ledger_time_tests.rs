@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wulan_types::testing::TestCluster;
-use wulan_types::{Batch, Control, Micros, SECOND, Tip};
+use wulan_types::{Batch, ClockReading, Control, Micros, SECOND, Signed, Tip};
 
 use crate::ledger_time::LaneClocks;
 
@@ -31,7 +31,35 @@ impl Lanes {
             Arc::new(Batch::sign(&keyring, Tip::default(), get_timestamp(lane), controls, vec![]))
         };
         let batches: Vec<_> = (0..31).map(sign_batch).collect();
-        self.ledger_time = self.clocks.advance_time(self.ledger_time, &batches);
+        self.execute_batches(&batches);
+    }
+
+    fn execute_batches(&mut self, batches: &[Arc<Batch>]) {
+        let time = self.clocks.advance_time(&self.cluster.committee, self.ledger_time, batches);
+        self.ledger_time = time.ledger_time;
+    }
+
+    fn sign_readings(&self, timestamp: Micros) -> Vec<Signed<ClockReading>> {
+        let sign_reading = |lane| {
+            self.cluster
+                .create_keyring(lane)
+                .sign_value(self.clocks.create_reading(lane, timestamp))
+        };
+        (LIAR_COUNT..31).map(sign_reading).collect()
+    }
+
+    /// Returns by how much a batch of `lane` with `readings` advances ledger time.
+    fn carry_readings(&mut self, lane: u16, readings: &[Signed<ClockReading>]) -> Micros {
+        let (keyring, time) = (self.cluster.create_keyring(lane), self.ledger_time);
+        let controls = vec![Control::ClockReadings(readings.to_vec())];
+        self.execute_batches(&[Arc::new(Batch::sign(
+            &keyring,
+            Tip::default(),
+            time,
+            controls,
+            vec![],
+        ))]);
+        self.ledger_time - time
     }
 }
 
@@ -80,4 +108,20 @@ fn liars_and_five_wrong_clocks_neither_move_nor_stop_ledger_time() {
             assert_eq!((lanes.ledger_time, lanes.clocks.find_pending_jump(time)), (time, None));
         }
     }
+}
+
+#[test]
+fn only_valid_readings_of_the_newest_batches_advance_ledger_time() {
+    let mut lanes = Lanes::new();
+    let readings = lanes.sign_readings(START_TIME + 20 * SECOND);
+    let later_readings = lanes.sign_readings(START_TIME + 50 * SECOND);
+    let mut forged = readings.clone();
+    forged[20].value.timestamp += 1;
+    assert_eq!(lanes.carry_readings(0, &forged), 0);
+    assert_eq!(lanes.carry_readings(0, &readings), 0);
+    assert_eq!(lanes.carry_readings(1, &lanes.sign_readings(START_TIME + DAY)), 0);
+    assert_eq!(lanes.clocks.find_pending_jump(START_TIME), None);
+    assert_eq!(lanes.carry_readings(1, &readings), 20 * SECOND);
+    lanes.run_block(|_| START_TIME + 21 * SECOND, None);
+    assert_eq!(lanes.carry_readings(1, &later_readings), 0);
 }

@@ -17,6 +17,7 @@ mod executor;
 mod gateway;
 mod health;
 mod host;
+mod idle;
 mod interface;
 mod job;
 mod ledger_time;

@@ -44,6 +44,7 @@ pub enum PeerMessage {
         response: TransferResponse,
     },
     Upgrade(UpgradeStatus),
+    ClockReading(Signed<wulan_types::ClockReading>),
 }
 
 /// The order in which a link sends messages.
@@ -95,6 +96,7 @@ pub struct Progress {
     /// The rest is only for the operator's status.
     pub standing: Standing,
     pub is_disk_full: bool,
+    pub is_idle: bool,
     pub unix_time: Micros,
 }
 

@@ -101,7 +101,7 @@ impl Replica {
                 &self.executor.get_tentative_tips(),
                 true,
             )?;
-            self.executor.execute_tentatively(cut, batches);
+            self.executor.execute_tentatively(self.context.get_committee(), cut, batches);
         }
         self.executor.commit_block(self.context.get_committee(), &self.context.genesis.parameters)
     }
@@ -122,7 +122,7 @@ impl Replica {
         ) else {
             return false;
         };
-        self.executor.execute_tentatively(cut, batches);
+        self.executor.execute_tentatively(self.context.get_committee(), cut, batches);
         true
     }
 
@@ -178,8 +178,16 @@ impl Replica {
         if !is_replay {
             self.certifier.sign_headers(&mut self.context);
         }
-        while let Some((block, refusals)) = self.certifier.take_certified_block(&self.context) {
+        while let Some((block, mut refusals)) = self.certifier.take_certified_block(&self.context) {
             let block = Arc::new(block);
+            if !is_replay {
+                self.idle.handle_certified(
+                    &self.context,
+                    &mut self.mempool,
+                    &block.block,
+                    &mut refusals,
+                );
+            }
             self.gateway.handle_certified(&mut self.context, &block, &refusals);
             self.epochs.handle_certified(&mut self.context, &mut self.mempool, &block.certificate);
             if !is_replay {

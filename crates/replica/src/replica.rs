@@ -17,12 +17,15 @@ use crate::epochs::Epochs;
 use crate::executor::Executor;
 use crate::gateway::Gateway;
 use crate::health::HealthMonitor;
+use crate::idle::{Activity, IdleDetector};
 use crate::membership::Membership;
 use crate::rate_limit::IntervalLimit;
 use crate::snapshots::Snapshots;
 use crate::transfer::{Downloader, HistoryFill, SnapshotFetch, TransferServer};
 use crate::upgrade::Upgrade;
-use crate::{Action, Core, Event, Hooks, PeerMessage, ReplicaConfig, ReplicaStatus, Setup};
+use crate::{
+    Action, Core, Event, Hooks, PeerMessage, ReplicaConfig, ReplicaStatus, Setup, Standing,
+};
 
 /// The longest interval between `Progress` messages. In its second half, one joins any other
 /// broadcast, which saves a packet to every peer.
@@ -51,6 +54,7 @@ pub struct Replica {
     pub(crate) gateway: Gateway,
     pub(crate) monitor: Monitor,
     pub(crate) health: HealthMonitor,
+    pub(crate) idle: IdleDetector,
     pub(crate) snapshots: Snapshots,
     pub(crate) downloader: Downloader,
     pub(crate) snapshot_fetch: SnapshotFetch,
@@ -93,6 +97,7 @@ impl Replica {
             gateway: Gateway::default(),
             monitor: Monitor::new(setup.keyring.own_id, state.members.len()),
             health: HealthMonitor::new(state.members.len()),
+            idle: IdleDetector::new(state.members.len()),
             snapshots: Snapshots::default(),
             downloader: Downloader::new(false, DOWNLOAD_REQUEST_COUNT),
             snapshot_fetch: SnapshotFetch::default(),
@@ -133,8 +138,10 @@ impl Replica {
     pub(crate) fn route_outputs(&mut self) {
         let now = self.context.now;
         for observation in self.epochs.observations.drain(..) {
-            self.view_change_count +=
-                u64::from(matches!(observation, Observation::ViewChange { .. }));
+            if matches!(observation, Observation::ViewChange { .. }) {
+                self.view_change_count += 1;
+                self.idle.record_activity(&self.context);
+            }
             self.monitor.record_observation(now, observation);
         }
         for evidence in std::mem::take(&mut self.epochs.evidence) {
@@ -209,7 +216,7 @@ impl Replica {
         self.monitored_at = now;
         self.gateway.expire_requests(now);
         self.is_behind = self.context.get_unix_time().saturating_sub(state.ledger_time)
-            > MAX_LEDGER_AGE
+            > MAX_LEDGER_AGE + self.idle.get_idle_duration()
             && self.context.peers.count_claims_above(self.certifier.certified_height + 1)
                 >= self.context.get_committee().get_weak_quorum();
         if self.is_behind || !self.epochs.is_voting() {
@@ -228,6 +235,7 @@ impl Replica {
         };
         for output in self.monitor.poll(now, &progress) {
             let control = match output {
+                MonitorOutput::Report(_) if self.idle.is_idle() => None,
                 MonitorOutput::Report(report) => {
                     let report = self.epochs.hooks.adjust_report(now, &state.learner, report);
                     report.map(|report| Control::Report(self.context.keyring.sign_value(report)))
@@ -251,10 +259,36 @@ impl Replica {
             || (elapsed >= PROGRESS_INTERVAL / 2 && context.actions.iter().any(is_broadcast))
         {
             self.progress_sent_at = context.now;
+            self.check_activity();
             self.observe_members();
             let message = PeerMessage::Progress(self.create_progress());
             self.context.send_message(Recipients::AllPeers, message);
         }
+    }
+
+    fn check_activity(&mut self) {
+        let (context, state) = (&self.context, &self.executor.state);
+        let (committee, height) = (context.get_committee(), self.certifier.certified_height);
+        let heard_ids = || committee.get_ids().filter(|&id| !self.is_silent(context.now, id));
+        let own_position = state.get_member(context.keyring.own_id).executed.position;
+        let activity = Activity {
+            // An active replica always has a heartbeat under way, so only a late one counts.
+            has_pending_work: self.gateway.get_pending_count() > 0
+                || if self.idle.is_idle() {
+                    state.height > height
+                        || self.mempool.get_own_tip().position > own_position
+                        || context.peers.count_claims_above(height) >= committee.get_weak_quorum()
+                } else {
+                    self.has_stalled_lane(context.now)
+                },
+            needs_time: !self.is_serving()
+                || state.custody.get_replicated_height(height) < height
+                || heard_ids().any(|id| self.get_claim(id).standing != Standing::Voting)
+                || state.members.iter().any(|member| member.closed_until > state.ledger_time)
+                || state.clocks.find_pending_jump(state.ledger_time).is_some(),
+            silent_member_count: committee.get_size() - heard_ids().count(),
+        };
+        self.idle.check_activity(&mut self.context, &mut self.mempool, state, &activity);
     }
 
     pub(crate) fn is_serving(&self) -> bool {
@@ -282,9 +316,13 @@ impl Core for Replica {
             if now >= self.monitored_at + MONITOR_INTERVAL {
                 self.run_periodic_work();
             }
+            self.idle.submit_readings(&self.context, &mut self.mempool, &self.executor.state);
             self.advance_pipeline();
             self.catch_up();
             self.advance_custody();
+            while let Some(lookup) = self.idle.take_due_lookup(now) {
+                self.answer_query(lookup.connection, lookup.digest, &lookup.query);
+            }
             self.route_outputs();
             self.mempool.poll(now);
             self.route_outputs();

@@ -59,6 +59,9 @@ pub struct ReplicaStatus {
     pub standing: Standing,
     /// Whether requests settle here. `problem` says why not.
     pub is_ready: bool,
+    /// Whether blocks are rare for lack of requests.
+    #[serde(default)]
+    pub is_idle: bool,
     pub problem: Option<Problem>,
     /// f minus the members that are not healthy, and below zero if the cluster settles nothing.
     pub fault_margin: i64,
@@ -118,6 +121,7 @@ impl Replica {
             snapshot_height: self.snapshots.get_height(),
             standing: self.get_standing(),
             is_disk_full: self.context.environment.is_disk_full,
+            is_idle: self.idle.is_idle(),
             unix_time: self.context.get_unix_time(),
         }
     }
@@ -158,6 +162,7 @@ impl Replica {
             replica_id: own_id,
             standing: self.get_standing(),
             is_ready: problem.is_none(),
+            is_idle: self.idle.is_idle(),
             problem,
             fault_margin,
             member_health,

@@ -32,6 +32,20 @@ pub enum Control {
     },
     /// Counts only in its signer's lane.
     Report(Signed<Report>),
+    /// Advances ledger time past lanes that are idle. The signers are in ascending order.
+    ClockReadings(Vec<Signed<ClockReading>>),
+}
+
+/// An idle member's clock. It counts like the timestamp of a batch of its lane.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// Of the lane's newest executed batch. The next batch ends the reading's validity.
+    pub batch_timestamp: Micros,
+    pub timestamp: Micros,
+}
+
+impl Signable for ClockReading {
+    const DOMAIN: &'static str = "clock-reading";
 }
 
 /// Restarts the signer's lane after it has lost its disk.

@@ -132,6 +132,9 @@ impl World<'_> {
                 } else if statuses.iter().all(has_advanced) && missing_payload.is_none() {
                     self.finish_recovery();
                     return self.check_absences();
+                } else if statuses.iter().any(|status| status.is_idle) {
+                    // Epochs pass only under load.
+                    statuses.iter().try_for_each(|status| self.submit_probe(status.replica_id))?;
                 }
             }
             _ => {}

@@ -124,7 +124,15 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         seed,
         scenario,
         parameters,
-        config: sampler.sample_config(is_stable),
+        // In one seed of five, the replicas become idle between the faults.
+        config: ReplicaConfig {
+            idle_timeout_us: if seed % 5 == 4 {
+                SECOND / 5
+            } else {
+                ReplicaConfig::default().idle_timeout_us
+            },
+            ..sampler.sample_config(is_stable)
+        },
         noise: sampler.sample_noise(),
         // The first block has no earlier ledger time against which a jump could be noticed.
         skips_startup: sampler.rng.random_bool(0.2) && !sampler.has_clock_jump,

@@ -61,6 +61,12 @@ impl Mempool {
             .any(|(lane, &tip)| lane.covers_payload(lane.ordering.proposed_position, tip))
     }
 
+    /// Counts the lanes in which `tips` cover a batch that no noted proposal covers.
+    pub fn count_unproposed_tips(&self, tips: &[Tip]) -> usize {
+        let lanes = self.lanes.iter().zip(tips);
+        lanes.filter(|(lane, tip)| tip.position > lane.ordering.proposed_position).count()
+    }
+
     /// Returns the least availability of the tips of `cut`, and fetches those that are not stored.
     pub fn check_cut(&mut self, now: Micros, cut: &Cut) -> Availability {
         self.context.set_time(now);

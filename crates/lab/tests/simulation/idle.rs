@@ -1,0 +1,104 @@
+//! A cluster without load nearly stops, and the requests after a pause do not notice.
+
+use wulan_lab::scenario::{FaultKind, Rate};
+use wulan_lab::simulation::{Plan, RunOutcome};
+use wulan_replica::{MemberHealth, PeerMessage, Problem, ReplicaStatus};
+use wulan_types::{Micros, Policy, ProtocolKind, SECOND};
+
+use crate::support::{add_disruption, create_fault, create_plan, run_checked, run_scripted};
+
+const PBFT: Policy = Policy::Fixed(ProtocolKind::Pbft);
+
+/// Plans 2 s of load, a pause of `pause_s`, and 4 s with `rate` requests a second.
+fn create_paused_plan(policy: Policy, pause_s: f64, rate: f64) -> Plan {
+    let mut plan = create_plan(4, policy, 2 * SECOND);
+    plan.config.idle_timeout_us = 2 * SECOND;
+    plan.parameters.epoch_duration_us = SECOND / 2;
+    for (name, duration_s, rate) in [("pause", pause_s, 0.0), ("resumed", 4.0, rate)] {
+        let mut phase = plan.scenario.phases[0].clone();
+        (phase.name, phase.duration_s, phase.rate) =
+            (name.into(), duration_s, Rate::Constant(rate));
+        plan.scenario.phases.push(phase);
+    }
+    plan
+}
+
+/// Returns the highest latency after the pause.
+fn get_resumed_latency_ms(outcome: &RunOutcome) -> f64 {
+    let phase = &outcome.summary.phases[2];
+    assert!(phase.offered > 0 && phase.saved == phase.offered, "{phase:?}");
+    phase.p999_ms.unwrap()
+}
+
+/// Returns the status of replica 0 in each second.
+fn collect_statuses(plan: &Plan) -> Vec<ReplicaStatus> {
+    let mut statuses = Vec::new();
+    run_scripted(plan, |transit| {
+        if transit.time > statuses.len() as Micros * SECOND {
+            statuses.extend((transit.get_status)(0));
+        }
+    });
+    statuses
+}
+
+#[test]
+fn idle_cluster_is_healthy_and_makes_few_blocks() {
+    for protocol in ProtocolKind::ALL {
+        let statuses = collect_statuses(&create_paused_plan(Policy::Fixed(protocol), 100.0, 2.0));
+        let (first, last) = (&statuses[10], &statuses[100]);
+        assert!((3..=24).contains(&(last.certified_height - first.certified_height)), "{last:?}");
+        assert!(last.epoch <= first.epoch + 1, "{last:?}");
+        for status in &statuses[10..=100] {
+            assert!(status.is_idle && status.is_ready, "{status:?}");
+            assert_eq!((status.fault_margin, status.view_change_count), (1, 0), "{status:?}");
+        }
+    }
+}
+
+#[test]
+fn requests_after_a_pause_are_as_fast_as_before_and_get_the_current_time() {
+    for (protocol, rate) in
+        ProtocolKind::ALL.into_iter().flat_map(|kind| [(kind, 1.0), (kind, 100.0)])
+    {
+        let outcome = run_checked(&create_paused_plan(Policy::Fixed(protocol), 20.0, rate));
+        let earlier_ms = outcome.summary.phases[0].p999_ms.unwrap();
+        let latency_ms = get_resumed_latency_ms(&outcome);
+        assert!(
+            latency_ms <= earlier_ms + 10.0,
+            "{protocol}, {rate}/s: {latency_ms} ms after {earlier_ms}"
+        );
+        for block in &outcome.chain {
+            let newest = block.entries.iter().map(|entry| entry.id.created_at).max().unwrap_or(0);
+            assert!(newest < block.header.ledger_time + 3 * SECOND / 2, "{:?}", block.header);
+        }
+    }
+}
+
+#[test]
+fn requests_after_a_pause_settle_without_readings() {
+    let outcome = run_scripted(&create_paused_plan(PBFT, 20.0, 1.0), |transit| {
+        transit.drop_if(matches!(transit.message, PeerMessage::ClockReading(_)));
+    });
+    assert!(get_resumed_latency_ms(&outcome) < 1_000.0);
+}
+
+#[test]
+fn leader_that_fails_during_a_pause_is_replaced() {
+    for (kind, max_latency_ms) in [(FaultKind::Crash, 500.0), (FaultKind::Censor, 2_000.0)] {
+        let mut plan = create_paused_plan(PBFT, 20.0, 2.0);
+        add_disruption(&mut plan, 10 * SECOND..40 * SECOND, create_fault(kind, &[0]));
+        let outcome = run_checked(&plan);
+        assert!(get_resumed_latency_ms(&outcome) < max_latency_ms, "{kind}");
+        assert!(outcome.chain.iter().any(|block| block.cut.proposer != 0), "{kind}");
+    }
+}
+
+#[test]
+fn idle_cluster_that_loses_its_quorum_reports_a_stall() {
+    let mut plan = create_paused_plan(PBFT, 40.0, 2.0);
+    add_disruption(&mut plan, 10 * SECOND..35 * SECOND, create_fault(FaultKind::Crash, &[2, 3]));
+    for status in &collect_statuses(&plan)[16..35] {
+        assert_eq!(status.problem, Some(Problem::Stalled), "{status:?}");
+        assert_eq!(status.member_health[2..], [MemberHealth::Silent; 2]);
+    }
+}

@@ -1,0 +1,206 @@
+//! Decides when a replica is idle, so that its lane's heartbeats and its reports nearly stop.
+//!
+//! An idle replica instead sends signed readings of its clock, which nobody stores. The first batch
+//! after a pause carries them, and so executes at the current ledger time. See `journal/idle.md`.
+
+use std::collections::VecDeque;
+
+use wulan_mempool::Mempool;
+use wulan_types::{
+    Block, ClockReading, Control, Digest, Entry, MILLISECOND, Micros, Operation, Query, Recipients,
+    Refusal, ReplicaId, SECOND, Signed,
+};
+
+use crate::chain::ChainState;
+use crate::context::Context;
+use crate::rate_limit::IntervalLimit;
+use crate::{ConnectionId, PeerMessage};
+
+/// Bounds how far a block's ledger time is behind: by the age of a reading, and by one interval.
+const READING_INTERVAL: Micros = 500 * MILLISECOND;
+/// Work that takes longer than this ends idleness, so that health checks and heartbeats resume.
+const STALL_TIMEOUT: Micros = 2 * SECOND;
+/// This many requests in one second end idleness, so that the learner measures again.
+const BUSY_REQUEST_COUNT: usize = 5;
+const MAX_CLOCK_DRIFT: u64 = SECOND;
+const MAX_DEFERRED_LOOKUPS: usize = 1_024;
+
+/// A lookup of a request that has expired by the clock, but not yet by ledger time.
+pub(crate) struct DeferredLookup {
+    pub connection: ConnectionId,
+    pub digest: Digest,
+    pub query: Query,
+    pub expires_at: Micros,
+    pub received_at: Micros,
+}
+
+/// What a replica knows at one check.
+pub(crate) struct Activity {
+    /// Whether it waits for a block.
+    pub has_pending_work: bool,
+    /// Whether something waits for ledger time or epochs to pass.
+    pub needs_time: bool,
+    pub silent_member_count: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct IdleDetector {
+    active_until: Micros,
+    is_idle: bool,
+    /// When the replica was last idle without pending work.
+    unoccupied_at: Micros,
+    silent_member_count: usize,
+    clock_offset_us: i64,
+    /// The current second, and the requests that were certified in it.
+    request_count: (Micros, usize),
+    /// The ledger time of the newest certified block, and when it last rose.
+    certified_time: Micros,
+    advanced_at: Micros,
+    /// The newest valid reading of each peer that no own batch has carried.
+    readings: Vec<(Option<Signed<ClockReading>>, IntervalLimit)>,
+    send_limit: IntervalLimit,
+    submit_limit: IntervalLimit,
+    lookups: VecDeque<DeferredLookup>,
+}
+
+impl IdleDetector {
+    pub fn new(replica_count: usize) -> Self {
+        Self { readings: vec![Default::default(); replica_count], ..Self::default() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.is_idle
+    }
+
+    /// Returns by how much ledger time is behind only because nothing needed a block.
+    pub fn get_idle_duration(&self) -> Micros {
+        self.unoccupied_at.saturating_sub(self.advanced_at)
+    }
+
+    /// Keeps the replica active for `idle_timeout_us`.
+    pub fn record_activity(&mut self, context: &Context) {
+        self.active_until = context.now.saturating_add(context.config.idle_timeout_us);
+    }
+
+    /// Updates the state, and sends the own clock's reading if that is due.
+    pub fn check_activity(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        state: &ChainState,
+        activity: &Activity,
+    ) {
+        let (now, clock_offset_us) = (context.now, context.environment.clock_offset_us);
+        let is_stalled = self.is_idle && now > self.unoccupied_at + STALL_TIMEOUT;
+        if activity.needs_time
+            || is_stalled
+            || activity.silent_member_count != self.silent_member_count
+            || clock_offset_us.abs_diff(self.clock_offset_us) > MAX_CLOCK_DRIFT
+        {
+            self.silent_member_count = activity.silent_member_count;
+            self.clock_offset_us = clock_offset_us;
+            self.record_activity(context);
+        }
+        self.is_idle = now > self.active_until && (self.is_idle || !activity.has_pending_work);
+        mempool.set_idle(self.is_idle);
+        if !self.is_idle {
+            return;
+        }
+        if !activity.has_pending_work {
+            self.unoccupied_at = now;
+        }
+        if self.send_limit.try_pass(now, READING_INTERVAL) {
+            let reading =
+                state.clocks.create_reading(context.keyring.own_id, context.get_unix_time());
+            let message = PeerMessage::ClockReading(context.keyring.sign_value(reading));
+            context.send_message(Recipients::AllPeers, message);
+        }
+    }
+
+    pub fn add_reading(
+        &mut self,
+        context: &Context,
+        from: ReplicaId,
+        reading: Signed<ClockReading>,
+    ) {
+        if let Some((newest, limit)) = self.readings.get_mut(usize::from(from))
+            && reading.signer == from
+            && limit.try_pass(context.now, READING_INTERVAL / 2)
+            && context.get_committee().verify_signed(&reading)
+        {
+            *newest = Some(reading);
+        }
+    }
+
+    /// Puts the peers' readings in the next own batch, if requests or lookups need a newer time.
+    pub fn submit_readings(
+        &mut self,
+        context: &Context,
+        mempool: &mut Mempool,
+        state: &ChainState,
+    ) {
+        if (mempool.has_queued_requests() || !self.lookups.is_empty())
+            && context.now > self.advanced_at + READING_INTERVAL
+            && self.submit_limit.try_pass(context.now, READING_INTERVAL)
+        {
+            let readings = self.readings.iter_mut().filter_map(|(newest, _)| newest.take());
+            let readings: Vec<_> =
+                readings.filter(|reading| state.clocks.is_new(reading)).collect();
+            if !readings.is_empty() {
+                mempool.submit_control(context.now, Control::ClockReadings(readings));
+            }
+        }
+    }
+
+    /// Follows a certified block, and removes the `refusals` that only idleness has caused.
+    pub fn handle_certified(
+        &mut self,
+        context: &Context,
+        mempool: &mut Mempool,
+        block: &Block,
+        refusals: &mut Vec<(Digest, Refusal)>,
+    ) {
+        let (now, second) = (context.now, context.now / SECOND);
+        let earlier_count = if self.request_count.0 == second { self.request_count.1 } else { 0 };
+        self.request_count = (second, earlier_count + block.entries.len() + refusals.len());
+        // A change of the consortium's rules may take effect only with the next epoch.
+        let is_proposal = |entry: &Entry| matches!(entry.operation, Operation::Consortium(_));
+        if self.request_count.1 >= BUSY_REQUEST_COUNT || block.entries.iter().any(is_proposal) {
+            self.record_activity(context);
+        }
+        if block.header.ledger_time > self.certified_time {
+            (self.certified_time, self.advanced_at) = (block.header.ledger_time, now);
+        }
+        if self.is_idle && block.header.decision_digest.is_some() {
+            // The learner takes a lane without a batch in a whole epoch for a failed one.
+            mempool.request_heartbeat(now, 0);
+        }
+        if self.get_idle_duration() > STALL_TIMEOUT {
+            // The block's lanes had too few readings, or left them out. Terminals send again.
+            refusals.retain(|&(_, reason)| reason != Refusal::TooEarly);
+            mempool.request_heartbeat(now, STALL_TIMEOUT);
+        }
+    }
+
+    /// Holds `lookup` until ledger time has caught up. Returns it if it is to be answered now.
+    pub fn defer_lookup(
+        &mut self,
+        context: &Context,
+        lookup: DeferredLookup,
+    ) -> Option<DeferredLookup> {
+        if self.get_idle_duration() == 0
+            || self.lookups.len() >= MAX_DEFERRED_LOOKUPS
+            || !(self.certified_time..context.get_unix_time()).contains(&lookup.expires_at)
+        {
+            return Some(lookup);
+        }
+        self.lookups.push_back(lookup);
+        None
+    }
+
+    pub fn take_due_lookup(&mut self, now: Micros) -> Option<DeferredLookup> {
+        self.lookups.pop_front_if(|lookup| {
+            self.certified_time > lookup.expires_at || now > lookup.received_at + STALL_TIMEOUT
+        })
+    }
+}
