@@ -96,7 +96,7 @@ impl Tuning {
     /// Returns the block and batch interval. It adds latency, but each block costs CPU in
     /// proportion to the member count, so it is a small share of the round trip.
     pub fn get_interval(&self) -> Micros {
-        let floor = (300 * self.replica_count).max(2 * MILLISECOND);
+        let floor = 300 * self.replica_count;
         (floor + (self.least_round_trip_us / 20).min(10 * MILLISECOND)).max(self.cpu_interval_us)
     }
 
