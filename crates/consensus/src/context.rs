@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use wulan_types::{
     BlockCertificate, Committee, Cut, Digest, EpochConfiguration, Evidence, Keyring, Leadership,
-    MILLISECOND, Micros, NO_LEADER, Observation, Recipients, ReplicaId, Signable, Signature,
-    SignatureCheck, Signed, Slot, View, Vote, VoteKind, encode,
+    MILLISECOND, Micros, NO_LEADER, Observation, Recipients, ReplicaId, SECOND, Signable,
+    Signature, SignatureCheck, Signed, Slot, View, Vote, VoteKind, encode,
 };
 
 use crate::timeouts::Timeouts;
@@ -18,6 +18,8 @@ const BUDGET: u32 = 256;
 const BUDGET_PERIOD: Micros = 100 * MILLISECOND;
 /// The share of `BUDGET` that one retransmission, report or checkpoint costs.
 pub const LARGE_COST: u32 = 32;
+/// Bans end this often. A member may be repaired during an epoch that then needs its vote.
+const BAN_PERIOD: Micros = 5 * SECOND;
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -40,6 +42,7 @@ pub struct Context {
     /// How many entries of `leader_order` take turns as leader.
     leader_count: usize,
     peers: Vec<Peer>,
+    bans_end_at: Micros,
     offenders: BTreeSet<ReplicaId>,
 }
 
@@ -57,6 +60,7 @@ impl Context {
             last_slot: setup.configuration.block_count,
             leader_count: leader_count.max(1),
             peers: vec![Peer::default(); replica_count],
+            bans_end_at: setup.now + BAN_PERIOD,
             offenders: BTreeSet::new(),
         }
     }
@@ -187,6 +191,13 @@ impl Context {
     pub fn ban_peer(&mut self, sender: ReplicaId) {
         if let Some(peer) = self.peers.get_mut(usize::from(sender)) {
             peer.is_banned = true;
+        }
+    }
+
+    pub fn expire_bans(&mut self, now: Micros) {
+        if now >= self.bans_end_at {
+            self.bans_end_at = now + BAN_PERIOD;
+            self.peers.iter_mut().for_each(|peer| peer.is_banned = false);
         }
     }
 

@@ -72,6 +72,7 @@ impl Pacemaker {
             self.progress_at = now;
         }
         self.next_tick_at = now + TICK_INTERVAL;
+        context.expire_bans(now);
         context.timeouts.update(host, &context.keyring, &context.configuration);
         true
     }

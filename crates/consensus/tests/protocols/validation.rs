@@ -175,3 +175,19 @@ fn votes_for_future_views_and_slots_use_bounded_memory() {
         cluster.assert_progress(10, 3 * SECOND);
     }
 }
+
+#[test]
+fn ban_ends_so_that_a_repaired_member_can_complete_a_quorum() {
+    let mut cluster = Cluster::with_defaults(Pbft, 4);
+    cluster.crash_node(3, true);
+    cluster.filter = Box::new(|from, _, message| {
+        if let (2, Message::Vote(vote)) = (from, message) {
+            vote.signature = Signature::default();
+        }
+        true
+    });
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.nodes[0].get_executed_slot(), 0);
+    cluster.filter = Box::new(|_, _, _| true);
+    cluster.assert_progress(5, 6 * SECOND);
+}
