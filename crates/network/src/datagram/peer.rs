@@ -3,7 +3,8 @@
 //! Both replicas dial, so a link needs only one direction that can be dialed, and a restarted
 //! replica does not wait for its peer's backoff. The one with the lower index is the selector: it
 //! takes the first handshake that finishes while it has no link or its link is silent. The other
-//! dials only while it has no link, and takes each handshake that the selector has finished.
+//! dials only while it has no link, answers only while its link is silent, and takes each handshake
+//! that the selector has finished.
 //! So a restarted peer is found without waiting for a timeout, and a short outage loses no message.
 
 use std::fmt::Display;
@@ -77,7 +78,10 @@ impl RemotePeer {
     pub fn admit_handshake(&mut self, polling: &PollContext) -> bool {
         let is_suspended = polling.context.receiver.is_suspended(self.index);
         self.history.rejected_handshake_count += u64::from(is_suspended);
-        !is_suspended && (!self.is_selector || self.needs_connection(polling.now))
+        // A selector that still pings has only missed this replica during a stall.
+        let min_silence = if self.is_selector { REDIAL_SILENCE } else { REDIAL_SILENCE / 2 };
+        let silence = self.connection.as_ref().map(|link| link.get_silence_duration(polling.now));
+        !is_suspended && silence.is_none_or(|silence| silence >= min_silence)
     }
 
     /// Returns whether a dialer must first prove its source address with a retry.
