@@ -77,6 +77,10 @@ Microseconds for each signature, three runs on the busy development machine
 | AVX2 with cached keys | 20-23 | 19-22 | 15-19 | 13-16 |
 | `ed25519-zebra`, AVX2 | 22-24 | 20-23 | 17-20 | 16-19 |
 
+The AVX2 batch equation was at first our own. `commonware-cryptography`, already a dependency, has the same equation over keys that
+are decompressed once, and replaced it. Three alternating runs on the busy machine showed no cost: ours took 25.5-26.1, 24.7-25.5,
+20.0-21.3 and 17.2-17.9 for those group sizes, and the library's 26.2-27.3, 23.3-26.1, 15.0-20.8 and 12.3-17.4.
+
 Steps on the dedicated machine, one run each:
 
 | Step | 30,000/s | Higher rates |

@@ -2,7 +2,10 @@
 
 use std::time::Instant;
 
-use wulan_types::{Ed25519, SignatureCheck, SignatureScheme, hash_value, verify_batch_with_avx2};
+use wulan_types::{
+    Ed25519, SignatureCheck, SignatureScheme, hash_value, verify_batch_with_avx2,
+    verify_batch_with_ifma,
+};
 
 type Verifier = fn(&[SignatureCheck]) -> bool;
 
@@ -24,7 +27,7 @@ fn verify_with_zebra(checks: &[SignatureCheck]) -> bool {
 fn main() {
     let checks: Vec<_> = (0..8_192).map(create_check).collect();
     let verifiers: [(&str, Verifier); 3] = [
-        ("default", |checks| Ed25519.verify_all(checks)),
+        ("ifma", verify_batch_with_ifma),
         ("avx2", verify_batch_with_avx2),
         ("zebra", verify_with_zebra),
     ];

@@ -1,29 +1,36 @@
-//! ZIP-215 batch verification for x86-64 processors without AVX-512 IFMA.
+//! Selects between two libraries for ZIP-215 verification, by the processor's instructions.
 //!
-//! There, the main library has only scalar code, while `curve25519-dalek` has AVX2 code. Unlike
-//! `ed25519-zebra`, this module decompresses each key once. See `journal/single-machine.md`.
+//! One is fastest with AVX-512 IFMA, and has only scalar code for other x86-64 processors. The
+//! other has AVX2 code, and takes keys that are already decompressed. See `journal/single-machine.md`.
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
-use curve25519_dalek::{EdwardsPoint, Scalar};
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
+use commonware_cryptography_curve25519::signing::VerifyingKey;
 use parking_lot::RwLock;
-use sha2::{Digest as _, Sha512};
 
-use crate::signature::MESSAGE_PREFIX;
 use crate::{PublicKey, SignatureCheck};
 
-/// The capacity of a table of 25 MB. A full table is cleared.
+/// Both libraries put its length and itself before the digest.
+const NAMESPACE: &[u8] = b"wulan";
+/// The fixed cost of a batch exceeds its gain for fewer signatures.
+const MIN_IFMA_BATCH_LENGTH: usize = 4;
+const MIN_AVX2_BATCH_LENGTH: usize = 2;
+/// The capacity of a table of 29 MB. A full table is cleared.
 const MAX_CACHED_KEYS: usize = 114_688;
 
-static KEY_POINTS: LazyLock<RwLock<HashMap<PublicKey, EdwardsPoint>>> =
+static DECOMPRESSED_KEYS: LazyLock<RwLock<HashMap<PublicKey, ed25519::PublicKey>>> =
     LazyLock::new(RwLock::default);
 
+/// Returns whether every check holds.
+pub(crate) fn verify_batch(checks: &[SignatureCheck]) -> bool {
+    if prefers_avx2() { verify_batch_with_avx2(checks) } else { verify_batch_with_ifma(checks) }
+}
+
 /// Returns whether [`verify_batch_with_avx2`] is the faster verifier on this processor.
-pub(crate) fn prefers_avx2() -> bool {
+fn prefers_avx2() -> bool {
     #[cfg(target_arch = "x86_64")]
     return is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma");
     #[cfg(not(target_arch = "x86_64"))]
@@ -31,54 +38,65 @@ pub(crate) fn prefers_avx2() -> bool {
 }
 
 /// Returns whether every check holds. It runs on any processor.
+pub fn verify_batch_with_ifma(checks: &[SignatureCheck]) -> bool {
+    let keys = checks.iter().map(|check| VerifyingKey::decode(Copying(&check.key.0)).ok());
+    keys.collect::<Option<Vec<_>>>()
+        .is_some_and(|keys| verify_with_keys(checks, &keys, MIN_IFMA_BATCH_LENGTH))
+}
+
+/// Returns whether every check holds. It runs on any processor.
 pub fn verify_batch_with_avx2(checks: &[SignatureCheck]) -> bool {
-    sum_equations(checks).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
+    decompress_keys(checks)
+        .is_some_and(|keys| verify_with_keys(checks, &keys, MIN_AVX2_BATCH_LENGTH))
 }
 
-/// Returns the sum of z (R + k A - s B) over `checks`, with a random 128-bit z for each, or `None`
-/// if an encoding is invalid.
-fn sum_equations(checks: &[SignatureCheck]) -> Option<EdwardsPoint> {
-    let mut points = Vec::with_capacity(2 * checks.len() + 1);
-    let mut scalars = Vec::with_capacity(2 * checks.len() + 1);
-    let mut base_scalar = Scalar::ZERO;
-    for (check, key_point) in checks.iter().zip(decompress_keys(checks)?) {
-        let [commitment, response] = check.signature.0.as_chunks().0 else { return None };
-        let hash = Sha512::new()
-            .chain_update(commitment)
-            .chain_update(check.key.0)
-            .chain_update(MESSAGE_PREFIX)
-            .chain_update(check.digest.0);
-        let challenge = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
-        let weight = Scalar::from(rand::random::<u128>());
-        base_scalar -= weight * Scalar::from_canonical_bytes(*response).into_option()?;
-        points.extend([CompressedEdwardsY(*commitment).decompress()?, key_point]);
-        scalars.extend([weight, weight * challenge]);
+fn verify_with_keys<K: BatchVerifier>(
+    checks: &[SignatureCheck],
+    keys: &[K],
+    min_batch_length: usize,
+) -> bool {
+    let items = checks.iter().zip(keys).map(|(check, key)| {
+        Some((key, K::Signature::decode(Copying(&check.signature.0)).ok()?, &check.digest.0))
+    });
+    let Some(items) = items.collect::<Option<Vec<_>>>() else { return false };
+    if items.len() < min_batch_length {
+        return items
+            .iter()
+            .all(|(key, signature, digest)| key.verify(NAMESPACE, *digest, signature));
     }
-    points.push(ED25519_BASEPOINT_POINT);
-    scalars.push(base_scalar);
-    Some(EdwardsPoint::vartime_multiscalar_mul(&scalars, &points))
+    K::verify_batch(
+        &mut rand::rng(),
+        &items,
+        |_, (public_key, signature, digest)| BatchEntry {
+            namespace: NAMESPACE,
+            message: *digest,
+            public_key: *public_key,
+            signature,
+        },
+        &commonware_parallel::Sequential,
+    )
 }
 
-fn decompress_keys(checks: &[SignatureCheck]) -> Option<Vec<EdwardsPoint>> {
-    let cached_points: Vec<_> = {
-        let cache = KEY_POINTS.read();
-        checks.iter().map(|check| cache.get(&check.key).copied()).collect()
+fn decompress_keys(checks: &[SignatureCheck]) -> Option<Vec<ed25519::PublicKey>> {
+    let cached_keys: Vec<_> = {
+        let cache = DECOMPRESSED_KEYS.read();
+        checks.iter().map(|check| cache.get(&check.key).cloned()).collect()
     };
-    let mut new_points = Vec::new();
-    let resolve_point = |(check, cached_point): (&SignatureCheck, Option<EdwardsPoint>)| {
-        cached_point.or_else(|| {
-            let point = CompressedEdwardsY(check.key.0).decompress()?;
-            new_points.push((check.key, point));
-            Some(point)
+    let mut new_keys = Vec::new();
+    let resolve_key = |(check, cached_key): (&SignatureCheck, Option<ed25519::PublicKey>)| {
+        cached_key.or_else(|| {
+            let key = ed25519::PublicKey::decode(Copying(&check.key.0)).ok()?;
+            new_keys.push((check.key, key.clone()));
+            Some(key)
         })
     };
-    let points = checks.iter().zip(cached_points).map(resolve_point).collect::<Option<_>>()?;
-    if !new_points.is_empty() {
-        let mut cache = KEY_POINTS.write();
-        if cache.len() + new_points.len() > MAX_CACHED_KEYS {
+    let keys = checks.iter().zip(cached_keys).map(resolve_key).collect::<Option<_>>()?;
+    if !new_keys.is_empty() {
+        let mut cache = DECOMPRESSED_KEYS.write();
+        if cache.len() + new_keys.len() > MAX_CACHED_KEYS {
             cache.clear();
         }
-        cache.extend(new_points);
+        cache.extend(new_keys);
     }
-    Some(points)
+    Some(keys)
 }

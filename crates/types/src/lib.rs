@@ -37,7 +37,7 @@ pub mod version_1;
 pub use administration::*;
 pub use batch::*;
 pub use batch_header::*;
-pub use batch_verification::verify_batch_with_avx2;
+pub use batch_verification::{verify_batch_with_avx2, verify_batch_with_ifma};
 pub use block::*;
 pub use client_message::*;
 pub use committee::*;

@@ -6,17 +6,12 @@
 use std::sync::Arc;
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
-use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing;
 
 use crate::Digest;
-use crate::batch_verification::{prefers_avx2, verify_batch_with_avx2};
+use crate::batch_verification::verify_batch;
 use crate::encoding::define_byte_string;
 
-const NAMESPACE: &[u8] = b"wulan";
-/// How the verifying library puts `NAMESPACE` before a digest.
-pub(crate) const MESSAGE_PREFIX: &[u8] = b"\x05wulan";
+const MESSAGE_PREFIX: &[u8] = b"\x05wulan";
 /// The y coordinates of the points of order 1, 2, 4 and 8, and the two non-canonical ones, as
 /// their low and high 128 bits.
 const SMALL_ORDER_COORDINATES: [(u128, u128); 7] = [
@@ -110,13 +105,6 @@ impl Signer for Ed25519Signer {
     }
 }
 
-fn convert_check(
-    check: &SignatureCheck,
-) -> Option<(signing::VerifyingKey, signing::Signature, &Digest)> {
-    let key = signing::VerifyingKey::decode(Copying(&check.key.0)).ok()?;
-    Some((key, signing::Signature::decode(Copying(&check.signature.0)).ok()?, &check.digest))
-}
-
 impl SignatureScheme for Ed25519 {
     fn create_signer(&self, seed: &[u8; 32]) -> Arc<dyn Signer> {
         let key = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
@@ -131,28 +119,6 @@ impl SignatureScheme for Ed25519 {
     }
 
     fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
-        if prefers_avx2() {
-            return verify_batch_with_avx2(checks);
-        }
-        let Some(items) = checks.iter().map(convert_check).collect::<Option<Vec<_>>>() else {
-            return false;
-        };
-        // The fixed cost of a batch exceeds its gain for very few signatures.
-        if items.len() <= 3 {
-            return items
-                .iter()
-                .all(|(key, signature, digest)| key.verify(NAMESPACE, &digest.0, signature));
-        }
-        signing::VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            &items,
-            |_, (public_key, signature, digest)| BatchEntry {
-                namespace: NAMESPACE,
-                message: &digest.0,
-                public_key,
-                signature,
-            },
-            &commonware_parallel::Sequential,
-        )
+        verify_batch(checks)
     }
 }

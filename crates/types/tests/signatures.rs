@@ -25,18 +25,25 @@ fn create_valid_check(index: u8) -> SignatureCheck {
     SignatureCheck { key: signer.get_public_key(), digest, signature: signer.sign_digest(&digest) }
 }
 
-fn assert_verdict(check: SignatureCheck, expected: bool) {
-    assert_eq!(verify_with_zebra(&check), expected, "reference verdict on {check:?}");
-    assert_eq!(Ed25519.verify_all(&[check]), expected, "single verdict on {check:?}");
-    assert!(expected || !Ed25519.verify_strictly(&check), "strict verdict on {check:?}");
+/// Both libraries run on every processor, whichever `verify_all` selects there.
+const VERIFIERS: [Verifier; 3] =
+    [|checks| Ed25519.verify_all(checks), verify_batch_with_ifma, verify_batch_with_avx2];
+
+type Verifier = fn(&[SignatureCheck]) -> bool;
+
+/// Checks that every verifier gives the `expected` result, alone and in groups.
+fn assert_result(check: SignatureCheck, expected: bool) {
+    assert_eq!(verify_with_zebra(&check), expected, "reference result for {check:?}");
+    assert!(expected || !Ed25519.verify_strictly(&check), "strict result for {check:?}");
     let mut batch: Vec<_> = (0..20).map(create_valid_check).collect();
     batch[7] = check;
-    assert_eq!(Ed25519.verify_all(&batch), expected, "batch verdict on {check:?}");
-    assert_eq!(verify_batch_with_avx2(&[check]), expected, "single AVX2 verdict on {check:?}");
-    assert_eq!(verify_batch_with_avx2(&batch), expected, "AVX2 verdict on {check:?}");
-    let verdicts = Ed25519.verify_each(&batch);
+    for group in [&batch[7..8], &batch[6..8], &batch[4..8], &batch] {
+        let results = VERIFIERS.map(|verify| verify(group));
+        assert_eq!(results, [expected; 3], "{check:?} in a group of {}", group.len());
+    }
+    let results = Ed25519.verify_each(&batch);
     assert!(
-        verdicts.iter().enumerate().all(|(index, &is_valid)| is_valid == (index != 7 || expected))
+        results.iter().enumerate().all(|(index, &is_valid)| is_valid == (index != 7 || expected))
     );
 }
 
@@ -71,7 +78,7 @@ fn accepts_all_small_order_vectors() {
     let encodings = list_small_order_encodings();
     for key in &encodings {
         for point in &encodings {
-            assert_verdict(
+            assert_result(
                 SignatureCheck {
                     key: PublicKey(*key),
                     digest: Digest([3; 32]),
@@ -92,17 +99,33 @@ fn sign_with_torsion(digest: Digest, nonce: Scalar, torsion: EdwardsPoint) -> Si
 /// Signs `digest` with the encoded commitment `point`, whose prime-order component is `nonce` × B.
 fn sign_with_commitment(digest: Digest, nonce: Scalar, point: [u8; 32]) -> SignatureCheck {
     let secret = Scalar::from(12_345u64);
-    let key = (ED25519_BASEPOINT_POINT * secret).compress().to_bytes();
+    let key = PublicKey((ED25519_BASEPOINT_POINT * secret).compress().to_bytes());
+    sign_with_key(digest, (secret, key), nonce, point)
+}
+
+fn sign_with_key(
+    digest: Digest,
+    (secret, key): (Scalar, PublicKey),
+    nonce: Scalar,
+    point: [u8; 32],
+) -> SignatureCheck {
     let hash = Sha512::new()
         .chain_update(point)
-        .chain_update(key)
+        .chain_update(key.0)
         .chain_update(create_message(&digest))
         .finalize();
     let scalar = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
-    SignatureCheck {
-        key: PublicKey(key),
-        digest,
-        signature: join_signature(point, scalar.to_bytes()),
+    SignatureCheck { key, digest, signature: join_signature(point, scalar.to_bytes()) }
+}
+
+/// The cofactored equation accepts a key with a torsion component, for every challenge.
+#[test]
+fn accepts_keys_of_mixed_order() {
+    let (secret, nonce) = (Scalar::from(12_345u64), Scalar::from(67_890u64));
+    let point = EdwardsPoint::mul_base(&nonce).compress().to_bytes();
+    for torsion in EIGHT_TORSION {
+        let key = PublicKey((EdwardsPoint::mul_base(&secret) + torsion).compress().to_bytes());
+        assert_result(sign_with_key(Digest([8; 32]), (secret, key), nonce, point), true);
     }
 }
 
@@ -116,7 +139,7 @@ fn hashes_the_commitment_as_received() {
         for substitute in &encodings {
             let mut altered = check;
             altered.signature.0[..32].copy_from_slice(substitute);
-            assert_verdict(altered, substitute == point);
+            assert_result(altered, substitute == point);
         }
     }
 }
@@ -127,7 +150,7 @@ fn only_the_strict_rule_rejects_torsion_in_the_commitment() {
     for (index, torsion) in EIGHT_TORSION.into_iter().enumerate() {
         for nonce in [Scalar::ZERO, Scalar::from(67_890u64)] {
             let check = sign_with_torsion(Digest([9; 32]), nonce, torsion);
-            assert_verdict(check, true);
+            assert_result(check, true);
             assert_eq!(Ed25519.verify_strictly(&check), index == 0 && nonce != Scalar::ZERO);
         }
     }
@@ -160,13 +183,13 @@ fn genesis_refuses_keys_of_small_order() {
 #[test]
 fn rejects_altered_signatures() {
     let valid = create_valid_check(99);
-    assert_verdict(valid, true);
-    assert_verdict(SignatureCheck { digest: Digest([1; 32]), ..valid }, false);
-    assert_verdict(SignatureCheck { key: create_valid_check(98).key, ..valid }, false);
+    assert_result(valid, true);
+    assert_result(SignatureCheck { digest: Digest([1; 32]), ..valid }, false);
+    assert_result(SignatureCheck { key: create_valid_check(98).key, ..valid }, false);
     for index in 0..64 {
         let mut altered = valid;
         altered.signature.0[index] ^= 0x80;
-        assert_verdict(altered, false);
+        assert_result(altered, false);
     }
     // Adding the group order to the scalar keeps the equation true, but is not canonical.
     let (mut altered, mut carry) = (valid, 1);
@@ -175,19 +198,19 @@ fn rejects_altered_signatures() {
         *byte = carry as u8;
         carry >>= 8;
     }
-    assert_verdict(altered, false);
+    assert_result(altered, false);
 }
 
 #[test]
 fn rejects_errors_that_cancel_in_a_large_group() {
     let mut checks: Vec<_> = (0..=255).map(create_valid_check).collect();
-    assert!(Ed25519.verify_all(&checks) && verify_batch_with_avx2(&checks));
+    assert!(VERIFIERS.iter().all(|verify| verify(&checks) && verify(&[])));
     for (check, error) in checks.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
         let &[point, scalar] = check.signature.0.as_chunks().0 else { unreachable!() };
         let scalar = Scalar::from_bytes_mod_order(scalar) + error;
         check.signature = join_signature(point, scalar.to_bytes());
     }
-    assert!(!Ed25519.verify_all(&checks) && !verify_batch_with_avx2(&checks));
+    assert!(!VERIFIERS.iter().any(|verify| verify(&checks)));
 }
 
 #[test]
