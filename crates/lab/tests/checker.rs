@@ -5,6 +5,7 @@ use wulan_lab::records::*;
 use wulan_lab::scenario::Scenario;
 use wulan_lab::summary::Summary;
 use wulan_lab::workload::{Arrival, Workload};
+use wulan_node::trace::{Milestone, RequestTrace};
 use wulan_types::testing::HashScheme;
 use wulan_types::*;
 
@@ -205,6 +206,21 @@ fn passes_a_correct_history_with_the_same_figures_on_any_number_of_hosts() {
         assert_eq!(merged.check.violations, [""; 0]);
         assert_eq!((&merged.phases, &merged.epochs), (&summary.phases, &summary.epochs));
     }
+}
+
+#[test]
+fn joins_the_traces_of_a_replica_host_with_the_records_of_load_hosts() {
+    let fixture = Fixture::new();
+    let history = fixture.create_history();
+    let mut hosts = fixture.list_hosts(&history);
+    for record in &history.requests {
+        let (key, created_at) = (record.digest_prefix, record.created_at);
+        let mut trace = RequestTrace { key, created_at, times: Default::default() };
+        trace.times[Milestone::Certified as usize] = record.answered_at - 250;
+        hosts[1].statistics.traces.add_trace(&trace);
+    }
+    let stages = &Summary::from_hosts(hosts).unwrap().phases[0].stages;
+    assert_eq!(stages[Milestone::Answered as usize].p50_ms, 0.25);
 }
 
 #[test]

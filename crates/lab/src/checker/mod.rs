@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use wulan_types::{Epoch, Genesis, Height, Micros, ReplicaId};
 
 use crate::records::{RecordStream, ReplicaHistory, RequestRecord, RunDescription};
-use crate::statistics::LoadStatistics;
+use crate::statistics::{LoadStatistics, Traces};
 use receipts::ReceiptChecker;
 use replay::Replay;
 use tables::{HeaderTable, OrderTable};
@@ -129,6 +129,8 @@ pub fn check_host(
     let results: Vec<_> =
         requests.into_par_iter().map(|records| checker.check_records(records)).collect();
     let mut statistics = LoadStatistics::default();
+    // A host without terminals still selects its replicas' traces.
+    statistics.traces = Traces::new(run);
     for (stream_witness, stream_statistics) in results {
         witness.merge_witness(stream_witness);
         statistics.merge_statistics(&stream_statistics);
