@@ -5,6 +5,7 @@
 //! neither fake nor hide it, and a slow peer slows only its own link.
 
 mod meters;
+mod overflow;
 mod pacer;
 mod rate_control;
 
@@ -25,6 +26,11 @@ const MAX_RATE: f64 = 12.5e9;
 const CAPACITY_MARGIN: f64 = 1.05;
 /// Until a bottleneck is confirmed, that capacity is raised by this many standard errors.
 const CONFIDENCE_FACTOR: f64 = 2.0;
+/// Bursts leave at these rates, or at this multiple of the delivery rate if that is more. An
+/// interface queue may hold only 1,000 packets, and gives no backpressure if it is a tunnel's.
+const BURST_PACKETS_PER_S: f64 = 120_000.0;
+const BURST_BYTES_PER_S: f64 = 400e6;
+const BURST_GAIN: f64 = 1.5;
 /// Bulk data starts at this many bytes per second, and grows by a factor in each interval.
 /// It thus fills a queue slowly enough for the rate controller to react before packets are lost.
 const INITIAL_BULK_RATE: f64 = 32e6;
@@ -107,7 +113,7 @@ impl Egress {
         let mut links: Vec<_> = links.collect();
         self.update_controllers(now, &mut links);
         self.update_capacity(&links);
-        let rate_limit = CAPACITY_MARGIN * self.max_capacity;
+        let rate_limit = self.compute_burst_rate(&links).min(CAPACITY_MARGIN * self.max_capacity);
         self.pacer.set_rate(now, self.controller.get_rate(now).min(rate_limit));
         self.bulk_pacer.set_rate(now, self.compute_bulk_rate());
         let short_packet_rate = (self.packet_budget - self.meters.get_rates().mandatory_packets)
@@ -122,12 +128,19 @@ impl Egress {
         for (link, feedback) in links.iter_mut().zip(&feedbacks) {
             link.update_rates(now, *feedback, self.controller.get_congestion());
         }
-        let round_trips = feedbacks.iter().map(|feedback| feedback.round_trip as f64);
+        let median_rank = self.get_rank(links.len(), 2);
+        let select_feedback = |get_value: fn(&Feedback) -> f64, rank| {
+            select_value(feedbacks.iter().map(get_value), rank)
+        };
         let common = Feedback {
             delay_us: select_value(links.iter().map(|link| link.get_excess_delay_us()), low_rank),
-            loss: select_value(feedbacks.iter().map(|feedback| feedback.loss), low_rank),
+            loss: select_feedback(|feedback| feedback.loss, low_rank),
+            isolated_loss: select_feedback(|feedback| feedback.isolated_loss, low_rank),
+            overflowed_at: select_feedback(|feedback| feedback.overflowed_at as f64, low_rank)
+                as Micros,
             delivered_bytes: feedbacks.iter().map(|feedback| feedback.delivered_bytes).sum(),
-            round_trip: select_value(round_trips, Some(links.len() / 2)) as Micros,
+            round_trip: select_feedback(|feedback| feedback.round_trip as f64, median_rank)
+                as Micros,
         };
         self.controller.record_feedback(now, common, Congestion::default());
         let queue_delays = links.iter().map(|link| link.get_queue_delay(now) as f64);
@@ -153,6 +166,13 @@ impl Egress {
     /// correct peer is at or above it, which matters if this thread serves only some peers.
     fn get_rank(&self, link_count: usize, divisor: usize) -> Option<usize> {
         link_count.checked_sub(self.fault_count + 1).min(Some(link_count / divisor))
+    }
+
+    /// Returns the rate at which a burst leaves for a path of unknown capacity.
+    fn compute_burst_rate(&self, links: &[&mut Link]) -> f64 {
+        let packet_bytes = links.iter().map(|link| link.get_packet_capacity()).max();
+        let rate = packet_bytes.map_or(MAX_RATE, |bytes| BURST_PACKETS_PER_S * bytes as f64);
+        rate.min(BURST_BYTES_PER_S).max(BURST_GAIN * self.controller.get_delivery_rate())
     }
 
     fn compute_bulk_rate(&self) -> f64 {

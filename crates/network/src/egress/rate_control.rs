@@ -13,6 +13,7 @@
 //!
 //! `journal/transport-congestion.md` has the reasons.
 
+use super::overflow::{MAX_OVERFLOW_GAP, OverflowLimit};
 use crate::{MILLISECOND, Micros, SECOND};
 
 /// Bytes per second.
@@ -24,12 +25,12 @@ const MAX_QUEUE_STEP_US: f64 = 4_000.0;
 const QUEUE_DECAY: f64 = 0.995;
 /// The queue is congestion above this plus a twentieth of the round trip, for jitter.
 const QUEUE_THRESHOLD_US: f64 = 9_000.0;
-/// Loss is congestion when it exceeds the random loss by this share of the packets.
+/// Loss is congestion when it exceeds the random loss by this share of the bytes.
 const HEAVY_LOSS_MARGIN: f64 = 0.15;
 /// A buffer that overflows is taken to hold at least this much.
 const FULL_BUFFER_US: f64 = 50_000.0;
 /// Congestion confirms a bottleneck when it lasts this long plus two round trips, with gaps below
-/// `MAX_SIGNAL_GAP`. A reaction to a shorter episode would take effect after its end.
+/// `MAX_SIGNAL_GAP` plus one. A reaction to a shorter episode would take effect after its end.
 const CONFIRMATION_TIME: Micros = 150 * MILLISECOND;
 const MAX_SIGNAL_GAP: Micros = 100 * MILLISECOND;
 const DELIVERY_TIME_CONSTANT_US: f64 = 60_000.0;
@@ -47,8 +48,12 @@ const PROBE_TIME: Micros = 500 * MILLISECOND;
 pub struct Feedback {
     /// The least recent one-way delay, plus an unknown constant.
     pub delay_us: f64,
-    /// The share of the recent packets that were lost.
+    /// The share of the recent bytes that were lost.
     pub loss: f64,
+    /// The share that was lost in short runs.
+    pub isolated_loss: f64,
+    /// When a longer run was last detected, or 0.
+    pub overflowed_at: Micros,
     pub delivered_bytes: u64,
     pub round_trip: Micros,
 }
@@ -58,6 +63,7 @@ pub struct Feedback {
 pub struct Congestion {
     pub queue_us: f64,
     loss: f64,
+    is_overflowing: bool,
 }
 
 struct Cycle {
@@ -89,17 +95,18 @@ pub struct RateController {
     /// The first and the last time of the current episode of congestion.
     episode: Option<(Micros, Micros)>,
     cycle: Option<Cycle>,
+    overflow_limit: OverflowLimit,
 }
 
 impl RateController {
     /// Returns the rate limit in bytes per second, which may be infinite.
     pub fn get_rate(&self, now: Micros) -> f64 {
-        let Some(cycle) = &self.cycle else { return f64::INFINITY };
         let gain = match self.get_probe_progress(now) {
             None => DRAIN_GAIN,
             Some(progress) => (INITIAL_PROBE_GAIN + progress.powi(3)) / (1.0 - self.random_loss),
         };
-        (gain * cycle.capacity).max(MIN_RATE)
+        let rate = self.cycle.as_ref().map_or(f64::INFINITY, |cycle| gain * cycle.capacity);
+        rate.min(self.overflow_limit.get_rate(now)).max(MIN_RATE)
     }
 
     /// Returns the recent delivery rate in bytes per second.
@@ -134,7 +141,14 @@ impl RateController {
             return;
         }
         self.update_estimates(now, feedback);
-        let has_heavy_loss = feedback.loss - self.random_loss.max(shared.loss) > HEAVY_LOSS_MARGIN;
+        self.overflow_limit.record_feedback(now, &feedback, self.delivery_rate);
+        if shared.is_overflowing {
+            self.overflow_limit.lift_limit();
+        }
+        self.congestion.is_overflowing =
+            self.overflow_limit.has_overflowed_within(now, MAX_OVERFLOW_GAP);
+        let has_heavy_loss = feedback.loss - self.random_loss.max(shared.loss) > HEAVY_LOSS_MARGIN
+            || self.overflow_limit.has_overflowed_within(now, 0);
         let has_queue = self.congestion.queue_us - shared.queue_us
             > QUEUE_THRESHOLD_US + feedback.round_trip as f64 / 20.0;
         let min_queue_us = if has_heavy_loss { FULL_BUFFER_US } else { 0.0 };
@@ -147,7 +161,7 @@ impl RateController {
             } else if sent_at >= cycle.get_drain_end() {
                 cycle.is_drained = true;
                 self.congestion.queue_us = 0.0;
-                self.random_loss = feedback.loss.min(0.5);
+                self.random_loss = feedback.loss.min(feedback.isolated_loss);
             }
         } else if (has_heavy_loss || has_queue) && self.confirm_bottleneck(now) {
             let capacity = self.delivery_rate;
@@ -169,12 +183,14 @@ impl RateController {
             self.base_delay_us = feedback.delay_us;
         }
         self.random_loss = self.random_loss.min(0.98 * self.random_loss + 0.02 * feedback.loss);
-        (self.congestion, self.last) = (Congestion { queue_us, loss: feedback.loss }, feedback);
+        (self.congestion.queue_us, self.congestion.loss) = (queue_us, feedback.loss);
+        self.last = feedback;
     }
 
     /// Records congestion, and returns whether a bottleneck is confirmed.
     fn confirm_bottleneck(&mut self, now: Micros) -> bool {
-        let episode = self.episode.filter(|(_, last)| now - last < MAX_SIGNAL_GAP);
+        let episode =
+            self.episode.filter(|(_, last)| now - last < MAX_SIGNAL_GAP + self.last.round_trip);
         let first = episode.map_or(now, |(first, _)| first);
         self.episode = Some((first, now));
         self.cycle.is_some() || now - first >= CONFIRMATION_TIME + 2 * self.last.round_trip

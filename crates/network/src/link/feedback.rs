@@ -1,6 +1,7 @@
 //! Condenses a link's acks into one [`Feedback`] for each interval.
 
 use super::dispersion::Dispersion;
+use super::loss::LossEstimator;
 use super::sent_packets::AckSample;
 use crate::Micros;
 use crate::egress::Feedback;
@@ -19,7 +20,7 @@ pub struct FeedbackCollector {
     /// The least delay of each interval, latest first.
     min_delays_us: [Option<f64>; DELAY_INTERVAL_COUNT],
     packet_count: u32,
-    lost_count: u32,
+    lost_bytes: u64,
     loss: f64,
     delivered_bytes: u64,
     dispersion: Dispersion,
@@ -28,17 +29,15 @@ pub struct FeedbackCollector {
 impl FeedbackCollector {
     pub fn record_packet(&mut self, bytes: u32, is_lost: bool) {
         self.packet_count += 1;
-        self.lost_count += u32::from(is_lost);
-        self.delivered_bytes += if is_lost { 0 } else { bytes.into() };
+        *if is_lost { &mut self.lost_bytes } else { &mut self.delivered_bytes } += u64::from(bytes);
     }
 
     /// Records that `count` of the delivered packets were lost and restored from parity.
     fn record_restorations(&mut self, count: u32) {
-        let delivered_count = self.packet_count - self.lost_count;
-        let count = count.min(delivered_count);
-        self.lost_count += count;
-        self.delivered_bytes -=
-            self.delivered_bytes * u64::from(count) / u64::from(delivered_count.max(1));
+        let bytes = self.delivered_bytes * u64::from(count)
+            / u64::from(self.packet_count.max(count).max(1));
+        self.delivered_bytes -= bytes;
+        self.lost_bytes += bytes;
     }
 
     pub fn record_sample(&mut self, sample: AckSample) {
@@ -57,15 +56,23 @@ impl FeedbackCollector {
         &self.dispersion
     }
 
-    pub fn close_interval(&mut self, round_trip: Micros) -> Feedback {
+    pub fn close_interval(&mut self, round_trip: Micros, loss: &LossEstimator) -> Feedback {
         let delay_us = self.min_delays_us.into_iter().flatten().fold(self.delay_us, f64::min);
         self.min_delays_us.rotate_right(1);
         self.min_delays_us[0] = None;
         let packet_count = f64::from(std::mem::take(&mut self.packet_count));
-        let ratio = f64::from(std::mem::take(&mut self.lost_count)) / packet_count.max(1.0);
+        let delivered_bytes = std::mem::take(&mut self.delivered_bytes);
+        let lost_bytes = std::mem::take(&mut self.lost_bytes);
+        let ratio = lost_bytes as f64 / (lost_bytes + delivered_bytes).max(1) as f64;
         self.loss += (packet_count / LOSS_SAMPLE_COUNT).min(MAX_LOSS_WEIGHT) * (ratio - self.loss);
         self.dispersion.close_interval();
-        let delivered_bytes = std::mem::take(&mut self.delivered_bytes);
-        Feedback { delay_us, loss: self.loss, delivered_bytes, round_trip }
+        Feedback {
+            delay_us,
+            loss: self.loss,
+            isolated_loss: loss.get_loss().min(0.5),
+            overflowed_at: loss.get_overflow_time(),
+            delivered_bytes,
+            round_trip,
+        }
     }
 }

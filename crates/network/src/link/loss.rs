@@ -4,6 +4,8 @@ use crate::{MILLISECOND, Micros, SECOND};
 
 /// Longer runs of lost packets come from outages or full buffers, where parity does not help.
 const MAX_RANDOM_RUN: u32 = 3;
+/// A burst is an overflow if random loss would cause it with less than this probability.
+const OVERFLOW_PROBABILITY: f64 = 1e-5;
 /// Bounds how long one outage suspends redundancy.
 const MAX_COUNTED_BURST: u32 = 16;
 /// Keeps one loss on an idle link from being read as a high rate.
@@ -41,6 +43,7 @@ pub struct LossEstimator {
     bursts: DecayingRate,
     decayed_at: Micros,
     run_length: u32,
+    overflowed_at: Micros,
 }
 
 impl LossEstimator {
@@ -60,6 +63,9 @@ impl LossEstimator {
         let run_length = std::mem::take(&mut self.run_length);
         let (random_count, burst_count) =
             if run_length <= MAX_RANDOM_RUN { (run_length, 0) } else { (0, run_length) };
+        if burst_count > 0 && self.get_loss().powf(burst_count.into()) < OVERFLOW_PROBABILITY {
+            self.overflowed_at = now;
+        }
         self.fast.add_run(random_count);
         self.slow.add_run(random_count);
         self.bursts.add_run(burst_count.min(MAX_COUNTED_BURST));
@@ -76,6 +82,11 @@ impl LossEstimator {
     /// it prevails only when loss has just risen.
     pub fn get_loss(&self) -> f64 {
         self.slow.get_rate().max(0.7 * self.fast.get_rate())
+    }
+
+    /// Returns when the last overflow was detected, or 0.
+    pub fn get_overflow_time(&self) -> Micros {
+        self.overflowed_at
     }
 
     /// Returns whether packets are lost in bursts, as behind a full buffer. Its short runs of

@@ -142,6 +142,10 @@ impl Link {
         self.packet_capacity = packet_capacity.max(MIN_PACKET_CAPACITY);
     }
 
+    pub fn get_packet_capacity(&self) -> usize {
+        self.packet_capacity
+    }
+
     /// Queues a message, or drops it if the queue of `priority` is full.
     pub fn push_message(&mut self, now: Micros, priority: Priority, message: &Bytes) {
         let queue = &mut self.queues[priority as usize];
@@ -219,7 +223,7 @@ impl Link {
 
     /// Returns what the acks since the last call showed.
     pub fn take_feedback(&mut self) -> Feedback {
-        self.feedback.close_interval(self.sent.get_round_trip())
+        self.feedback.close_interval(self.sent.get_round_trip(), &self.loss)
     }
 
     /// Returns the time that the egress takes for one byte, less `error_count` standard errors.

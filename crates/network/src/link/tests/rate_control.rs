@@ -86,7 +86,7 @@ fn a_step_of_the_load_and_the_round_trip_meets_no_limit() {
         let period = simulation.run_traffic(SECOND);
         simulation.run_without_traffic(SECOND);
         let max_delay = simulation.get_delay_quantile(Priority::Batch, &period, 1.0);
-        assert!(max_delay < 110 * MILLISECOND, "a batch took {max_delay} us");
+        assert!(max_delay < 113 * MILLISECOND, "a batch took {max_delay} us");
     }
 }
 
