@@ -26,8 +26,25 @@ struct Peer {
     /// A correct replica never sends an invalid signature, so one is enough to ignore the peer.
     is_banned: bool,
     newest_vote: Option<Signed<Vote>>,
-    budget_period: u64,
-    spent_budget: u32,
+    request_budget: Budget,
+    /// Separate, because the fault that causes a view change also makes correct peers send requests.
+    report_budget: Budget,
+}
+
+#[derive(Clone, Default)]
+struct Budget {
+    period: u64,
+    spent: u32,
+}
+
+impl Budget {
+    fn spend_cost(&mut self, now: Micros, cost: u32) -> bool {
+        if self.period != now / BUDGET_PERIOD {
+            *self = Self { period: now / BUDGET_PERIOD, spent: 0 };
+        }
+        self.spent = self.spent.saturating_add(cost);
+        self.spent <= BUDGET
+    }
 }
 
 pub struct Context {
@@ -203,13 +220,14 @@ impl Context {
 
     /// Charges `cost` to `sender`, and returns whether its budget covers it.
     pub fn spend_budget(&mut self, now: Micros, sender: ReplicaId, cost: u32) -> bool {
-        let Some(peer) = self.peers.get_mut(usize::from(sender)) else { return false };
-        if peer.budget_period != now / BUDGET_PERIOD {
-            peer.budget_period = now / BUDGET_PERIOD;
-            peer.spent_budget = 0;
-        }
-        peer.spent_budget = peer.spent_budget.saturating_add(cost);
-        peer.spent_budget <= BUDGET
+        let peer = self.peers.get_mut(usize::from(sender));
+        peer.is_some_and(|peer| peer.request_budget.spend_cost(now, cost))
+    }
+
+    /// Charges a view change report to `sender`, and returns whether its budget covers it.
+    pub fn spend_report_budget(&mut self, now: Micros, sender: ReplicaId) -> bool {
+        let peer = self.peers.get_mut(usize::from(sender));
+        peer.is_some_and(|peer| peer.report_budget.spend_cost(now, LARGE_COST))
     }
 
     pub fn note_vote(&mut self, vote: &Signed<Vote>) {

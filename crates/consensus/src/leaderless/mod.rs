@@ -23,7 +23,7 @@ use crate::{Host, Message, Output, RoundContent, RoundHeader, Setup};
 /// How many certified rounds still report the lag of late lanes and prove a fork.
 const RETAINED_ROUND_COUNT: Slot = 64;
 /// The most headers that one message requests.
-const MAX_FETCHED_HEADERS: usize = 128;
+pub const MAX_FETCHED_HEADERS: usize = 128;
 
 #[derive(Default)]
 struct Round {

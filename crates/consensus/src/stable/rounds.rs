@@ -10,7 +10,8 @@ use wulan_types::{
 
 use super::slot::Record;
 use super::{StableLeader, VOTING_WINDOW};
-use crate::context::{LARGE_COST, persist_record, send_after_sync};
+use crate::context::{persist_record, send_after_sync};
+use crate::leaderless::MAX_FETCHED_HEADERS;
 use crate::{Ballot, Host, Message, Proposal, Protocol, RoundHeader};
 
 impl StableLeader {
@@ -106,8 +107,10 @@ impl StableLeader {
         from: ReplicaId,
         requested: Vec<(Slot, ReplicaId)>,
     ) {
+        // A header has about an eighth of the size of a fetched cut.
+        let cost = 1 + requested.len().min(MAX_FETCHED_HEADERS) as u32 / 8;
         if let Some(rounds) = &self.rounds
-            && self.context.spend_budget(host.get_time(), from, LARGE_COST / 2)
+            && self.context.spend_budget(host.get_time(), from, cost)
         {
             rounds.send_headers(&self.context, host, from, requested);
         }

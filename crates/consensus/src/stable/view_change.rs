@@ -10,7 +10,7 @@ use super::safe_value::ViewPlan;
 use super::slot::Record;
 use super::voting::is_deposed;
 use super::{ActiveView, StableLeader};
-use crate::context::{LARGE_COST, persist_record, send_after_sync, send_at_once};
+use crate::context::{persist_record, send_after_sync, send_at_once};
 use crate::{Ballot, Host, Message, NewView, Protocol, ViewChange, ViewReport};
 
 impl StableLeader {
@@ -144,7 +144,7 @@ impl StableLeader {
         if message.report.signer == from
             && self.context.is_leader(view)
             && self.is_unstarted_view(view)
-            && self.context.spend_budget(host.get_time(), from, LARGE_COST)
+            && self.context.spend_report_budget(host.get_time(), from)
         {
             if let Some(checkpoint) = &message.checkpoint {
                 self.context.handle_checkpoint(host, from, checkpoint);

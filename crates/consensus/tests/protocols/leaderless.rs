@@ -131,6 +131,18 @@ fn forked_round_is_evidence_against_its_signer_alone() {
 }
 
 #[test]
+fn fetches_of_a_correct_replica_do_not_displace_its_report() {
+    let mut cluster = Cluster::with_defaults(Leaderless, 4);
+    cluster.make_scripted(3);
+    (0..300).for_each(|_| cluster.inject_message(1, 0, Message::FetchRounds(vec![(1, 3)])));
+    for (from, index) in (0..4).flat_map(|from| (0..3).map(move |index| (from, index))) {
+        cluster.inject_message(from, index, Message::ViewRequest { view: 1 });
+    }
+    cluster.run_for(cluster.delay);
+    assert!(cluster.sent_votes.contains_key(&(0, VoteKind::Proposal, 1, 1)));
+}
+
+#[test]
 fn lanes_that_each_omit_other_receivers_stop_no_vote() {
     let mut cluster = Cluster::with_defaults(Leaderless, 7);
     cluster.filter = Box::new(|from, to, message| match (from, message) {
