@@ -33,6 +33,10 @@ pub struct MempoolConfig {
     pub lane_batches_per_s: u64,
     /// The queueing delay, beyond the network's latency, at which overload gives `Busy`.
     pub max_queueing_delay_us: Micros,
+    /// From this round trip on, an optimistic leader holds every partially replicated batch. That
+    /// saves one message delay, but gives the leader 2.2 times the ingress of the others. Below it,
+    /// the leader proposes vouched tips. See `journal/partial-replication.md`.
+    pub holding_leader_round_trip_us: Micros,
     pub is_forwarding_enabled: bool,
     /// A replica forwards once its egress exceeds this share of the mean over all live lanes.
     pub egress_share_percent: u64,
@@ -56,6 +60,7 @@ impl Default for MempoolConfig {
             cluster_window_bytes: 372 * MEBIBYTE,
             lane_batches_per_s: 500,
             max_queueing_delay_us: 400 * MILLISECOND,
+            holding_leader_round_trip_us: 120 * MILLISECOND,
             is_forwarding_enabled: true,
             egress_share_percent: 110,
             min_egress_bytes_per_s: 50_000_000,

@@ -27,8 +27,8 @@ pub struct Context {
     pub holders: Option<ReplicaSet>,
     /// The member that proposes next.
     pub leader: Option<ReplicaId>,
-    /// Whether that member stays the leader, and proposes batches that only it has acked.
-    pub has_verifying_leader: bool,
+    /// Whether that member stays the leader, and proposes uncertified tips.
+    pub has_optimistic_leader: bool,
     /// Held batches that have become vouched since the previous poll.
     pub vouched_batches: Vec<Arc<Batch>>,
     pub outputs: Vec<Output>,
@@ -48,7 +48,7 @@ impl Context {
             replication: Replication::Full,
             holders: None,
             leader: None,
-            has_verifying_leader: false,
+            has_optimistic_leader: false,
             vouched_batches: Vec::new(),
             outputs: Vec::new(),
             keyring,
@@ -62,7 +62,8 @@ impl Context {
 
     /// Returns the leader, if it saves a message delay by receiving every batch in full.
     pub fn get_verifying_leader(&self) -> Option<ReplicaId> {
-        self.leader.filter(|_| self.has_verifying_leader)
+        let is_delay_long = self.timing.base_round_trip >= self.config.holding_leader_round_trip_us;
+        self.leader.filter(|_| self.has_optimistic_leader && is_delay_long)
     }
 
     pub fn get_replica_count(&self) -> usize {

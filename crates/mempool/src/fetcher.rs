@@ -114,7 +114,7 @@ impl Fetcher {
             let range = is_allowed.then(|| FetchRange {
                 tip: lane.get_batch_id(tip),
                 above_position: lane.find_fetch_floor(tip, need),
-                needs_full_form: need == Need::Proposed,
+                needs_full_form: false,
             });
             self.update_missing(context, lane, tip, range);
         }

@@ -6,11 +6,16 @@ use wulan_types::{Micros, ReplicaId, ReplicaSet, Replication};
 
 use crate::context::Context;
 use crate::rate::Penalty;
+use crate::send_window::SendWindow;
+
+/// For how many holder timeouts a holder is avoided after it was late, but not needed.
+const AVOIDANCE_FACTOR: u64 = 4;
 
 #[derive(Clone, Default)]
 struct TimeoutHistory {
+    /// Grows with each timeout that has delayed the lane.
     penalty: Penalty,
-    timed_out_at: Micros,
+    timed_out_at: Option<Micros>,
 }
 
 pub struct HolderSelector {
@@ -37,30 +42,39 @@ impl HolderSelector {
         &self.ranking
     }
 
-    pub fn record_timeout(&mut self, now: Micros, peer: ReplicaId) {
-        let history = &mut self.histories[usize::from(peer)];
-        history.penalty.record_failure(now);
-        history.timed_out_at = now;
+    /// Notes that `peers` are late. `has_delayed_lane` means that a batch stayed unvouched.
+    pub fn record_timeout(&mut self, now: Micros, peers: ReplicaSet, has_delayed_lane: bool) {
+        for peer in peers.list_members() {
+            let history = &mut self.histories[usize::from(peer)];
+            history.timed_out_at = Some(now);
+            if has_delayed_lane {
+                history.penalty.record_failure(now);
+            }
+        }
     }
 
-    pub fn is_responsive(&self, context: &Context, peer: ReplicaId) -> bool {
-        context.is_connected(peer)
-            && !self.histories[usize::from(peer)].penalty.is_active(context.now)
-    }
-
-    /// Returns the connected peers with the latest timeouts. Their share of the ingress falls on
-    /// the others, so an overload that makes every peer late must not exclude more than f.
-    fn find_slow_peers(&self, context: &Context) -> ReplicaSet {
-        let is_slow = |&peer: &_| context.is_connected(peer) && !self.is_responsive(context, peer);
-        let mut peers: Vec<_> = context.keyring.get_peers().filter(is_slow).collect();
-        peers.sort_by_key(|&peer| Reverse(self.histories[usize::from(peer)].timed_out_at));
-        peers.into_iter().take(context.weak_quorum - 1).collect()
+    /// Returns the connected peers that are slow to receive or were late as holders. Their share of
+    /// the ingress falls on the others, so an overload must not exclude more than the slowest f.
+    fn find_slow_peers(&self, context: &Context, windows: &[SendWindow]) -> ReplicaSet {
+        let (now, timeout) = (context.now, context.timing.get_holder_timeout(0));
+        let measure_lag = |peer| {
+            let history = &self.histories[usize::from(peer)];
+            let age = windows[usize::from(peer)].get_oldest_age(now);
+            let timed_out_at = history.timed_out_at.filter(|time| {
+                now < time + AVOIDANCE_FACTOR * timeout || history.penalty.is_active(now)
+            });
+            let is_slow = context.is_connected(peer) && (age >= timeout || timed_out_at.is_some());
+            is_slow.then_some((Reverse((age / timeout, timed_out_at)), peer))
+        };
+        let mut peers: Vec<_> = context.keyring.get_peers().filter_map(measure_lag).collect();
+        peers.sort_unstable();
+        peers.into_iter().map(|(_, peer)| peer).take(context.weak_quorum - 1).collect()
     }
 
     /// Prefers responsive peers, among them a leader that proposes what it has verified, and then
     /// near ones. Sets [`Context::holders`].
-    pub fn select_holders(&mut self, context: &mut Context) {
-        let (own_id, slow_peers) = (context.keyring.own_id, self.find_slow_peers(context));
+    pub fn select_holders(&mut self, context: &mut Context, windows: &[SendWindow]) {
+        let (own_id, slow_peers) = (context.keyring.own_id, self.find_slow_peers(context, windows));
         let classify_peer = |peer| {
             (
                 !context.is_connected(peer),

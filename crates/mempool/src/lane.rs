@@ -48,7 +48,7 @@ pub struct HeldBatch {
     is_admitted: bool,
     /// Whether a vote waits for it.
     is_awaited: bool,
-    /// The fetch of the full form, which starts if the compact one stays unvouched.
+    /// The fetch of the full form, which starts if a vote waits for an unvouched compact one.
     pub full_form_fetch: FetchAttempts,
     acked_at: Option<Micros>,
 }
@@ -293,6 +293,18 @@ impl Lane {
         let position = self.ordering.get_certified_position().max(self.executed.position);
         let forks = self.list_forks(position.saturating_add(1));
         forks.filter_map(|held| held.acked_at).min().map_or(0, |time| now.saturating_sub(time))
+    }
+
+    /// Returns the highest batch, up to the acked `tip`, for which no peer needs a further ack.
+    pub fn find_votable_ancestor(&self, mut tip: Tip) -> Tip {
+        let mut next = tip;
+        while let Some(held) = self.batches.get(&next).filter(|held| !held.is_vouched) {
+            next = get_parent_tip(&held.batch);
+            if held.batch.header.value.partial.is_some() {
+                tip = next;
+            }
+        }
+        tip
     }
 
     /// An own ack shows that the whole pending chain of `tip` is synced here, and is valid.

@@ -8,8 +8,8 @@ mod rounds;
 use std::cell::RefCell;
 
 use wulan_types::{
-    BatchHeader, BatchId, Environment, EpochConfiguration, Keyring, MILLISECOND, Micros,
-    ProtocolKind, Recipients, ReplicaId, ReplicaSet, SECOND, Signed, Tip, TipMode,
+    BatchHeader, BatchId, Environment, EpochConfiguration, Keyring, Leadership, MILLISECOND,
+    Micros, Recipients, ReplicaId, ReplicaSet, SECOND, Signed, Tip, TipMode,
 };
 
 use crate::ack_queue::MAX_DELIVERIES;
@@ -149,8 +149,8 @@ impl Mempool {
         self.context.timing.batch_interval = configuration.batch_interval_us.min(SECOND);
         self.context.timing.is_optimistic = configuration.tip_mode == TipMode::Optimistic;
         self.context.replication = configuration.replication;
-        self.context.has_verifying_leader =
-            self.context.timing.is_optimistic && configuration.protocol != ProtocolKind::HotStuff2;
+        self.context.has_optimistic_leader = self.context.timing.is_optimistic
+            && configuration.protocol.get_leadership() == Leadership::Stable;
         self.select_holders();
         for lane in &mut self.lanes {
             lane.ordering.is_delayed = configuration.delayed_lanes.contains(&lane.owner);
@@ -159,7 +159,7 @@ impl Mempool {
 
     /// Sets the member that proposes next.
     pub fn set_leader(&mut self, leader: ReplicaId) {
-        if self.context.leader.replace(leader) != Some(leader) && self.context.has_verifying_leader
+        if self.context.leader.replace(leader) != Some(leader) && self.context.has_optimistic_leader
         {
             self.select_holders();
         }
@@ -167,11 +167,11 @@ impl Mempool {
 
     /// Sets the members that become holders only if too few others respond.
     pub fn set_excluded_holders(&mut self, members: ReplicaSet) {
-        self.sender.get_selector_mut().set_excluded(members);
+        self.sender.set_excluded_holders(members);
     }
 
     fn select_holders(&mut self) {
-        self.sender.get_selector_mut().select_holders(&mut self.context);
+        self.sender.select_holders(&mut self.context);
     }
 
     /// Handles a message that the link has authenticated as coming from `from`.
@@ -187,9 +187,8 @@ impl Mempool {
                 }
                 let own_id = self.context.keyring.own_id;
                 let deliveries = deliveries.into_iter().filter(|&(sender, _)| sender == own_id);
-                for (_, tag) in deliveries.take(MAX_DELIVERIES) {
-                    self.sender.record_delivery(from, tag);
-                }
+                let tags = deliveries.map(|(_, tag)| tag).take(MAX_DELIVERIES);
+                self.sender.record_deliveries(self.context.now, from, tags);
                 self.forwarder.set_accepting(from, accepts_forwards);
                 if incarnation >= self.lanes[usize::from(from)].get_incarnation() {
                     self.record_acks(from, &acks);

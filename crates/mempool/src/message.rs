@@ -41,7 +41,7 @@ impl Message {
 pub struct FetchRange {
     pub tip: BatchId,
     pub above_position: u64,
-    /// Whether the requester has to verify them.
+    /// Whether the requester has the compact form, but too few acks for it.
     pub needs_full_form: bool,
 }
 

@@ -18,15 +18,20 @@ pub fn convert_to_form(batch: &Arc<Batch>, form: BatchForm) -> Arc<Batch> {
     compact.map_or_else(|| batch.clone(), Arc::new)
 }
 
+/// After how many holder timeouts an uncertified batch is hedged although its holders are alive.
+/// They may be congested, and more copies would then congest the others.
+const CERTIFICATION_TIMEOUT_FACTOR: u64 = 4;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum HolderTimer {
+enum HedgeTimer {
     /// More than f recipients of the full form have not acked. One of them is correct, so the delay
     /// is the network's or the owner's, and more copies would only add to it.
-    Suspended {
-        sent_at: Micros,
+    Suspended,
+    AwaitingHolders {
+        timeout: Micros,
     },
-    Running {
-        expires_at: Micros,
+    AwaitingCertification {
+        timeout: Micros,
     },
     Stopped,
 }
@@ -38,10 +43,40 @@ struct OwnBatch {
     unsent: ReplicaSet,
     /// The holders and their replacements, without this replica.
     full_recipients: ReplicaSet,
-    timer: HolderTimer,
+    /// When the latest of them was sent the batch.
+    sent_at: Micros,
+    timer: HedgeTimer,
 }
 
 impl OwnBatch {
+    fn get_deadline(&self) -> Micros {
+        match self.timer {
+            HedgeTimer::AwaitingHolders { timeout }
+            | HedgeTimer::AwaitingCertification { timeout } => self.sent_at + timeout,
+            HedgeTimer::Suspended | HedgeTimer::Stopped => Micros::MAX,
+        }
+    }
+
+    /// Sends the full form to `copy_count` more peers, and restarts the timer.
+    fn send_hedges(
+        &mut self,
+        context: &mut Context,
+        windows: &mut [SendWindow],
+        selector: &HolderSelector,
+        acks: ReplicaSet,
+        copy_count: usize,
+    ) {
+        let recipients = (selector.get_ranking().iter().copied())
+            .filter(|&peer| !self.full_recipients.unite(acks).contains(peer))
+            .filter(|&peer| windows[usize::from(peer)].try_reserve_redundant(context, &self.batch))
+            .take(copy_count)
+            .collect();
+        self.full_recipients = self.full_recipients.unite(recipients);
+        self.unsent = self.unsent.subtract(recipients);
+        (self.sent_at, self.timer) = (context.now, HedgeTimer::Suspended);
+        send_batch(context, recipients, self.batch.clone());
+    }
+
     /// Sends each of `peers` that still lacks it its form, if its window allows.
     fn send_copies(
         &mut self,
@@ -95,8 +130,13 @@ impl Sender {
         }
     }
 
-    pub fn get_selector_mut(&mut self) -> &mut HolderSelector {
-        &mut self.selector
+    pub fn set_excluded_holders(&mut self, members: ReplicaSet) {
+        self.selector.set_excluded(members);
+    }
+
+    /// Sets [`Context::holders`].
+    pub fn select_holders(&mut self, context: &mut Context) {
+        self.selector.select_holders(context, &self.windows);
     }
 
     /// Queues a synced own batch for the peers that are not in `acks`.
@@ -104,14 +144,16 @@ impl Sender {
         let peers: ReplicaSet = context.keyring.get_peers().collect();
         let (full_recipients, timer) = match batch.header.value.partial {
             Some(partial) if batch.is_full() => {
-                (partial.holders.intersect(peers), HolderTimer::Suspended { sent_at: context.now })
+                (partial.holders.intersect(peers), HedgeTimer::Suspended)
             }
-            _ => (peers, HolderTimer::Stopped),
+            _ => (peers, HedgeTimer::Stopped),
         };
         let unsent = peers.subtract(acks);
         self.waiting_peers = self.waiting_peers.unite(unsent);
-        self.own_batches
-            .insert(batch.id.get_tip(), OwnBatch { batch, unsent, full_recipients, timer });
+        self.own_batches.insert(
+            batch.id.get_tip(),
+            OwnBatch { batch, unsent, full_recipients, sent_at: context.now, timer },
+        );
     }
 
     /// Queues again what `peer` has not acked, because its link has dropped what was in flight.
@@ -125,8 +167,13 @@ impl Sender {
         }
     }
 
-    pub fn record_delivery(&mut self, peer: ReplicaId, tag: DeliveryTag) {
-        self.windows[usize::from(peer)].record_delivery(tag);
+    pub fn record_deliveries(
+        &mut self,
+        now: Micros,
+        peer: ReplicaId,
+        tags: impl Iterator<Item = DeliveryTag>,
+    ) {
+        self.windows[usize::from(peer)].record_deliveries(now, tags);
     }
 
     /// Notes that a peer has acked an own batch.
@@ -178,77 +225,90 @@ impl Sender {
         }
     }
 
-    /// Runs the holder timers. A timeout moves the holder back in the ranking, and causes more
-    /// copies only if its batch is not vouched without it.
+    /// Runs the hedge timers. A late holder is avoided for the next batches. It is replaced for an
+    /// unvouched batch at once if it has crashed, and otherwise after a longer timeout.
     fn check_holders(&mut self, context: &mut Context, own_lane: &Lane) {
         let now = context.now;
-        let (mut has_timeout, mut is_lane_blocked) = (false, false);
+        let (mut late_holders, mut failed_holders) = (ReplicaSet::default(), ReplicaSet::default());
         self.check_at = Micros::MAX;
-        for (tip, own) in &mut self.own_batches {
-            if own.timer == HolderTimer::Stopped {
-                continue;
-            }
+        for (tip, own) in
+            self.own_batches.iter_mut().filter(|(_, own)| own.timer != HedgeTimer::Stopped)
+        {
             let Some(held) = own_lane.batches.get(tip) else { continue };
             let awaited = own.full_recipients.subtract(held.acks);
-            if let HolderTimer::Suspended { sent_at } = own.timer
+            let missing_ack_count = context.quorum.saturating_sub(held.acks.get_count());
+            if own.timer == HedgeTimer::Suspended
                 && awaited.list_members().filter(|&peer| context.is_connected(peer)).count()
                     < context.weak_quorum
             {
-                let expires_at = sent_at + context.timing.get_holder_timeout(now - sent_at);
-                own.timer = HolderTimer::Running { expires_at };
+                let timeout = context.timing.get_holder_timeout(now - own.sent_at);
+                own.timer = HedgeTimer::AwaitingHolders { timeout };
             }
-            let HolderTimer::Running { expires_at } = own.timer else { continue };
-            if awaited.is_empty() {
-                own.timer = HolderTimer::Stopped;
-            } else if now < expires_at {
-                self.check_at = self.check_at.min(expires_at);
-            } else {
-                awaited.list_members().for_each(|peer| self.selector.record_timeout(now, peer));
-                own.timer = HolderTimer::Stopped;
-                has_timeout = true;
-                is_lane_blocked |= !held.is_vouched;
-            }
-        }
-        if has_timeout {
-            // A peer that has stopped receiving is no replacement.
-            let timeout = context.timing.get_holder_timeout(0);
-            for peer in context.keyring.get_peers() {
-                if self.windows[usize::from(peer)].get_oldest_age(now) >= timeout {
-                    self.selector.record_timeout(now, peer);
+            match own.timer {
+                _ if awaited.is_empty() && missing_ack_count == 0 => {
+                    own.timer = HedgeTimer::Stopped
                 }
+                HedgeTimer::AwaitingCertification { .. } if missing_ack_count == 0 => {
+                    own.timer = HedgeTimer::Stopped;
+                }
+                HedgeTimer::AwaitingHolders { timeout } if now >= own.get_deadline() => {
+                    own.timer = HedgeTimer::AwaitingCertification {
+                        timeout: CERTIFICATION_TIMEOUT_FACTOR * timeout,
+                    };
+                    late_holders = late_holders.unite(awaited);
+                    let silence_timeout = context.timing.get_holder_silence_timeout();
+                    let crashed = awaited.list_members().filter(|&peer| {
+                        self.windows[usize::from(peer)].get_report_age(now) > silence_timeout
+                    });
+                    if !held.is_vouched {
+                        failed_holders = failed_holders.unite(crashed.collect());
+                    }
+                }
+                HedgeTimer::AwaitingCertification { .. } if now >= own.get_deadline() => {
+                    // If it is vouched, faulty holders have acked only to this replica.
+                    let copy_count = if held.is_vouched { missing_ack_count } else { 0 };
+                    failed_holders = failed_holders.unite(awaited);
+                    own.send_hedges(
+                        context,
+                        &mut self.windows,
+                        &self.selector,
+                        held.acks,
+                        copy_count,
+                    );
+                    self.check_at = 0;
+                }
+                _ => {}
             }
-            self.selector.select_holders(context);
+            self.check_at = self.check_at.min(own.get_deadline());
         }
-        if is_lane_blocked {
-            self.hedge_unvouched_batches(context, own_lane);
+        if !late_holders.unite(failed_holders).is_empty() {
+            self.selector.record_timeout(now, late_holders.unite(failed_holders), false);
+            self.select_holders(context);
+            self.replace_holders(context, own_lane, failed_holders);
         }
     }
 
-    /// Sends each unvouched batch in full to one more peer for each unresponsive recipient.
-    fn hedge_unvouched_batches(&mut self, context: &mut Context, own_lane: &Lane) {
-        let required_count = context.keyring.committee.get_holder_count() - 1;
-        for (tip, own) in &mut self.own_batches {
-            let Some(held) = own_lane.batches.get(tip) else { continue };
-            if held.is_vouched || own.batch.header.value.partial.is_none() {
+    /// Hedges each batch that cannot become vouched without `failed_holders`.
+    fn replace_holders(
+        &mut self,
+        context: &mut Context,
+        own_lane: &Lane,
+        failed_holders: ReplicaSet,
+    ) {
+        for (tip, own) in
+            self.own_batches.iter_mut().filter(|(_, own)| own.timer != HedgeTimer::Stopped)
+        {
+            let Some(held) = own_lane.batches.get(tip).filter(|held| !held.is_vouched) else {
                 continue;
+            };
+            let expected_ack_count =
+                own.full_recipients.subtract(failed_holders).unite(held.acks).get_count();
+            if expected_ack_count < context.weak_quorum {
+                let copy_count = context.keyring.committee.get_holder_count() - expected_ack_count;
+                own.send_hedges(context, &mut self.windows, &self.selector, held.acks, copy_count);
+                self.selector.record_timeout(context.now, failed_holders, true);
+                self.check_at = 0;
             }
-            let responsive_count = (own.full_recipients.list_members())
-                .filter(|&peer| {
-                    held.acks.contains(peer) || self.selector.is_responsive(context, peer)
-                })
-                .count();
-            let replacements = (self.selector.get_ranking().iter().copied())
-                .filter(|&peer| !own.full_recipients.unite(held.acks).contains(peer))
-                .filter(|&peer| {
-                    self.windows[usize::from(peer)].try_reserve_redundant(context, &own.batch)
-                })
-                .take(required_count.saturating_sub(responsive_count))
-                .collect();
-            own.full_recipients = own.full_recipients.unite(replacements);
-            own.unsent = own.unsent.subtract(replacements);
-            own.timer = HolderTimer::Suspended { sent_at: context.now };
-            send_batch(context, replacements, own.batch.clone());
         }
-        self.check_at = 0;
     }
 }

@@ -15,6 +15,8 @@ const JITTER_MARGIN: Micros = 15 * MILLISECOND;
 pub struct Timing {
     /// The round trip within which a quorum answers.
     pub round_trip: Micros,
+    /// Follows `round_trip` down at once, and up within seconds, so it excludes short queues.
+    pub base_round_trip: Micros,
     /// Peers with a shorter round trip count as equally near. Never zero.
     pub near_round_trip: Micros,
     pub batch_interval: Micros,
@@ -38,6 +40,8 @@ impl Timing {
 
     pub fn set_environment(&mut self, environment: &Environment) {
         self.round_trip = environment.get_quorum_round_trip().min(MAX_MEASURED_DELAY);
+        self.base_round_trip =
+            ((63 * self.base_round_trip + self.round_trip) / 64).min(self.round_trip);
         let round_trips = environment.links.iter().map(|link| link.round_trip_us);
         let nearest = round_trips.filter(|&round_trip| round_trip > 0).min().unwrap_or(0);
         self.near_round_trip = nearest.min(MAX_MEASURED_DELAY) * 3 / 2 + NEAR_MARGIN;
@@ -76,13 +80,17 @@ impl Timing {
         fastest_delay.max(self.round_trip) * 3 / 2 + 2 * self.get_ack_delay() + JITTER_MARGIN
     }
 
-    /// Returns how long a compact form that no vote waits for may stay unvouched. Its owner has
-    /// replaced late holders by then.
-    pub fn get_vouching_timeout(&self) -> Micros {
-        3 * self.get_holder_timeout(0)
+    /// Returns the time without a message after which a late holder counts as crashed.
+    pub fn get_holder_silence_timeout(&self) -> Micros {
+        self.get_ack_delay() + DEFERRED_ACK_DELAY
     }
 
-    /// Returns how long a needed batch, or the acks that vouch for it, may still be on their way.
+    /// Returns how long a vote waits for the acks that vouch for a compact form.
+    pub fn get_vouching_timeout(&self) -> Micros {
+        self.round_trip / 4 + 2 * self.get_fetch_delay()
+    }
+
+    /// Returns how long a needed batch may still be on its way from its owner.
     pub fn get_fetch_delay(&self) -> Micros {
         self.round_trip / 8 + 2 * self.get_processing_delay() + JITTER_MARGIN
     }

@@ -42,6 +42,7 @@ pub(crate) struct Counters {
     pub executed_requests: Counter,
     pub protocol_switches: Counter,
     pub refusals: Family<Label, Counter>,
+    pub sent_message_bytes: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
 impl Counters {
@@ -187,6 +188,7 @@ impl Activity {
             ..std::mem::replace(current, Sample { started_at: now, ..Sample::default() })
         };
         sample.update_rate();
+        tracing::debug!(sent_message_bytes = ?self.counters.sent_message_bytes);
         latencies.reset();
         // After the clock has stepped back, the samples would be out of order.
         finished.retain(|earlier| earlier.time < now);

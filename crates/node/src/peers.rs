@@ -56,6 +56,7 @@ impl Receiver for Decoder {
 pub(crate) struct Peers {
     pub network: Network,
     keyring: Keyring,
+    counters: Arc<Counters>,
 }
 
 impl Peers {
@@ -73,7 +74,8 @@ impl Peers {
             peers: home.genesis.members.iter().map(create_peer).collect(),
             options: home.config.network.clone(),
         };
-        Ok(Self { network: Network::start(config, Arc::new(decoder))?, keyring })
+        let counters = decoder.counters.clone();
+        Ok(Self { network: Network::start(config, Arc::new(decoder))?, counters, keyring })
     }
 
     /// Encodes `message` once for all its recipients.
@@ -83,7 +85,13 @@ impl Peers {
             Urgency::Batch => (Priority::Batch, encode_exactly(message)),
             Urgency::Bulk => (Priority::Bulk, encode_exactly(message)),
         };
-        Outgoing { recipients: recipients.list_ids(&self.keyring), priority, message: bytes.into() }
+        let recipients = recipients.list_ids(&self.keyring);
+        if let Some(&recipient) = recipients.first() {
+            let label = [("class", message.get_traffic_class(self.keyring.own_id, recipient))];
+            let byte_count = (bytes.len() * recipients.len()) as u64;
+            self.counters.sent_message_bytes.get_or_create(&label).inc_by(byte_count);
+        }
+        Outgoing { recipients, priority, message: bytes.into() }
     }
 
     /// Returns whether the own interface is the bottleneck.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
     Batch, BatchHeader, BatchId, BlockCertificate, BlockDecision, BlockHeader, Cut, DecodeError,
-    Digest, Epoch, Height, Micros, Outcome, Payload, Rejoin, Signature, Signed,
+    Digest, Epoch, Height, Micros, Outcome, Payload, Rejoin, ReplicaId, Signature, Signed,
     SnapshotCertificate, Tip, Vote, decode, get_leading_variant,
 };
 
@@ -61,6 +61,22 @@ impl PeerMessage {
         match get_leading_variant(&frame) {
             Some(batch) => Ok(Self::Batch(Arc::new(Batch::decode(batch)?))),
             None => decode(&frame),
+        }
+    }
+
+    /// Returns the label under which metrics count this message of `sender` to `recipient`.
+    pub fn get_traffic_class(&self, sender: ReplicaId, recipient: ReplicaId) -> &'static str {
+        use wulan_mempool::Message::{Acks, Forward};
+        match self {
+            Self::Batch(batch) if batch.get_form() > batch.get_assigned_form(recipient) => "hedges",
+            Self::Batch(batch) if batch.id.lane != sender => "relayed_batches",
+            Self::Batch(_) => "own_batches",
+            Self::Mempool(Acks { .. }) => "acks",
+            Self::Mempool(Forward { .. }) => "forwards",
+            Self::Consensus { .. } | Self::HeaderSignature(_) => "consensus",
+            Self::TransferResponse { response: TransferResponse::Payloads(_), .. } => "payloads",
+            Self::TransferResponse { .. } => "catch_up",
+            _ => "other",
         }
     }
 

@@ -127,6 +127,11 @@ impl DiskContents {
         self.unsynced_records.iter().any(predicate)
     }
 
+    pub fn has_synced_compact_form(&self, id: &BatchId) -> bool {
+        let is_compact_form = |record: &Record| matches!(record, Record::Batch(batch) if batch.id == *id && !batch.is_full());
+        self.synced_records.iter().rev().any(is_compact_form)
+    }
+
     pub fn has_durable_certificate(&self, height: Height) -> bool {
         let is_certificate = |record: &Record| matches!(record, Record::Certificate(own) if own.header.height == height);
         self.history.contains_key(&height) && !self.has_unsynced_record(is_certificate)

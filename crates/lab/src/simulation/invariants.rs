@@ -293,7 +293,12 @@ impl Invariants {
                 Ok(())
             }
             PeerMessage::Mempool(wulan_mempool::Message::Acks { acks, .. }) => {
-                let is_acked = |record: &Record| matches!(record, Record::Batch(batch) if acks.contains(&batch.id));
+                // An ack promises either form, so it may be repeated while the full one is written.
+                let is_acked = |record: &Record| {
+                    let Record::Batch(batch) = record else { return false };
+                    acks.contains(&batch.id)
+                        && !(batch.is_full() && disk.has_synced_compact_form(&batch.id))
+                };
                 require!(
                     !disk.has_unsynced_record(is_acked),
                     "acked one of {acks:?} before its sync"

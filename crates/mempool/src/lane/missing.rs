@@ -161,8 +161,9 @@ impl Lane {
             if let Some(resolved) = &resolved {
                 self.continue_fetch(context.now, resolved, batch);
             }
-        } else if need == Need::Proposed {
-            self.await_tip(context, parent);
+        }
+        if need == Need::Proposed {
+            self.await_tip(context, tip);
         }
         if need >= Need::Vouched {
             self.mark_vouched(context, tip);

@@ -88,16 +88,6 @@ impl HeldBatch {
         }
     }
 
-    /// Schedules the fetch of the full form, if it is needed. Returns when that is due.
-    fn schedule_full_form_fetch(&mut self, fetch_at: Micros) -> Micros {
-        if !self.is_unverifiable() {
-            return Micros::MAX;
-        }
-        let fetch = &mut self.full_form_fetch;
-        fetch.due_at = fetch.due_at.min(fetch_at);
-        fetch.due_at
-    }
-
     fn queue_ack(&self, context: &mut Context) {
         // Members with the compact form cannot vote until it is vouched.
         let is_awaited = !context.timing.is_optimistic
@@ -156,8 +146,6 @@ impl Lane {
             self.throttle.charge_cost(context.now, cost);
             held.is_admitted = true;
             self.admitted_weight += compute_batch_weight(&held.batch);
-            let fetch_at = context.now + context.timing.get_vouching_timeout();
-            self.fetch_at = self.fetch_at.min(held.schedule_full_form_fetch(fetch_at));
         }
         held.start_write(context);
         held.start_verification(context);
@@ -184,7 +172,7 @@ impl Lane {
 
     /// Schedules the fetch of what a vote for `tip` waits for.
     pub fn await_tip(&mut self, context: &mut Context, mut tip: Tip) {
-        let fetch_at = context.now + context.timing.get_fetch_delay();
+        let fetch_at = context.now + context.timing.get_vouching_timeout();
         while self.is_pending(tip) {
             let Some(held) = self.batches.get_mut(&tip) else {
                 return self.require_batch(context, tip, Need::Proposed);
@@ -192,7 +180,10 @@ impl Lane {
             if held.is_acked || std::mem::replace(&mut held.is_awaited, true) {
                 return;
             }
-            self.fetch_at = self.fetch_at.min(held.schedule_full_form_fetch(fetch_at));
+            if held.is_unverifiable() {
+                held.full_form_fetch.due_at = fetch_at;
+                self.fetch_at = self.fetch_at.min(fetch_at);
+            }
             tip = get_parent_tip(&held.batch);
         }
     }

@@ -242,17 +242,20 @@ impl Mempool {
         id: &BatchId,
         needs_full_form: bool,
     ) -> Option<Arc<Batch>> {
-        let requested_form = if needs_full_form { BatchForm::Full } else { BatchForm::Compact };
         let Some(held) = self.lanes.get(usize::from(id.lane))?.batches.get(&id.get_tip()) else {
-            return Some(convert_to_form(self.executed_batches.get_batch(id)?, requested_form));
+            let batch = self.executed_batches.get_batch(id).filter(|_| !needs_full_form)?;
+            return Some(convert_to_form(batch, BatchForm::Compact));
         };
         // An own batch that leaves before its sync could be signed again, differently, after a crash.
         if id.lane == self.context.keyring.own_id && !held.durability.is_synced() {
             return None;
         }
-        let form = match held.is_vouched {
-            true => requested_form,
-            false => requested_form.max(held.batch.get_assigned_form(peer)),
+        let form = match needs_full_form {
+            // The acks of f + 1 correct replicas are on their way to `peer`.
+            true if held.acks.get_count() >= self.context.quorum => return None,
+            true => BatchForm::Full,
+            false if held.is_vouched => BatchForm::Compact,
+            false => held.batch.get_assigned_form(peer),
         };
         Some(convert_to_form(&held.batch, form))
     }

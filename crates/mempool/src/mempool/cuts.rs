@@ -40,6 +40,11 @@ impl Mempool {
         if lane.get_uncertified_age(self.context.now) > timeout {
             return None;
         }
+        // Voters with the compact form would wait for the slowest lane's holders.
+        let acked = match self.context.get_verifying_leader() {
+            Some(_) => acked,
+            None => lane.find_votable_ancestor(acked),
+        };
         if lane.owner != self.context.keyring.own_id {
             return Some(acked);
         }

@@ -13,7 +13,8 @@ const BANK_RATE: u64 = 200;
 const FAULTY_OWNER: ReplicaId = 21;
 
 fn create_cluster(replication: Replication, tip_mode: TipMode) -> Cluster {
-    let mut cluster = Cluster::new(31, ROUND_TRIP, MempoolConfig::default());
+    let config = MempoolConfig { holding_leader_round_trip_us: 0, ..MempoolConfig::default() };
+    let mut cluster = Cluster::new(31, ROUND_TRIP, config);
     (cluster.replication, cluster.tip_mode) = (replication, tip_mode);
     cluster.run_for(300 * MILLISECOND);
     cluster
@@ -62,6 +63,23 @@ fn holders_are_balanced_and_only_an_optimistic_leader_holds_every_lane() {
         assert_eq!(percentages[0], leader_percentage);
         assert!(percentages[1..].iter().all(|share| (35..=38).contains(share)), "{percentages:?}");
     }
+}
+
+#[test]
+fn leader_on_short_links_proposes_vouched_tips_so_a_blocked_lane_delays_no_other() {
+    let mut cluster = Cluster::new(31, ROUND_TRIP, MempoolConfig::default());
+    cluster.replication = Replication::Partial;
+    cluster.run_for(300 * MILLISECOND);
+    run_load(&mut cluster, SECOND / 4);
+    let expected_latency = cluster.results.compute_percentile(100);
+    assert!(expected_latency < 3 * ROUND_TRIP, "{expected_latency}");
+    assert_eq!(list_verified_percentages(&cluster)[0], 38);
+    // The leader is a holder of lane 30, whose other full forms are lost.
+    cluster.drop_rule = Box::new(|from, to, packet| {
+        from == 30 && (1..6).contains(&to) && matches!(packet, Packet::Batch(_))
+    });
+    run_load(&mut cluster, SECOND / 2);
+    assert!(cluster.results.compute_percentile(96) <= expected_latency);
 }
 
 #[test]

@@ -65,6 +65,8 @@ fn register_activity(registry: &mut Registry, activity: &Activity) {
     );
     let dropped_lines = ConstCounter::new(get_dropped_line_count());
     registry.register("dropped_log_lines", "Lines that were not written", dropped_lines);
+    let sent_bytes = counters.sent_message_bytes.clone();
+    registry.register("sent_message_bytes", "Bytes of the messages to peers", sent_bytes);
     registry.register("refusals", "Refusals sent to terminals", counters.refusals.clone());
     registry.register(
         "receipt_latency_seconds",
