@@ -48,7 +48,7 @@ pub struct HeldBatch {
     is_admitted: bool,
     /// Whether a vote waits for it.
     is_awaited: bool,
-    /// The fetch of the full form, which starts if a vote waits for an unvouched compact one.
+    /// The fetch of the full form, which starts if the compact one stays unvouched.
     pub full_form_fetch: FetchAttempts,
     acked_at: Option<Micros>,
 }

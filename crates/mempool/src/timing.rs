@@ -90,6 +90,11 @@ impl Timing {
         self.round_trip / 4 + 2 * self.get_fetch_delay()
     }
 
+    /// Returns the same if no vote waits. The owner has hedged by then, so its copies were lost.
+    pub fn get_hedge_loss_timeout(&self) -> Micros {
+        SECOND + 8 * self.get_holder_timeout(0)
+    }
+
     /// Returns how long a needed batch may still be on its way from its owner.
     pub fn get_fetch_delay(&self) -> Micros {
         self.round_trip / 8 + 2 * self.get_processing_delay() + JITTER_MARGIN

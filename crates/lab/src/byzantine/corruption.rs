@@ -10,6 +10,7 @@ use wulan_replica::{Action, PeerMessage};
 use wulan_types::{Batch, Control, Cut, Evidence, Rejoin, Tip, Vote, VoteKind, decode, encode};
 
 use super::attacker::{Attacker, get_proposal_mut, hide_history};
+use super::forms::forge_compact_form;
 
 const CORRUPTION_PROBABILITY: f64 = 0.25;
 const MAX_REMEMBERED_COUNT: usize = 64;
@@ -66,6 +67,9 @@ impl Corrupter {
     ) -> Option<PeerMessage> {
         let mut corrupted = match (message, attacker.rng.random_range(0..8)) {
             (_, 0) => self.old_messages.make_contiguous().choose(&mut attacker.rng)?.clone(),
+            (PeerMessage::Batch(batch), 1..4) if batch.header.value.partial.is_some() => {
+                PeerMessage::Batch(Arc::new(forge_compact_form(attacker, batch)?))
+            }
             (PeerMessage::Batch(batch), _) => {
                 PeerMessage::Batch(Arc::new(corrupt_batch(attacker, batch)))
             }
@@ -233,5 +237,9 @@ fn corrupt_batch(attacker: &mut Attacker, batch: &Batch) -> Batch {
         4 => requests.extend(batch.list_full_requests().next()),
         _ => requests.push(attacker.create_request(0, false)),
     }
-    Batch::sign(&attacker.keyring, parent, timestamp, controls, requests)
+    let mut holders = header.partial.map(|partial| partial.holders);
+    if holders.is_some() && attacker.rng.random_bool(0.25) {
+        holders = Some(attacker.faults.colluders.iter().copied().collect());
+    }
+    Batch::sign_with_holders(&attacker.keyring, parent, timestamp, controls, requests, holders)
 }

@@ -119,6 +119,8 @@ impl Equivocator {
                 if batch.id.lane == attacker.keyring.own_id =>
             {
                 let fork = self.fork_batch(attacker, &batch).unwrap_or(batch.clone());
+                let compact_fork = fork.create_compact_form().filter(|_| !batch.is_full());
+                let fork = compact_fork.map_or(fork, Arc::new);
                 let recipients = choose_recipients(attacker, batch.id.position / 16);
                 attacker.send_split(
                     &to,
@@ -185,12 +187,13 @@ impl Equivocator {
             if attacker.rng.random_bool(probability) {
                 let mut requests: Vec<_> = batch.list_full_requests().collect();
                 requests.reverse();
-                let fork = Batch::sign(
+                let fork = Batch::sign_with_holders(
                     &attacker.keyring,
                     parent,
                     header.timestamp ^ 1,
                     Vec::new(),
                     requests,
+                    header.partial.map(|partial| partial.holders),
                 );
                 insert_bounded(&mut self.forks, header.position, Arc::new(fork));
             }

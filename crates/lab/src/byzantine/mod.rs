@@ -7,6 +7,7 @@ mod equivocation;
 mod fault_set;
 mod flood;
 mod forgery;
+mod forms;
 mod hooks;
 mod metrics;
 mod process;
@@ -81,7 +82,12 @@ impl Core for ByzantineReplica {
                 return;
             }
             self.corrupter.observe_message(message);
-            let blind_kinds = [FaultKind::WithholdData, FaultKind::Equivocate, FaultKind::Corrupt];
+            let blind_kinds = [
+                FaultKind::WithholdData,
+                FaultKind::WithholdFullForms,
+                FaultKind::Equivocate,
+                FaultKind::Corrupt,
+            ];
             if blind_kinds.into_iter().any(|kind| attacker.has_fault(kind)) {
                 withholding::ack_blindly(attacker, message, &mut self.reactions);
             }
@@ -104,6 +110,11 @@ impl Core for ByzantineReplica {
         if attacker.has_fault(FaultKind::Corrupt) {
             filter_actions(&mut actions, |action, output| {
                 self.corrupter.corrupt_action(attacker, action, output)
+            });
+        }
+        if attacker.has_fault(FaultKind::WithholdFullForms) {
+            filter_actions(&mut actions, |action, output| {
+                forms::withhold_full_form(attacker, action, output)
             });
         }
         if attacker.has_fault(FaultKind::WithholdData) {

@@ -89,6 +89,7 @@ pub enum FaultKind {
     Corrupt,
     FloodValid,
     SlowHost,
+    WithholdFullForms,
 }
 
 impl FaultKind {

@@ -33,6 +33,7 @@ const FLOOD_RATE: FloodRate = FloodRate { interval: 20 * MILLISECOND, message_co
 pub(super) struct DriverCounts {
     pub stops: Vec<(ReplicaId, String)>,
     pub forward_count: usize,
+    pub hedge_count: usize,
     pub suspension_count: usize,
     pub adversary_proposal_count: usize,
     pub adversary_request_count: usize,
@@ -449,6 +450,8 @@ impl World<'_> {
         extra_delay: Micros,
     ) {
         let (from, noise) = (self.machines[index].id, &self.plan.noise);
+        let is_hedge = matches!(&**message, PeerMessage::Batch(batch) if batch.get_form() > batch.get_assigned_form(peer));
+        self.counts.hedge_count += usize::from(is_hedge && !self.machines[index].is_byzantine);
         let is_listening = |&target: &MachineIndex| {
             self.machines[target].process.is_some()
                 && self.machines[target].isolation_count == 0

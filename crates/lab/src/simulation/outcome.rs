@@ -180,6 +180,7 @@ impl World<'_> {
         };
         let counts = [
             ("events", self.event_count as usize),
+            ("hedges", self.counts.hedge_count),
             ("forwards", self.counts.forward_count),
             ("adversary_proposals", self.counts.adversary_proposal_count),
             ("adversary_requests", self.counts.adversary_request_count),

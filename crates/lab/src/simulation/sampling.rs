@@ -8,8 +8,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wulan_replica::ReplicaConfig;
 use wulan_types::{
-    MILLISECOND, Micros, Parameters, Policy, ProtocolKind, ReferenceLimits, ReplicaId, SECOND,
-    TRANSFER_OVERHEAD_BYTES, VoteKind, get_fault_bound,
+    MILLISECOND, Micros, Parameters, Policy, ProtocolKind, ReferenceLimits, ReplicaId, Replication,
+    SECOND, TRANSFER_OVERHEAD_BYTES, VoteKind, get_fault_bound,
 };
 
 use super::plan::{Disruption, DisruptionKind, NEVER, Noise, Plan, Traffic};
@@ -24,7 +24,7 @@ const ADVERSARY_FRACTION: f64 = 0.4;
 /// the adversary. See `journal/adversary.md`.
 const STABLE_FRACTION: f64 = 1.0 / 3.0;
 
-const BYZANTINE_FAULTS: [FaultKind; 15] = [
+const BYZANTINE_FAULTS: [FaultKind; 17] = [
     FaultKind::Equivocate,
     FaultKind::Equivocate,
     FaultKind::Equivocate,
@@ -36,6 +36,8 @@ const BYZANTINE_FAULTS: [FaultKind; 15] = [
     FaultKind::SlowLanes,
     FaultKind::SlowFastPath,
     FaultKind::WithholdData,
+    FaultKind::WithholdFullForms,
+    FaultKind::WithholdFullForms,
     FaultKind::Censor,
     FaultKind::LieMetrics,
     FaultKind::WrongReplies,
@@ -227,7 +229,10 @@ impl PlanSampler {
     }
 
     fn sample_parameters(&mut self) -> Parameters {
-        let fixed = Policy::Fixed(self.choose_item(&ProtocolKind::ALL));
+        // Among four members every one is a holder.
+        let is_partial = self.rng.random_bool(if self.replica_count > 4 { 0.7 } else { 0.2 });
+        let replication = if is_partial { Replication::Partial } else { Replication::Full };
+        let fixed = Policy::FixedWith(self.choose_item(&ProtocolKind::ALL), replication);
         let policy = match self.rng.random_range(0..16) {
             0..6 => Policy::Rotate,
             6..12 => fixed,

@@ -146,6 +146,10 @@ impl Lane {
             self.throttle.charge_cost(context.now, cost);
             held.is_admitted = true;
             self.admitted_weight += compute_batch_weight(&held.batch);
+            if held.is_unverifiable() && !held.is_awaited {
+                held.full_form_fetch.due_at = context.now + context.timing.get_hedge_loss_timeout();
+                self.fetch_at = self.fetch_at.min(held.full_form_fetch.due_at);
+            }
         }
         held.start_write(context);
         held.start_verification(context);
