@@ -4,21 +4,24 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    CandidateScore, EpochConfiguration, Micros, ProtocolKind, ProtocolRules, ReplicaId,
-    Replication, TipMode,
+    CandidateScore, DecisionInput, EpochConfiguration, Leadership, Micros, ProtocolKind,
+    ProtocolRules, ReplicaId, Replication, TipMode,
 };
 
-/// The order in which protocols replace a barred one, and in which ties are broken.
-const PREFERRED_PROTOCOLS: [ProtocolKind; 6] = [
-    ProtocolKind::Zyzzyva,
-    ProtocolKind::Pbft,
-    ProtocolKind::CheapBft,
-    ProtocolKind::Sbft,
-    ProtocolKind::Prime,
-    ProtocolKind::HotStuff2,
-];
+/// Returns the order in which protocols replace a barred one, and in which ties are broken.
+fn get_preference_rank(protocol: ProtocolKind) -> u8 {
+    match protocol {
+        ProtocolKind::Zyzzyva => 0,
+        ProtocolKind::Pbft => 1,
+        ProtocolKind::CheapBft => 2,
+        ProtocolKind::Sbft => 3,
+        ProtocolKind::Prime => 4,
+        ProtocolKind::HotStuff2 => 5,
+        ProtocolKind::Leaderless => 6,
+    }
+}
 
-/// One arm of the bandit: a configuration without its leader and its timers.
+/// One arm of the bandit: a configuration without its leader, its active lanes and its timers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Arm {
     pub protocol: ProtocolKind,
@@ -33,7 +36,12 @@ impl Arm {
     pub fn from_protocol(protocol: ProtocolKind) -> Self {
         let tip_mode = match protocol {
             ProtocolKind::Prime => TipMode::Certified,
-            _ => TipMode::Optimistic,
+            ProtocolKind::Pbft
+            | ProtocolKind::Zyzzyva
+            | ProtocolKind::Sbft
+            | ProtocolKind::CheapBft
+            | ProtocolKind::HotStuff2
+            | ProtocolKind::Leaderless => TipMode::Optimistic,
         };
         Self { protocol, tip_mode, replication: Replication::Full, waits_for_fast_path: false }
     }
@@ -53,16 +61,32 @@ impl Arm {
         Self { protocol, tip_mode, replication, waits_for_fast_path }
     }
 
-    /// Lists every arm that `rules` allow. Arms that differ only in `tip_mode` are adjacent.
-    pub fn list_allowed(rules: &ProtocolRules) -> Vec<Self> {
+    /// Lists each protocol and replication mode that the consortium allows, the preferred first.
+    pub fn list_basic_arms(input: &DecisionInput) -> Vec<Self> {
         let mut arms = Vec::new();
-        for protocol in list_allowed_protocols(rules) {
-            let arm = Self::from_protocol(protocol);
+        for arm in
+            list_allowed_protocols(&input.protocol_rules).into_iter().map(Self::from_protocol)
+        {
+            // Without a leader, partial replication loses the message delay that the protocol saves.
+            let is_allowed = |mode: &Replication| match input.pinned_replication {
+                Some(pinned_mode) => *mode == pinned_mode,
+                None => *mode == Replication::Full || !arm.is_leaderless(),
+            };
+            let modes = Replication::ALL.into_iter().filter(is_allowed);
+            arms.extend(modes.map(|replication| Self { replication, ..arm }));
+        }
+        arms
+    }
+
+    /// Lists the basic arms with all their variants.
+    pub fn list_allowed(input: &DecisionInput) -> Vec<Self> {
+        let mut arms = Vec::new();
+        for arm in Self::list_basic_arms(input) {
             arms.push(arm);
-            if arm.tip_mode == TipMode::Optimistic {
+            if arm.tip_mode == TipMode::Optimistic && !arm.is_leaderless() {
                 arms.push(Self { tip_mode: TipMode::Certified, ..arm });
             }
-            if protocol == ProtocolKind::Zyzzyva {
+            if arm.protocol == ProtocolKind::Zyzzyva {
                 let waiting_arm = Self { waits_for_fast_path: true, ..arm };
                 arms.extend([waiting_arm, Self { tip_mode: TipMode::Certified, ..waiting_arm }]);
             }
@@ -70,23 +94,36 @@ impl Arm {
         arms
     }
 
-    /// Returns this arm, or the preferred replacement if `rules` exclude it.
-    pub fn apply_rules(self, rules: &ProtocolRules) -> Self {
-        let is_allowed = (rules.pinned)
-            .map_or(!rules.barred.contains(&self.protocol), |pinned| pinned == self.protocol);
-        match list_allowed_protocols(rules).first() {
-            Some(&protocol) if !is_allowed => Self::from_protocol(protocol),
+    /// Returns this arm, or the preferred replacement if the consortium excludes it.
+    pub fn apply_rules(self, input: &DecisionInput) -> Self {
+        let protocols = list_allowed_protocols(&input.protocol_rules);
+        let arm = match protocols.first() {
+            Some(&protocol) if !protocols.contains(&self.protocol) => Self::from_protocol(protocol),
             _ => self,
-        }
+        };
+        Self { replication: input.pinned_replication.unwrap_or(self.replication), ..arm }
     }
 
+    /// Returns whether a leader stays until it loses its view.
     pub fn has_stable_leader(self) -> bool {
-        self.protocol != ProtocolKind::HotStuff2
+        self.protocol.get_leadership() != Leadership::Rotating
+    }
+
+    pub fn is_leaderless(self) -> bool {
+        self.protocol.get_leadership() == Leadership::Fallback
     }
 
     /// Returns whether one slow voter adds a wait to every block.
     pub fn needs_all_votes(self) -> bool {
-        self.waits_for_fast_path || self.protocol == ProtocolKind::Sbft
+        match self.protocol {
+            ProtocolKind::Sbft => true,
+            ProtocolKind::Zyzzyva => self.waits_for_fast_path,
+            ProtocolKind::Pbft
+            | ProtocolKind::CheapBft
+            | ProtocolKind::Prime
+            | ProtocolKind::HotStuff2
+            | ProtocolKind::Leaderless => false,
+        }
     }
 
     pub fn create_score(
@@ -112,19 +149,22 @@ impl fmt::Display for Arm {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let suffix = if self.waits_for_fast_path { "-wait" } else { "" };
         let tips = match self.tip_mode {
-            TipMode::Certified => "certified",
-            TipMode::Optimistic => "optimistic",
+            TipMode::Certified => " (certified tips)",
+            TipMode::Optimistic => "",
         };
-        formatter.pad(&format!("{}{suffix} ({tips} tips)", self.protocol))
+        formatter.pad(&format!("{}{suffix}:{}{tips}", self.protocol, self.replication))
     }
 }
 
 /// Lists at least one protocol: rules that bar all of them have no effect.
-pub(crate) fn list_allowed_protocols(rules: &ProtocolRules) -> Vec<ProtocolKind> {
+fn list_allowed_protocols(rules: &ProtocolRules) -> Vec<ProtocolKind> {
     if let Some(protocol) = rules.pinned {
         return vec![protocol];
     }
-    let mut protocols = PREFERRED_PROTOCOLS.to_vec();
-    protocols.retain(|protocol| !rules.barred.contains(protocol));
-    if protocols.is_empty() { PREFERRED_PROTOCOLS.to_vec() } else { protocols }
+    let mut protocols = ProtocolKind::ALL.to_vec();
+    protocols.sort_by_key(|&protocol| get_preference_rank(protocol));
+    if !protocols.iter().all(|protocol| rules.barred.contains(protocol)) {
+        protocols.retain(|protocol| !rules.barred.contains(protocol));
+    }
+    protocols
 }

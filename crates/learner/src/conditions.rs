@@ -27,7 +27,7 @@ pub(crate) struct Conditions {
     /// The same by the lower bounds. The true value lies between the two.
     pub least_round_trip_us: u32,
     /// Whether each member is much farther from a quorum than some correct member is. Lower bounds
-    /// decide, so that liars cannot make a correct member look remote.
+    /// decide, so that faulty members cannot make a correct member look remote.
     pub is_remote: Vec<bool>,
     pub loss_ppm: u32,
     pub cpu_permille: u32,
@@ -39,6 +39,7 @@ pub(crate) struct Conditions {
     pub tail_latency_us: u32,
     /// From the log, not from reports.
     pub requests_per_s: u32,
+    pub lane_request_counts: Vec<u64>,
     /// Whether each member has executed batches and reaches a quorum.
     pub is_live: Vec<bool>,
     /// Lanes that f + 1 members had to fetch regularly.
@@ -112,6 +113,9 @@ impl Conditions {
             latency_us: compute_field_median(table, |report| report.median_latency_us),
             tail_latency_us: compute_field_median(table, |report| report.tail_latency_us),
             requests_per_s: requests_per_s.try_into().unwrap_or(u32::MAX),
+            lane_request_counts: (0..replica_count)
+                .map(|lane| input.lane_request_counts.get(lane).copied().unwrap_or(0).into())
+                .collect(),
             is_live,
             fetched_lanes: (0..replica_count)
                 .filter(|&lane| has_witnesses(&|report| is_fetched(report, lane)))

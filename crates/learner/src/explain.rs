@@ -7,6 +7,7 @@ use wulan_types::{
 
 use crate::Learner;
 use crate::arm::Arm;
+use crate::reports::MAX_DELAY_US;
 use crate::statistics::compute_median;
 
 fn format_duration(duration_us: Micros) -> String {
@@ -120,30 +121,42 @@ fn describe_reason(reason: &Reason) -> String {
         Reason::FasterLeader { leader, gain_us } => {
             format!("leader {leader} saves the worst bank {}", format_duration(*gain_us))
         }
+        Reason::LaneLate { lane, delay_us } if *delay_us >= u64::from(MAX_DELAY_US / 2) => {
+            format!("lane {lane} missed its rounds")
+        }
+        Reason::LaneLate { lane, delay_us } => {
+            format!("lane {lane} was {} late", format_duration(*delay_us))
+        }
+        Reason::RoundsStalled { suspension_us } => {
+            format!(
+                "the rounds stalled, which counts against leaderless for {} s",
+                suspension_us / SECOND
+            )
+        }
+        Reason::ReplicationPinned(mode) => format!("the consortium has pinned {mode} replication"),
         Reason::ProtocolExcluded(protocol) => format!("the consortium's rules exclude {protocol}"),
         Reason::RulesActivated(version) => format!("rules version {version} is activated"),
         Reason::NoReportQuorum => "fewer than a quorum of reports".into(),
         Reason::FixedPolicy => "fixed policy".into(),
         Reason::Rotation => "next in the rotation".into(),
-        Reason::ForestLacksSample { previous, next } => {
-            format!("no sample yet of {next} after {previous}")
+        Reason::ForestLacksSample(next) => {
+            format!("no sample yet of a switch to {}", Arm::from_score(next))
         }
-        Reason::ForestPredicts { protocol, latency_us } => {
-            format!("the forest predicts {} ms for {protocol}", latency_us / 1_000)
-        }
-        Reason::CandidateWins { winner, incumbent, exceeds_margin, is_confirmed } => {
+        Reason::ForestPredicts(next) => format!("the forest predicts {}", format_score(next)),
+        Reason::CandidateWins { winner, current, exceeds_margin, is_confirmed } => {
             let verb = if *exceeds_margin { "beats" } else { "is no worse than" };
             let suffix = if *is_confirmed { "" } else { ", but not for long enough" };
-            format!("{} {verb} {}{suffix}", format_score(winner), format_score(incumbent))
+            format!("{} {verb} {}{suffix}", format_score(winner), format_score(current))
         }
-        Reason::IncumbentWins(incumbent) => {
-            format!("no alternative beats {} by the margin", format_score(incumbent))
+        Reason::CurrentWins(current) => {
+            format!("no alternative beats {} by the margin", format_score(current))
         }
-        Reason::TrialStarts { candidate, incumbent } => format!(
+        Reason::BestRemaining(best) => format!("the best alternative is {}", format_score(best)),
+        Reason::TrialStarts { candidate, current } => format!(
             "trial of {}: {} exceeds its prediction of {}",
             Arm::from_score(candidate),
-            format_score(incumbent),
-            format_duration(incumbent.predicted_us)
+            format_score(current),
+            format_duration(current.predicted_us)
         ),
         Reason::TrialAwaitsReports => "the trial awaits its reports".into(),
         Reason::TrialMeasured { candidate, baseline } => {
@@ -167,6 +180,7 @@ fn describe_configuration(configuration: &EpochConfiguration) -> Vec<String> {
             "  delayed lanes   {}",
             format_members(configuration.delayed_lanes.iter().copied())
         ),
+        format!("  inactive lanes  {}", format_members(configuration.list_inactive_lanes())),
         format!("  block interval  {}", format_duration(configuration.block_interval_us)),
         format!("  batch interval  {}", format_duration(configuration.batch_interval_us)),
         format!("  fast path wait  {}", format_duration(configuration.fast_path_wait_us)),
@@ -185,14 +199,14 @@ fn describe_scores(record: &DecisionRecord) -> Vec<String> {
     scores.sort_by_key(|score| score.score_us);
     let mut lines = vec![
         "\nCandidates (lower is better; * is the choice)".into(),
-        format!("  {:<32}{:>7}{:>12}{:>12}", "configuration", "leader", "model", "score"),
+        format!("  {:<40}{:>7}{:>12}{:>12}", "configuration", "leader", "model", "score"),
     ];
     let format_estimate = |value| if value == 0 { "-".into() } else { format_duration(value) };
     lines.extend(scores.iter().map(|score| {
         let arm = Arm::from_score(score);
         let marker = if arm == chosen { '*' } else { ' ' };
         let [model, estimate] = [score.predicted_us, score.score_us].map(format_estimate);
-        format!("{marker} {arm:<32}{:>7}{model:>12}{estimate:>12}", score.leader)
+        format!("{marker} {arm:<40}{:>7}{model:>12}{estimate:>12}", score.leader)
     }));
     lines
 }

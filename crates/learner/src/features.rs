@@ -36,7 +36,7 @@ impl Features {
         }
     }
 
-    /// Compares the ranges of the round trip. Liars can widen a range, but not move it off the truth.
+    /// Compares the ranges of the round trip. Faulty members can widen a range, but not move it off the truth.
     pub fn has_similar_network(&self, other: &Self) -> bool {
         let start = self.least_round_trip_us.max(other.least_round_trip_us);
         let end = self.round_trip_us.min(other.round_trip_us);

@@ -1,24 +1,25 @@
 //! Moves the leader under every policy: to a better site, or away from a member that adds delay.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Reason, ReplicaId, TipMode, get_fault_bound, get_quorum};
+use wulan_types::{Leadership, Reason, ReplicaId, TipMode, get_fault_bound, get_quorum};
 
-use crate::arm::Arm;
+use crate::conditions::{Conditions, compute_field_median};
 use crate::dwell::Dwell;
 use crate::features::CPU_PRESSURE_PERMILLE;
+use crate::links::DelayMatrix;
 use crate::model::Model;
 use crate::policies::Situation;
 use crate::standings::Standing;
 use crate::statistics::{Random, Stream, select_rank};
 
-/// How many of the most central members the model evaluates in each decision.
-const CANDIDATE_COUNT: usize = 3;
 /// How many consecutive decisions a gain must last, unless the network has just changed.
 const REQUIRED_WIN_COUNT: u8 = 4;
 /// A leader that adds this share of the predicted latency is slow.
 const SLOW_LEADER_PERCENT: u32 = 10;
 const MIN_SLOW_LEADER_EXCESS_US: u32 = 5_000;
 const SLOW_LEADER_EPOCHS: u8 = 2;
+/// Lower request rates are too noisy to compare.
+const MIN_TYPICAL_OFFERED_PER_S: u32 = 40;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LeaderSelection {
@@ -63,7 +64,7 @@ impl LeaderSelection {
             return None;
         }
         let mut random = Random::new(situation.cluster_id, Stream::Ties, epoch);
-        let successor = situation.ranking.draw_successor(leader, &mut random);
+        let successor = situation.ranking.sample_successor(leader, &mut random);
         reasons.push(Reason::LeaderAddsDelay {
             leader,
             excess_us: self.excess_us.into(),
@@ -74,26 +75,24 @@ impl LeaderSelection {
         Some(successor)
     }
 
-    /// Returns a member that would serve the worst bank better than `leader`. It is judged on the
+    /// Returns a member that is better placed than `leader`. It is judged on the
     /// links' upper bounds and `leader` on their lower ones, so disputed claims cause no move.
     pub fn find_better_leader(
         &mut self,
         situation: &Situation,
-        arm: Arm,
         leader: ReplicaId,
         reasons: &mut Vec<Reason>,
     ) -> Option<ReplicaId> {
-        let (model, epoch) = (situation.model.as_ref()?, situation.input.epoch);
+        let (conditions, epoch) = (situation.model?.conditions, situation.input.epoch);
         if !situation.changes.network.is_steady() {
             self.dwell.release_once();
         }
-        let lower_model = model.use_lower_bounds();
-        let round = lower_model.predict_first_round(&situation.ranking.create_leader_order(leader));
-        let leader_us = i64::from(lower_model.predict_worst_latency(arm, &round));
-        let margin_us = model.conditions.compute_margin(leader_us);
+        let leader_us = estimate_latency(conditions, &conditions.links.lower, leader.into());
+        let margin_us = conditions.compute_margin(leader_us);
+        let leader_us = leader_us + estimate_terminal_cost(situation, leader.into(), margin_us);
         let (candidate_us, candidate) =
-            find_best_candidate(situation, model, arm, self.dwell.get_winner(), margin_us)?;
-        let gain_us = leader_us - i64::from(candidate_us);
+            find_best_candidate(situation, conditions, self.dwell.get_winner(), margin_us)?;
+        let gain_us = leader_us - candidate_us;
         let is_better = gain_us > margin_us;
         let is_confirmed = self.dwell.record_winner(is_better.then_some(candidate))
             >= REQUIRED_WIN_COUNT
@@ -108,43 +107,52 @@ impl LeaderSelection {
     }
 }
 
-/// Returns the best other leader for `arm`, with its predicted latency. The previous candidate
-/// stays unless another is better by `margin_us`.
+/// Returns the round trip from `leader` to the farthest live bank, plus that to a quorum. Only the
+/// leader's own links enter it, so what faulty members claim about each other cannot change it.
+fn estimate_latency(conditions: &Conditions, delays: &DelayMatrix, leader: usize) -> i64 {
+    let banks = delays.get_row(leader).iter().zip(&conditions.is_live);
+    let farthest_delay = banks.filter(|(_, is_live)| **is_live).map(|(delay, _)| *delay).max();
+    i64::from(2 * farthest_delay.unwrap_or(0) + delays.compute_quorum_round_trip(leader))
+}
+
+/// Returns up to two margins for a bank with far more requests than the median one. Its host is the
+/// first to saturate in a burst.
+fn estimate_terminal_cost(situation: &Situation, member: usize, margin_us: i64) -> i64 {
+    let median_per_s = compute_field_median(situation.reports, |report| report.offered_per_s);
+    let offered_per_s =
+        situation.reports.get_report(member).map_or(0, |report| report.offered_per_s);
+    let ratio = offered_per_s / median_per_s.max(MIN_TYPICAL_OFFERED_PER_S);
+    margin_us * i64::from(ratio.clamp(2, 10) - 2) / 4
+}
+
+/// Returns the best other leader, with its estimated latency. The previous candidate stays unless
+/// another is better by `margin_us`.
 fn find_best_candidate(
     situation: &Situation,
-    model: &Model,
-    arm: Arm,
+    conditions: &Conditions,
     previous_candidate: Option<ReplicaId>,
     margin_us: i64,
-) -> Option<(u32, ReplicaId)> {
-    let (conditions, ranking) = (model.conditions, situation.ranking);
-    let round_trips = &conditions.quorum_round_trips_us;
+) -> Option<(i64, ReplicaId)> {
+    let ranking = situation.ranking;
     // Remote members are left out, so faulty members that pose as distant banks cannot pull the
     // leader much farther from a quorum than some correct member is.
-    let mut members: Vec<_> = (0..round_trips.len())
+    (0..ranking.standings.len())
         .filter(|&member| {
             member != usize::from(situation.leader)
                 && ranking.standings[member] == Standing::Good
                 && !conditions.links.is_contradicted[member]
         })
-        .collect();
-    members.sort_by_cached_key(|&member| {
-        let delays = model.delays.get_row(member).iter().zip(&conditions.is_live);
-        let farthest_delay = delays.filter(|(_, is_live)| **is_live).map(|(delay, _)| *delay).max();
-        let distance = round_trips[member] + 2 * farthest_delay.unwrap_or(0);
-        (ranking.records.get_failure_count(member), distance)
-    });
-    // One more candidate by round robin, so that the estimate above excludes nobody for good.
-    let extra_index = situation.input.epoch.checked_rem(members.len() as u64)?;
-    let previous = members.iter().find(|&&member| Some(member as ReplicaId) == previous_candidate);
-    (members.iter().take(CANDIDATE_COUNT).chain(members.get(extra_index as usize)).chain(previous))
-        .map(|&member| {
-            let round =
-                model.predict_first_round(&ranking.create_leader_order(member as ReplicaId));
-            (model.predict_worst_latency(arm, &round), member as ReplicaId)
+        .map(|member| {
+            (
+                estimate_latency(conditions, &conditions.links.upper, member)
+                    + estimate_terminal_cost(situation, member, margin_us),
+                member as ReplicaId,
+            )
         })
         .min_by_key(|&(latency_us, member)| {
-            i64::from(latency_us) - margin_us * i64::from(Some(member) == previous_candidate)
+            let failure_count = i64::from(ranking.records.get_failure_count(member.into()));
+            latency_us
+                + margin_us * (2 * failure_count - i64::from(Some(member) == previous_candidate))
         })
 }
 
@@ -158,7 +166,8 @@ fn compute_lane_excess(situation: &Situation, model: &Model, floor_us: u32) -> u
         .filter(|(_, report)| report.epoch == configuration.epoch)
         .filter(|(_, report)| !report.lane_delay_us.is_empty())
         .collect();
-    if reports.len() < get_quorum(replica_count) || !situation.get_current_arm().has_stable_leader()
+    if reports.len() < get_quorum(replica_count)
+        || configuration.protocol.get_leadership() != Leadership::Stable
     {
         return 0;
     }

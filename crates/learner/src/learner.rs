@@ -7,8 +7,10 @@ use wulan_types::{
 };
 
 use crate::arm::Arm;
+use crate::capacity::Capacity;
 use crate::conditions::Conditions;
 use crate::features::Changes;
+use crate::lanes::LaneSelection;
 use crate::leaders::LeaderSelection;
 use crate::model::Model;
 use crate::policies::{PolicyState, Situation};
@@ -24,21 +26,29 @@ pub struct Learner {
     configuration: EpochConfiguration,
     reports: ReportTable,
     standings: Standings,
+    lanes: LaneSelection,
+    capacity: Capacity,
     changes: Changes,
     leader_selection: LeaderSelection,
     tuning: Tuning,
     policy: PolicyState,
 }
 
+/// Creates a model without queueing.
 fn create_model<'a>(
     conditions: &'a Conditions,
     voter_delays_us: &'a [u32],
+    lanes: &'a LaneSelection,
+    active_lanes: &'a [ReplicaId],
     tuning: &Tuning,
 ) -> Model<'a> {
     Model {
         conditions,
         delays: &conditions.links.upper,
         voter_delays_us,
+        lane_delays_us: lanes.get_delays(),
+        active_lanes,
+        queue_delays_us: [0; 2],
         block_interval_us: tuning.get_interval() as u32,
         fast_path_wait_us: tuning.get_fast_path_wait() as u32,
     }
@@ -57,6 +67,8 @@ impl Learner {
             configuration: tuning.create_configuration(0, arm, leader_order, replica_count as u16),
             reports: ReportTable::new(replica_count),
             standings: Standings::new(replica_count),
+            lanes: LaneSelection::new(replica_count),
+            capacity: Capacity::new(),
             changes: Changes::default(),
             leader_selection: LeaderSelection::default(),
             tuning,
@@ -71,11 +83,12 @@ impl Learner {
         protocol_rules: &ProtocolRules,
     ) -> Self {
         let mut learner = Self::new(genesis);
+        let input = DecisionInput { protocol_rules: protocol_rules.clone(), ..Default::default() };
         let cluster_id = learner.cluster_id;
         let EpochConfiguration { leader_order, trusted_count, .. } = learner.configuration;
         learner.configuration = learner.tuning.create_configuration(
             header.map_or(0, |header| header.epoch) + version_1::EPOCH_GAP,
-            learner.policy.get_initial_arm().apply_rules(protocol_rules),
+            learner.policy.get_initial_arm().apply_rules(&input),
             leader_order,
             trusted_count,
         );
@@ -86,12 +99,12 @@ impl Learner {
         learner
     }
 
-    /// Returns the newest decided configuration.
+    /// Returns the latest decided configuration.
     pub fn get_configuration(&self) -> &EpochConfiguration {
         &self.configuration
     }
 
-    /// Returns each member's newest report that is still in use, clipped.
+    /// Returns each member's latest report that is still in use, clipped.
     pub fn get_reports(&self) -> &[Option<Report>] {
         &self.reports.reports
     }
@@ -100,20 +113,31 @@ impl Learner {
     pub fn decide(&mut self, input: &DecisionInput) -> Decision {
         let new_reporters = self.reports.add_reports(input);
         let mut reasons = self.standings.record_failures(&self.configuration, input);
-        let has_failures = !reasons.is_empty();
+        let is_leaderless = Arm::from_configuration(&self.configuration).is_leaderless();
+        let has_failures = !reasons.is_empty() || (is_leaderless && input.last_proposer.is_some());
         let conditions = Conditions::from_reports(&self.reports, input);
         if let Some(conditions) = &conditions {
             self.update_measurements(conditions, has_failures);
         }
+        self.capacity.record_epoch(&self.configuration, input, &self.reports);
+        let is_saturated = self.capacity.is_saturated();
+        reasons.extend(self.lanes.record_failures(&self.configuration, input, is_saturated));
+        let has_failures = has_failures || !reasons.is_empty();
+        let active_lanes = self.lanes.list_active_lanes(input);
+        let voter_delays_us = &self.standings.voter_delays_us;
+        let model = conditions.as_ref().map(|conditions| Model {
+            queue_delays_us: self.capacity.predict_queue_delays(),
+            ..create_model(conditions, voter_delays_us, &self.lanes, &active_lanes, &self.tuning)
+        });
         let ranking = Ranking {
             standings: self.standings.list_standings(input, conditions.as_ref()),
             records: &self.standings,
             conditions: conditions.as_ref(),
             previous_order: &self.configuration.leader_order,
         };
-        let incumbent = self.find_incumbent(input);
+        let current_leader = self.find_current_leader(input);
         let mut random = Random::new(&self.cluster_id, Stream::Leaders, input.epoch);
-        let leader = ranking.choose_leader(incumbent, &mut random);
+        let leader = ranking.choose_leader(current_leader, &mut random);
         if leader != self.configuration.leader_order[0] {
             reasons.push(Reason::LeaderReplaced { successor: leader });
         }
@@ -123,13 +147,13 @@ impl Learner {
             configuration: &self.configuration,
             reports: &self.reports,
             new_reporters: &new_reporters,
-            model: (conditions.as_ref()).map(|conditions| {
-                create_model(conditions, &self.standings.voter_delays_us, &self.tuning)
-            }),
+            model,
             ranking: &ranking,
             leader,
+            capacity: &self.capacity,
             changes: self.changes,
             has_failures,
+            is_leaderless_suspended: self.lanes.is_leaderless_suspended(input),
         };
         situation.has_failures |= self.leader_selection.check_leader(&situation);
         let choice = self.policy.choose_action(&situation);
@@ -137,17 +161,17 @@ impl Learner {
         let successor = self.leader_selection.replace_slow_leader(&situation, &mut reasons);
         let next_leader = successor.unwrap_or(leader);
         let next_leader = (self.leader_selection)
-            .find_better_leader(&situation, choice.arm, next_leader, &mut reasons)
+            .find_better_leader(&situation, next_leader, &mut reasons)
             .unwrap_or(next_leader);
-        let (leader_order, trusted_count) = ranking.draw_leader_order(next_leader, &mut random);
+        let (leader_order, trusted_count) = ranking.sample_leader_order(next_leader, &mut random);
         let EpochConfiguration { rules_version, version_1_tip, .. } = self.configuration;
         self.configuration = self.tuning.create_configuration(
             input.epoch.saturating_add(1),
-            choice.arm.apply_rules(&input.protocol_rules),
+            choice.arm.apply_rules(input),
             leader_order,
             trusted_count,
         );
-        self.configuration.replication = input.pinned_replication.unwrap_or(choice.arm.replication);
+        self.configuration.active_lanes = active_lanes;
         self.configuration.version_1_tip = version_1_tip;
         self.configuration.rules_version = rules_version.max(input.rules_version);
         if input.rules_version > rules_version {
@@ -164,6 +188,9 @@ impl Learner {
         if self.configuration.protocol != choice.arm.protocol {
             reasons.push(Reason::ProtocolExcluded(choice.arm.protocol));
         }
+        if self.configuration.replication != choice.arm.replication {
+            reasons.push(Reason::ReplicationPinned(self.configuration.replication));
+        }
         Decision {
             configuration: self.configuration.clone(),
             conditions: conditions.as_ref().map(Conditions::export_summary),
@@ -175,19 +202,23 @@ impl Learner {
     fn update_measurements(&mut self, conditions: &Conditions, has_failures: bool) {
         self.changes.record_conditions(conditions);
         self.tuning.update_from_conditions(conditions);
-        let order = &self.configuration.leader_order;
+        let EpochConfiguration { leader_order: order, active_lanes, .. } = &self.configuration;
         // After a leader's failure, the lags describe another leader than the configured one.
         if !has_failures {
             let no_delays = vec![0; order.len()];
-            let model = create_model(conditions, &no_delays, &self.tuning);
+            let model =
+                create_model(conditions, &no_delays, &self.lanes, active_lanes, &self.tuning);
             self.standings.update_voter_delays(&model, &self.reports, &self.configuration);
         }
-        let model = create_model(conditions, &self.standings.voter_delays_us, &self.tuning);
+        let voter_delays_us = &self.standings.voter_delays_us;
+        self.lanes.update_delays(&self.configuration, conditions, &self.reports, voter_delays_us);
+        let model =
+            create_model(conditions, voter_delays_us, &self.lanes, active_lanes, &self.tuning);
         self.tuning.update_vote_lag(&model, order);
     }
 
     /// Returns the member that led at the end of the epoch.
-    fn find_incumbent(&self, input: &DecisionInput) -> ReplicaId {
+    fn find_current_leader(&self, input: &DecisionInput) -> ReplicaId {
         let order = &self.configuration.leader_order;
         let has_stable_leader = Arm::from_configuration(&self.configuration).has_stable_leader();
         let last_proposer = input.last_proposer.filter(|member| order.contains(member));

@@ -2,14 +2,16 @@
 //!
 //! [`Learner`] is replicated: it uses integers only and is a function of the committed log.
 //! [`Monitor`] is local: it turns observations into reports and complaints. [`Auditor`] replays
-//! the decisions. `docs/learner.md` describes the rules and what lying members can achieve.
+//! the decisions. `docs/learner.md` describes the rules and what Byzantine members can achieve.
 
 mod arm;
 mod audit;
+mod capacity;
 mod conditions;
 mod dwell;
 mod explain;
 mod features;
+mod lanes;
 mod leaders;
 mod learner;
 mod links;

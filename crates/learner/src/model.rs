@@ -1,10 +1,10 @@
 //! Predicts each bank's latency from the link delays, by order statistics over quorums.
 //!
-//! The model knows no queues, so it is close to a lower bound. Rewards supply the rest.
+//! It adds the queueing that `capacity` predicts. Rewards supply the rest.
 
 use wulan_types::{
-    DecisionInput, EpochConfiguration, Micros, ProtocolKind, ReplicaId, Report, TipMode,
-    get_fault_bound, get_quorum,
+    DecisionInput, EpochConfiguration, Leadership, Micros, ProtocolKind, ReplicaId, Replication,
+    Report, TipMode, get_fault_bound, get_quorum,
 };
 
 use crate::arm::Arm;
@@ -16,6 +16,9 @@ use crate::statistics::select_rank;
 /// Decoding, verifying and signing in one protocol step.
 const STEP_PROCESSING_US: u32 = 300;
 
+/// From this round trip on, the mempool by default makes the leader a holder of every batch.
+const HOLDING_LEADER_ROUND_TRIP_US: u32 = 120_000;
+
 /// A time for each member, in microseconds. No sum of clipped delays overflows it.
 pub(crate) type Times = Vec<u32>;
 
@@ -25,11 +28,16 @@ pub(crate) struct Model<'a> {
     pub delays: &'a DelayMatrix,
     /// How much later than its links explain each member votes.
     pub voter_delays_us: &'a [u32],
+    /// The same for each lane's rounds under `leaderless`.
+    pub lane_delays_us: &'a [u32],
+    pub active_lanes: &'a [ReplicaId],
+    /// By replication mode.
+    pub queue_delays_us: [u32; 2],
     pub block_interval_us: u32,
     pub fast_path_wait_us: u32,
 }
 
-/// The times, after a proposal, that all stable-leader protocols share.
+/// The first round of votes. Times are since the proposal, or without a leader since the sealing.
 pub(crate) struct FirstRound {
     leader_order: Vec<usize>,
     /// When each member sends its vote.
@@ -85,12 +93,26 @@ impl Model<'_> {
     fn compute_loss_penalty(&self, message_count: usize) -> u32 {
         let loss_ppm = u64::from(self.conditions.loss_ppm);
         let failure_ppm = (loss_ppm * loss_ppm / 1_000_000 * message_count as u64).min(10_000);
-        (u64::from(self.conditions.round_trip_us) * failure_ppm / 10_000) as u32
+        (u64::from(self.conditions.least_round_trip_us) * failure_ppm / 10_000) as u32
     }
 
-    pub fn predict_first_round(&self, leader_order: &[ReplicaId]) -> FirstRound {
+    /// Returns when each member holds a round of every active lane.
+    fn predict_complete_rounds(&self) -> Times {
+        let compute_last_arrival = |voter: usize| {
+            let (lanes, delays) = (self.active_lanes.iter(), self.delays.get_row(voter));
+            let get_arrival = |lane: usize| self.lane_delays_us[lane] + delays[lane];
+            lanes.map(|&lane| get_arrival(lane.into())).max().unwrap_or(0)
+        };
+        (0..self.get_size()).map(compute_last_arrival).collect()
+    }
+
+    /// The result is the same for all arms with a leader.
+    pub fn predict_first_round(&self, arm: Arm, leader_order: &[ReplicaId]) -> FirstRound {
         let leader_order: Vec<_> = leader_order.iter().map(|&id| usize::from(id)).collect();
-        let voted_at = self.add_voting_time(self.delays.get_row(leader_order[0]));
+        let voted_at = match arm.is_leaderless() {
+            true => self.add_voting_time(&self.predict_complete_rounds()),
+            false => self.add_voting_time(self.delays.get_row(leader_order[0])),
+        };
         let prepared_at = self.gather_everywhere(&voted_at, get_quorum(self.get_size()));
         FirstRound { leader_order, voted_at, prepared_at }
     }
@@ -172,47 +194,88 @@ impl Model<'_> {
     pub fn predict_latencies(&self, arm: Arm, round: &FirstRound) -> Times {
         let committed_at = self.predict_commits(arm, round);
         let signed_at = self.gather_everywhere(&committed_at, get_fault_bound(self.get_size()) + 1);
-        // The owner, the leader twice and the signers each sync once.
-        let fixed_us = self.block_interval_us + 4 * self.get_step_time();
+        // The owner, each voter twice and the signers each sync once.
+        let shared_us = 4 * self.get_step_time()
+            + self.queue_delays_us[arm.replication as usize]
+            + self.predict_holder_wait(arm);
         (0..self.get_size())
             .map(|bank| {
-                let available_at =
-                    self.predict_availability(arm.tip_mode, bank, round.leader_order[0]);
-                available_at + committed_at[bank].max(signed_at[bank]) + fixed_us
+                let ordered_at = self.predict_inclusion(arm, bank, round.leader_order[0]);
+                ordered_at + committed_at[bank].max(signed_at[bank]) + shared_us
             })
             .collect()
     }
 
-    /// Returns the latency of the worst live bank.
+    /// Returns how long after its sealing a batch of `lane` enters a proposal or a round.
+    fn predict_inclusion(&self, arm: Arm, lane: usize, leader: usize) -> u32 {
+        if !arm.is_leaderless() {
+            self.predict_availability(arm.tip_mode, lane, leader) + self.block_interval_us
+        } else if self.active_lanes.contains(&(lane as ReplicaId)) {
+            0
+        } else {
+            self.delays.compute_quorum_round_trip(lane) + self.block_interval_us
+        }
+    }
+
+    /// Returns the wait for the holders' acks, without which nobody acks a compact batch.
+    fn predict_holder_wait(&self, arm: Arm) -> u32 {
+        let processing_us = self.get_step_time() + self.block_interval_us / 2;
+        match (arm.replication, arm.tip_mode) {
+            (Replication::Full, _) => 0,
+            // The acks travel while the proposal does.
+            (Replication::Partial, TipMode::Optimistic)
+                if arm.protocol.get_leadership() == Leadership::Stable
+                    && self.conditions.least_round_trip_us >= HOLDING_LEADER_ROUND_TRIP_US =>
+            {
+                processing_us
+            }
+            (Replication::Partial, _) => processing_us + self.conditions.least_round_trip_us / 2,
+        }
+    }
+
+    /// Returns the latency of the worst live bank. Inactive lanes count only if they show in p99.
     pub fn predict_worst_latency(&self, arm: Arm, round: &FirstRound) -> u32 {
-        (self.predict_latencies(arm, round).into_iter().zip(&self.conditions.is_live))
-            .filter_map(|(latency, &is_live)| is_live.then_some(latency))
-            .max()
-            .unwrap_or(MAX_DELAY_US)
+        let request_counts = &self.conditions.lane_request_counts;
+        let active_counts = self.active_lanes.iter().map(|&lane| request_counts[usize::from(lane)]);
+        let counts_all_lanes = !arm.is_leaderless()
+            || 100 * active_counts.sum::<u64>() < 99 * request_counts.iter().sum::<u64>() + 100;
+        let is_counted = |&(lane, _): &(ReplicaId, u32)| {
+            self.conditions.is_live[usize::from(lane)]
+                && (counts_all_lanes || self.active_lanes.contains(&lane))
+        };
+        let latencies = (0..).zip(self.predict_latencies(arm, round)).filter(is_counted);
+        latencies.map(|(_, latency)| latency).max().unwrap_or(MAX_DELAY_US)
     }
 }
 
-/// Returns the model's latency of the worst bank under `configuration`, given one report for each
-/// member. Returns `None` without a quorum of reports, or if the sizes differ.
+/// Returns the model's latency of the worst bank under `configuration`, without queueing, given one
+/// report for each member. Returns `None` without a quorum of reports, or if the sizes differ.
 pub fn predict_latency(reports: &[Report], configuration: &EpochConfiguration) -> Option<Micros> {
     let replica_count = reports.len();
-    let order = &configuration.leader_order;
+    let EpochConfiguration { leader_order, active_lanes, .. } = configuration;
     let is_valid = (wulan_types::MIN_REPLICAS..=wulan_types::MAX_REPLICAS).contains(&replica_count)
-        && order.len() == replica_count
-        && order.iter().all(|&member| usize::from(member) < replica_count);
+        && leader_order.len() == replica_count
+        && leader_order
+            .iter()
+            .chain(active_lanes)
+            .all(|&member| usize::from(member) < replica_count);
     if !is_valid {
         return None;
     }
     let conditions =
         Conditions::from_reports(&ReportTable::from_reports(reports), &DecisionInput::default())?;
     let clip_duration = |duration: Micros| duration.min(MAX_DELAY_US.into()) as u32;
+    let no_delays = vec![0; replica_count];
     let model = Model {
         conditions: &conditions,
         delays: &conditions.links.upper,
-        voter_delays_us: &vec![0; replica_count],
+        voter_delays_us: &no_delays,
+        lane_delays_us: &no_delays,
+        active_lanes,
+        queue_delays_us: [0; 2],
         block_interval_us: clip_duration(configuration.block_interval_us),
         fast_path_wait_us: clip_duration(configuration.fast_path_wait_us),
     };
     let arm = Arm::from_configuration(configuration);
-    Some(model.predict_worst_latency(arm, &model.predict_first_round(order)).into())
+    Some(model.predict_worst_latency(arm, &model.predict_first_round(arm, leader_order)).into())
 }

@@ -1,4 +1,4 @@
-//! Each member's newest report, with every field clipped.
+//! Each member's latest report, with every field clipped.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{DecisionInput, Epoch, Report};

@@ -122,10 +122,11 @@ impl Standings {
         if reports.len() < quorum {
             return;
         }
-        let round = model.predict_first_round(&configuration.leader_order);
+        let arm = Arm::from_configuration(configuration);
+        let round = model.predict_first_round(arm, &configuration.leader_order);
         // The latest arrival and the earliest quorum, so that disputed links frame no voter.
         let earliest_round =
-            model.use_lower_bounds().predict_first_round(&configuration.leader_order);
+            model.use_lower_bounds().predict_first_round(arm, &configuration.leader_order);
         for (index, &voter) in configuration.leader_order.iter().enumerate() {
             let voter = usize::from(voter);
             let delay = compute_median(reports.iter().map(|&(reporter, report)| {
@@ -194,13 +195,13 @@ impl Ranking<'_> {
     pub fn choose_leader(&self, incumbent: ReplicaId, random: &mut Random) -> ReplicaId {
         match self.standings[usize::from(incumbent)] {
             Standing::Good | Standing::Remote | Standing::FailedLeader { .. } => incumbent,
-            _ => self.draw_successor(incumbent, random),
+            _ => self.sample_successor(incumbent, random),
         }
     }
 
-    /// Draws one of the central members with the fewest failures. Taking the nearest would favour
-    /// liars, which can make themselves look slightly nearer than they are.
-    pub fn draw_successor(&self, incumbent: ReplicaId, random: &mut Random) -> ReplicaId {
+    /// Samples one of the central members with the fewest failures. Taking the nearest would favour
+    /// faulty members, which can make themselves look slightly nearer than they are.
+    pub fn sample_successor(&self, incumbent: ReplicaId, random: &mut Random) -> ReplicaId {
         let get_rank = |&id: &ReplicaId| {
             let member = usize::from(id);
             let is_contradicted =
@@ -219,7 +220,7 @@ impl Ranking<'_> {
             .iter()
             .filter(|member| Some(get_rank(member)) == best_rank)
             .collect();
-        *successors[random.draw_index(successors.len())]
+        *successors[random.sample_index(successors.len())]
     }
 
     /// Puts the members nearest to `leader` first, since the first quorum are the active voters.
@@ -236,7 +237,7 @@ impl Ranking<'_> {
 
     /// Returns the order for a configuration, and how many members at its front are trusted. The
     /// first quorum is shuffled, so that neither colluders nor one site follow each other as leaders.
-    pub fn draw_leader_order(
+    pub fn sample_leader_order(
         &self,
         leader: ReplicaId,
         random: &mut Random,
@@ -247,7 +248,7 @@ impl Ranking<'_> {
         let good_count = 1 + order[1..].iter().filter(is_good).count();
         if self.conditions.is_some() {
             for index in 2..good_count.min(quorum) {
-                order.swap(index, 1 + random.draw_index(index));
+                order.swap(index, 1 + random.sample_index(index));
             }
         }
         (order, good_count.max(quorum) as u16)

@@ -37,7 +37,7 @@ impl Random {
     }
 
     /// Returns a number in `0..bound`.
-    pub fn draw_index(&mut self, bound: usize) -> usize {
+    pub fn sample_index(&mut self, bound: usize) -> usize {
         self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
         let mut bits = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

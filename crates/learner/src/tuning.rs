@@ -83,7 +83,8 @@ impl Tuning {
 
     /// Predicts the wait for the last vote at the typical member, under `leader_order`.
     pub fn update_vote_lag(&mut self, model: &Model, leader_order: &[ReplicaId]) {
-        let round = model.predict_first_round(leader_order);
+        let round =
+            model.predict_first_round(Arm::from_protocol(ProtocolKind::Zyzzyva), leader_order);
         let receivers = leader_order.iter().take(get_quorum(leader_order.len()));
         let lag = compute_median(receivers.map(|&receiver| {
             let delays = model.delays.get_row(receiver.into());

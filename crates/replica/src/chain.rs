@@ -73,6 +73,7 @@ pub(crate) struct ChainState {
 fn create_empty_input(replica_count: usize) -> DecisionInput {
     DecisionInput {
         lane_batch_counts: vec![0; replica_count],
+        lane_request_counts: vec![0; replica_count],
         proposal_counts: vec![0; replica_count],
         ..DecisionInput::default()
     }
@@ -154,6 +155,8 @@ impl ChainState {
             self.members[lane].executed = batch.id.get_tip();
             self.input.lane_batch_counts[lane] =
                 self.input.lane_batch_counts[lane].saturating_add(1);
+            self.input.lane_request_counts[lane] =
+                self.input.lane_request_counts[lane].saturating_add(batch.requests.len() as u32);
             self.input.request_count += batch.requests.len() as u64;
             self.input.request_bytes += batch.get_full_length() as u64;
         }

@@ -234,20 +234,21 @@ pub struct DecisionInput {
     /// The epoch that is ending.
     pub epoch: Epoch,
     pub ledger_time: Micros,
-    /// The verified reports ordered since the previous decision: each signer's newest, by signer.
+    /// The verified reports ordered since the previous decision: each signer's latest, by signer.
     pub reports: Vec<Signed<Report>>,
-    /// Ledger time since the previous decision. The three counts below cover the same interval.
+    /// Ledger time since the previous decision. The four counts below cover the same interval.
     pub duration_us: Micros,
     pub request_count: u64,
     pub request_bytes: u64,
     /// Executed batches of each lane. Zero means that the member was silent or censored.
     pub lane_batch_counts: Vec<u32>,
+    pub lane_request_counts: Vec<u32>,
     /// Blocks of this epoch that each member proposed.
     pub proposal_counts: Vec<u32>,
-    /// The proposer of this epoch's newest cut with tips.
+    /// The proposer of this epoch's latest cut with tips.
     pub last_proposer: Option<ReplicaId>,
     pub alarms: Vec<Alarm>,
-    /// Members that must not lead: proven liars, and members that may not vote yet.
+    /// Members that must not lead: proven equivocators, and members that may not vote yet.
     pub barred_leaders: Vec<ReplicaId>,
     pub protocol_rules: ProtocolRules,
     pub pinned_replication: Option<Replication>,

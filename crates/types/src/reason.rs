@@ -37,29 +37,36 @@ pub enum Reason {
         leader: ReplicaId,
         gain_us: Micros,
     },
+    /// An active lane's rounds were later than its links explain.
+    LaneLate {
+        lane: ReplicaId,
+        delay_us: Micros,
+    },
+    /// Under `leaderless`, a lane was late or a leader had to take over.
+    RoundsStalled {
+        suspension_us: Micros,
+    },
+    ReplicationPinned(crate::Replication),
     ProtocolExcluded(ProtocolKind),
     NoReportQuorum,
     FixedPolicy,
     Rotation,
-    ForestLacksSample {
-        previous: ProtocolKind,
-        next: ProtocolKind,
-    },
-    ForestPredicts {
-        protocol: ProtocolKind,
-        latency_us: Micros,
-    },
-    /// `winner` is no worse than `incumbent`. It runs next if `is_confirmed`.
+    /// The forest has no sample of this candidate after the current configuration.
+    ForestLacksSample(CandidateScore),
+    ForestPredicts(CandidateScore),
+    /// `winner` is no worse than `current`. It runs next if `is_confirmed`.
     CandidateWins {
         winner: CandidateScore,
-        incumbent: CandidateScore,
+        current: CandidateScore,
         exceeds_margin: bool,
         is_confirmed: bool,
     },
-    IncumbentWins(CandidateScore),
+    CurrentWins(CandidateScore),
+    /// The running arm may not continue.
+    BestRemaining(CandidateScore),
     TrialStarts {
         candidate: CandidateScore,
-        incumbent: CandidateScore,
+        current: CandidateScore,
     },
     TrialAwaitsReports,
     TrialMeasured {

@@ -12,6 +12,7 @@ use wulan_types::*;
 use crate::support::*;
 
 const PBFT: Policy = Policy::Fixed(ProtocolKind::Pbft);
+const ZYZZYVA: Policy = Policy::Fixed(ProtocolKind::Zyzzyva);
 const HOTSTUFF2: Policy = Policy::Fixed(ProtocolKind::HotStuff2);
 /// By then the learner has measured the network.
 const ATTACK_START: Micros = SECOND;
@@ -106,7 +107,7 @@ fn run_bursts(policy: Policy, get_tip_age: impl Fn(bool) -> Micros) -> RunOutcom
 
 #[test]
 fn leader_that_covers_the_lanes_only_in_void_slots_is_replaced() {
-    for policy in [Policy::Learned, PBFT, Policy::Fixed(ProtocolKind::Prime)] {
+    for policy in [ZYZZYVA, PBFT, Policy::Fixed(ProtocolKind::Prime)] {
         let get_tip_age = |is_void| if is_void { 30 * MILLISECOND } else { Micros::MAX };
         assert_leader_is_replaced(&run_bursts(policy, get_tip_age));
     }
@@ -114,7 +115,7 @@ fn leader_that_covers_the_lanes_only_in_void_slots_is_replaced() {
 
 #[test]
 fn leader_that_ends_epochs_early_with_stale_tips_is_replaced() {
-    for policy in [Policy::Learned, PBFT] {
+    for policy in [ZYZZYVA, PBFT] {
         let outcome = run_bursts(policy, |_| 300 * MILLISECOND);
         assert_leader_is_replaced(&outcome);
         assert_eq!(list_accused(&outcome), [0].into());

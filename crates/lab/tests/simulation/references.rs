@@ -23,7 +23,8 @@ fn fetched_and_restarted_replicas_hold_the_earlier_references() {
     let outcome = run_checked(&plan);
     assert!(outcome.coverage.counts["snapshot_jumps"] > 0);
     assert!(outcome.coverage.counts["reference_conflicts"] > 0);
-    let start_time = outcome.chain.last().unwrap().header.ledger_time - 4 * SECOND;
+    let first_block = outcome.chain.iter().find(|block| !block.entries.is_empty()).unwrap();
+    let start_time = first_block.header.ledger_time + SECOND;
     let is_early = |height| outcome.chain[height as usize - 1].header.ledger_time < start_time;
     let late_blocks =
         outcome.chain.iter().filter(|block| block.header.ledger_time > start_time + 3 * SECOND);

@@ -19,10 +19,10 @@ const REPORT_SLACK_US: Micros = 50 * MILLISECOND;
 /// A report has the least of this many round trip measurements, which leaves out short queues.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
 
-/// Where the replica stands in its newest epoch.
+/// Where the replica stands in its latest epoch.
 #[derive(Debug, Clone, Copy)]
 pub struct EpochProgress<'a> {
-    /// The newest decided configuration.
+    /// The latest decided configuration.
     pub configuration: &'a EpochConfiguration,
     /// The local time at which its instance started.
     pub started_at: Micros,
@@ -48,12 +48,12 @@ pub struct Monitor {
     recent_links: VecDeque<Vec<LinkMeasurement>>,
     window: Window,
     leader_watch: LeaderWatch,
-    /// The newest epoch seen, with its arm and its configured leader.
+    /// The latest epoch seen, with its arm and its configured leader.
     current: Option<(Epoch, Arm, ReplicaId)>,
     /// Batches sealed before this local time waited under another arm or leader.
     action_started_at: Micros,
     reported_epoch: Option<Epoch>,
-    /// The median latency in the newest report.
+    /// The median latency in the latest report.
     latency_us: Micros,
 }
 
@@ -74,7 +74,7 @@ impl Monitor {
         }
     }
 
-    /// Stores the driver's newest measurements.
+    /// Stores the driver's latest measurements.
     pub fn set_environment(&mut self, environment: &Environment) {
         self.environment.clone_from(environment);
         self.recent_links.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);

@@ -17,7 +17,7 @@ fn clip_duration(duration: Micros) -> u32 {
     duration.try_into().unwrap_or(u32::MAX)
 }
 
-/// The newest samples of one duration.
+/// The latest samples of one duration.
 #[derive(Clone, Default)]
 struct Samples {
     values: Vec<u32>,
@@ -43,6 +43,9 @@ pub(super) struct Window {
     started_at: Micros,
     latencies: Samples,
     vote_lags: Vec<Samples>,
+    round_lags: Vec<Samples>,
+    /// Whether each lane has made `leaderless` fall back to a leader.
+    has_lane_failed: Vec<bool>,
     lane_delays: Vec<Samples>,
     lane_fetch_counts: Vec<u16>,
     cpu_permille: Samples,
@@ -60,6 +63,8 @@ impl Window {
         Self {
             started_at: now,
             vote_lags: vec![Samples::default(); replica_count],
+            round_lags: vec![Samples::default(); replica_count],
+            has_lane_failed: vec![false; replica_count],
             lane_delays: vec![Samples::default(); replica_count],
             lane_fetch_counts: vec![0; replica_count],
             ..Self::default()
@@ -83,9 +88,15 @@ impl Window {
             Observation::Offered => self.offered_count += 1,
             Observation::ViewChange { .. }
             | Observation::RotationDelay { .. }
-            | Observation::RoundLag { .. }
-            | Observation::Fallback { .. }
-            | Observation::FallbackCause { .. } => {}
+            | Observation::Fallback { .. } => {}
+            Observation::FallbackCause { lane } => {
+                if let Some(has_failed) = self.has_lane_failed.get_mut(usize::from(lane)) {
+                    *has_failed = true;
+                }
+            }
+            Observation::RoundLag { lane, lag_us } => {
+                add_sample(&mut self.round_lags, lane, lag_us)
+            }
             Observation::BatchLatency { latency_us, .. } => self.latencies.add_sample(latency_us),
             Observation::LaneDelay { lane, delay_us } => {
                 add_sample(&mut self.lane_delays, lane, delay_us);
@@ -112,7 +123,8 @@ impl Window {
         self.record_environment(environment);
         Report {
             loss_ppm: environment.links.iter().map(|link| link.loss_ppm).collect(),
-            vote_lag_us: self.summarize_vote_lags(),
+            vote_lag_us: summarize_lags(&mut self.vote_lags),
+            round_lag_us: self.summarize_round_lags(),
             lane_delay_us: (self.lane_delays.iter_mut())
                 .map(|samples| samples.select_percentile(TAIL_DELAY_PERCENTILE))
                 .collect(),
@@ -132,20 +144,31 @@ impl Window {
         }
     }
 
-    /// A voter counts as missing if it has under half of the votes that a quorum of voters has.
-    fn summarize_vote_lags(&mut self) -> Vec<u32> {
-        let mut counts: Vec<_> = self.vote_lags.iter().map(|samples| samples.total_count).collect();
-        let replica_count = counts.len();
-        // Two ranks short of a quorum, since the own vote and the leader's may be implicit.
-        let usual_count = select_rank(&mut counts, replica_count + 3 - get_quorum(replica_count));
-        if usual_count < MIN_VOTE_COUNT {
-            return Vec::new();
+    fn summarize_round_lags(&mut self) -> Vec<u32> {
+        let mut lags = summarize_lags(&mut self.round_lags);
+        for (lane, _) in
+            self.has_lane_failed.iter().enumerate().filter(|(_, has_failed)| **has_failed)
+        {
+            lags.resize(self.round_lags.len(), 0);
+            lags[lane] = u32::MAX;
         }
-        (self.vote_lags.iter_mut())
-            .map(|samples| match samples.total_count {
-                count if 2 * count < usual_count => u32::MAX,
-                _ => samples.select_percentile(TAIL_DELAY_PERCENTILE),
-            })
-            .collect()
+        lags
     }
+}
+
+/// A member counts as missing if it has under half of the samples that a quorum of members has.
+fn summarize_lags(lags: &mut [Samples]) -> Vec<u32> {
+    let mut counts: Vec<_> = lags.iter().map(|samples| samples.total_count).collect();
+    let replica_count = counts.len();
+    // Two ranks short of a quorum, since the own vote and the leader's may be implicit.
+    let usual_count = select_rank(&mut counts, replica_count + 3 - get_quorum(replica_count));
+    if usual_count < MIN_VOTE_COUNT {
+        return Vec::new();
+    }
+    (lags.iter_mut())
+        .map(|samples| match samples.total_count {
+            count if 2 * count < usual_count => u32::MAX,
+            _ => samples.select_percentile(TAIL_DELAY_PERCENTILE),
+        })
+        .collect()
 }

@@ -1,24 +1,25 @@
 //! BFTBrain's policy: per-field medians, a regression forest for each (previous, next) pair of
-//! protocols, and Thompson sampling by refitting on a bootstrap resample.
+//! arms, and Thompson sampling by refitting on a bootstrap resample.
 //!
 //! Departures from the paper:
 //! - The reward is tail latency, because throughput is equal below capacity.
-//! - Round trip, loss and CPU utilisation are features too.
-//! - A bucket keeps its newest samples only, and arithmetic is in integers.
+//! - An arm is a protocol with a replication mode.
+//! - Round trip, loss, and the utilisation of the CPU and the links are features too.
+//! - A bucket keeps its latest samples only, and arithmetic is in integers.
 //! - Trees are not stored. A prediction grows only the branches that lead to its features.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Digest, Epoch, ProtocolKind, Reason, get_quorum};
+use wulan_types::{Digest, Epoch, Reason, get_quorum};
 
 use super::{Choice, Situation};
-use crate::arm::{Arm, list_allowed_protocols};
+use crate::arm::Arm;
 use crate::conditions::compute_field_median;
 use crate::reports::MAX_REPORT_AGE;
 use crate::statistics::{Random, Stream, compute_median};
 
-const FEATURE_COUNT: usize = 8;
+const FEATURE_COUNT: usize = 9;
 const SPLIT_FEATURE_COUNT: usize = 3;
 const TREE_COUNT: u64 = 8;
 const TREE_DEPTH: usize = 5;
@@ -43,18 +44,15 @@ struct Bucket {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 struct PendingSample {
     epoch: Epoch,
-    bucket_index: u8,
+    arms: (Arm, Arm),
     features: Features,
 }
 
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ForestPolicy {
-    buckets: Vec<Bucket>,
+    /// By the previous and the next arm.
+    buckets: BTreeMap<(Arm, Arm), Bucket>,
     pending_samples: Vec<PendingSample>,
-}
-
-fn get_bucket_index(previous: ProtocolKind, next: ProtocolKind) -> usize {
-    previous as usize * ProtocolKind::ALL.len() + next as usize
 }
 
 fn extract_features(situation: &Situation) -> Features {
@@ -65,6 +63,7 @@ fn extract_features(situation: &Situation) -> Features {
         request_bytes.try_into().unwrap_or(u32::MAX),
         compute_field_median(reports, |report| report.offered_per_s),
         compute_field_median(reports, |report| report.cpu_permille.into()),
+        compute_field_median(reports, |report| report.egress_permille.into()),
         compute_field_median(reports, |report| report.fast_commit_permille.into()),
         compute_field_median(reports, |report| report.proposal_gap_us),
         compute_field_median(reports, |report| {
@@ -76,42 +75,41 @@ fn extract_features(situation: &Situation) -> Features {
 }
 
 impl ForestPolicy {
-    pub fn new() -> Self {
-        let buckets = vec![Bucket::default(); ProtocolKind::ALL.len().pow(2)];
-        Self { buckets, pending_samples: Vec::new() }
-    }
-
     pub fn choose_action(&mut self, situation: &Situation) -> Choice {
         self.collect_rewards(situation);
         if situation.model.is_none() {
             return situation.keep_without_reports();
         }
-        let (epoch, previous) = (situation.input.epoch, situation.configuration.protocol);
+        let (epoch, previous) = (situation.input.epoch, situation.get_current_arm());
         let features = extract_features(situation);
         let mut random = Random::new(situation.cluster_id, Stream::Ties, epoch);
         // An empty bucket predicts zero, so it is tried first. Ties are random.
-        let predictions: Vec<_> = list_allowed_protocols(&situation.input.protocol_rules)
+        let predictions: Vec<_> = Arm::list_basic_arms(situation.input)
             .into_iter()
             .map(|next| {
-                let bucket = &self.buckets[get_bucket_index(previous, next)];
+                let bucket = self.buckets.get(&(previous, next));
                 (
-                    bucket.predict_latency(situation.cluster_id, &features),
-                    random.draw_index(1 << 16),
+                    bucket.map_or(0, |bucket| {
+                        bucket.predict_latency(situation.cluster_id, &features)
+                    }),
+                    random.sample_index(1 << 16),
                     next,
                 )
             })
             .collect();
         let (latency_us, _, next) = predictions.iter().copied().min().unwrap_or((0, 0, previous));
-        let bucket_index = get_bucket_index(previous, next) as u8;
-        self.pending_samples.push(PendingSample { epoch: epoch + 1, bucket_index, features });
-        let reason = match latency_us {
-            0 => Reason::ForestLacksSample { previous, next },
-            _ => Reason::ForestPredicts { protocol: next, latency_us },
-        };
-        let scores = predictions.iter().map(|&(latency_us, _, protocol)| {
-            Arm::from_protocol(protocol).create_score(situation.leader, 0, latency_us)
+        self.pending_samples.push(PendingSample {
+            epoch: epoch + 1,
+            arms: (previous, next),
+            features,
         });
-        let choice = situation.create_choice(Arm::from_protocol(next), reason);
+        let create_score = |arm: Arm, latency_us| arm.create_score(situation.leader, 0, latency_us);
+        let reason = match latency_us {
+            0 => Reason::ForestLacksSample(create_score(next, 0)),
+            _ => Reason::ForestPredicts(create_score(next, latency_us)),
+        };
+        let scores = predictions.iter().map(|&(latency_us, _, arm)| create_score(arm, latency_us));
+        let choice = situation.create_choice(next, reason);
         Choice { scores: scores.collect(), ..choice }
     }
 
@@ -127,7 +125,7 @@ impl ForestPolicy {
             if latencies.len() < quorum {
                 return pending.epoch + MAX_REPORT_AGE > epoch;
             }
-            let bucket = &mut self.buckets[usize::from(pending.bucket_index)];
+            let bucket = self.buckets.entry(pending.arms).or_default();
             if bucket.samples.len() == BUCKET_CAPACITY {
                 bucket.samples.pop_front();
             }
@@ -141,27 +139,25 @@ impl ForestPolicy {
 
 impl Bucket {
     fn predict_latency(&self, cluster_id: &Digest, features: &Features) -> u64 {
-        if self.samples.is_empty() {
-            return 0;
-        }
         let mut random = Random::new(cluster_id, Stream::Bootstrap, self.updated_in);
-        let resample = draw_resample(&Vec::from(self.samples.clone()), &mut random);
+        let resample = create_resample(&Vec::from(self.samples.clone()), &mut random);
         let mut sum = 0;
         for _ in 0..TREE_COUNT {
-            sum += predict_with_tree(draw_resample(&resample, &mut random), features, &mut random);
+            sum +=
+                predict_with_tree(create_resample(&resample, &mut random), features, &mut random);
         }
         sum / TREE_COUNT
     }
 }
 
-fn draw_resample(samples: &[Sample], random: &mut Random) -> Vec<Sample> {
-    samples.iter().map(|_| samples[random.draw_index(samples.len())]).collect()
+fn create_resample(samples: &[Sample], random: &mut Random) -> Vec<Sample> {
+    samples.iter().map(|_| samples[random.sample_index(samples.len())]).collect()
 }
 
 fn predict_with_tree(mut samples: Vec<Sample>, features: &Features, random: &mut Random) -> u64 {
-    // Drawn in advance, so that the tree does not depend on the branch that is grown.
+    // Sampled in advance, so that the tree does not depend on the branch that is grown.
     let split_features = [(); TREE_DEPTH]
-        .map(|()| [(); SPLIT_FEATURE_COUNT].map(|()| random.draw_index(FEATURE_COUNT)));
+        .map(|()| [(); SPLIT_FEATURE_COUNT].map(|()| random.sample_index(FEATURE_COUNT)));
     for candidates in split_features {
         let splits = candidates.into_iter().filter_map(|feature| {
             find_best_split(&samples, feature).map(|(gain, threshold)| (gain, feature, threshold))

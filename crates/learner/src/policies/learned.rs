@@ -1,13 +1,14 @@
 //! The `learned` policy: the latency model ranks every arm without trials, and a
 //! contextual bandit corrects the model from the rewards.
 
+mod load_error;
 mod scores;
 mod trials;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, Reason, ReplicaId, Report, SECOND};
+use wulan_types::{Epoch, Reason, ReplicaId, Replication, Report, SECOND, get_quorum};
 
 use super::rewards::{Reward, RewardMemory};
 use super::{Choice, Situation};
@@ -16,10 +17,12 @@ use crate::dwell::Dwell;
 use crate::features::Features;
 use crate::model::{Model, Times};
 use crate::reports::{MAX_DELAY_US, MAX_REPORT_AGE};
+use crate::statistics::compute_median;
+use load_error::LoadError;
 use scores::Scores;
 use trials::Trials;
 
-/// A gain of this many margins is a degradation of the incumbent.
+/// A gain of this many margins is a degradation of the running arm.
 const DEGRADATION_MARGINS: i64 = 4;
 /// How many decisions in a row a gain must last, unless the network has just changed.
 const REQUIRED_WIN_COUNT: u8 = 3;
@@ -40,6 +43,7 @@ pub(crate) struct LearnedPolicy {
     past_epochs: VecDeque<PastEpoch>,
     dwell: Dwell<Arm>,
     trials: Trials,
+    load_error: LoadError,
 }
 
 /// Returns the tail latency, or the time that the backlog needs to drain if that is longer.
@@ -52,9 +56,11 @@ fn compute_cost(report: &Report, requests_per_s: u32) -> u32 {
 impl LearnedPolicy {
     pub fn choose_action(&mut self, situation: &Situation) -> Choice {
         let Some(model) = &situation.model else { return situation.keep_without_reports() };
+        // Faulty members can raise the upper bounds of their links at will, but not the lower ones.
+        let model = &model.use_lower_bounds();
         let epoch = situation.input.epoch;
         let features = Features::from_conditions(model.conditions);
-        let is_steady = situation.changes.network.is_steady();
+        let is_steady = situation.changes.demand.is_steady();
         if !is_steady {
             self.dwell.release_once();
         }
@@ -62,16 +68,17 @@ impl LearnedPolicy {
             past.leader = situation.configuration.leader_order[0];
         }
         if situation.has_failures {
-            // The leader is to blame for this epoch, not the arm.
+            // This epoch measures the failure, not the arm.
             self.past_epochs.retain(|past| past.epoch != epoch);
         }
         self.learn_from_rewards(situation, model, &features);
+        self.measure_load_error(situation, model);
 
         let context = self.memory.enter_context(features, epoch);
         let context_id = context.id;
-        self.trials.add_credit(context_id == epoch);
-        let arm = situation.get_current_arm().apply_rules(&situation.input.protocol_rules);
-        let scores = Scores::new(situation, model, context, arm);
+        self.trials.add_credit();
+        let arm = situation.get_current_arm().apply_rules(situation.input);
+        let scores = Scores::new(situation, model, context, self.load_error, arm);
         let mut choice = self
             .trials
             .continue_trial(situation, &scores, is_steady)
@@ -92,10 +99,30 @@ impl LearnedPolicy {
         choice
     }
 
+    fn measure_load_error(&mut self, situation: &Situation, model: &Model) {
+        let (arm, order) = (situation.get_current_arm(), &situation.configuration.leader_order);
+        let has_same_arm = |epoch| {
+            epoch == situation.input.epoch
+                || self.past_epochs.iter().any(|past| (past.epoch, past.arm) == (epoch, arm))
+        };
+        let costs: Vec<_> = (situation.reports.iterate_reports())
+            .filter(|(_, report)| report.latency_sample_count > 0 && has_same_arm(report.epoch))
+            .map(|(_, report)| compute_cost(report, model.conditions.requests_per_s))
+            .collect();
+        if costs.len() >= get_quorum(order.len()) {
+            let predictions = model.predict_latencies(arm, &model.predict_first_round(arm, order));
+            self.load_error.record_epoch(
+                situation,
+                compute_median(costs),
+                compute_median(predictions),
+            );
+        }
+    }
+
     /// Credits each new report to the arm and context of the epoch that it measured.
     fn learn_from_rewards(&mut self, situation: &Situation, model: &Model, features: &Features) {
         let replica_count = situation.reports.reports.len();
-        let mut predictions: BTreeMap<Epoch, [Times; 2]> = BTreeMap::new();
+        let mut predictions: BTreeMap<Epoch, Times> = BTreeMap::new();
         for &reporter in situation.new_reporters {
             if let Some(report) = situation.reports.get_report(reporter)
                 && report.latency_sample_count > 0
@@ -103,22 +130,28 @@ impl LearnedPolicy {
                 && past.features.has_similar_demand(features)
                 && let Some(context) = self.memory.find_context(past.context_id)
             {
-                let bounds = predictions.entry(past.epoch).or_insert_with(|| {
+                let predicted_us = predictions.entry(past.epoch).or_insert_with(|| {
                     let order = situation.ranking.create_leader_order(past.leader);
-                    [model.use_lower_bounds(), *model].map(|model| {
-                        model.predict_latencies(past.arm, &model.predict_first_round(&order))
-                    })
-                });
-                let (low_us, high_us) = (bounds[0][reporter], bounds[1][reporter]);
-                let predicted_us = low_us.midpoint(high_us);
+                    model.predict_latencies(past.arm, &model.predict_first_round(past.arm, &order))
+                })[reporter];
                 let observed_us = compute_cost(report, model.conditions.requests_per_s);
-                // Disputed links would let liars choose the error, and a far lower latency was
-                // measured on another network.
-                if low_us.abs_diff(high_us) <= observed_us / 8 && observed_us >= predicted_us / 2 {
+                // A far lower latency was measured on another network.
+                if observed_us >= predicted_us / 2 {
                     let reward = Reward { reporter, observed_us, predicted_us };
                     context.add_reward(past.arm, reward, replica_count);
                 }
             }
+        }
+    }
+
+    /// Returns whether a degradation of `from` ends the dwell time. Nothing delays the relief of an
+    /// overload, and no override leads to an arm that more load or one slow member can degrade.
+    fn allows_override(&self, from: Arm, to: Arm) -> bool {
+        match (from.replication, to.replication) {
+            (Replication::Full, Replication::Partial) => true,
+            (Replication::Partial, Replication::Full) => false,
+            _ if to.needs_all_votes() || to.is_leaderless() => false,
+            _ => self.dwell.allows_override(),
         }
     }
 
@@ -129,36 +162,39 @@ impl LearnedPolicy {
         scores: &Scores,
         is_steady: bool,
     ) -> Choice {
-        let (epoch, incumbent, best) =
-            (situation.input.epoch, scores.incumbent, scores.find_best());
-        let gain_us = scores.confirm_gain(situation, model, best);
+        let (epoch, current, best) = (situation.input.epoch, scores.current, scores.find_best());
+        let gain_us = current.score_us - best.score_us;
+        if scores.find_candidate(current.arm).is_none() {
+            return situation.create_choice(
+                best.arm,
+                Reason::BestRemaining(best.export_score(situation.leader)),
+            );
+        }
         let winner = (gain_us > scores.margin_us).then_some(best).or(scores.find_return());
         let win_count = self.dwell.record_winner(winner.map(|winner| winner.arm));
         if let Some(winner) = winner {
             let is_degraded = gain_us > DEGRADATION_MARGINS * scores.margin_us;
             let is_confirmed = win_count >= REQUIRED_WIN_COUNT
                 || is_degraded
-                || (situation.changes.network.is_recent() && gain_us > 2 * scores.margin_us);
+                || (situation.changes.demand.is_recent() && gain_us > 2 * scores.margin_us);
             let is_confirmed = is_confirmed
                 && (self.dwell.has_passed(epoch)
-                    || (is_degraded
-                        && self.dwell.allows_override()
-                        && !winner.arm.needs_all_votes()));
+                    || (is_degraded && self.allows_override(current.arm, winner.arm)));
             let reason = Reason::CandidateWins {
                 winner: winner.export_score(situation.leader),
-                incumbent: incumbent.export_score(situation.leader),
+                current: current.export_score(situation.leader),
                 exceeds_margin: gain_us > scores.margin_us,
                 is_confirmed,
             };
             return situation
-                .create_choice(if is_confirmed { winner.arm } else { incumbent.arm }, reason);
+                .create_choice(if is_confirmed { winner.arm } else { current.arm }, reason);
         }
         let may_try = is_steady && !situation.has_failures && self.dwell.has_passed(epoch);
         may_try.then(|| self.trials.start_trial(situation, model, scores)).flatten().unwrap_or_else(
             || {
                 situation.create_choice(
-                    incumbent.arm,
-                    Reason::IncumbentWins(incumbent.export_score(situation.leader)),
+                    current.arm,
+                    Reason::CurrentWins(current.export_score(situation.leader)),
                 )
             },
         )

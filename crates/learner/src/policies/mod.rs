@@ -1,4 +1,4 @@
-//! The policies. Each picks an arm and a leader; everything else is shared.
+//! The policies. Each picks an arm; everything else is shared.
 
 mod forest;
 mod learned;
@@ -11,6 +11,7 @@ use wulan_types::{
 };
 
 use crate::arm::Arm;
+use crate::capacity::Capacity;
 use crate::features::Changes;
 use crate::model::Model;
 use crate::reports::ReportTable;
@@ -36,11 +37,13 @@ pub(crate) struct Situation<'a> {
     /// `None` without a quorum of reports.
     pub model: Option<Model<'a>>,
     pub ranking: &'a Ranking<'a>,
-    /// The incumbent, or its successor if it failed.
+    /// The current leader, or its successor if it failed.
     pub leader: ReplicaId,
+    pub capacity: &'a Capacity,
     pub changes: Changes,
     /// Whether an alarm, a view change or a slow leader disturbed the epoch.
     pub has_failures: bool,
+    pub is_leaderless_suspended: bool,
 }
 
 impl Situation<'_> {
@@ -72,7 +75,9 @@ pub(crate) enum PolicyState {
 }
 
 fn get_rotation_arm(epoch: Epoch) -> Arm {
-    Arm::from_protocol(ProtocolKind::ALL[ROTATION[(epoch % ROTATION.len() as u64) as usize]])
+    let protocol = ProtocolKind::ALL[ROTATION[(epoch % ROTATION.len() as u64) as usize]];
+    // The periods are coprime, so each pair of protocols meets each pair of modes.
+    Arm { replication: Replication::ALL[(epoch / 2 % 2) as usize], ..Arm::from_protocol(protocol) }
 }
 
 impl PolicyState {
@@ -89,7 +94,7 @@ impl PolicyState {
                 ..Arm::from_protocol(ProtocolKind::Zyzzyva)
             }),
             Policy::Rotate => Self::Rotate,
-            Policy::Forest => Self::Forest(ForestPolicy::new()),
+            Policy::Forest => Self::Forest(ForestPolicy::default()),
             Policy::Learned => Self::Learned(LearnedPolicy::default()),
         }
     }

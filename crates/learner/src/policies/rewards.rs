@@ -38,7 +38,7 @@ impl ReporterError {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 struct ArmErrors {
     by_reporter: Vec<Option<ReporterError>>,
-    /// The context's `visit_count` at the newest sample.
+    /// The context's `visit_count` at the latest sample.
     sampled_at: u64,
 }
 
@@ -121,7 +121,7 @@ impl Context {
         self.aggregate_field(arm, |error| error.drift_us.into())
     }
 
-    /// Returns whether the newest samples are of `arm`, and whether they have settled.
+    /// Returns whether the latest samples are of `arm`, and whether they have settled.
     pub fn get_evidence(&self, arm: Arm) -> Evidence {
         match self.aggregate_field(arm, |error| error.sample_count.into()).unwrap_or(0) {
             0 => Evidence::None,
@@ -132,7 +132,7 @@ impl Context {
 
     /// Returns how much larger the error of `arm` is than that of `baseline`. Each reporter is
     /// compared with itself before the median, which cancels the spread between sites that
-    /// would otherwise let f liars move the result.
+    /// would otherwise let f faulty members move the result.
     pub fn compare_errors(&self, arm: Arm, baseline: Arm) -> Option<i64> {
         let pairs =
             self.arms.get(&arm)?.by_reporter.iter().zip(&self.arms.get(&baseline)?.by_reporter);

@@ -109,9 +109,6 @@ fn explanation_shows_the_reason_the_choice_and_every_report() {
             && text.contains("31 signed reports"),
         "{text}"
     );
-    assert_eq!(
-        text.lines().filter(|line| line.starts_with("* zyzzyva (optimistic tips)")).count(),
-        1
-    );
+    assert_eq!(text.lines().filter(|line| line.starts_with("* zyzzyva:full ")).count(), 1);
     assert_eq!(text.lines().filter(|line| line.contains(" 30%")).count(), 31);
 }

@@ -12,13 +12,16 @@ use crate::fixture::*;
 /// Runs through networks, overheads and alarms, and returns a digest of all decisions and the state.
 fn run_golden_history(policy: Policy, is_restored: bool) -> String {
     let mut fixture = Fixture::new(policy, Network::Sites);
+    fixture.barred_protocols.clear();
+    fixture.link_capacity_per_s = 100_000;
     fixture.get_overhead_us =
-        |configuration| [9, 40, 3, 0, 7, 1][configuration.protocol as usize] * 2_000;
+        |configuration| [9, 40, 3, 0, 7, 1, 5][configuration.protocol as usize] * 2_000;
     let mut hasher = Hasher::new("golden");
     for epoch in 0..120 {
         let networks = [5, 200, 20].map(|round_trip_ms| Network::Uniform { round_trip_ms });
         fixture.network = networks.get(epoch / 15 % 4).copied().unwrap_or(Network::Sites);
         fixture.cpu_permille = if epoch / 10 % 3 == 2 { 900 } else { 300 };
+        fixture.requests_per_s = [5_000, 60_000, 150_000][epoch / 7 % 3];
         let alarm = (epoch % 23 == 22).then_some(Alarm::SlowLeader(fixture.get_leader()));
         hasher.add_value(&fixture.decide_with(|input| input.alarms.extend(alarm)).decision);
         if is_restored {
@@ -34,78 +37,82 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["28054d8da7942a13", "0e617da5d566dad0", "84512233be9085b0"]);
+        assert_eq!(digests, ["f66792f262d7e990", "cc7f2088692072f3", "786676733ebe920e"]);
     }
 }
 
-fn draw_number(random: &mut ChaCha8Rng) -> u32 {
+fn sample_number(random: &mut ChaCha8Rng) -> u32 {
     *[0, 1, 900, 5_000, 20_000, 300_000, 3_900_000, u32::MAX].choose(random).unwrap()
 }
 
-fn draw_vector(random: &mut ChaCha8Rng, replica_count: usize) -> Vec<u32> {
+fn sample_vector(random: &mut ChaCha8Rng, replica_count: usize) -> Vec<u32> {
     let length = if random.random_bool(0.95) { replica_count } else { random.random_range(0..200) };
-    let (usual_value, noise_share) = (draw_number(random), random.random_range(0.0..1.0));
-    let draw_element =
-        |_| if random.random_bool(noise_share) { draw_number(random) } else { usual_value };
-    (0..length).map(draw_element).collect()
+    let (usual_value, noise_share) = (sample_number(random), random.random_range(0.0..1.0));
+    let sample_element =
+        |_| if random.random_bool(noise_share) { sample_number(random) } else { usual_value };
+    (0..length).map(sample_element).collect()
 }
 
-fn draw_report(random: &mut ChaCha8Rng, epoch: Epoch, replica_count: usize) -> Report {
+fn sample_report(random: &mut ChaCha8Rng, epoch: Epoch, replica_count: usize) -> Report {
     Report {
         epoch: *[epoch, epoch, epoch, epoch.wrapping_sub(1), epoch + 1, u64::MAX]
             .choose(random)
             .unwrap(),
-        round_trip_us: draw_vector(random, replica_count),
-        loss_ppm: draw_vector(random, replica_count),
-        vote_lag_us: draw_vector(random, replica_count),
-        lane_delay_us: draw_vector(random, replica_count),
-        lane_fetch_counts: draw_vector(random, replica_count)
+        round_trip_us: sample_vector(random, replica_count),
+        loss_ppm: sample_vector(random, replica_count),
+        vote_lag_us: sample_vector(random, replica_count),
+        lane_delay_us: sample_vector(random, replica_count),
+        lane_fetch_counts: sample_vector(random, replica_count)
             .iter()
             .map(|&count| count as u16)
             .collect(),
-        offered_per_s: draw_number(random),
-        cpu_permille: draw_number(random) as u16,
-        sync_us: draw_number(random),
-        median_latency_us: draw_number(random),
-        tail_latency_us: draw_number(random),
-        latency_sample_count: draw_number(random),
-        backlog_request_count: draw_number(random),
-        fast_commit_permille: draw_number(random) as u16,
-        proposal_gap_us: draw_number(random),
-        egress_permille: draw_number(random) as u16,
-        egress_queue_us: draw_number(random),
-        round_lag_us: draw_vector(random, replica_count),
+        offered_per_s: sample_number(random),
+        cpu_permille: sample_number(random) as u16,
+        sync_us: sample_number(random),
+        median_latency_us: sample_number(random),
+        tail_latency_us: sample_number(random),
+        latency_sample_count: sample_number(random),
+        backlog_request_count: sample_number(random),
+        fast_commit_permille: sample_number(random) as u16,
+        proposal_gap_us: sample_number(random),
+        egress_permille: sample_number(random) as u16,
+        egress_queue_us: sample_number(random),
+        round_lag_us: sample_vector(random, replica_count),
     }
 }
 
-fn draw_input(random: &mut ChaCha8Rng, epoch: Epoch, replica_count: usize) -> DecisionInput {
+fn sample_input(random: &mut ChaCha8Rng, epoch: Epoch, replica_count: usize) -> DecisionInput {
     let members = 0..replica_count as ReplicaId + 1;
     // A shared report makes a consistent network, which the learner needs before it learns.
     let shared_report = Report {
-        round_trip_us: vec![draw_number(random); replica_count],
+        round_trip_us: vec![sample_number(random); replica_count],
         epoch,
-        ..draw_report(random, epoch, replica_count)
+        ..sample_report(random, epoch, replica_count)
     };
     let is_shared = random.random_bool(0.7);
     let reports = members.clone().map(|signer| {
         let value = if is_shared {
             shared_report.clone()
         } else {
-            draw_report(random, epoch, replica_count)
+            sample_report(random, epoch, replica_count)
         };
         Signed { value, signer, signature: Signature::default() }
     });
     let reports = reports.collect();
-    let mut draw_member = || random.random_bool(0.1).then(|| random.random_range(members.clone()));
+    let mut sample_member =
+        || random.random_bool(0.1).then(|| random.random_range(members.clone()));
     DecisionInput {
         epoch,
         reports,
-        last_proposer: draw_member(),
-        alarms: Vec::from_iter(draw_member().map(Alarm::SlowLeader)),
-        barred_leaders: Vec::from_iter(draw_member()),
-        duration_us: draw_number(random).into(),
-        request_count: u64::from(draw_number(random)).pow(2),
-        lane_batch_counts: draw_vector(random, replica_count),
+        last_proposer: sample_member(),
+        alarms: Vec::from_iter(sample_member().map(Alarm::SlowLeader)),
+        barred_leaders: Vec::from_iter(sample_member()),
+        duration_us: sample_number(random).into(),
+        request_count: u64::from(sample_number(random)).pow(2),
+        request_bytes: u64::from(sample_number(random)).pow(2),
+        ledger_time: epoch * SECOND,
+        lane_request_counts: sample_vector(random, replica_count),
+        lane_batch_counts: sample_vector(random, replica_count),
         ..DecisionInput::default()
     }
 }
@@ -120,13 +127,14 @@ proptest! {
         let policy = *[Policy::Learned, Policy::Learned, Policy::Forest, Policy::Rotate].choose(&mut random).unwrap();
         let mut learner = Learner::new(&create_cluster(policy, replica_count).genesis);
         for epoch in 0..300 {
-            let input = draw_input(&mut random, epoch, replica_count);
+            let input = sample_input(&mut random, epoch, replica_count);
             let record = DecisionRecord { decision: learner.decide(&input), input };
             let next = &record.decision.configuration;
             let mut members = next.leader_order.clone();
             members.sort_unstable();
             prop_assert!(members.into_iter().eq(0..replica_count as ReplicaId));
             prop_assert!((get_quorum(replica_count)..=replica_count).contains(&next.trusted_count.into()));
+            prop_assert!(next.active_lanes.is_sorted() && next.active_lanes.len() >= get_quorum(replica_count));
             prop_assert!(next.epoch == epoch + 1 && 0 < next.overlap && next.overlap < next.block_count);
             prop_assert!((MILLISECOND..=90 * MILLISECOND).contains(&next.block_interval_us));
             prop_assert!(encode(&learner).len() < 100_000 && explain_decision(&record).len() < 10_000);

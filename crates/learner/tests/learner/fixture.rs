@@ -7,7 +7,7 @@ use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::*;
 
 pub const REPLICA_COUNT: usize = 31;
-pub const LIARS: [usize; 10] = [1, 4, 7, 10, 13, 16, 19, 22, 25, 28];
+pub const COLLUDERS: [usize; 10] = [1, 4, 7, 10, 13, 16, 19, 22, 25, 28];
 /// The layout of `scenarios/changing-day.toml`.
 const SITES: &[u8; REPLICA_COUNT] = b"abcabcabcabcabcabcabdabdaddaeee";
 const SITE_ROUND_TRIPS_MS: [[u32; 5]; 5] = [
@@ -50,6 +50,14 @@ pub struct Fixture {
     pub learner: Learner,
     pub network: Network,
     pub cpu_permille: u16,
+    pub requests_per_s: u64,
+    /// The request rate that saturates the links under full replication.
+    pub link_capacity_per_s: u64,
+    /// The share of their true utilisation that the links measure.
+    pub measured_link_percent: u64,
+    /// At first `leaderless`, since most tests are about leaders.
+    pub barred_protocols: Vec<ProtocolKind>,
+    pub pinned_replication: Option<Replication>,
     /// Latency that no model of the links can know.
     pub get_overhead_us: fn(&EpochConfiguration) -> u32,
 }
@@ -58,7 +66,18 @@ impl Fixture {
     pub fn new(policy: Policy, network: Network) -> Self {
         let cluster = create_cluster(policy, REPLICA_COUNT);
         let learner = Learner::new(&cluster.genesis);
-        Self { cluster, learner, network, cpu_permille: 300, get_overhead_us: |_| 0 }
+        Self {
+            cluster,
+            learner,
+            network,
+            pinned_replication: None,
+            cpu_permille: 300,
+            requests_per_s: 60_000,
+            link_capacity_per_s: u64::MAX,
+            measured_link_percent: 100,
+            barred_protocols: vec![ProtocolKind::Leaderless],
+            get_overhead_us: |_| 0,
+        }
     }
 
     pub fn get_configuration(&self) -> &EpochConfiguration {
@@ -75,13 +94,23 @@ impl Fixture {
             (0..REPLICA_COUNT).map(|peer| self.network.get_round_trip(member, peer)).collect();
         let delay_count = u32::from(configuration.tip_mode == TipMode::Certified)
             + match configuration.protocol {
+                ProtocolKind::Leaderless => 3,
                 ProtocolKind::Zyzzyva => 4,
                 ProtocolKind::HotStuff2 => 9,
                 _ => 5,
             };
         let mut sorted_round_trips = round_trip_us.clone();
         sorted_round_trips.sort_unstable();
-        let latency_us = delay_count * sorted_round_trips[REPLICA_COUNT / 2] / 2
+        let (share_permille, holder_wait_us) = match configuration.replication {
+            Replication::Full => (1_000, 0),
+            Replication::Partial => (460, 5_000),
+        };
+        let link_permille =
+            (self.requests_per_s * share_permille / self.link_capacity_per_s).min(1_000);
+        let egress_queue_us = 1_000 * link_permille.saturating_sub(900) as u32;
+        let latency_us = holder_wait_us
+            + egress_queue_us
+            + delay_count * sorted_round_trips[REPLICA_COUNT / 2] / 2
             + configuration.block_interval_us as u32
             + (self.get_overhead_us)(configuration);
         let noise_percent =
@@ -95,6 +124,9 @@ impl Fixture {
             lane_fetch_counts: vec![0; REPLICA_COUNT],
             offered_per_s: 2_000,
             cpu_permille: self.cpu_permille,
+            egress_permille: (link_permille * self.measured_link_percent / 100) as u16,
+            egress_queue_us,
+            round_lag_us: vec![0; REPLICA_COUNT],
             sync_us: 200,
             median_latency_us: latency_us,
             tail_latency_us: latency_us + latency_us / 100 * noise_percent,
@@ -114,10 +146,15 @@ impl Fixture {
             epoch: self.get_configuration().epoch,
             reports: reports.collect(),
             duration_us: SECOND / 2,
-            request_count: 30_000,
-            request_bytes: 30_000 * 1_024,
+            pinned_replication: self.pinned_replication,
+            ledger_time: self.get_configuration().epoch * SECOND / 2,
+            request_count: self.requests_per_s / 2,
+            request_bytes: self.requests_per_s / 2 * 1_024,
+            lane_request_counts: vec![self.requests_per_s as u32 / 62; REPLICA_COUNT],
+            protocol_rules: ProtocolRules { pinned: None, barred: self.barred_protocols.clone() },
             lane_batch_counts: vec![50; REPLICA_COUNT],
-            last_proposer: Some(self.get_leader()),
+            last_proposer: (self.get_configuration().protocol != ProtocolKind::Leaderless)
+                .then_some(self.get_leader()),
             ..DecisionInput::default()
         }
     }

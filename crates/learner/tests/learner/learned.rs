@@ -35,6 +35,7 @@ fn leader_moves_to_the_site_that_serves_the_worst_bank_best() {
 #[test]
 fn rewards_correct_the_model_and_a_known_context_is_recognised_at_once() {
     let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.pinned_replication = Some(Replication::Full);
     fixture.get_overhead_us = get_zyzzyva_overhead;
     let epochs = fixture.run_epochs(30);
     assert!(epochs[6..].iter().all(|epoch| epoch.protocol != ProtocolKind::Zyzzyva));
@@ -137,13 +138,13 @@ fn arm_that_degrades_later_is_left() {
 }
 
 #[test]
-fn ten_liars_cannot_change_the_choice() {
-    let lies: [fn(usize, &mut Report); 6] = [
+fn ten_colluders_cannot_change_the_choice() {
+    let falsifications: [fn(usize, &mut Report); 6] = [
         |_, report| (report.tail_latency_us, report.backlog_request_count) = (u32::MAX, u32::MAX),
         |_, report| report.round_trip_us.fill(u32::MAX),
         |_, report| report.round_trip_us.fill(0),
-        |_, report| LIARS.iter().for_each(|&liar| report.round_trip_us[liar] = 0),
-        // Ten disputes each are the most that do not expose a liar.
+        |_, report| COLLUDERS.iter().for_each(|&peer| report.round_trip_us[peer] = 0),
+        // Ten disputes each are the most that do not expose a colluder.
         |_, report| {
             [2, 5, 8, 11, 14, 17, 0, 3, 6, 9]
                 .iter()
@@ -157,28 +158,29 @@ fn ten_liars_cannot_change_the_choice() {
         },
     ];
     for network in [NEAR, Network::Sites] {
-        for (index, lie) in lies.into_iter().enumerate() {
+        for (index, falsify) in falsifications.into_iter().enumerate() {
             let mut fixture = Fixture::new(Policy::Learned, network);
             let mut epochs = fixture.run_epochs(5).split_off(4);
             epochs.extend(fixture.run_altered_epochs(40, |member, report| {
-                if LIARS.contains(&member) {
-                    lie(member, report);
+                if COLLUDERS.contains(&member) {
+                    falsify(member, report);
                 }
             }));
-            assert_eq!(count_switches(&epochs), 0, "lie {index}");
+            assert_eq!(count_switches(&epochs), 0, "falsify {index}");
         }
     }
 }
 
 #[test]
-fn liars_cannot_hide_a_slow_protocol() {
+fn colluders_cannot_hide_a_slow_protocol() {
     let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.pinned_replication = Some(Replication::Full);
     fixture.get_overhead_us = get_zyzzyva_overhead;
     for epoch in 0..30 {
         let is_zyzzyva = fixture.get_configuration().protocol == ProtocolKind::Zyzzyva;
         assert!(epoch < 7 || !is_zyzzyva);
         fixture.run_altered_epochs(1, |member, report| {
-            if LIARS.contains(&member) {
+            if COLLUDERS.contains(&member) {
                 report.tail_latency_us = if is_zyzzyva { 0 } else { u32::MAX };
             }
         });
@@ -188,6 +190,7 @@ fn liars_cannot_hide_a_slow_protocol() {
 #[test]
 fn dwell_time_bounds_switches_when_members_sabotage_only_the_fast_path() {
     let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    fixture.pinned_replication = Some(Replication::Full);
     fixture.cpu_permille = 800;
     fixture.get_overhead_us =
         |configuration| if configuration.protocol == ProtocolKind::Sbft { 0 } else { 30_000 };

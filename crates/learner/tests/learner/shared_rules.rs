@@ -12,6 +12,7 @@ const PBFT: Policy = Policy::Fixed(ProtocolKind::Pbft);
 #[test]
 fn rotation_visits_all_ordered_pairs_even_without_reports() {
     let mut fixture = Fixture::new(Policy::Rotate, NEAR);
+    fixture.barred_protocols.clear();
     let mut pairs = BTreeSet::new();
     for _ in 0..49 {
         let previous = fixture.get_configuration().protocol;
@@ -24,7 +25,7 @@ fn rotation_visits_all_ordered_pairs_even_without_reports() {
 #[test]
 fn forest_tries_every_protocol_and_settles_on_the_best() {
     let mut fixture = Fixture::new(Policy::Forest, Network::Uniform { round_trip_ms: 50 });
-    let early: BTreeSet<_> = fixture.run_epochs(60).iter().map(|epoch| epoch.protocol).collect();
+    let early: BTreeSet<_> = fixture.run_epochs(200).iter().map(|epoch| epoch.protocol).collect();
     assert_eq!(early.len(), 6);
     assert!(fixture.run_epochs(20).iter().all(|epoch| epoch.protocol == ProtocolKind::Zyzzyva));
 }

@@ -1,7 +1,8 @@
 //! Each arm's score: the model's prediction for the worst bank, plus its learned error.
 
-use wulan_types::{CandidateScore, ReplicaId};
+use wulan_types::{CandidateScore, ProtocolKind, ReplicaId};
 
+use super::load_error::{LoadError, scale_error};
 use crate::arm::Arm;
 use crate::model::Model;
 use crate::policies::Situation;
@@ -25,10 +26,34 @@ impl Candidate {
 /// Every allowed arm's score under one leader.
 pub(super) struct Scores {
     pub candidates: Vec<Candidate>,
-    pub incumbent: Candidate,
-    pub incumbent_evidence: Evidence,
+    pub current: Candidate,
+    pub current_evidence: Evidence,
     /// The gain that a switch needs.
     pub margin_us: i64,
+}
+
+/// Returns how much larger the error of `arm` is than that of `current`. An arm without rewards is
+/// taken to be like another variant of its protocol, or else like another arm of its mode.
+fn compare_errors(
+    situation: &Situation,
+    context: &Context,
+    arms: &[Arm],
+    arm: Arm,
+    current: Arm,
+) -> Option<i64> {
+    let changes_mode = arm.replication != current.replication;
+    let arms_of_mode = arms.iter().filter(|other| other.replication == arm.replication);
+    let variants = arms_of_mode.clone().filter(|other| {
+        other.protocol == arm.protocol && (changes_mode || arm.protocol != current.protocol)
+    });
+    let mut similar_arms =
+        std::iter::once(&arm).chain(variants).chain(arms_of_mode.filter(|_| changes_mode));
+    similar_arms.find_map(|&similar| {
+        // What the running mode has lost since would be more or less under the other one.
+        let drift_us = context.get_drift(similar)?;
+        let scaling_us = scale_error(situation, drift_us, current.replication, arm.replication);
+        Some(context.compare_errors(similar, current)? + scaling_us)
+    })
 }
 
 impl Scores {
@@ -36,60 +61,52 @@ impl Scores {
         situation: &Situation,
         model: &Model,
         context: &Context,
-        incumbent_arm: Arm,
+        load_error: LoadError,
+        current_arm: Arm,
     ) -> Self {
         let order = situation.ranking.create_leader_order(situation.leader);
-        let round = model.predict_first_round(&order);
-        let incumbent_error = context.get_error(incumbent_arm).unwrap_or(0);
-        let arms = Arm::list_allowed(&situation.input.protocol_rules);
+        let rounds = [ProtocolKind::Zyzzyva, ProtocolKind::Leaderless]
+            .map(|protocol| model.predict_first_round(Arm::from_protocol(protocol), &order));
+        let current_error = context.get_error(current_arm).unwrap_or(0);
+        let mut arms = Arm::list_allowed(situation.input);
+        if situation.is_leaderless_suspended && arms.iter().any(|arm| !arm.is_leaderless()) {
+            arms.retain(|arm| !arm.is_leaderless());
+        }
         let create_candidate = |arm: Arm| {
-            let predicted_us = i64::from(model.predict_worst_latency(arm, &round));
-            // An arm without rewards is taken to be like another variant of its protocol.
-            let variants = arms.iter().filter(|variant| {
-                variant.protocol == arm.protocol && arm.protocol != incumbent_arm.protocol
-            });
-            let difference = (std::iter::once(&arm).chain(variants))
-                .find_map(|&variant| context.compare_errors(variant, incumbent_arm))
-                .unwrap_or(0);
-            let score_us = (predicted_us + incumbent_error + difference).max(1);
+            let predicted_us = i64::from(
+                model.predict_worst_latency(arm, &rounds[usize::from(arm.is_leaderless())]),
+            );
+            let difference = compare_errors(situation, context, &arms, arm, current_arm)
+                .unwrap_or_else(|| {
+                    let similar_arm = Arm { replication: current_arm.replication, ..arm };
+                    compare_errors(situation, context, &arms, similar_arm, current_arm).unwrap_or(0)
+                        + load_error.estimate_difference(situation, arm.replication)
+                });
+            let score_us = (predicted_us + current_error + difference).max(predicted_us / 4 + 1);
             Candidate { arm, predicted_us, score_us, drift_us: context.get_drift(arm) }
         };
-        let incumbent = create_candidate(incumbent_arm);
+        let current = create_candidate(current_arm);
         Self {
             candidates: arms.iter().copied().map(create_candidate).collect(),
-            incumbent,
-            incumbent_evidence: context.get_evidence(incumbent_arm),
-            margin_us: model.conditions.compute_margin(incumbent.score_us),
+            current,
+            current_evidence: context.get_evidence(current_arm),
+            margin_us: model.conditions.compute_margin(current.score_us),
         }
     }
 
     pub fn find_best(&self) -> Candidate {
         let best = self.candidates.iter().min_by_key(|candidate| candidate.score_us);
-        best.copied().unwrap_or(self.incumbent)
+        best.copied().unwrap_or(self.current)
     }
 
-    /// Returns the gain of `candidate` on the links' upper or lower bounds, whichever is less.
-    pub fn confirm_gain(&self, situation: &Situation, model: &Model, candidate: Candidate) -> i64 {
-        let gain_us = self.incumbent.score_us - candidate.score_us;
-        if gain_us <= self.margin_us {
-            return gain_us;
-        }
-        let model = model.use_lower_bounds();
-        let round =
-            model.predict_first_round(&situation.ranking.create_leader_order(situation.leader));
-        let compute_score = |candidate: Candidate| {
-            i64::from(model.predict_worst_latency(candidate.arm, &round)) + candidate.score_us
-                - candidate.predicted_us
-        };
-        gain_us.min(compute_score(self.incumbent) - compute_score(candidate))
-    }
-
-    /// Returns the most preferred arm if it is not running and no worse. That is racing `zyzzyva`,
-    /// which gains at once when its fast path recovers, so it needs no margin.
+    /// Returns the running mode's most preferred arm if it is not running and no worse. That is racing
+    /// `zyzzyva`, which gains at once when its fast path recovers, so it needs no margin.
     pub fn find_return(&self) -> Option<Candidate> {
-        let preferred = *self.candidates.first()?;
+        let mode = self.current.arm.replication;
+        let preferred =
+            *self.candidates.iter().find(|candidate| candidate.arm.replication == mode)?;
         let is_due =
-            preferred.arm != self.incumbent.arm && preferred.score_us <= self.incumbent.score_us;
+            preferred.arm != self.current.arm && preferred.score_us <= self.current.score_us;
         is_due.then_some(preferred)
     }
 

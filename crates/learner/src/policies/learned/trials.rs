@@ -1,9 +1,9 @@
-//! Trials. The model is nearly a lower bound, so a trial can only gain what the incumbent loses
+//! Trials. The model is nearly a lower bound, so a trial can only gain what the running arm loses
 //! against its own prediction. A trial always returns to the baseline and measures it again, so
 //! that a disturbance that happens to end meanwhile is not credited to the tried arm.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, ProtocolKind, Reason, TipMode};
+use wulan_types::{Epoch, ProtocolKind, Reason, Replication, TipMode};
 
 use super::scores::{Candidate, Scores};
 use crate::arm::Arm;
@@ -27,7 +27,7 @@ struct Trial {
     stage_epoch: Epoch,
 }
 
-#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Trials {
     /// Grows by one in each decision.
     credit: u32,
@@ -35,13 +35,16 @@ pub(super) struct Trials {
     trial: Option<Trial>,
 }
 
+impl Default for Trials {
+    /// A new cluster has credit for two trials.
+    fn default() -> Self {
+        Self { credit: 2 * TRIAL_COST, failure_count: 0, trial: None }
+    }
+}
+
 impl Trials {
-    /// A context that was never met is worth two trials.
-    pub fn add_credit(&mut self, is_new_context: bool) {
+    pub fn add_credit(&mut self) {
         self.credit = (self.credit + 1).min(TRIAL_COST << MAX_DOUBLING_COUNT);
-        if is_new_context {
-            (self.credit, self.failure_count) = (2 * TRIAL_COST, 0);
-        }
     }
 
     pub fn is_running(&self) -> bool {
@@ -55,22 +58,22 @@ impl Trials {
         model: &Model,
         scores: &Scores,
     ) -> Option<Choice> {
-        let incumbent = scores.incumbent;
+        let current = scores.current;
         let (best_case_us, candidate) = (scores.candidates.iter())
-            .map(|candidate| (estimate_best_case(model, &incumbent, candidate), candidate))
+            .map(|candidate| (estimate_best_case(model, &current, candidate), candidate))
             .min_by_key(|&(best_case_us, _)| best_case_us)?;
-        if scores.incumbent_evidence != Evidence::Settled
-            || best_case_us + TRIAL_MARGINS * scores.margin_us >= incumbent.score_us
+        if scores.current_evidence != Evidence::Settled
+            || best_case_us + TRIAL_MARGINS * scores.margin_us >= current.score_us
         {
             return None;
         }
         self.credit =
             self.credit.checked_sub(TRIAL_COST << self.failure_count.saturating_sub(1))?;
         let stage_epoch = situation.input.epoch + 1;
-        self.trial = Some(Trial { arm: candidate.arm, baseline: incumbent.arm, stage_epoch });
+        self.trial = Some(Trial { arm: candidate.arm, baseline: current.arm, stage_epoch });
         let reason = Reason::TrialStarts {
             candidate: candidate.export_score(situation.leader),
-            incumbent: incumbent.export_score(situation.leader),
+            current: current.export_score(situation.leader),
         };
         Some(situation.create_choice(candidate.arm, reason))
     }
@@ -82,22 +85,21 @@ impl Trials {
         scores: &Scores,
         is_steady: bool,
     ) -> Option<Choice> {
-        let (trial, epoch, incumbent) =
-            (self.trial.take()?, situation.input.epoch, scores.incumbent);
-        if scores.incumbent_evidence == Evidence::None && is_steady && epoch <= trial.stage_epoch {
+        let (trial, epoch, current) = (self.trial.take()?, situation.input.epoch, scores.current);
+        if scores.current_evidence == Evidence::None && is_steady && epoch <= trial.stage_epoch {
             self.trial = Some(trial);
-            return Some(situation.create_choice(incumbent.arm, Reason::TrialAwaitsReports));
+            return Some(situation.create_choice(current.arm, Reason::TrialAwaitsReports));
         }
-        if incumbent.arm == trial.arm {
+        if current.arm == trial.arm {
             let baseline = scores.find_candidate(trial.baseline)?;
             self.trial = Some(Trial { stage_epoch: epoch + 1, ..trial });
             let reason = Reason::TrialMeasured {
-                candidate: incumbent.export_score(situation.leader),
+                candidate: current.export_score(situation.leader),
                 baseline: baseline.export_score(situation.leader),
             };
             return Some(situation.create_choice(baseline.arm, reason));
         }
-        if scores.find_candidate(trial.arm)?.score_us + scores.margin_us < incumbent.score_us {
+        if scores.find_candidate(trial.arm)?.score_us + scores.margin_us < current.score_us {
             (self.credit, self.failure_count) = (self.credit + TRIAL_COST, 0);
         } else {
             self.failure_count = (self.failure_count + 1).min(MAX_DOUBLING_COUNT + 1);
@@ -118,24 +120,30 @@ fn get_message_cost(arm: Arm) -> i64 {
     }
 }
 
-/// Returns the latency of `candidate` if it avoids the likely cause of the incumbent's error.
-fn estimate_best_case(model: &Model, incumbent: &Candidate, candidate: &Candidate) -> i64 {
+/// Returns the latency of `candidate` if it avoids the likely cause of the running arm's error.
+fn estimate_best_case(model: &Model, current: &Candidate, candidate: &Candidate) -> i64 {
     if let Some(drift_us) = candidate.drift_us {
         return candidate.score_us - drift_us;
     }
     let conditions = model.conditions;
-    let (arm, incumbent_arm) = (candidate.arm, incumbent.arm);
-    let error_us = (incumbent.score_us - incumbent.predicted_us).max(0);
+    let (arm, current_arm) = (candidate.arm, current.arm);
+    let error_us = (current.score_us - current.predicted_us).max(0);
     let waits_for_data = conditions.loss_ppm > 2_000 || conditions.has_frequent_fetches;
     let certifies_tips =
-        (incumbent_arm.tip_mode, arm.tip_mode) == (TipMode::Optimistic, TipMode::Certified);
-    let avoided_percent = if waits_for_data && certifies_tips {
+        (current_arm.tip_mode, arm.tip_mode) == (TipMode::Optimistic, TipMode::Certified);
+    let avoided_percent = if arm.replication != current_arm.replication {
+        let utilisation_permille = conditions.cpu_permille.max(conditions.egress_permille);
+        match arm.replication {
+            Replication::Partial => i64::from(utilisation_permille) / 20,
+            Replication::Full => 0,
+        }
+    } else if waits_for_data && certifies_tips {
         100
     } else if conditions.cpu_permille >= CPU_PRESSURE_PERMILLE {
-        100 - 100 * get_message_cost(arm) / get_message_cost(incumbent_arm)
-    } else if arm.protocol != incumbent_arm.protocol {
+        100 - 100 * get_message_cost(arm) / get_message_cost(current_arm)
+    } else if arm.protocol != current_arm.protocol {
         // No cause is known, so only an error above half of the prediction counts.
-        let unexplained_us = (error_us - incumbent.predicted_us / 2).max(0);
+        let unexplained_us = (error_us - current.predicted_us / 2).max(0);
         100 * unexplained_us / error_us.max(1)
     } else {
         0

@@ -1,0 +1,193 @@
+//! Predicts the utilisation of the links and the CPU under each replication mode, and its queueing.
+//!
+//! The log gives the work: the bytes that a replica must receive each second. The reports give the
+//! utilisation that this work caused. Utilisation is taken to be linear in the work.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{
+    DecisionInput, Epoch, EpochConfiguration, Replication, Report, SECOND, get_fault_bound,
+    get_quorum,
+};
+
+use crate::reports::ReportTable;
+use crate::statistics::compute_median;
+
+/// The size of a transfer in a compact batch.
+const COMPACT_REQUEST_BYTES: u64 = 101;
+/// The queueing delay at half utilisation.
+const QUEUE_UNIT_US: u64 = 15_000;
+/// From this utilisation on, a resource is saturated.
+const SATURATED_PERMILLE: u64 = 900;
+/// Links with this standing queue are saturated, whatever utilisation they report.
+const SATURATED_QUEUE_US: u64 = 15_000;
+/// A queue at a lower reported utilisation has another cause than the load.
+const MIN_LINK_LIMIT_PERMILLE: u64 = 150;
+/// In each epoch without a queue, the learned limit of the links rises by one part in this many.
+const LINK_LIMIT_RECOVERY_EPOCHS: u64 = 2_000;
+/// A rising load is extrapolated by one epoch, up to this factor.
+const MAX_GROWTH_PERCENT: u64 = 130;
+/// With fewer requests in an epoch, their rate is too noisy for a trend.
+const MIN_TREND_REQUEST_COUNT: u64 = 400;
+/// Keeps every product below within `u64`.
+const MAX_BYTES_PER_S: u64 = 1 << 40;
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Resource {
+    permille: u64,
+    /// The utilisation without any work, such as that of votes and of other tenants.
+    idle_permille: u64,
+    /// An earlier measurement of the work and its utilisation.
+    reference: Option<(u64, u64)>,
+}
+
+impl Resource {
+    /// Two measurements at sufficiently different work give `idle_permille`.
+    fn record_utilisation(&mut self, work: u64, permille: u64) {
+        self.permille = permille;
+        if permille >= SATURATED_PERMILLE {
+            return;
+        }
+        let point = (work, permille);
+        let reference = *self.reference.get_or_insert(point);
+        let ((low_work, low_permille), (high_work, high_permille)) =
+            (point.min(reference), point.max(reference));
+        if high_work * 10 > low_work * 13 {
+            let increase = high_permille.saturating_sub(low_permille);
+            // A much higher utilisation at less work means that the capacity has changed.
+            self.idle_permille = match low_permille > high_permille + 100 {
+                true => 0,
+                false => low_permille.saturating_sub(increase * low_work / (high_work - low_work)),
+            };
+        } else if high_work * 10 > low_work * 11 {
+            return;
+        }
+        self.reference = Some(point);
+    }
+
+    /// Returns the utilisation at `work_percent` of the measured work.
+    fn predict_utilisation(&self, work_percent: u64) -> u64 {
+        let idle_permille = self.idle_permille.min(self.permille);
+        idle_permille + (self.permille - idle_permille) * work_percent / 100
+    }
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Capacity {
+    links: Resource,
+    cpu: Resource,
+    /// The reported utilisation at which the links saturate. It is below 100% if a limit that
+    /// the links cannot measure, such as one on packets, comes first.
+    link_limit_ppm: u64,
+    /// The running mode, and the first epoch of its run.
+    term: (Replication, Epoch),
+    /// By mode: the bytes that a replica receives each second.
+    works: [u64; 2],
+    /// By mode: the next epoch's work, in percent of the measured one.
+    work_percents: [u64; 2],
+}
+
+/// Returns the delay of an M/M/1 queue, continued linearly from saturation on.
+fn compute_queue_delay(permille: u64) -> u64 {
+    QUEUE_UNIT_US * permille / (1_000 - permille.min(SATURATED_PERMILLE))
+        + QUEUE_UNIT_US * permille.saturating_sub(SATURATED_PERMILLE) / 10
+}
+
+/// Returns the bytes that a replica receives under each mode, in permille of the requests' size.
+fn compute_shares(input: &DecisionInput, replica_count: usize) -> [u64; 2] {
+    let holder_permille =
+        (1_000 * (get_fault_bound(replica_count) + 2) / (replica_count - 1)) as u64;
+    let request_bytes = input.request_bytes / input.request_count.max(1);
+    let compact_permille = (1_000 - holder_permille) * COMPACT_REQUEST_BYTES
+        / request_bytes.max(COMPACT_REQUEST_BYTES);
+    [1_000, holder_permille + compact_permille]
+}
+
+impl Capacity {
+    pub fn new() -> Self {
+        Self {
+            links: Resource::default(),
+            // The CPU has other users, so only a measured slope attributes any of it to the load.
+            cpu: Resource { idle_permille: 1_000, ..Resource::default() },
+            link_limit_ppm: 1_000_000,
+            term: (Replication::Full, 0),
+            works: [0; 2],
+            work_percents: [100; 2],
+        }
+    }
+
+    pub fn record_epoch(
+        &mut self,
+        configuration: &EpochConfiguration,
+        input: &DecisionInput,
+        table: &ReportTable,
+    ) {
+        let (mode, replica_count) = (configuration.replication, table.reports.len());
+        if mode != self.term.0 {
+            self.term = (mode, configuration.epoch);
+        }
+        let reports: Vec<_> =
+            table.iterate_reports().filter(|(_, report)| report.epoch >= self.term.1).collect();
+        if reports.len() < get_quorum(replica_count) {
+            return;
+        }
+        let get_median = |get_field: fn(&Report) -> u32| {
+            u64::from(compute_median(reports.iter().map(|(_, report)| get_field(report))))
+        };
+        let bytes_per_s = (input.request_bytes.saturating_mul(SECOND) / input.duration_us.max(1))
+            .min(MAX_BYTES_PER_S);
+        let previous_bytes_per_s = self.get_work(Replication::Full);
+        let growth_percent = match input.request_count >= MIN_TREND_REQUEST_COUNT {
+            true => {
+                (100 * bytes_per_s / previous_bytes_per_s.max(1)).clamp(100, MAX_GROWTH_PERCENT)
+            }
+            false => 100,
+        };
+        let shares = compute_shares(input, replica_count);
+        let share = shares[mode as usize];
+        self.work_percents = shares.map(|other_share| growth_percent * other_share / share);
+        let link_permille = self.calibrate_links(
+            get_median(|report| report.egress_permille.into()),
+            get_median(|report| report.egress_queue_us),
+        );
+        self.works = shares.map(|share| bytes_per_s * share / 1_000);
+        let work = self.get_work(mode);
+        self.links.record_utilisation(work, link_permille);
+        self.cpu.record_utilisation(work, get_median(|report| report.cpu_permille.into()));
+    }
+
+    /// Updates `link_limit_ppm`, and returns `reported_permille` relative to it. The limit
+    /// rises in each epoch without a queue, so that a wrong one does not last.
+    fn calibrate_links(&mut self, reported_permille: u64, queue_us: u64) -> u64 {
+        let (limit_ppm, reported_ppm) = (&mut self.link_limit_ppm, 1_000 * reported_permille);
+        if queue_us < SATURATED_QUEUE_US {
+            *limit_ppm = (*limit_ppm + *limit_ppm / LINK_LIMIT_RECOVERY_EPOCHS)
+                .clamp(reported_ppm, 1_000_000);
+        } else if reported_permille >= MIN_LINK_LIMIT_PERMILLE {
+            *limit_ppm = reported_ppm;
+        }
+        1_000 * reported_ppm / *limit_ppm
+    }
+
+    /// Returns the bytes that a replica would receive each second under `mode`.
+    pub fn get_work(&self, mode: Replication) -> u64 {
+        self.works[mode as usize]
+    }
+
+    /// Returns whether the links or the CPU were saturated in the latest measurement.
+    pub fn is_saturated(&self) -> bool {
+        self.links.permille.max(self.cpu.permille) >= SATURATED_PERMILLE
+    }
+
+    /// Returns the queueing delay that the next epoch's load would cause under each mode.
+    pub fn predict_queue_delays(&self) -> [u32; 2] {
+        let predict_delay = |work_percent| {
+            // Several cores share the CPU's queue, so it stays short for longer.
+            let cpu_permille = self.cpu.predict_utilisation(work_percent).pow(2) / 1_000;
+            let link_permille = self.links.predict_utilisation(work_percent);
+            compute_queue_delay(link_permille.min(3_000))
+                + compute_queue_delay(cpu_permille.min(3_000))
+        };
+        self.work_percents
+            .map(|work_percent| (predict_delay(work_percent) - predict_delay(0)) as u32)
+    }
+}

@@ -1,0 +1,164 @@
+//! The choice of replication mode, of `leaderless` and of its active lanes.
+
+use wulan_types::*;
+
+use crate::fixture::*;
+
+const FAR: Network = Network::Uniform { round_trip_ms: 200 };
+const REGIONAL: Network = Network::Uniform { round_trip_ms: 50 };
+const FIXED_LEADERLESS: Policy = Policy::Fixed(ProtocolKind::Leaderless);
+
+/// Creates a cluster at 5,000 requests a second whose links carry a full copy of 100,000.
+fn create_fixture(policy: Policy, network: Network) -> Fixture {
+    let mut fixture = Fixture::new(policy, network);
+    fixture.barred_protocols.clear();
+    (fixture.requests_per_s, fixture.link_capacity_per_s) = (5_000, 100_000);
+    fixture.run_epochs(6);
+    fixture
+}
+
+fn is_leaderless(configuration: &EpochConfiguration) -> bool {
+    configuration.protocol == ProtocolKind::Leaderless
+}
+
+fn is_partial(configuration: &EpochConfiguration) -> bool {
+    configuration.replication == Replication::Partial
+}
+
+#[test]
+fn calm_links_get_leaderless_from_the_first_decision() {
+    for network in [FAR, REGIONAL] {
+        let mut fixture = Fixture::new(Policy::Learned, network);
+        fixture.barred_protocols.clear();
+        assert!(fixture.run_epochs(300).iter().all(is_leaderless));
+    }
+}
+
+#[test]
+fn ramp_leads_to_partial_before_the_links_saturate_and_full_returns_afterwards() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    for requests_per_s in (10_000..=150_000).step_by(10_000) {
+        fixture.requests_per_s = requests_per_s;
+        assert!(requests_per_s <= 80_000 || is_partial(fixture.get_configuration()));
+        assert!(requests_per_s >= 50_000 || is_leaderless(fixture.get_configuration()));
+        fixture.run_epochs(1);
+    }
+    assert!(fixture.run_epochs(100).iter().all(is_partial));
+    fixture.requests_per_s = 5_000;
+    assert!(fixture.run_epochs(20).iter().all(is_leaderless));
+}
+
+#[test]
+fn limit_that_the_links_cannot_measure_is_learned_once() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    (fixture.measured_link_percent, fixture.requests_per_s) = (30, 100_000);
+    assert!(fixture.run_epochs(30).iter().all(is_partial));
+    fixture.network = FAR;
+    assert!(fixture.run_epochs(60).iter().all(is_partial));
+    fixture.requests_per_s = 40_000;
+    assert!(fixture.run_epochs(20).iter().all(is_leaderless));
+}
+
+#[test]
+fn cpu_use_that_does_not_follow_the_load_selects_no_mode() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    fixture.cpu_permille = 850;
+    assert!(fixture.run_epochs(30).iter().all(is_leaderless));
+}
+
+#[test]
+fn cpu_use_that_follows_the_load_leads_to_partial() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    for step in 1..=7 {
+        (fixture.requests_per_s, fixture.cpu_permille) = (4_000 * step, 250 + 100 * step as u16);
+        fixture.run_epochs(1);
+    }
+    assert!(is_partial(fixture.get_configuration()));
+}
+
+#[test]
+fn colluders_cannot_force_a_replication_mode() {
+    let cases = [(150_000, 0, Replication::Partial), (5_000, u32::MAX, Replication::Full)];
+    for (requests_per_s, claim, expected) in cases {
+        let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+        fixture.requests_per_s = requests_per_s;
+        let epochs = fixture.run_altered_epochs(300, |member, report| {
+            if COLLUDERS.contains(&member) {
+                (report.egress_permille, report.cpu_permille) = (claim as u16, claim as u16);
+                (report.egress_queue_us, report.offered_per_s) = (claim, claim);
+                report.tail_latency_us = u32::MAX;
+            }
+        });
+        assert!(epochs.iter().all(|epoch| epoch.replication == expected), "{requests_per_s}/s");
+    }
+}
+
+#[test]
+fn lane_is_dropped_only_if_a_majority_reports_it_late() {
+    for (reporter_count, expected) in [(15, vec![]), (16, vec![20])] {
+        let mut fixture = create_fixture(FIXED_LEADERLESS, REGIONAL);
+        let epochs = fixture.run_altered_epochs(20, |member, report| {
+            report.round_lag_us[20] = if member < reporter_count { u32::MAX } else { 0 };
+        });
+        assert!(epochs.iter().all(|epoch| epoch.list_inactive_lanes() == expected));
+        assert!(fixture.run_epochs(1)[0].list_inactive_lanes().is_empty());
+    }
+}
+
+#[test]
+fn remote_lane_stays_active_and_at_most_f_lanes_are_dropped() {
+    let mut fixture = create_fixture(FIXED_LEADERLESS, Network::Sites);
+    let epochs = fixture.run_altered_epochs(10, |_, report| {
+        let mut round_trips = report.round_trip_us.clone();
+        round_trips.sort_unstable();
+        report.round_lag_us[30] = report.round_trip_us[30].saturating_sub(round_trips[20]) / 2;
+    });
+    assert!(epochs.iter().all(|epoch| epoch.active_lanes.len() == REPLICA_COUNT));
+    let record = fixture.decide_with(|input| input.barred_leaders.extend(0..12));
+    assert_eq!(record.decision.configuration.active_lanes.len(), 21);
+}
+
+#[test]
+fn slow_lane_ends_leaderless_in_one_decision_until_it_recovers_or_carries_nothing() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    let delay_member = |_, report: &mut Report| {
+        (report.round_lag_us[12], report.vote_lag_us[12]) = (80_000, 80_000);
+        report.tail_latency_us += 25_000;
+    };
+    assert!(!fixture.run_altered_epochs(30, delay_member).iter().any(is_leaderless));
+    for _ in 0..3 {
+        let mut input = fixture.create_input(delay_member);
+        input.lane_request_counts[12] = 0;
+        fixture.learner.decide(&input);
+    }
+    assert!(is_leaderless(fixture.get_configuration()));
+    assert_eq!(fixture.get_configuration().list_inactive_lanes(), [12]);
+    let next = &fixture.run_epochs(1)[0];
+    assert!(is_leaderless(next) && next.list_inactive_lanes().is_empty());
+}
+
+#[test]
+fn colluders_that_stall_leaderless_whenever_it_runs_affect_under_one_percent_of_epochs() {
+    // They may also behave for a while, so that the back-off decays.
+    for calm_epoch_count in [0, 10, 250, 1_300] {
+        let mut fixture = create_fixture(Policy::Learned, FAR);
+        let (mut stall_count, mut run_length) = (0, 0);
+        for _ in 0..1_400 {
+            run_length =
+                if is_leaderless(fixture.get_configuration()) { run_length + 1 } else { 0 };
+            let leader = (run_length > calm_epoch_count).then_some(fixture.get_leader());
+            stall_count += usize::from(leader.is_some());
+            fixture.decide_with(|input| input.last_proposer = input.last_proposer.or(leader));
+        }
+        assert!((1..=7).contains(&stall_count), "{stall_count} stalls after {calm_epoch_count}");
+    }
+}
+
+#[test]
+fn rotation_and_forest_use_both_replication_modes() {
+    for policy in [Policy::Rotate, Policy::Forest] {
+        let epochs = create_fixture(policy, REGIONAL).run_epochs(100);
+        assert!(epochs.iter().any(is_partial) && !epochs.iter().all(is_partial), "{policy}");
+        assert!(epochs.iter().any(is_leaderless), "{policy}");
+    }
+}
