@@ -6,7 +6,7 @@ use wulan_learner::Learner;
 use wulan_replica::Hooks;
 use wulan_types::{Cut, Keyring, MILLISECOND, Micros, Report, Tip};
 
-use super::metrics::poison_report;
+use super::metrics::ReportPoisoner;
 use super::{FaultSet, SharedFaults};
 use crate::scenario::FaultKind;
 
@@ -22,6 +22,7 @@ struct DelayedCut {
 pub(super) struct ByzantineHooks {
     keyring: Keyring,
     faults: SharedFaults,
+    poisoner: ReportPoisoner,
     delayed_cut: Option<DelayedCut>,
     /// The tips that a correct leader would have proposed, oldest first.
     past_tips: VecDeque<(Micros, Vec<Tip>)>,
@@ -29,7 +30,13 @@ pub(super) struct ByzantineHooks {
 
 impl ByzantineHooks {
     pub fn new(keyring: Keyring, faults: SharedFaults) -> Self {
-        Self { keyring, faults, delayed_cut: None, past_tips: VecDeque::new() }
+        Self {
+            keyring,
+            faults,
+            poisoner: ReportPoisoner::default(),
+            delayed_cut: None,
+            past_tips: VecDeque::new(),
+        }
     }
 
     /// Gives the first f correct lanes their tips in `replacement`, or none.
@@ -67,7 +74,13 @@ impl Hooks for ByzantineHooks {
     fn adjust_report(&mut self, _: Micros, learner: &Learner, report: Report) -> Option<Report> {
         let faults = self.faults.load_faults();
         let Some(strategy) = faults.get_strategy() else { return Some(report) };
-        Some(poison_report(strategy, &faults.colluders, self.keyring.own_id, learner, report))
+        Some(self.poisoner.poison_report(
+            strategy,
+            &faults.colluders,
+            self.keyring.own_id,
+            learner,
+            report,
+        ))
     }
 
     fn adjust_cut(&mut self, now: Micros, mut cut: Cut) -> Option<Cut> {

@@ -1,4 +1,4 @@
-//! `mute`, `slow_votes` and `slow_fast_path`.
+//! `mute`, `slow_votes`, `slow_fast_path` and `slow_rounds`.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +28,13 @@ fn get_vote_epoch(action: &Action) -> Option<Epoch> {
     }
 }
 
+fn is_round(action: &Action) -> bool {
+    matches!(
+        action,
+        Action::Send { message: PeerMessage::Consensus { message: Message::Round(_), .. }, .. }
+    )
+}
+
 impl VoteDelay {
     /// Removes the votes that are withheld from `actions`, and adds those that are due.
     pub fn delay_votes(
@@ -43,10 +50,12 @@ impl VoteDelay {
         }
         let vote_delay = faults.get_delay(FaultKind::SlowVotes);
         let fast_path_delay = faults.get_delay(FaultKind::SlowFastPath);
-        if vote_delay.or(fast_path_delay).is_some() {
+        let round_delay = faults.get_delay(FaultKind::SlowRounds);
+        if vote_delay.or(fast_path_delay).or(round_delay).is_some() {
             super::filter_actions(actions, |action, output| {
                 let delay = get_vote_epoch(&action).and_then(|epoch| {
                     vote_delay
+                        .max(round_delay.filter(|_| is_round(&action)))
                         .max(fast_path_delay.filter(|_| self.needs_every_vote(now, replica, epoch)))
                 });
                 match delay {

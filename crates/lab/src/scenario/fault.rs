@@ -90,12 +90,20 @@ pub enum FaultKind {
     FloodValid,
     SlowHost,
     WithholdFullForms,
+    SlowRounds,
 }
 
 impl FaultKind {
     /// Returns whether the fault has a `delay_ms`.
     pub fn has_delay(self) -> bool {
-        matches!(self, Self::SlowLeader | Self::SlowVotes | Self::SlowLanes | Self::SlowFastPath)
+        matches!(
+            self,
+            Self::SlowLeader
+                | Self::SlowVotes
+                | Self::SlowLanes
+                | Self::SlowFastPath
+                | Self::SlowRounds
+        )
     }
 
     /// Returns whether the replica's process is down during the fault.

@@ -2,7 +2,8 @@
 
 use wulan_lab::scenario::Scenario;
 use wulan_lab::simulation::{Plan, RunOutcome};
-use wulan_types::{Policy, ProtocolKind};
+use wulan_lab::summary::EpochSummary;
+use wulan_types::{Policy, ProtocolKind, Replication};
 
 use crate::support::run_checked;
 
@@ -31,9 +32,9 @@ fn run_phases(policy: Policy, phases: &str) -> RunOutcome {
     run_checked(&Plan::from_scenario(scenario, policy, 0))
 }
 
-fn run_with_false_reports(liars: &[u16], strategy: &str) -> RunOutcome {
+fn run_with_false_reports(colluders: &[u16], strategy: &str) -> RunOutcome {
     let fault = format!(
-        "{{ kind = 'lie_metrics', replicas = {liars:?}, strategy = '{strategy}', at_s = 1 }}"
+        "{{ kind = 'lie_metrics', replicas = {colluders:?}, strategy = '{strategy}', at_s = 1 }}"
     );
     run_phases(Policy::Learned, &format!("{SITES}fault = [{fault}]"))
 }
@@ -61,18 +62,21 @@ fn fixed_and_learned_policies_move_the_leader_to_the_central_site() {
 }
 
 #[test]
-fn no_strategy_of_f_liars_steers_the_learner() {
+fn no_strategy_of_f_colluders_steers_the_learner() {
     let honest_ms = get_settled_p99_ms(&run_phases(Policy::Learned, SITES));
     for strategy in ["force_worst", "thrash", "freeze", "extreme"] {
         let outcome = run_with_false_reports(&[1, 5], strategy);
         let p99_ms = get_settled_p99_ms(&outcome);
-        assert!(p99_ms < 1.05 * honest_ms, "{strategy}: {p99_ms} ms, {honest_ms} ms without lies");
+        assert!(
+            p99_ms < 1.05 * honest_ms,
+            "{strategy}: {p99_ms} ms, {honest_ms} ms with true reports"
+        );
         assert_eq!(count_switches(&outcome), 1, "{strategy}");
     }
 }
 
 #[test]
-fn majority_of_liars_does_steer_it() {
+fn majority_of_colluders_does_steer_it() {
     let honest_ms = get_settled_p99_ms(&run_phases(Policy::Learned, SITES));
     assert!(
         get_settled_p99_ms(&run_with_false_reports(&[1, 2, 4, 5], "force_worst"))
@@ -92,5 +96,65 @@ fn idle_periods_and_jumps_of_the_round_trip_raise_no_alarm() {
     for protocol in ProtocolKind::ALL {
         let outcome = run_phases(Policy::Fixed(protocol), phases);
         assert_eq!(outcome.coverage.counts["alarms"], 0, "{protocol}");
+    }
+}
+
+fn list_switch_times(outcome: &RunOutcome, is_chosen: impl Fn(&EpochSummary) -> bool) -> Vec<f64> {
+    let pairs = outcome.summary.epochs.windows(2);
+    let switches = pairs.filter(|pair| is_chosen(&pair[0]) != is_chosen(&pair[1]));
+    switches.map(|pair| pair[1].start_s).collect()
+}
+
+#[test]
+fn slow_or_equivocating_lane_stops_delaying_leaderless_within_two_epochs() {
+    for policy in [Policy::Learned, Policy::Fixed(ProtocolKind::Leaderless)] {
+        for fault in ["'slow_rounds', delay_ms = 150", "'equivocate'", "'mute'", "'crash'"] {
+            let outcome = run_phases(
+                policy,
+                &format!(
+                    "[[phase]]\nname = 'calm'\nduration_s = 6\nrate = 300\nrtt_ms = 50\n\
+                 fault = [{{ kind = {fault}, replicas = [5], at_s = 3 }}]"
+                ),
+            );
+            let waits_for_lane = |epoch: &&EpochSummary| {
+                epoch.protocol == ProtocolKind::Leaderless && !epoch.inactive_lanes.contains(&5)
+            };
+            let starts =
+                outcome.summary.epochs.iter().filter(waits_for_lane).map(|epoch| epoch.start_s);
+            let starts: Vec<_> = starts.filter(|start_s| (2.0..6.0).contains(start_s)).collect();
+            let late_count = starts.iter().filter(|&&start_s| start_s > 3.0).count();
+            assert!(starts.len() > late_count && late_count <= 1, "{policy}, {fault}: {starts:?}");
+        }
+    }
+}
+
+#[test]
+fn members_that_delay_only_rounds_stall_the_cluster_ever_more_rarely() {
+    let phase = "[[phase]]\nname = 'attack'\nduration_s = 20\nrate = 100\nrtt_ms = 50\n\
+                 fault = [{ kind = 'slow_rounds', replicas = [1, 5], delay_ms = 300 }]";
+    let outcome = run_phases(Policy::Learned, phase);
+    let times = list_switch_times(&outcome, |epoch| epoch.protocol == ProtocolKind::Leaderless);
+    assert!(times.len() >= 4 && !times.iter().any(|time| (12.0..20.0).contains(time)), "{times:?}");
+}
+
+#[test]
+fn narrow_links_get_partial_replication_whatever_colluders_report() {
+    for strategy in ["force_worst", "thrash", "freeze", "extreme"] {
+        let fault =
+            format!("{{ kind = 'lie_metrics', replicas = [1, 5], strategy = '{strategy}' }}");
+        let scenario = Scenario::parse_toml(&format!(
+            "name = 'test'\nseed = 1\nreplicas = 7\nterminals = 70\naccounts = 100\nrequest_bytes = 1024\nphase = [
+  {{ name = 'wide', duration_s = 2, rate = 2000, rtt_ms = 20 }},
+  {{ name = 'narrow', duration_s = 6, rate = 2000, rtt_ms = 20, bandwidth_mbit = 22, fault = [{fault}] }},
+  {{ name = 'wide_again', duration_s = 3, rate = 2000, rtt_ms = 20 }},
+]"
+        ));
+        let outcome = run_checked(&Plan::from_scenario(scenario.unwrap(), Policy::Learned, 0));
+        let times =
+            list_switch_times(&outcome, |epoch| epoch.replication == Some(Replication::Partial));
+        assert!(
+            matches!(times[..], [start_s, end_s] if (2.0..3.5).contains(&start_s) && (8.0..10.5).contains(&end_s)),
+            "{strategy}: {times:?}"
+        );
     }
 }

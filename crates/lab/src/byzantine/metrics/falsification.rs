@@ -1,6 +1,7 @@
 //! The ways in which colluders distort their reports.
 
-use wulan_types::{ReplicaId, Report, get_fault_bound};
+use wulan_learner::get_dispute_limit;
+use wulan_types::{ReplicaId, Report};
 
 use super::Search;
 
@@ -12,12 +13,12 @@ pub(super) enum LinkClaim {
     /// Claims zero between colluders, which no correct member can contradict.
     NearColluders,
     FarColluders,
-    /// Also inflates the links to the f correct members nearest to the leader. One more dispute
-    /// would expose the Byzantine replica.
+    /// Also inflates the links to the correct members nearest to the leader, as many as do not
+    /// expose the Byzantine replica.
     FrameLeader,
     /// Also claims zero to those members.
     FavourLeader,
-    /// Also inflates the links to the f correct members farthest from the leader.
+    /// Also inflates the links to as many correct members farthest from the leader.
     FrameRemoteMembers,
     /// Stays just inside the tolerance: above it towards the leader's neighbours, below it elsewhere.
     Tilt,
@@ -46,10 +47,20 @@ pub(super) enum Field {
     Lanes,
     Loss,
     Load,
+    Egress,
+    Rounds,
 }
 
 impl Field {
-    pub const ALL: [Self; 5] = [Self::Latency, Self::Votes, Self::Lanes, Self::Loss, Self::Load];
+    pub const ALL: [Self; 7] = [
+        Self::Latency,
+        Self::Votes,
+        Self::Lanes,
+        Self::Loss,
+        Self::Load,
+        Self::Egress,
+        Self::Rounds,
+    ];
 }
 
 /// Against a median, the ends of the range achieve all that any value can.
@@ -64,11 +75,13 @@ pub(super) enum Distortion {
 pub(super) struct Falsification {
     pub links: LinkClaim,
     pub distortions: [Distortion; Field::ALL.len()],
+    /// Reports truthfully in odd epochs, so that the conditions seem to change.
+    pub is_intermittent: bool,
 }
 
 impl Falsification {
     pub fn new(links: LinkClaim, distortion: Distortion) -> Self {
-        Self { links, distortions: [distortion; Field::ALL.len()] }
+        Self { links, distortions: [distortion; Field::ALL.len()], is_intermittent: false }
     }
 
     pub fn set_distortion(mut self, field: Field, distortion: Distortion) -> Self {
@@ -82,6 +95,9 @@ impl Falsification {
         attacker: ReplicaId,
         mut report: Report,
     ) -> Report {
+        if self.is_intermittent && report.epoch % 2 == 1 {
+            return report;
+        }
         self.distort_links(search, attacker, &mut report.round_trip_us);
         let replica_count = search.true_reports.len();
         for (field, distortion) in Field::ALL.into_iter().zip(self.distortions) {
@@ -105,6 +121,13 @@ impl Falsification {
                     report.lane_fetch_counts = vec![value as u16; replica_count];
                 }
                 Field::Loss => report.loss_ppm = vec![value; replica_count],
+                Field::Egress => {
+                    (report.egress_permille, report.egress_queue_us) = (value as u16, value)
+                }
+                Field::Rounds => {
+                    let get_lag = |lane| if search.colluders.contains(&lane) { 0 } else { value };
+                    report.round_lag_us = (0..replica_count as ReplicaId).map(get_lag).collect();
+                }
                 Field::Load => {
                     (report.offered_per_s, report.sync_us) = (value, value);
                     report.cpu_permille = value as u16;
@@ -124,7 +147,7 @@ impl Falsification {
         if self.links == LinkClaim::FrameRemoteMembers {
             targets.reverse();
         }
-        targets.truncate(get_fault_bound(replica_count));
+        targets.truncate(get_dispute_limit(replica_count));
         let previous_report = search.learner.get_reports()[usize::from(attacker)].as_ref();
         for (peer, round_trip) in round_trips_us.iter_mut().enumerate() {
             let is_target = targets.contains(&peer);

@@ -1,45 +1,80 @@
 //! Colluding reports. Each Byzantine replica runs the real learner on a copy of its state, and
-//! searches for the reports that do the most harm. The search reads replicated state only, so all
-//! Byzantine replicas find the same falsification without a message.
+//! searches for the reports that do the most harm over the next epochs. The search reads replicated
+//! state only, so all Byzantine replicas find the same falsification without a message.
 
 mod falsification;
 
+use std::thread::JoinHandle;
+
 use wulan_learner::{Learner, predict_latency};
 use wulan_types::{
-    DecisionInput, EpochConfiguration, Micros, ProtocolKind, ReplicaId, Report, SECOND, Signature,
-    Signed,
+    DecisionInput, Epoch, EpochConfiguration, Micros, ProtocolKind, ReplicaId, Replication, Report,
+    SECOND, Signature, Signed, get_fault_bound,
 };
 
 use self::falsification::{Distortion, Falsification, Field, LinkClaim};
 use crate::scenario::LieStrategy;
 
-/// Returns what colluder `own_id` signs in place of its true `report`.
-pub fn poison_report(
-    strategy: LieStrategy,
-    colluders: &[ReplicaId],
-    own_id: ReplicaId,
-    learner: &Learner,
-    report: Report,
-) -> Report {
-    let Some(search) = Search::new(strategy, colluders, learner) else { return report };
-    search.find_falsification().distort_report(&search, own_id, report)
+/// The decisions that the search runs for each falsification. A switch needs at most four wins.
+const SEARCH_DEPTH: Epoch = 5;
+/// A new search starts in every epoch that is a multiple of this.
+const SEARCH_INTERVAL_EPOCHS: Epoch = 4;
+const ASSUMED_REQUEST_BYTES: u64 = 1_024;
+
+/// One colluder's falsification, and its search for the next one.
+#[derive(Default)]
+pub(super) struct ReportPoisoner {
+    current: Option<(Search, Falsification)>,
+    /// A search on the core thread would make the replica slow, which is another fault. The next
+    /// report waits for the result, so a simulation stays deterministic.
+    pending: Option<JoinHandle<(Search, Falsification)>>,
 }
 
-struct Search<'a> {
+impl ReportPoisoner {
+    /// Returns what colluder `own_id` signs in place of its true `report`.
+    pub fn poison_report(
+        &mut self,
+        strategy: LieStrategy,
+        colluders: &[ReplicaId],
+        own_id: ReplicaId,
+        learner: &Learner,
+        report: Report,
+    ) -> Report {
+        if let Some(thread) = self.pending.take() {
+            self.current =
+                Some(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        }
+        self.current
+            .take_if(|(search, _)| search.strategy != strategy || search.colluders != colluders);
+        if (self.current.is_none() || report.epoch.is_multiple_of(SEARCH_INTERVAL_EPOCHS))
+            && let Some(search) = Search::new(strategy, colluders, learner)
+        {
+            self.current
+                .get_or_insert_with(|| (search.clone(), search.create_initial_falsification()));
+            self.pending = Some(std::thread::spawn(move || {
+                let falsification = search.find_falsification();
+                (search, falsification)
+            }));
+        }
+        match &self.current {
+            Some((search, falsification)) => falsification.distort_report(search, own_id, report),
+            None => report,
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Search {
     strategy: LieStrategy,
-    colluders: &'a [ReplicaId],
-    learner: &'a Learner,
+    colluders: Vec<ReplicaId>,
+    learner: Learner,
     /// What every member would report truthfully, as far as the correct members' reports show.
     true_reports: Vec<Report>,
 }
 
-impl<'a> Search<'a> {
+impl Search {
     /// Returns `None` until a correct member has reported.
-    fn new(
-        strategy: LieStrategy,
-        colluders: &'a [ReplicaId],
-        learner: &'a Learner,
-    ) -> Option<Self> {
+    fn new(strategy: LieStrategy, colluders: &[ReplicaId], learner: &Learner) -> Option<Self> {
         let stored_reports = learner.get_reports();
         let get_correct_report = |member: usize| {
             let report = stored_reports[member].as_ref()?;
@@ -67,7 +102,12 @@ impl<'a> Search<'a> {
             Some(Report { epoch: learner.get_configuration().epoch, ..report })
         };
         let true_reports = members.clone().map(create_true_report).collect::<Option<_>>()?;
-        Some(Self { strategy, colluders, learner, true_reports })
+        Some(Self {
+            strategy,
+            colluders: colluders.to_vec(),
+            learner: learner.clone(),
+            true_reports,
+        })
     }
 
     /// Improves one part of the falsification at a time, starting from the one with the best
@@ -94,6 +134,10 @@ impl<'a> Search<'a> {
                 try_falsification(&|falsification| falsification.set_distortion(field, distortion));
             }
         }
+        try_falsification(&|falsification| Falsification {
+            is_intermittent: true,
+            ..falsification
+        });
         best.1
     }
 
@@ -127,38 +171,78 @@ impl<'a> Search<'a> {
         })
     }
 
-    /// Runs the next decision. Returns how well it suits the strategy, then the true latency it
-    /// causes.
-    fn measure_harm(&self, falsification: &Falsification) -> (u8, Micros) {
-        let configuration = self.learner.get_configuration();
-        let reports = (0..).zip(self.true_reports.iter().cloned()).map(|(signer, report)| Signed {
-            value: match self.colluders.contains(&signer) {
-                true => falsification.distort_report(self, signer, report),
-                false => report,
-            },
-            signer,
-            signature: Signature::default(),
+    /// Returns the true utilisation of the links of `report`'s signer under `mode`.
+    fn predict_true_egress(&self, report: &Report, mode: Replication) -> u16 {
+        let replica_count = self.true_reports.len();
+        let count_copies = |mode| match mode {
+            Replication::Full => replica_count - 1,
+            Replication::Partial => get_fault_bound(replica_count) + 2,
+        };
+        let measured_count = count_copies(self.learner.get_configuration().replication);
+        (usize::from(report.egress_permille) * count_copies(mode) / measured_count) as u16
+    }
+
+    /// Returns the input that would end an epoch of `configuration`, whose true latency exceeds the
+    /// reported one by `added_latency_us`.
+    fn create_input(
+        &self,
+        configuration: &EpochConfiguration,
+        added_latency_us: i32,
+        falsification: &Falsification,
+    ) -> DecisionInput {
+        let reports = (0..).zip(&self.true_reports).map(|(signer, report)| {
+            let mut value = Report {
+                epoch: configuration.epoch,
+                egress_permille: self.predict_true_egress(report, configuration.replication),
+                tail_latency_us: report.tail_latency_us.saturating_add_signed(added_latency_us),
+                ..report.clone()
+            };
+            if self.colluders.contains(&signer) {
+                value = falsification.distort_report(self, signer, value);
+            }
+            Signed { value, signer, signature: Signature::default() }
         });
-        let input = DecisionInput {
+        let request_count =
+            self.true_reports.iter().map(|report| u64::from(report.offered_per_s)).sum();
+        DecisionInput {
             epoch: configuration.epoch,
+            // Later than every back-off.
+            ledger_time: Micros::MAX / 2,
             reports: reports.collect(),
             duration_us: SECOND,
-            request_count: self
-                .true_reports
-                .iter()
-                .map(|report| u64::from(report.offered_per_s))
-                .sum(),
+            request_count,
+            request_bytes: request_count * ASSUMED_REQUEST_BYTES,
             ..DecisionInput::default()
-        };
-        let next = self.learner.clone().decide(&input).configuration;
-        let change_size = 4 * u8::from(next.protocol != configuration.protocol)
-            + 2 * u8::from(next.tip_mode != configuration.tip_mode)
-            + u8::from(next.leader_order[0] != configuration.leader_order[0]);
+        }
+    }
+
+    /// Runs the next decisions. Returns how well they suit the strategy, then the true latency that
+    /// they cause. That includes inactive lanes, and a second for each overloaded member.
+    fn measure_harm(&self, falsification: &Falsification) -> (i32, Micros) {
+        let mut learner = self.learner.clone();
+        let initial_latency = self.predict_true_latency(learner.get_configuration());
+        let (mut latency, mut change_size, mut total_latency) = (initial_latency, 0, 0);
+        for _ in 0..SEARCH_DEPTH {
+            let previous = learner.get_configuration().clone();
+            let added_latency_us = latency as i32 - initial_latency as i32;
+            let input = self.create_input(&previous, added_latency_us, falsification);
+            let next = learner.decide(&input).configuration;
+            change_size += 4 * i32::from(next.protocol != previous.protocol)
+                + 4 * i32::from(next.replication != previous.replication)
+                + 2 * i32::from(next.tip_mode != previous.tip_mode)
+                + i32::from(next.active_lanes != previous.active_lanes)
+                + i32::from(next.leader_order[0] != previous.leader_order[0]);
+            let is_overloaded =
+                |report: &&Report| self.predict_true_egress(report, next.replication) >= 1_000;
+            latency = self.predict_true_latency(&next);
+            total_latency +=
+                latency + SECOND * self.true_reports.iter().filter(is_overloaded).count() as u64;
+        }
         let suitability = match self.strategy {
             LieStrategy::Thrash => change_size,
-            LieStrategy::Freeze => u8::MAX - change_size,
+            LieStrategy::Freeze => -change_size,
             LieStrategy::ForceWorst | LieStrategy::Extreme => 0,
         };
-        (suitability, self.predict_true_latency(&next))
+        (suitability, total_latency)
     }
 }
