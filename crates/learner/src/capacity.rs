@@ -78,6 +78,7 @@ pub(crate) struct Capacity {
     /// The reported utilisation at which the links saturate. It is below 100% if a limit that
     /// the links cannot measure, such as one on packets, comes first.
     link_limit_ppm: u64,
+    has_link_queue: bool,
     /// The running mode, and the first epoch of its run.
     term: (Replication, Epoch),
     /// By mode: the bytes that a replica receives each second.
@@ -109,6 +110,7 @@ impl Capacity {
             // The CPU has other users, so only a measured slope attributes any of it to the load.
             cpu: Resource { idle_permille: 1_000, ..Resource::default() },
             link_limit_ppm: 1_000_000,
+            has_link_queue: false,
             term: (Replication::Full, 0),
             works: [0; 2],
             work_percents: [100; 2],
@@ -165,6 +167,7 @@ impl Capacity {
         } else if reported_permille >= MIN_LINK_LIMIT_PERMILLE {
             *limit_ppm = reported_ppm;
         }
+        self.has_link_queue = queue_us >= SATURATED_QUEUE_US;
         1_000 * reported_ppm / *limit_ppm
     }
 
@@ -173,9 +176,12 @@ impl Capacity {
         self.works[mode as usize]
     }
 
-    /// Returns whether the links or the CPU were saturated in the latest measurement.
+    /// Returns whether the load saturated the links or the CPU in the latest measurement.
     pub fn is_saturated(&self) -> bool {
-        self.links.permille.max(self.cpu.permille) >= SATURATED_PERMILLE
+        let is_saturated = |resource: &Resource| {
+            resource.permille >= SATURATED_PERMILLE && resource.idle_permille < SATURATED_PERMILLE
+        };
+        self.has_link_queue || is_saturated(&self.links) || is_saturated(&self.cpu)
     }
 
     /// Returns the queueing delay that the next epoch's load would cause under each mode.

@@ -95,6 +95,11 @@ fn describe_record(record: &DecisionRecord, reason: &str) -> String {
     lines.join("\n") + "\n"
 }
 
+/// Returns the protocol, its variant and the replication mode of `configuration`.
+pub fn describe_arm(configuration: &EpochConfiguration) -> String {
+    Arm::from_configuration(configuration).to_string()
+}
+
 /// Returns the reasons of a decision as one line of text.
 pub fn describe_reasons(reasons: &[Reason]) -> String {
     reasons.iter().map(describe_reason).collect::<Vec<_>>().join("; ")

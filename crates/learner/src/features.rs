@@ -17,7 +17,8 @@ pub(crate) struct Features {
     round_trip_us: u32,
     loss_ppm: u32,
     requests_per_s: u32,
-    cpu_permille: u32,
+    /// Of the CPU or the links, whichever is busier.
+    utilisation_permille: u32,
 }
 
 /// Returns whether the larger value is within `percent` of the smaller, after adding `offset` to both.
@@ -32,7 +33,10 @@ impl Features {
             round_trip_us: conditions.round_trip_us,
             loss_ppm: conditions.loss_ppm,
             requests_per_s: conditions.requests_per_s,
-            cpu_permille: conditions.cpu_permille.max(CPU_PRESSURE_PERMILLE - 150),
+            utilisation_permille: conditions
+                .cpu_permille
+                .max(conditions.egress_permille)
+                .max(CPU_PRESSURE_PERMILLE - 150),
         }
     }
 
@@ -44,14 +48,15 @@ impl Features {
             && are_close(self.loss_ppm, other.loss_ppm, 5_000, 100)
     }
 
-    /// Leaves out CPU utilisation, which depends on the arm.
+    /// Leaves out the utilisation, which depends on the arm.
     pub fn has_similar_demand(&self, other: &Self) -> bool {
         self.has_similar_network(other)
             && are_close(self.requests_per_s, other.requests_per_s, 2_000, 60)
     }
 
     pub fn is_similar(&self, other: &Self) -> bool {
-        self.has_similar_demand(other) && self.cpu_permille.abs_diff(other.cpu_permille) <= 250
+        self.has_similar_demand(other)
+            && self.utilisation_permille.abs_diff(other.utilisation_permille) <= 250
     }
 }
 

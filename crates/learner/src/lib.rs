@@ -24,7 +24,7 @@ mod statistics;
 mod tuning;
 
 pub use audit::{AuditError, AuditFinding, Auditor, verify_reports};
-pub use explain::{describe_reasons, explain_decision, explain_version_1_decision};
+pub use explain::{describe_arm, describe_reasons, explain_decision, explain_version_1_decision};
 pub use learner::Learner;
 pub use links::get_dispute_limit;
 pub use model::predict_latency;

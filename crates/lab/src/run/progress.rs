@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tokio::sync::watch;
-use wulan_types::{DecisionRecord, Epoch, EpochConfiguration, ReplicaId, SECOND};
+use wulan_types::{DecisionRecord, EpochConfiguration, Leadership, ReplicaId, SECOND};
 
 use super::load_process::{LoadProgress, LoadSchedule};
 use super::plan::Plan;
@@ -25,6 +25,9 @@ fn describe_phase(phase: &Phase) -> String {
     if phase.loss_percent > 0.0 {
         text += &format!(", {}% loss", phase.loss_percent);
     }
+    if let Some(bandwidth_mbit) = phase.bandwidth_mbit {
+        text += &format!(", {bandwidth_mbit:.0} Mbit/s for each replica");
+    }
     for fault in &phase.faults {
         text += &match &fault.replicas {
             FaultTargets::Leader => format!(", {} at the leader", fault.kind),
@@ -34,18 +37,23 @@ fn describe_phase(phase: &Phase) -> String {
     text
 }
 
-fn describe_choice(configuration: &EpochConfiguration) -> String {
-    let EpochConfiguration { protocol, tip_mode, leader_order, .. } = configuration;
-    let leader = leader_order.first().copied().unwrap_or_default();
-    format!("{protocol}, {tip_mode:?} tips, leader {leader}").to_lowercase()
-}
-
-/// Follows the replicas' block files for decisions that change the protocol, tips or leader.
+/// Follows the replicas' block files for decisions that change the arm or the leader.
 #[derive(Default)]
 struct SwitchReader {
     offsets: BTreeMap<ReplicaId, u64>,
-    next_epoch: Epoch,
-    choice: Option<String>,
+    latest: Option<EpochConfiguration>,
+}
+
+/// Returns `None` if `next` has the arm and the leader of `previous`.
+fn describe_change(previous: &EpochConfiguration, next: &EpochConfiguration) -> Option<String> {
+    let arm = wulan_learner::describe_arm(next);
+    if arm != wulan_learner::describe_arm(previous) {
+        return Some(format!("switches to {arm}"));
+    }
+    let leader = next.leader_order.first()?;
+    let has_leader = next.protocol.get_leadership() == Leadership::Stable;
+    (has_leader && previous.leader_order.first() != Some(leader))
+        .then(|| format!("gets leader {leader}"))
 }
 
 impl SwitchReader {
@@ -61,18 +69,13 @@ impl SwitchReader {
                 continue;
             };
             let next = &decision.configuration;
-            if next.epoch < self.next_epoch {
+            if self.latest.as_ref().is_some_and(|latest| next.epoch <= latest.epoch) {
                 continue;
             }
-            self.next_epoch = next.epoch + 1;
-            let choice = describe_choice(next);
-            let old_choice = self.choice.replace(choice.clone());
-            if old_choice.map_or(next.protocol != block.header.protocol, |old| old != choice) {
-                switches.push(format!(
-                    "epoch {} switches to {choice}: {}",
-                    next.epoch,
-                    wulan_learner::describe_reasons(&decision.reasons)
-                ));
+            let previous = self.latest.replace(next.clone());
+            if let Some(change) = previous.and_then(|previous| describe_change(&previous, next)) {
+                let reason = wulan_learner::describe_reasons(&decision.reasons);
+                switches.push(format!("epoch {} {change}: {reason}", next.epoch));
             }
         }
         Ok(switches)

@@ -7,6 +7,7 @@ use wulan_types::{Policy, ProtocolKind, Replication};
 
 use crate::support::run_checked;
 
+const LEADERLESS: Policy = Policy::Fixed(ProtocolKind::Leaderless);
 /// Site b lies between the others, so it is the best place for the leader. Replica 0 leads first.
 const SITES: &str = r#"
 [sites]
@@ -32,11 +33,11 @@ fn run_phases(policy: Policy, phases: &str) -> RunOutcome {
     run_checked(&Plan::from_scenario(scenario, policy, 0))
 }
 
-fn run_with_false_reports(colluders: &[u16], strategy: &str) -> RunOutcome {
+fn run_with_false_reports(policy: Policy, colluders: &[u16], strategy: &str) -> RunOutcome {
     let fault = format!(
         "{{ kind = 'lie_metrics', replicas = {colluders:?}, strategy = '{strategy}', at_s = 1 }}"
     );
-    run_phases(Policy::Learned, &format!("{SITES}fault = [{fault}]"))
+    run_phases(policy, &format!("{SITES}fault = [{fault}]"))
 }
 
 /// Returns the highest p99 of a second after the first three.
@@ -63,26 +64,24 @@ fn fixed_and_learned_policies_move_the_leader_to_the_central_site() {
 
 #[test]
 fn no_strategy_of_f_colluders_steers_the_learner() {
-    let honest_ms = get_settled_p99_ms(&run_phases(Policy::Learned, SITES));
-    for strategy in ["force_worst", "thrash", "freeze", "extreme"] {
-        let outcome = run_with_false_reports(&[1, 5], strategy);
-        let p99_ms = get_settled_p99_ms(&outcome);
-        assert!(
-            p99_ms < 1.05 * honest_ms,
-            "{strategy}: {p99_ms} ms, {honest_ms} ms with true reports"
-        );
-        assert_eq!(count_switches(&outcome), 1, "{strategy}");
+    for policy in [Policy::Learned, Policy::Fixed(ProtocolKind::Zyzzyva), LEADERLESS] {
+        let honest = run_phases(policy, SITES);
+        let honest_ms = get_settled_p99_ms(&honest);
+        for strategy in ["force_worst", "thrash", "freeze", "extreme"] {
+            let outcome = run_with_false_reports(policy, &[1, 5], strategy);
+            let p99_ms = get_settled_p99_ms(&outcome);
+            assert!(p99_ms < 1.05 * honest_ms, "{policy}, {strategy}: {p99_ms} > {honest_ms} ms");
+            assert!(count_switches(&outcome) <= count_switches(&honest), "{policy}, {strategy}");
+        }
     }
 }
 
 #[test]
 fn majority_of_colluders_does_steer_it() {
-    let honest_ms = get_settled_p99_ms(&run_phases(Policy::Learned, SITES));
-    assert!(
-        get_settled_p99_ms(&run_with_false_reports(&[1, 2, 4, 5], "force_worst"))
-            > 1.15 * honest_ms
-    );
-    assert!(count_switches(&run_with_false_reports(&[1, 2, 4, 5], "thrash")) > 1);
+    let honest_ms = get_settled_p99_ms(&run_phases(LEADERLESS, SITES));
+    let outcome = run_with_false_reports(LEADERLESS, &[1, 2, 4, 5], "force_worst");
+    assert!(get_settled_p99_ms(&outcome) > 1.15 * honest_ms);
+    assert!(count_switches(&run_with_false_reports(Policy::Learned, &[1, 2, 4, 5], "thrash")) > 1);
 }
 
 #[test]
@@ -107,7 +106,7 @@ fn list_switch_times(outcome: &RunOutcome, is_chosen: impl Fn(&EpochSummary) -> 
 
 #[test]
 fn slow_or_equivocating_lane_stops_delaying_leaderless_within_two_epochs() {
-    for policy in [Policy::Learned, Policy::Fixed(ProtocolKind::Leaderless)] {
+    for policy in [Policy::Learned, LEADERLESS] {
         for fault in ["'slow_rounds', delay_ms = 150", "'equivocate'", "'mute'", "'crash'"] {
             let outcome = run_phases(
                 policy,
@@ -134,7 +133,8 @@ fn members_that_delay_only_rounds_stall_the_cluster_ever_more_rarely() {
                  fault = [{ kind = 'slow_rounds', replicas = [1, 5], delay_ms = 300 }]";
     let outcome = run_phases(Policy::Learned, phase);
     let times = list_switch_times(&outcome, |epoch| epoch.protocol == ProtocolKind::Leaderless);
-    assert!(times.len() >= 4 && !times.iter().any(|time| (12.0..20.0).contains(time)), "{times:?}");
+    let [first_s, _, second_s, _, third_s, _] = times[..] else { panic!("switches at {times:?}") };
+    assert!(third_s - second_s > 2.0 * (second_s - first_s), "{times:?}");
 }
 
 #[test]

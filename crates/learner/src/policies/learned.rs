@@ -67,8 +67,8 @@ impl LearnedPolicy {
         if let Some(past) = self.past_epochs.back_mut().filter(|past| past.epoch == epoch) {
             past.leader = situation.configuration.leader_order[0];
         }
-        if situation.has_failures {
-            // This epoch measures the failure, not the arm.
+        if situation.is_disturbed() {
+            // This epoch measures the disturbance, not the arm.
             self.past_epochs.retain(|past| past.epoch != epoch);
         }
         self.learn_from_rewards(situation, model, &features);
@@ -189,7 +189,7 @@ impl LearnedPolicy {
             return situation
                 .create_choice(if is_confirmed { winner.arm } else { current.arm }, reason);
         }
-        let may_try = is_steady && !situation.has_failures && self.dwell.has_passed(epoch);
+        let may_try = is_steady && !situation.is_disturbed() && self.dwell.has_passed(epoch);
         may_try.then(|| self.trials.start_trial(situation, model, scores)).flatten().unwrap_or_else(
             || {
                 situation.create_choice(

@@ -51,6 +51,11 @@ impl Situation<'_> {
         Arm::from_configuration(self.configuration)
     }
 
+    /// Returns whether the epoch's latency says little about its arm.
+    fn is_disturbed(&self) -> bool {
+        self.has_failures || self.capacity.is_saturated()
+    }
+
     fn create_choice(&self, arm: Arm, reason: Reason) -> Choice {
         Choice { arm, reason, scores: Vec::new() }
     }
