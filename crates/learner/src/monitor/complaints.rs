@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 
 use wulan_types::{
-    Environment, Epoch, EpochConfiguration, MILLISECOND, Micros, ReplicaId, SECOND, get_fault_bound,
+    Environment, Epoch, EpochConfiguration, MILLISECOND, Micros, NO_LEADER, ReplicaId, SECOND,
+    get_fault_bound,
 };
 
 use super::EpochProgress;
@@ -55,6 +56,8 @@ pub(super) struct LeaderWatch {
     lane_stall_times: Vec<StallTimes>,
     /// The leader of the newest proposal.
     newest_proposer: Option<ReplicaId>,
+    /// Whether the window has its first proposal, so that its predecessor's slots may delay it.
+    is_taking_over: bool,
     /// For rotating leaders: the longest delay of each one's proposals.
     rotation_delays: Vec<Micros>,
     /// Leaders that have lost a view since the previous poll.
@@ -76,6 +79,7 @@ impl LeaderWatch {
             stall_times: StallTimes::default(),
             lane_stall_times: vec![StallTimes::default(); replica_count],
             newest_proposer: None,
+            is_taking_over: false,
             rotation_delays: vec![0; replica_count],
             replaced_leaders: Vec::new(),
             latency_us: 0,
@@ -84,7 +88,8 @@ impl LeaderWatch {
     }
 
     pub fn record_proposal(&mut self, leader: ReplicaId) {
-        self.newest_proposer = (leader != wulan_types::NO_LEADER).then_some(leader);
+        self.is_taking_over |=
+            self.newest_proposer.replace(leader).is_some_and(|previous| previous != leader);
     }
 
     pub fn record_rotation_delay(&mut self, leader: ReplicaId, delay_us: Micros) {
@@ -104,7 +109,8 @@ impl LeaderWatch {
     }
 
     pub fn record_lane_delay(&mut self, now: Micros, lane: ReplicaId, delay_us: Micros) {
-        if self.watched_leader.is_some_and(|leader| Some(leader) == self.newest_proposer)
+        if self.watched_leader == self.newest_proposer
+            && self.watched_leader.is_some_and(|leader| leader != NO_LEADER)
             && let Some(delays) = self.lane_delays.get_mut(usize::from(lane))
             && delays.len() < MAX_LANE_SAMPLES
         {
@@ -163,8 +169,9 @@ impl LeaderWatch {
         let compute_bound = |leader| {
             (get_round_trip(leader) + configuration.block_interval_us + slack).max(least_bound)
         };
+        let is_taking_over = std::mem::take(&mut self.is_taking_over) && has_stable_leader;
         let slow_leaders = match leader {
-            _ if !is_same_leader || !is_steady => {
+            _ if !is_same_leader || !is_steady || is_taking_over => {
                 self.late_window_counts.fill(0);
                 self.stall_times = StallTimes::default();
                 self.lane_stall_times.fill(StallTimes::default());
