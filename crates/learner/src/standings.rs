@@ -87,12 +87,11 @@ impl Standings {
                 Alarm::Equivocation(leader) => (leader, LeaderFailure::Equivocation),
             })
             .collect();
-        if Arm::from_configuration(configuration).has_stable_leader() {
-            let order = &configuration.leader_order;
-            let view = order.iter().position(|&member| Some(member) == input.last_proposer);
-            let replaced_leaders = order.iter().take(view.unwrap_or(0));
-            failures.extend(replaced_leaders.map(|&leader| (leader, LeaderFailure::ViewChange)));
-        }
+        let replaced_leaders = configuration
+            .list_replaced_leaders(input.last_proposer)
+            .iter()
+            .chain(&input.deposed_leader);
+        failures.extend(replaced_leaders.map(|&leader| (leader, LeaderFailure::ViewChange)));
         failures.sort_by_key(|&(leader, _)| leader);
         failures.dedup_by_key(|&mut (leader, _)| leader);
         for &(leader, _) in &failures {

@@ -206,7 +206,11 @@ impl ChainState {
 
     /// Enters the decided epoch. Returns whether a snapshot is due at this boundary.
     pub fn enter_next_epoch(&mut self, parameters: &Parameters) -> bool {
-        self.configuration = Arc::new(self.learner.get_configuration().clone());
+        let next = Arc::new(self.learner.get_configuration().clone());
+        let replaced_leaders = self.configuration.list_replaced_leaders(self.input.last_proposer);
+        self.input.deposed_leader =
+            next.leader_order.first().copied().filter(|leader| replaced_leaders.contains(leader));
+        self.configuration = next;
         self.slot = 0;
         self.decision_slot = None;
         self.input.proposal_counts.fill(0);

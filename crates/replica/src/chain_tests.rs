@@ -13,17 +13,18 @@ struct Chain {
     cluster: TestCluster,
     executor: Executor,
     time: Micros,
+    view: usize,
 }
 
 impl Chain {
     fn new() -> Self {
         let cluster = TestCluster::new(4);
         let executor = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
-        Self { cluster, executor, time: START_TIME }
+        Self { cluster, executor, time: START_TIME, view: 0 }
     }
 
     fn get_leader(&self) -> ReplicaId {
-        self.executor.state.configuration.leader_order[0]
+        self.executor.state.configuration.leader_order[self.view]
     }
 
     /// Runs one batch of each lane. `controls` pairs a lane with a record that it carries.
@@ -113,6 +114,22 @@ fn closing_cut_counts_only_after_the_decision() {
     assert!(chain.run_block(&[], true).header.ends_epoch);
     let next = chain.run_block(&[], false);
     assert_eq!((next.header.epoch, next.header.slot), (1, 1));
+}
+
+#[test]
+fn leader_that_loses_its_view_after_the_decision_is_replaced_by_the_next() {
+    for closing_view in [0, 1] {
+        let mut chain = Chain::new();
+        let leader = chain.get_leader();
+        chain.run_until_decision();
+        chain.view = closing_view;
+        chain.run_block(&[], true);
+        // The leader has committed all of the next epoch before it lost its view.
+        chain.view = 0;
+        let block = chain.run_until_decision();
+        let configuration = &block.decision.get_record().unwrap().decision.configuration;
+        assert_eq!(configuration.leader_order[0] == leader, closing_view == 0);
+    }
 }
 
 #[test]

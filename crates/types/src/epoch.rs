@@ -207,6 +207,17 @@ impl EpochConfiguration {
         hash_value("configuration", self)
     }
 
+    /// Returns the leaders that must have lost a view before `proposer` could lead.
+    pub fn list_replaced_leaders(&self, proposer: Option<ReplicaId>) -> &[ReplicaId] {
+        let count = match self.protocol.get_leadership() {
+            Leadership::Rotating => None,
+            Leadership::Stable | Leadership::Fallback => {
+                self.leader_order.iter().position(|&member| Some(member) == proposer)
+            }
+        };
+        &self.leader_order[..count.unwrap_or(0)]
+    }
+
     /// Lists the lanes that are not in `active_lanes`, in ascending order.
     pub fn list_inactive_lanes(&self) -> Vec<ReplicaId> {
         let lanes = 0..self.leader_order.len() as ReplicaId;
@@ -247,6 +258,8 @@ pub struct DecisionInput {
     pub proposal_counts: Vec<u32>,
     /// The proposer of this epoch's latest cut with tips.
     pub last_proposer: Option<ReplicaId>,
+    /// This epoch's leader, if it lost its view in the previous epoch after it was chosen.
+    pub deposed_leader: Option<ReplicaId>,
     pub alarms: Vec<Alarm>,
     /// Members that must not lead: proven equivocators, and members that may not vote yet.
     pub barred_leaders: Vec<ReplicaId>,
