@@ -1,7 +1,7 @@
 //! `testnet`: a local cluster of `wulan start` processes with funded sample accounts.
 
 use std::fs::File;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use clap::Args;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
+use wulan_lab::{check_free_ports, create_port_range, is_port_free};
 use wulan_node::{
     ApiConfig, Home, NodeConfig, NodeStatus, Problem, TerminationSignals, create_home,
     read_genesis_file,
@@ -41,6 +42,10 @@ pub struct TestnetArguments {
     /// The policy of a new cluster: learned, forest, rotate or fixed:PROTOCOL[:full|:partial]
     #[arg(long)]
     policy: Option<Policy>,
+    /// The first port of a new cluster; bank B listens on the four from PORT + 4 B: peers,
+    /// terminals, dashboard and HTTP API [default: free ports]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
 }
 
 struct ReplicaProcess {
@@ -73,27 +78,41 @@ fn open_cluster(directory: &Path, arguments: &TestnetArguments) -> Result<Genesi
     let genesis_path = directory.join("genesis.json");
     if !genesis_path.exists() {
         let policy = arguments.policy.unwrap_or(Policy::DEFAULT);
-        let genesis =
-            create_cluster(directory, arguments.replicas.unwrap_or(MIN_REPLICAS), policy)?;
+        let genesis = create_cluster(
+            directory,
+            arguments.replicas.unwrap_or(MIN_REPLICAS),
+            policy,
+            arguments.base_port,
+        )?;
         write_json_file(&genesis_path, &genesis)?;
     }
     let genesis = read_genesis_file(&genesis_path)?;
     let (replica_count, policy) = (genesis.members.len(), genesis.parameters.policy);
+    let first_address = &genesis.members[0].peer_address;
+    let base_port = first_address.rsplit(':').next().unwrap_or_default();
     ensure!(
         arguments.replicas.is_none_or(|expected| expected == replica_count)
-            && arguments.policy.is_none_or(|expected| expected == policy),
-        "{} holds a cluster with --replicas {replica_count} and --policy {policy}; choose another directory to change them",
+            && arguments.policy.is_none_or(|expected| expected == policy)
+            && arguments.base_port.is_none_or(|expected| expected.to_string() == base_port),
+        "{} holds a cluster with --replicas {replica_count} and --policy {policy} at --base-port {base_port}; choose another directory to change them",
         directory.display()
     );
     Ok(genesis)
 }
 
-fn create_cluster(directory: &Path, replica_count: usize, policy: Policy) -> Result<Genesis> {
+fn create_cluster(
+    directory: &Path,
+    replica_count: usize,
+    policy: Policy,
+    base_port: Option<u16>,
+) -> Result<Genesis> {
     ensure!(
         (MIN_REPLICAS..=MAX_REPLICAS).contains(&replica_count),
         "--replicas is {replica_count}, expected {MIN_REPLICAS} to {MAX_REPLICAS}"
     );
-    let addresses = find_free_addresses(4 * replica_count)?;
+    let ports = select_ports(base_port, 4 * replica_count)?.into_iter();
+    let addresses: Vec<_> =
+        ports.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port))).collect();
     let (addresses, _) = addresses.as_chunks::<4>();
     let (mut members, mut homes) = (Vec::new(), Vec::new());
     for (bank, &[peer, client, operator, api]) in addresses.iter().enumerate() {
@@ -122,20 +141,17 @@ fn create_cluster(directory: &Path, replica_count: usize, policy: Policy) -> Res
     Ok(genesis)
 }
 
-/// Returns loopback addresses whose ports are free for both TCP and UDP.
-fn find_free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
+/// Returns `count` free ports, which start at `base_port` if that is given.
+fn select_ports(base_port: Option<u16>, count: usize) -> Result<Vec<u16>> {
+    if let Some(base_port) = base_port {
+        let ports = create_port_range(base_port, count.try_into()?)?;
+        return check_free_ports(ports.clone()).map(|()| ports.collect());
+    }
     let first_port = rand::random_range(PORT_RANGE);
-    let addresses: Vec<_> = (first_port..PORT_RANGE.end)
-        .chain(PORT_RANGE.start..first_port)
-        .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
-        .filter(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok())
-        .take(count)
-        .collect();
-    ensure!(
-        addresses.len() == count,
-        "fewer than {count} loopback ports in {PORT_RANGE:?} are free"
-    );
-    Ok(addresses)
+    let ports = (first_port..PORT_RANGE.end).chain(PORT_RANGE.start..first_port);
+    let ports: Vec<_> = ports.filter(|&port| is_port_free(port)).take(count).collect();
+    ensure!(ports.len() == count, "fewer than {count} loopback ports in {PORT_RANGE:?} are free");
+    Ok(ports)
 }
 
 fn start_replica(home_directory: &Path) -> Result<ReplicaProcess> {

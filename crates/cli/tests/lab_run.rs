@@ -236,3 +236,32 @@ fn comparison_ranks_policies_and_reuses_their_summaries() {
     lab.spawn_command("out", &format!("{arguments} --reuse")).assert_success();
     assert_eq!(read_results(), results);
 }
+
+#[test]
+fn comparison_counts_the_start_of_a_phase_and_rejects_runs_of_different_sizes() {
+    let lab = Lab::new(8, r#"{ kind = "pause", replicas = [0, 1], at_s = 1, for_s = 1 }"#);
+    let arguments = "compare scenario.toml --simulate --policy fixed:hotstuff2 --against";
+    lab.spawn_command("out", &format!("{arguments} fixed:pbft")).assert_success();
+    let page = std::fs::read_to_string(lab.0.path().join("out/comparison.html")).unwrap();
+    let [hotstuff2_ms, pbft_ms] = ["hotstuff2", "pbft"].map(|protocol| {
+        lab.read_summary(&format!("out/fixed-{protocol}"))["phases"][0]["p99_ms"].as_f64().unwrap()
+    });
+    assert!(pbft_ms > 500.0 && page.contains(&format!("<td>{pbft_ms:.1}</td></tr>")));
+    let winner = if pbft_ms <= hotstuff2_ms { "pbft" } else { "hotstuff2" };
+    assert!(page.contains(&format!("Winner: fixed:{winner},")));
+    lab.spawn_command("out", &format!("{arguments} fixed:sbft --reuse --replicas 7"))
+        .assert_failure("fixed:sbft with 7 replicas");
+}
+
+#[test]
+fn base_port_that_is_in_use_is_named() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let directory = tempfile::tempdir().unwrap();
+    for arguments in [["demo", "--output-directory"], ["testnet", "--directory"]] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_wulan"));
+        command.args(arguments).arg(directory.path()).args(["--base-port", &port.to_string()]);
+        let message = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        assert!(message.contains(&format!("cannot listen on port {port}")), "{message}");
+    }
+}

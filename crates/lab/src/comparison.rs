@@ -1,5 +1,7 @@
 //! `lab compare`: one scenario under several policies, in a table and a chart.
 
+mod setup;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -51,12 +53,18 @@ pub struct CompareArguments {
 pub struct PolicyResult {
     pub policy: Policy,
     pub check_passed: bool,
+    /// Whether no policy that passed its check ranks better: by the worst phase's p99, then by
+    /// unsaved requests, then by the geometric mean.
+    pub is_winner: bool,
+    pub worst_p99_ms: Option<f64>,
+    pub unsaved: u64,
     /// Of each second's p99, over the seconds with requests.
     pub geometric_mean_p99_ms: f64,
     /// The geometric mean divided by the lowest one of a fixed protocol.
     pub ratio_to_best_fixed: Option<f64>,
     pub infinite_seconds: usize,
     pub protocol_switches: usize,
+    pub p99_ms: Vec<Option<f64>>,
     pub settled_p99_ms: Vec<Option<f64>>,
 }
 
@@ -70,13 +78,29 @@ pub fn compare_summaries(summaries: &[Summary]) -> Vec<PolicyResult> {
     };
     let is_fixed = |summary: &&Summary| summary.policy.is_fixed();
     let best_fixed_ms = summaries.iter().filter(is_fixed).map(compute_mean).reduce(f64::min);
+    let compute_rank = |summary: &Summary| {
+        (
+            summary.get_worst_p99_ms().unwrap_or(f64::INFINITY),
+            summary.count_unsaved_requests(),
+            compute_mean(summary),
+        )
+    };
+    let is_winner = |summary: &Summary| {
+        let is_better =
+            |other: &Summary| other.check.passed && compute_rank(other) < compute_rank(summary);
+        summary.check.passed && !summaries.iter().any(is_better)
+    };
     let results = summaries.iter().map(|summary| PolicyResult {
         policy: summary.policy,
         check_passed: summary.check.passed,
+        is_winner: is_winner(summary),
+        worst_p99_ms: summary.get_worst_p99_ms(),
+        unsaved: summary.count_unsaved_requests(),
         geometric_mean_p99_ms: compute_mean(summary),
         ratio_to_best_fixed: best_fixed_ms.map(|best_ms| compute_mean(summary) / best_ms),
         infinite_seconds: summary.seconds.iter().filter(|second| second.p99_ms.is_none()).count(),
         protocol_switches: summary.phases.iter().map(|phase| phase.protocol_switches).sum(),
+        p99_ms: summary.phases.iter().map(|phase| phase.p99_ms).collect(),
         settled_p99_ms: summary.phases.iter().map(|phase| phase.settled_p99_ms).collect(),
     });
     results.collect()
@@ -99,20 +123,32 @@ impl CompareArguments {
         policies
     }
 
+    fn get_policy_directory(&self, policy: Policy) -> PathBuf {
+        self.output_directory.join(policy.to_string().replace(':', "-"))
+    }
+
+    /// Returns the summary that `--reuse` takes for `policy`, if there is one.
+    fn read_summary(&self, scenario: &Scenario, policy: Policy) -> Result<Option<Summary>> {
+        let summary_file = self.get_policy_directory(policy).join("summary.json");
+        if !self.reuse || !summary_file.exists() {
+            return Ok(None);
+        }
+        let summary: Summary = serde_json::from_slice(&std::fs::read(&summary_file)?)
+            .with_context(|| format!("cannot read {}", summary_file.display()))?;
+        ensure!(
+            summary.scenario == scenario.name && summary.policy == policy,
+            "{} is not of scenario {:?} with policy {policy}",
+            summary_file.display(),
+            scenario.name
+        );
+        Ok(Some(summary))
+    }
+
     fn run_policy(&self, scenario: &Scenario, policy: Policy) -> Result<Summary> {
-        let output_directory = self.output_directory.join(policy.to_string().replace(':', "-"));
-        let summary_file = output_directory.join("summary.json");
-        if self.reuse && summary_file.exists() {
-            let summary: Summary = serde_json::from_slice(&std::fs::read(&summary_file)?)
-                .with_context(|| format!("cannot read {}", summary_file.display()))?;
-            ensure!(
-                summary.scenario == scenario.name && summary.policy == policy,
-                "{} is not of scenario {:?} with policy {policy}",
-                summary_file.display(),
-                scenario.name
-            );
+        if let Some(summary) = self.read_summary(scenario, policy)? {
             return Ok(summary);
         }
+        let output_directory = self.get_policy_directory(policy);
         let scenario_options = ScenarioOptions { policy, ..self.scenario_options.clone() };
         let summary = if self.simulate {
             let scenario = scenario_options.apply_overrides(scenario.clone())?;
@@ -136,13 +172,24 @@ impl CompareArguments {
 }
 
 fn create_table(summaries: &[Summary], results: &[PolicyResult]) -> Vec<Vec<String>> {
-    let columns = ["policy", "check", "geometric mean", "of best fixed", "infinite s", "switches"];
+    let columns = [
+        "policy",
+        "check",
+        "worst phase",
+        "not saved",
+        "geometric mean",
+        "of best fixed",
+        "infinite s",
+        "switches",
+    ];
     let phase_names = summaries[0].phases.iter().map(|phase| phase.name.clone());
     let header = columns.map(String::from).into_iter().chain(phase_names).collect();
-    let rows = results.iter().map(|result| {
+    let rows = results.iter().zip(summaries).map(|(result, summary)| {
         let cells = [
             result.policy.to_string(),
             if result.check_passed { "passed" } else { "failed" }.into(),
+            format_milliseconds(result.worst_p99_ms),
+            result.unsaved.to_string(),
             format!("{:.1}", result.geometric_mean_p99_ms),
             result
                 .ratio_to_best_fixed
@@ -153,13 +200,32 @@ fn create_table(summaries: &[Summary], results: &[PolicyResult]) -> Vec<Vec<Stri
         ];
         cells
             .into_iter()
-            .chain(result.settled_p99_ms.iter().copied().map(format_milliseconds))
+            .chain(summary.phases.iter().map(|phase| phase.format_latency(phase.p99_ms)))
             .collect()
     });
     std::iter::once(header).chain(rows).collect()
 }
 
-fn render_comparison(summaries: &[Summary], table: &[Vec<String>]) -> String {
+fn describe_winner(results: &[PolicyResult]) -> String {
+    let winners: Vec<_> = results.iter().filter(|result| result.is_winner).collect();
+    let passed = results.iter().filter(|result| result.check_passed);
+    let lowest = passed
+        .min_by(|left, right| left.geometric_mean_p99_ms.total_cmp(&right.geometric_mean_p99_ms));
+    let (Some(winner), Some(lowest)) = (winners.first(), lowest) else {
+        return "No winner: no policy passed its check.".into();
+    };
+    let names: Vec<_> = winners.iter().map(|winner| winner.policy.to_string()).collect();
+    format!(
+        "Winner: {}, with a p99 of {} ms in its worst phase and {} requests not saved. Lowest geometric mean: {}, {:.1} ms.",
+        names.join(" and "),
+        format_milliseconds(winner.worst_p99_ms),
+        winner.unsaved,
+        lowest.policy,
+        lowest.geometric_mean_p99_ms
+    )
+}
+
+fn render_comparison(summaries: &[Summary], table: &[Vec<String>], winner: &str) -> String {
     let first = &summaries[0];
     // In reverse, so that the first policy is drawn on top.
     let series = summaries.iter().enumerate().rev().map(|(index, summary)| Series {
@@ -176,6 +242,7 @@ fn render_comparison(summaries: &[Summary], table: &[Vec<String>]) -> String {
     };
     let body = html! {
         p.note { (crate::report::describe_setup(first)) }
+        p { strong { (winner) } }
         h2 { "p99 of each second, in ms" }
         (chart.render_chart())
         p.note { "The rows below the chart show the protocols and faults under " (first.policy) "." }
@@ -183,7 +250,7 @@ fn render_comparison(summaries: &[Summary], table: &[Vec<String>]) -> String {
         (render_table(table))
         p.note {
             "The geometric mean is over each second's p99; an infinite one counts as "
-            (INFINITE_LATENCY_MS) " ms. The figure of a phase leaves out its first 5 s."
+            (INFINITE_LATENCY_MS) " ms. The figure of a phase is over all its requests."
         }
     };
     render_page(&format!("Wulan lab: policies on {}", first.scenario), body)
@@ -193,6 +260,13 @@ fn render_comparison(summaries: &[Summary], table: &[Vec<String>]) -> String {
 pub fn run_comparison(arguments: &CompareArguments) -> Result<ExitCode> {
     let scenario = Scenario::read_file(&arguments.scenario)?;
     let policies = arguments.list_policies();
+    let check_setups = |summaries: &[Summary]| {
+        setup::check_equal_setups(summaries)
+            .context("the runs are not comparable; repeat the command without --reuse")
+    };
+    let reused =
+        policies.iter().filter_map(|&policy| arguments.read_summary(&scenario, policy).transpose());
+    check_setups(&reused.collect::<Result<Vec<_>>>()?)?;
     let run_policy = |&policy| {
         arguments.run_policy(&scenario, policy).with_context(|| format!("policy {policy}"))
     };
@@ -201,13 +275,15 @@ pub fn run_comparison(arguments: &CompareArguments) -> Result<ExitCode> {
         true => policies.par_iter().map(run_policy).collect::<Result<_>>()?,
         false => policies.iter().map(run_policy).collect::<Result<_>>()?,
     };
+    check_setups(&summaries)?;
     let results = compare_summaries(&summaries);
+    let winner = describe_winner(&results);
     let table = create_table(&summaries, &results);
     let directory = &arguments.output_directory;
     write_output(directory, "comparison.json", serde_json::to_string_pretty(&results)?)?;
-    write_output(directory, "comparison.html", render_comparison(&summaries, &table))?;
+    write_output(directory, "comparison.html", render_comparison(&summaries, &table, &winner))?;
     println!(
-        "\np99 in ms\n{}chart: {}",
+        "\np99 in ms\n{}{winner}\nchart: {}",
         format_table(&table),
         directory.join("comparison.html").display()
     );

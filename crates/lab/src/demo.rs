@@ -29,6 +29,9 @@ pub struct DemoArguments {
     /// learned, forest, rotate or fixed:<protocol>[:full|:partial]
     #[arg(long, default_value_t = Policy::DEFAULT)]
     pub policy: Policy,
+    /// The first port; replica R listens on the three from PORT + 3 R [default: free ports]
+    #[arg(long, value_name = "PORT")]
+    pub base_port: Option<u16>,
 }
 
 fn read_available_memory_mb() -> Option<u64> {
@@ -70,7 +73,7 @@ pub fn run_demo(arguments: DemoArguments) -> Result<ExitCode> {
             terminals: Some(terminal_count),
         },
         process_options: ProcessOptions { retention_bytes: Some(64 << 20), ..Default::default() },
-        host_options: HostOptions::default(),
+        host_options: HostOptions { base_port: arguments.base_port, ..HostOptions::default() },
     };
     let host = run_host(&run_arguments, scenario, true)?;
     println!();

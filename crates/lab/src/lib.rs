@@ -20,4 +20,4 @@ mod workload_references;
 
 pub use command::{LabCommand, run_lab_command};
 pub use demo::{DemoArguments, run_demo};
-pub use run::set_death_signal;
+pub use run::{check_free_ports, create_port_range, is_port_free, set_death_signal};

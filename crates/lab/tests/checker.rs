@@ -3,7 +3,7 @@
 use wulan_lab::host_summary::{HostSummary, MAX_HOST_SUMMARY_BYTES};
 use wulan_lab::records::*;
 use wulan_lab::scenario::Scenario;
-use wulan_lab::summary::Summary;
+use wulan_lab::summary::{EpochSummary, PhaseSummary, Summary};
 use wulan_lab::workload::{Arrival, Workload};
 use wulan_node::trace::{Milestone, RequestTrace};
 use wulan_types::testing::HashScheme;
@@ -469,5 +469,25 @@ fn a_wrong_outcome_of_a_reused_reference_is_reported() {
         });
         let violations = fixture.check_on_one_host(&history).check.violations;
         assert!(violations.iter().any(|text| text.contains("WrongOutcome")), "{violations:?}");
+    }
+}
+
+#[test]
+fn report_shows_unsaved_requests_empty_phases_and_all_epochs_of_a_protocol() {
+    let fixture = Fixture::new();
+    let mut summary = fixture.check_on_one_host(&fixture.create_history());
+    (summary.phases[0].offered, summary.phases[0].refused) = (100, 58);
+    summary.phases[1] = PhaseSummary { end_s: summary.phases[1].end_s, ..Default::default() };
+    let first = summary.epochs[0].clone();
+    summary.epochs = (0..3)
+        .map(|epoch| EpochSummary { epoch, blocks: 7, requests: 11, ..first.clone() })
+        .collect();
+    let directory = tempfile::tempdir().unwrap();
+    wulan_lab::report::write_report(&summary, directory.path()).unwrap();
+    let page = std::fs::read_to_string(directory.path().join("report.html")).unwrap();
+    for expected in
+        ["result unsaved", "58 of 100 requests", "<td>-</td><td>-</td>", "<td>21</td><td>33</td>"]
+    {
+        assert!(page.contains(expected), "the report lacks {expected}");
     }
 }

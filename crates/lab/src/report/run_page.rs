@@ -27,7 +27,7 @@ pub(super) fn render_run(summary: &Summary) -> String {
     };
     let body = html! {
         p.note { (describe_setup(summary)) }
-        (render_verdict(summary))
+        (render_result(summary))
         @for warning in &summary.warnings { p { strong { "Warning: " } (warning) } }
         h2 { "Latency from due time to verified receipt, in ms" }
         (render_chart(Scale::Logarithmic, latencies))
@@ -38,8 +38,9 @@ pub(super) fn render_run(summary: &Summary) -> String {
         @for table in summary.list_phase_tables() { (render_table(&table)) }
         @if !summary.faults.is_empty() { h2 { "Faults" } (render_faults(summary)) }
         h2 { "Protocol switches" }
-        (render_epochs(list_protocol_runs(summary).map(|epochs| &epochs[0])))
-        details { summary { "All epochs" } (render_epochs(summary.epochs.iter())) }
+        (render_epochs(list_protocol_runs(summary)))
+        p.note { "A row counts all epochs until the next switch, and shows the leader and reason of the first." }
+        details { summary { "All epochs" } (render_epochs(summary.epochs.chunks(1))) }
     };
     render_page(&format!("Wulan lab: {}, policy {}", summary.scenario, summary.policy), body)
 }
@@ -82,12 +83,22 @@ pub fn list_bands(summary: &Summary) -> Vec<Band> {
     protocols.chain(faults).filter(|band| band.end_s > 0.0 && band.start_s < duration_s).collect()
 }
 
-fn render_verdict(summary: &Summary) -> Markup {
-    let check = &summary.check;
-    let verdict = if check.passed { "passed" } else { "failed" };
+fn render_result(summary: &Summary) -> Markup {
+    let (check, unsaved_count) = (&summary.check, summary.count_unsaved_requests());
+    let offered_count: u64 = summary.phases.iter().map(|phase| phase.offered).sum();
+    let check_result = if check.passed { "passed" } else { "failed" };
+    let class = if check.passed && unsaved_count > 0 { "unsaved" } else { check_result };
+    let unsaved_percent = 100.0 * unsaved_count as f64 / offered_count as f64;
     html! {
-        div class={ "verdict " (verdict) } {
-            strong { "The history check " (verdict) ". " }
+        div class={ "result " (class) } {
+            strong {
+                @if unsaved_count > 0 {
+                    (format!("{unsaved_count} of {offered_count} requests ({unsaved_percent:.2}%) were not saved. "))
+                } @else if check.passed {
+                    "All " (offered_count) " requests were saved. "
+                }
+                "The history check " (check_result) ". "
+            }
             (check.requests_checked) " receipts were checked against " (check.blocks_replayed)
             " replayed blocks."
             @if summary.hosts > 1 {
@@ -119,16 +130,18 @@ fn render_faults(summary: &Summary) -> Markup {
     render_rows(["kind", "replica", "start s", "end s", "votes again after s"], rows)
 }
 
-fn render_epochs<'a>(epochs: impl Iterator<Item = &'a EpochSummary>) -> Markup {
-    let rows = epochs.map(|epoch| {
+/// Renders one row for each of `groups`, none of which is empty.
+fn render_epochs<'a>(groups: impl Iterator<Item = &'a [EpochSummary]>) -> Markup {
+    let rows = groups.map(|epochs| {
+        let (epoch, last) = (&epochs[0], epochs[epochs.len() - 1].epoch);
         [
-            epoch.epoch.to_string(),
+            if epochs.len() == 1 { last.to_string() } else { format!("{} to {last}", epoch.epoch) },
             format!("{:.2}", epoch.start_s),
             epoch.protocol.to_string(),
             epoch.leader.map(|leader| leader.to_string()).unwrap_or_default(),
             epoch.tip_mode.map(|mode| format!("{mode:?}").to_lowercase()).unwrap_or_default(),
-            epoch.blocks.to_string(),
-            epoch.requests.to_string(),
+            epochs.iter().map(|epoch| epoch.blocks).sum::<u64>().to_string(),
+            epochs.iter().map(|epoch| epoch.requests).sum::<u64>().to_string(),
             epoch.reason.clone(),
         ]
     });

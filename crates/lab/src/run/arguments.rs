@@ -68,8 +68,9 @@ pub struct HostOptions {
     /// How many hosts run replicas [default: one for each replica, if there are enough]
     #[arg(long, value_name = "K", requires = "hosts")]
     pub replica_hosts: Option<usize>,
-    /// The first port; replica R listens on the three from PORT + 3 R [default: 7400]
-    #[arg(long, value_name = "PORT", requires = "hosts")]
+    /// The first port; replica R listens on the three from PORT + 3 R [default: 7400, or free ports
+    /// on one machine]
+    #[arg(long, value_name = "PORT")]
     pub base_port: Option<u16>,
     /// How long after the last phase terminals wait for answers [default: 8]
     #[arg(long, value_name = "SECONDS", requires = "hosts")]

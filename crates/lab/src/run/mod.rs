@@ -40,6 +40,7 @@ use timeline::Timeline;
 pub use arguments::{HostOptions, ProcessOptions, RunArguments};
 pub use child::set_death_signal;
 pub use merge::{ReportArguments, run_report};
+pub use placement::{check_free_ports, create_port_range, is_port_free};
 pub(crate) use plan::count_cores;
 
 /// How much of the logs a host with a separate history directory copies to its output directory.

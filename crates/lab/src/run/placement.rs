@@ -1,8 +1,9 @@
 //! Which host runs which replicas and terminals, and on which addresses.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::seq::SliceRandom;
 use wulan_types::{MAX_REPLICAS, ReplicaId};
 
@@ -12,7 +13,7 @@ use crate::workload::{TerminalIndex, Workload};
 const DEFAULT_BASE_PORT: u16 = 7_400;
 const PORTS_PER_REPLICA: u16 = 3;
 /// Below the ephemeral ports, so that no connection takes the port of a replica that is down.
-const LOCAL_PORTS: std::ops::Range<u16> = 12_000..32_000;
+const LOCAL_PORTS: Range<u16> = 12_000..32_000;
 const LOCAL_BLOCK_PORTS: usize = 1 + PORTS_PER_REPLICA as usize * MAX_REPLICAS;
 
 /// The listening ports of a replica.
@@ -35,16 +36,39 @@ pub(super) struct Placement {
     _reservation: Option<TcpListener>,
 }
 
+/// Returns whether `port` is free on loopback, for both TCP and UDP.
+pub fn is_port_free(port: u16) -> bool {
+    let address = (Ipv4Addr::LOCALHOST, port);
+    TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
+}
+
+/// Returns the `port_count` ports from the value of `--base-port`.
+pub fn create_port_range(base_port: u16, port_count: u16) -> Result<Range<u16>> {
+    let max_port = u16::MAX - port_count;
+    ensure!(
+        (1..=max_port).contains(&base_port),
+        "--base-port is {base_port}, expected 1 to {max_port}"
+    );
+    Ok(base_port..base_port + port_count)
+}
+
+/// Fails unless each of `ports` passes [`is_port_free`].
+pub fn check_free_ports(ports: Range<u16>) -> Result<()> {
+    match ports.clone().find(|&port| !is_port_free(port)) {
+        Some(port) => bail!(
+            "cannot listen on port {port}; --base-port needs {} free ports in a row",
+            ports.len()
+        ),
+        None => Ok(()),
+    }
+}
+
 fn reserve_local_ports(port_count: u16) -> Result<(u16, TcpListener)> {
-    let is_free = |port| {
-        let address = (Ipv4Addr::LOCALHOST, port);
-        TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
-    };
     let mut blocks: Vec<_> = LOCAL_PORTS.step_by(LOCAL_BLOCK_PORTS).collect();
     blocks.shuffle(&mut rand::rng());
     let reserve_block = |port: u16| {
         let reservation = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
-        (port + 1..=port + port_count).all(is_free).then_some((port + 1, reservation))
+        (port + 1..=port + port_count).all(is_port_free).then_some((port + 1, reservation))
     };
     let reservation = blocks.into_iter().find_map(reserve_block);
     reservation
@@ -61,17 +85,20 @@ fn resolve_host(host: &str) -> Result<IpAddr> {
 impl Placement {
     pub fn new(options: &HostOptions, replica_count: usize) -> Result<Self> {
         let port_count = PORTS_PER_REPLICA * replica_count as u16;
-        let (hosts, base_port, reservation) = if options.hosts.is_empty() {
-            let (base_port, reservation) = reserve_local_ports(port_count)?;
-            (vec![Ipv4Addr::LOCALHOST.to_string()], base_port, Some(reservation))
+        let is_one_machine = options.hosts.is_empty();
+        let hosts = if is_one_machine {
+            vec![Ipv4Addr::LOCALHOST.to_string()]
         } else {
-            (options.hosts.clone(), options.base_port.unwrap_or(DEFAULT_BASE_PORT), None)
+            options.hosts.clone()
         };
-        ensure!(
-            base_port > 0 && base_port.checked_add(port_count).is_some(),
-            "--base-port is {base_port}, expected 1 to {}",
-            u16::MAX - port_count
-        );
+        let needs_ports = is_one_machine && options.base_port.is_none();
+        let (free_port, reservation) =
+            needs_ports.then(|| reserve_local_ports(port_count)).transpose()?.unzip();
+        let base_port = free_port.or(options.base_port).unwrap_or(DEFAULT_BASE_PORT);
+        let ports = create_port_range(base_port, port_count)?;
+        if is_one_machine {
+            check_free_ports(ports)?;
+        }
         let host_index = options.host_index.unwrap_or(0);
         ensure!(
             host_index < hosts.len(),

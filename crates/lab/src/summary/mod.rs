@@ -142,6 +142,11 @@ impl Summary {
         })
     }
 
+    /// Returns the number of refused and unanswered requests.
+    pub fn count_unsaved_requests(&self) -> u64 {
+        self.phases.iter().map(|phase| phase.refused + phase.unanswered).sum()
+    }
+
     /// Returns the highest p99 of any phase.
     pub fn get_worst_p99_ms(&self) -> Option<f64> {
         find_worst_latency(self.phases.iter().map(|phase| phase.p99_ms))

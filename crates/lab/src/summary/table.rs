@@ -14,6 +14,13 @@ pub fn format_milliseconds(latency_ms: Option<f64>) -> String {
     format!("{:.1}", latency_ms.unwrap_or(f64::INFINITY))
 }
 
+impl PhaseSummary {
+    /// Formats one of the phase's percentiles, which do not exist without requests.
+    pub fn format_latency(&self, latency_ms: Option<f64>) -> String {
+        if self.offered == 0 { "-".into() } else { format_milliseconds(latency_ms) }
+    }
+}
+
 /// Aligns `rows` in columns: the first to the left, and the others to the right.
 pub fn format_table(rows: &[Vec<String>]) -> String {
     let get_width =
@@ -37,10 +44,10 @@ const REQUEST_COLUMNS: &[Column] = &[
     ("refused", |phase| phase.refused.to_string()),
     ("unanswered", |phase| phase.unanswered.to_string()),
     ("saved/s", |phase| format!("{:.0}", phase.saved_per_s)),
-    ("p50 ms", |phase| format_milliseconds(phase.p50_ms)),
-    ("p99 ms", |phase| format_milliseconds(phase.p99_ms)),
-    ("p99.9 ms", |phase| format_milliseconds(phase.p999_ms)),
-    ("worst bank p99", |phase| format_milliseconds(phase.worst_bank_p99_ms)),
+    ("p50 ms", |phase| phase.format_latency(phase.p50_ms)),
+    ("p99 ms", |phase| phase.format_latency(phase.p99_ms)),
+    ("p99.9 ms", |phase| phase.format_latency(phase.p999_ms)),
+    ("worst bank p99", |phase| phase.format_latency(phase.worst_bank_p99_ms)),
     ("gap ms", |phase| phase.longest_gap_ms.to_string()),
     ("switches", |phase| phase.protocol_switches.to_string()),
     ("view changes", |phase| phase.view_changes.to_string()),
@@ -56,7 +63,7 @@ const RESOURCE_COLUMNS: &[Column] = &[
     ("files", |phase| phase.replica_peak_open_files.to_string()),
     ("load cores", |phase| format!("{:.2}", phase.load_total_cores)),
     ("load files", |phase| phase.load_peak_open_files.to_string()),
-    ("send lag p99 ms", |phase| format!("{:.1}", phase.send_lag_p99_ms)),
+    ("send lag p99 ms", |phase| phase.format_latency(Some(phase.send_lag_p99_ms))),
 ];
 
 /// Returns a row for each stage, with a column for each of `phases`.
