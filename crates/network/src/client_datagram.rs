@@ -3,9 +3,11 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::{ConnectionCommon, Side};
+use tokio::task::coop::unconstrained;
 
 /// The UDP payload that an Ethernet frame carries over IPv6.
 pub const MAX_DATAGRAM_BYTES: usize = 1_452;
@@ -19,6 +21,8 @@ const TAG_BYTES: usize = 16;
 const KEY_BYTES: usize = 16;
 /// The confidentiality limit of RFC 9001, 6.6. Later messages use the stream.
 const MAX_DATAGRAM_COUNT: u32 = 1 << 23;
+/// With tokio's own limit of 128, a busy runtime lets the socket's buffer overflow.
+const DATAGRAMS_PER_YIELD: usize = 4_096;
 const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL wulan client datagram";
 
 /// Names a TLS session in its datagrams.
@@ -32,6 +36,35 @@ pub fn bind_socket(address: SocketAddr, buffer_bytes: usize) -> io::Result<tokio
     socket2::SockRef::from(&socket).set_recv_buffer_size(buffer_bytes).ok();
     socket2::SockRef::from(&socket).set_send_buffer_size(buffer_bytes).ok();
     tokio::net::UdpSocket::from_std(socket)
+}
+
+/// Reads a socket that serves many sessions.
+pub struct DatagramReceiver {
+    socket: Arc<tokio::net::UdpSocket>,
+    buffer: [u8; MAX_DATAGRAM_BYTES],
+    received_count: usize,
+}
+
+impl DatagramReceiver {
+    pub fn new(socket: Arc<tokio::net::UdpSocket>) -> Self {
+        Self { socket, buffer: [0; MAX_DATAGRAM_BYTES], received_count: 0 }
+    }
+
+    /// Returns the next datagram and its source.
+    pub async fn receive_datagram(&mut self) -> (&mut [u8], SocketAddr) {
+        loop {
+            self.received_count = (self.received_count + 1) % DATAGRAMS_PER_YIELD;
+            if self.received_count == 0 {
+                tokio::task::yield_now().await;
+            }
+            // An error reports an earlier datagram as undeliverable.
+            if let Ok((length, source)) =
+                unconstrained(self.socket.recv_from(&mut self.buffer)).await
+            {
+                return (&mut self.buffer[..length], source);
+            }
+        }
+    }
 }
 
 /// Returns the unauthenticated session id of `datagram`.

@@ -10,9 +10,10 @@ use wulan_types::{ClientMessage, Micros, SECOND, ServerMessage, decode, encode_i
 
 use super::datagram_socket::{DatagramHandler, DatagramSocket};
 
-/// Datagrams have no congestion control, so a faster sender uses the stream. Its messages share
-/// packets and acks there.
-const MAX_MESSAGES_PER_SECOND: u32 = 32;
+/// The congestion window. Further requests use the stream, and so does a path with heavy loss.
+const MAX_UNANSWERED_COUNT: u32 = 8;
+/// The window regains one lost request in each interval.
+const LOSS_INTERVAL: Micros = 4 * SECOND;
 /// A path that owes a reply for this long is unusable until a probe returns.
 const REPLY_TIMEOUT: Micros = SECOND;
 const PROBE_INTERVAL_RANGE: (Micros, Micros) = (SECOND, 600 * SECOND);
@@ -25,8 +26,8 @@ pub(super) struct DatagramPath {
     usable_until: Micros,
     next_probe_at: Micros,
     probe_interval: Micros,
-    /// When the rate limit allows a full burst again.
-    rate_full_at: Micros,
+    unanswered_count: u32,
+    next_loss_at: Micros,
 }
 
 impl DatagramPath {
@@ -45,7 +46,8 @@ impl DatagramPath {
             usable_until: 0,
             next_probe_at: 0,
             probe_interval: 0,
-            rate_full_at: 0,
+            unanswered_count: 0,
+            next_loss_at: 0,
         }
     }
 
@@ -61,10 +63,13 @@ impl DatagramPath {
 
     /// Returns false if `message` must use the stream.
     pub fn try_send_message(&mut self, now: Micros, message: &ClientMessage) -> bool {
-        // Messages on the stream count too, so a fast sender stays there.
-        let cost = SECOND / u64::from(MAX_MESSAGES_PER_SECOND);
-        self.rate_full_at = self.rate_full_at.clamp(now, now + 2 * SECOND) + cost;
-        if self.rate_full_at > now + SECOND || !matches!(message, ClientMessage::Request(_)) {
+        if self.unanswered_count > 0 && now >= self.next_loss_at {
+            self.unanswered_count -= 1;
+            self.next_loss_at = now + LOSS_INTERVAL;
+        }
+        if self.unanswered_count == MAX_UNANSWERED_COUNT
+            || !matches!(message, ClientMessage::Request(_))
+        {
             return false;
         }
         if now >= self.usable_until {
@@ -73,6 +78,7 @@ impl DatagramPath {
         }
         let is_sent = self.send_datagram(|buffer| encode_into(buffer, message));
         if is_sent {
+            self.unanswered_count += 1;
             self.usable_until = self.usable_until.min(now + REPLY_TIMEOUT);
         }
         is_sent
@@ -87,7 +93,10 @@ impl DatagramPath {
     pub fn open_datagram(&mut self, datagram: &mut [u8]) -> Option<ServerMessage> {
         let message = self.cipher.open_datagram(datagram)?;
         (self.usable_until, self.probe_interval) = (Micros::MAX, 0);
-        decode(message).ok()
+        let message = decode(message).ok()?;
+        let is_reply = !matches!(message, ServerMessage::Notice { .. });
+        self.unanswered_count = self.unanswered_count.saturating_sub(is_reply.into());
+        Some(message)
     }
 }
 

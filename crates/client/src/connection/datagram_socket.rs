@@ -8,9 +8,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
 use tokio::task::AbortHandle;
-use wulan_network::client_datagram::{
-    MAX_DATAGRAM_BYTES, SessionId, bind_socket, parse_session_id,
-};
+use wulan_network::client_datagram::{DatagramReceiver, SessionId, bind_socket, parse_session_id};
 
 /// Holds the receipts of one block for a few thousand terminals.
 const RECEIVE_BUFFER_BYTES: usize = 4 * 1024 * 1024;
@@ -63,11 +61,9 @@ impl Drop for DatagramSocket {
 }
 
 async fn receive_datagrams(socket: Arc<UdpSocket>, handlers: Arc<HandlerTable>) {
-    let mut buffer = [0; MAX_DATAGRAM_BYTES];
+    let mut receiver = DatagramReceiver::new(socket);
     loop {
-        // An error reports an earlier datagram as undeliverable.
-        let Ok((length, _)) = socket.recv_from(&mut buffer).await else { continue };
-        let datagram = &mut buffer[..length];
+        let (datagram, _) = receiver.receive_datagram().await;
         let handler = parse_session_id(datagram).and_then(|id| handlers.lock().get(id)?.upgrade());
         if let Some(handler) = handler {
             handler.handle_datagram(datagram);

@@ -61,10 +61,11 @@ impl Overload {
         let busy_count = self.count_busy_replicas(now);
         let has_capacity =
             |answers: &RecentAnswers| (answers.busy_until..answers.served_until).contains(&now);
-        let is_ongoing = self.throttled_until.is_some_and(|until| now < until + ANSWER_LIFETIME);
         if busy_count > get_fault_bound(self.replicas.len()) {
             BusyEvidence::WeakQuorum
-        } else if (busy_count >= 2 || is_ongoing) && !self.replicas.iter().any(has_capacity) {
+        } else if (busy_count >= 2 || self.is_ongoing(now))
+            && !self.replicas.iter().any(has_capacity)
+        {
             BusyEvidence::ReplicasInUse
         } else {
             BusyEvidence::None
@@ -91,7 +92,12 @@ impl Overload {
         self.throttled_until = Some(now + THROTTLE_DURATION);
     }
 
-    pub fn is_throttled(&self, now: Micros) -> bool {
+    /// Returns whether a request has recently ended as `Busy`. A copy would then displace a request.
+    pub fn is_ongoing(&self, now: Micros) -> bool {
+        self.throttled_until.is_some_and(|until| now < until + ANSWER_LIFETIME)
+    }
+
+    fn is_throttled(&self, now: Micros) -> bool {
         self.throttled_until > Some(now)
     }
 

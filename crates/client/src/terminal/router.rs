@@ -110,7 +110,9 @@ impl Router {
             Routing::Fixed(replica) => replica,
             _ => self.select_entry_replica(now, health),
         };
-        let can_probe = submission.routing == Routing::Entry && submission.is_request();
+        let can_probe = submission.routing == Routing::Entry
+            && submission.is_request()
+            && !health.overload.is_ongoing(now);
         let probed = can_probe.then(|| self.claim_probe(now, health, replica)).flatten();
         match probed {
             Some(pair) => {
@@ -213,7 +215,7 @@ impl Router {
         } else if age < self.get_hedge_delay(health, self.get_home_replica()) {
             false
         } else {
-            let can_hedge = open_count <= 1 && !is_stalled && !health.overload.is_throttled(now);
+            let can_hedge = open_count <= 1 && !is_stalled && !health.overload.is_ongoing(now);
             let interval = self.apply_jitter(STALLED_ROUND_INTERVAL_RANGE);
             let can_search = age >= SEARCH_AGE
                 && (!is_stalled || now >= submission.get_last_send_time() + interval);
@@ -233,8 +235,7 @@ impl Router {
     /// Returns whether `attempt` will probably get no answer.
     fn is_lost(&self, now: Micros, health: &Health, attempt: &Attempt) -> bool {
         health.get_replica(attempt.replica).is_suspected(now)
-            || health.get_overtaking_time(attempt.sent_at)
-                >= self.get_hedge_delay(health, attempt.replica)
+            || health.get_overtaking_time(attempt.sent_at) >= MAX_HEDGE_DELAY
     }
 
     /// Returns whether `Busy` ends a request although fewer than f + 1 replicas refused it.

@@ -209,3 +209,16 @@ fn home_and_standby_that_refuse_half_do_not_keep_their_terminals() {
         run.trace.completions.iter().filter(|entry| entry.0 >= FAULT_END - 3 * SECOND);
     assert!(completions.all(|entry| matches!(entry.2, Completion::Receipt(_))));
 }
+
+/// Each replica's queue grows to 2 s and drains every 5 s, at its own time.
+#[test]
+fn uneven_queues_everywhere_add_at_most_a_quarter_to_the_load() {
+    let run = run_terminals(NORMAL_INTERVAL / 10, |elapsed, replica, request| {
+        let phase = (elapsed + u64::from(replica) * 1_700 * MILLISECOND) % (5 * SECOND);
+        let queue_delay = phase.min(5 * SECOND - phase) * 4 / 5;
+        Serve(queue_delay * (128 + u64::from(request.digest.0[1] / 2)) / 256, 0)
+    });
+    let (copy_count, handshake_count) = (run.count_copies(), run.handshake_count);
+    assert!(copy_count <= 15_000, "{copy_count} copies of 60,000");
+    assert!(handshake_count <= 4 * TERMINAL_COUNT, "{handshake_count} handshakes");
+}

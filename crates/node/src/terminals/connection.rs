@@ -123,8 +123,10 @@ impl ClientPort {
 
     async fn serve_datagrams(self: Arc<Self>) {
         let Some(datagram_port) = &self.datagram_port else { return };
+        let mut receiver = datagram_port.create_receiver();
         loop {
-            if let Some((session, message)) = datagram_port.receive_request().await {
+            let (datagram, source) = receiver.receive_datagram().await;
+            if let Some((session, message)) = datagram_port.open_request(datagram, source) {
                 self.send_notice(&session, &message, PACKETS_PER_DATAGRAM);
                 self.gateway.submit_message(&session, message);
             }
@@ -227,9 +229,6 @@ impl ClientPort {
         while let Some(frame) = reader.read_frame(input, byte_budget)? {
             let message = ClientMessage::decode(frame).map_err(|_| Refusal::Malformed)?;
             if message_count == 0 {
-                if let Some(path) = session.datagram_path.get() {
-                    path.revoke_credits();
-                }
                 self.send_notice(session, &message, PACKETS_PER_READ);
             }
             self.gateway.submit_message(session, message);

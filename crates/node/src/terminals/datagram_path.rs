@@ -74,23 +74,23 @@ impl DatagramPath {
         Some((state.cipher.seal_message(append_message)?, state.address))
     }
 
-    /// Sends all replies on the stream until the next datagram arrives.
-    pub fn revoke_credits(&self) {
-        self.state.lock().credit_count = 0;
-    }
-
     /// Queues `delivery` as a datagram, or returns it for the stream.
     pub fn queue_delivery(&self, delivery: Delivery) -> Option<Delivery> {
-        let cost = match &delivery {
-            Delivery::Message(ServerMessage::Notice { .. }) => 0,
-            Delivery::Message(ServerMessage::Refusal { reason: Refusal::Busy, .. })
-            | Delivery::Receipt { .. } => 1,
-            Delivery::Message(_) => return Some(delivery),
-        };
         let mut state = self.state.lock();
-        let permit = (state.credit_count > 0).then(|| self.replies.try_reserve().ok());
-        let Some(permit) = permit.flatten() else { return Some(delivery) };
+        if state.credit_count == 0 {
+            return Some(delivery);
+        }
+        let (cost, is_eligible) = match &delivery {
+            Delivery::Message(ServerMessage::Notice { .. }) => (0, true),
+            Delivery::Message(ServerMessage::Refusal { reason, .. }) => {
+                (1, *reason == Refusal::Busy)
+            }
+            Delivery::Message(ServerMessage::Answer { .. }) => (0, false),
+            Delivery::Message(_) | Delivery::Receipt { .. } => (1, true),
+        };
         state.credit_count -= cost;
+        let permit = is_eligible.then(|| self.replies.try_reserve().ok());
+        let Some(permit) = permit.flatten() else { return Some(delivery) };
         permit.send((self.session.clone(), delivery));
         None
     }

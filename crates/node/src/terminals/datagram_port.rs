@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use wulan_network::client_datagram::{
-    DatagramCipher, MAX_DATAGRAM_BYTES, PATH_PROBE, SessionId, bind_socket, parse_session_id,
+    DatagramCipher, DatagramReceiver, PATH_PROBE, SessionId, bind_socket, parse_session_id,
 };
 use wulan_types::ClientMessage;
 
@@ -60,17 +60,22 @@ impl DatagramPort {
         PathRegistration(self, session_id)
     }
 
-    /// Receives one datagram. Returns its request, unless it is a path probe or is dropped.
-    pub async fn receive_request(&self) -> Option<(Arc<Session>, ClientMessage)> {
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        let (length, source) = self.socket.recv_from(&mut buffer).await.ok()?;
-        let datagram = buffer.get_mut(..length)?;
+    pub fn create_receiver(&self) -> DatagramReceiver {
+        DatagramReceiver::new(self.socket.clone())
+    }
+
+    /// Returns the request of `datagram`, unless it is a path probe or is dropped.
+    pub fn open_request(
+        &self,
+        datagram: &mut [u8],
+        source: SocketAddr,
+    ) -> Option<(Arc<Session>, ClientMessage)> {
         let session = self.sessions.read().get(parse_session_id(datagram)?)?.clone();
         let path = session.datagram_path.get()?;
         let message = path.open_datagram(datagram, source)?;
         if message == PATH_PROBE {
             let (echo, address) = path.seal_message(|buffer| buffer.extend(PATH_PROBE))?;
-            self.socket.send_to(&echo, address).await.ok();
+            self.socket.try_send_to(&echo, address).ok();
             return None;
         }
         let message = ClientMessage::decode(Bytes::copy_from_slice(message)).ok()?;
