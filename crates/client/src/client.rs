@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wulan_types::{
@@ -40,6 +41,7 @@ pub struct ClientOptions {
 pub(crate) struct State {
     pub(crate) terminal: Terminal,
     home_connection: Option<Connection>,
+    standby_connection: Option<(ReplicaId, Connection)>,
     standby_renewed_at: Micros,
     waiters: BTreeMap<Ticket, oneshot::Sender<Completion>>,
 }
@@ -77,13 +79,15 @@ impl Shared {
 
     fn connect_standby(self: &Arc<Self>, state: &mut State, now: Micros) {
         state.standby_renewed_at = now;
-        if let Some(replica) = state.terminal.select_standby_replica(now) {
-            self.queue_command(
-                &mut state.home_connection,
-                replica,
-                Command::Reserve(Arc::downgrade(self)),
-            );
-        }
+        let Some(replica) = state.terminal.select_standby_replica(now) else { return };
+        state
+            .standby_connection
+            .take_if(|(id, connection)| *id != replica || !connection.is_open());
+        state.standby_connection.get_or_insert_with(|| {
+            let connection = self.cluster.connection_pool.get_connection(self, replica);
+            connection.queue_command(Command::Reserve(Arc::downgrade(self)));
+            (replica, connection)
+        });
     }
 
     /// Queues `command` on an open connection to `replica`.
@@ -105,9 +109,9 @@ impl Shared {
 }
 
 /// Cancels a submission whose future is dropped.
-struct CancelGuard<'a>(&'a Shared, Ticket);
+struct CancelGuard(Arc<Shared>, Ticket);
 
-impl Drop for CancelGuard<'_> {
+impl Drop for CancelGuard {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         state.terminal.cancel_submission(self.1);
@@ -152,6 +156,7 @@ impl Client {
         let state = Mutex::new(State {
             terminal: Terminal::new(cluster.clone(), signer.clone(), home_replica),
             home_connection: None,
+            standby_connection: None,
             standby_renewed_at: cluster.get_time(),
             waiters: BTreeMap::new(),
         });
@@ -204,13 +209,12 @@ impl Client {
 
     /// Submits `request`, and retries the same bytes until it is resolved.
     pub async fn submit_request(&self, request: Request) -> Resolution {
-        self.resolve_request(request, None).await
+        self.start_request(request, None, Duration::MAX).await
     }
 
     /// Like [`Self::submit_request`], but tries `replica` first if it is a member.
     pub async fn submit_request_to(&self, request: Request, replica: ReplicaId) -> Resolution {
-        let is_member = self.0.cluster.get_committee().get_ids().contains(&replica);
-        self.resolve_request(request, is_member.then_some(replica)).await
+        self.start_request(request, Some(replica), Duration::MAX).await
     }
 
     /// Finds out what became of a request of this bank, or reads a credit to this bank.
@@ -243,15 +247,25 @@ impl Client {
         }
     }
 
-    async fn resolve_request(&self, request: Request, replica: Option<ReplicaId>) -> Resolution {
+    /// Like [`Self::submit_request_to`], but sends `request` before it returns, so it needs a running
+    /// tokio runtime. The result is `Unknown` after at most `max_wait`.
+    pub fn start_request(
+        &self,
+        request: Request,
+        replica: Option<ReplicaId>,
+        max_wait: Duration,
+    ) -> impl Future<Output = Resolution> + use<> {
+        let replica = replica.filter(|id| self.0.cluster.get_committee().get_ids().contains(id));
         let timeout = self.0.options.timeout.map(convert_duration).unwrap_or_else(|| {
             let parameters = &self.0.cluster.get_genesis().parameters;
             let expires_at = *parameters.get_validity_window(request.id.created_at).end();
             expires_at.saturating_sub(get_unix_time()).saturating_add(EXPIRY_MARGIN)
         });
-        let submit =
-            |terminal: &mut Terminal, now| terminal.submit_request(now, request, replica, timeout);
-        self.run_submission(submit).await.into()
+        let timeout = timeout.min(convert_duration(max_wait));
+        let submit = move |terminal: &mut Terminal, now| {
+            terminal.submit_request(now, request, replica, timeout)
+        };
+        self.run_submission(submit).map(Resolution::from)
     }
 
     async fn run_query(&self, kind: QueryKind) -> Completion {
@@ -262,11 +276,11 @@ impl Client {
         .await
     }
 
-    /// Starts a submission and serves its timer until it completes.
-    async fn run_submission(
+    /// Starts a submission, and returns the future that serves its timer until it completes.
+    fn run_submission<F: FnOnce(&mut Terminal, Micros) -> Ticket>(
         &self,
-        submit: impl FnOnce(&mut Terminal, Micros) -> Ticket,
-    ) -> Completion {
+        submit: F,
+    ) -> impl Future<Output = Completion> + use<F> {
         let (sender, mut receiver) = oneshot::channel();
         let (ticket, mut deadline) = self.0.update_state(|state, now| {
             let ticket = submit(&mut state.terminal, now);
@@ -276,17 +290,20 @@ impl Client {
             }
             (ticket, state.terminal.get_deadline(ticket))
         });
-        let _guard = CancelGuard(&self.0, ticket);
-        while let Some(time) = deadline {
-            let wake_at = self.0.cluster.started_at + Duration::from_micros(time);
-            if let Ok(completion) = tokio::time::timeout_at(wake_at, &mut receiver).await {
-                return completion.unwrap_or(Completion::Timeout);
+        let guard = CancelGuard(self.0.clone(), ticket);
+        async move {
+            let CancelGuard(shared, _) = &guard;
+            while let Some(time) = deadline {
+                let wake_at = shared.cluster.started_at + Duration::from_micros(time);
+                if let Ok(completion) = tokio::time::timeout_at(wake_at, &mut receiver).await {
+                    return completion.unwrap_or(Completion::Timeout);
+                }
+                deadline = shared.update_state(|state, now| {
+                    state.terminal.handle_timer(now, ticket);
+                    state.terminal.get_deadline(ticket)
+                });
             }
-            deadline = self.0.update_state(|state, now| {
-                state.terminal.handle_timer(now, ticket);
-                state.terminal.get_deadline(ticket)
-            });
+            receiver.await.unwrap_or(Completion::Timeout)
         }
-        receiver.await.unwrap_or(Completion::Timeout)
     }
 }

@@ -6,8 +6,8 @@ use std::io::{self, BufRead, ErrorKind};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Digest, EntryPosition, Micros, Operation, Outcome, Policy, Receipt, Refusal, ReplicaId,
-    Request, Signable,
+    CompactRequest, Digest, EntryPosition, Micros, Operation, Outcome, Policy, Receipt, Refusal,
+    ReplicaId, Request, Signable,
 };
 
 use crate::scenario::{FaultKind, Scenario};
@@ -75,7 +75,7 @@ impl Answer {
 
     /// Ties `request` to the receipt's header, independently of the client. The checker ties
     /// that header to the replicas' chains.
-    pub fn from_receipt(request: &Request, receipt: &Receipt, cluster_id: &Digest) -> Self {
+    pub fn from_receipt(request: &CompactRequest, receipt: &Receipt, cluster_id: &Digest) -> Self {
         let (entry, header) = (&receipt.proof.entry, &receipt.certificate.header);
         if entry.id != request.id
             || entry.request_digest != request.digest

@@ -5,18 +5,18 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
-use anyhow::Result;
-use futures_util::StreamExt;
+use anyhow::{Result, ensure};
+use futures_util::{FutureExt, StreamExt};
 use rand::Rng;
-use tokio::task::JoinSet;
+use tokio::sync::oneshot;
 use wulan_client::{Client, ClientOptions, Cluster, DelayFunction, Resolution};
 use wulan_node::get_unix_time;
-use wulan_types::{Ed25519, Micros, ReplicaId, Request};
+use wulan_types::{CompactRequest, Ed25519, Micros, ReplicaId, Request};
 
 use super::LoadPlan;
 use crate::records::{Answer, RequestRecord};
 use crate::run::sleep_until;
-use crate::workload::{Arrival, Retry, TerminalIndex, Workload};
+use crate::workload::{Arrival, TerminalIndex, Workload};
 
 const CONCURRENT_HANDSHAKES: usize = 32;
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
@@ -86,6 +86,9 @@ impl Shared {
 struct Worker {
     shared: Arc<Shared>,
     records: mpsc::Sender<RequestRecord>,
+    unrecorded_count: Arc<AtomicUsize>,
+    /// Closes when the last submission has ended.
+    _completion: oneshot::Sender<Infallible>,
 }
 
 /// Connects `terminals`, which are sorted, drops `connected`, and sends their requests.
@@ -106,7 +109,22 @@ pub(super) fn run_worker(
         let waiter = shared.clone();
         let started_at = tokio::task::spawn_blocking(move || *waiter.started_at.wait()).await?;
         tokio::spawn(follow_phases(shared.clone(), started_at));
-        Arc::new(Worker { shared, records }).send_requests(started_at, terminals, clients).await
+        let (unrecorded_count, (sender, completion)) = (Arc::default(), oneshot::channel());
+        let worker = Worker {
+            shared,
+            records,
+            unrecorded_count: Arc::clone(&unrecorded_count),
+            _completion: sender,
+        };
+        // As a task it queues behind its own requests. A lack of CPU then shows as send lag, and
+        // not as late receipts, which the terminals would hedge.
+        tokio::spawn(Arc::new(worker).send_requests(started_at, terminals, clients)).await??;
+        completion.await.ok();
+        ensure!(
+            unrecorded_count.load(Ordering::Relaxed) == 0,
+            "a submission ended without a record"
+        );
+        Ok(())
     })
 }
 
@@ -143,7 +161,6 @@ impl Worker {
         let arrivals = workload.create_arrivals(terminals.clone());
         let arrivals = arrivals.filter(|arrival| started_at + arrival.due >= earliest_due_at);
         let mut random_bytes = vec![0; workload.get_remittance_length()];
-        let mut submissions = JoinSet::new();
         for (index, Arrival { due, terminal, operation, remittance, retry }) in arrivals.enumerate()
         {
             if index % REQUESTS_PER_YIELD == 0 {
@@ -156,53 +173,53 @@ impl Worker {
             // Each terminal has its own key, so its history identifies a request without a nonce.
             let request = client.sign_request_with_nonce(0, operation, remittance)?;
             let record = RequestRecord::new(terminal, &request, started_at + due, get_unix_time());
-            if retry.is_some() {
-                let (client, request, record) = (client.clone(), request.clone(), record.clone());
-                submissions.spawn(self.clone().submit_request(client, request, record, retry));
+            if let Some(retry) = retry {
+                self.unrecorded_count.fetch_add(1, Ordering::Relaxed);
+                let (worker, client, request) = (self.clone(), client.clone(), request.clone());
+                let record = RequestRecord { is_retry: true, ..record.clone() };
+                tokio::spawn(async move {
+                    tokio::time::sleep(Duration::from_micros(retry.delay)).await;
+                    worker.submit_request(&client, request, Some(retry.replica), record).await;
+                });
             }
-            submissions.spawn(self.clone().submit_request(client.clone(), request, record, None));
-            while let Some(result) = submissions.try_join_next() {
-                result?;
-            }
+            self.unrecorded_count.fetch_add(1, Ordering::Relaxed);
+            tokio::spawn(self.clone().submit_request(client, request, None, record));
         }
-        submissions.join_all().await;
         Ok(())
     }
 
-    async fn submit_request(
+    /// Sends `request`, and returns the future that records its resolution.
+    fn submit_request(
         self: Arc<Self>,
-        client: Client,
+        client: &Client,
         request: Request,
+        replica: Option<ReplicaId>,
+        record: RequestRecord,
+    ) -> impl Future<Output = ()> + use<> {
+        let remaining =
+            Duration::from_micros(self.shared.drain_deadline.saturating_sub(get_unix_time()));
+        let compact = CompactRequest::clone(&request);
+        client
+            .start_request(request, replica, remaining)
+            .map(move |resolution| self.record_resolution(&compact, record, resolution))
+    }
+
+    fn record_resolution(
+        &self,
+        request: &CompactRequest,
         mut record: RequestRecord,
-        retry: Option<Retry>,
+        resolution: Resolution,
     ) {
-        let submission = async {
-            match retry {
-                // Boxed, so that the rare path does not enlarge every task.
-                Some(retry) => {
-                    record.is_retry = true;
-                    Box::pin(tokio::time::sleep(Duration::from_micros(retry.delay))).await;
-                    Box::pin(client.submit_request_to(request.clone(), retry.replica)).await
-                }
-                None => {
-                    record.sent_at = get_unix_time();
-                    client.submit_request(request.clone()).await
-                }
-            }
-        };
-        let deadline = self.shared.drain_deadline;
-        let remaining = Duration::from_micros(deadline.saturating_sub(get_unix_time()));
-        let resolution = tokio::time::timeout(remaining, submission).await.ok();
         record.answered_at = get_unix_time();
-        let resolution =
-            resolution.filter(|_| record.answered_at < deadline).unwrap_or(Resolution::Unknown);
         let cluster_id = &self.shared.cluster.get_committee().cluster_id;
         record.answer = match resolution {
+            _ if record.answered_at >= self.shared.drain_deadline => Answer::Unanswered,
             Resolution::Saved(receipt) => Answer::from_receipt(&request, &receipt, cluster_id),
             Resolution::Refused(refusal) => Answer::Refused(refusal),
             Resolution::Unknown => Answer::Unanswered,
         };
         // The writer stops early only on an error, which ends the process.
         self.records.send(record).ok();
+        self.unrecorded_count.fetch_sub(1, Ordering::Relaxed);
     }
 }

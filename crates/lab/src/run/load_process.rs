@@ -19,9 +19,9 @@ use crate::statistics::Latencies;
 pub(super) const RECORD_EXTENSION: &str = "requests";
 /// The files of a terminal in a connection group of 1.25 times the replica count.
 const GROUPED_FILE_COUNT: usize = 2;
-/// Keeps a thread well below saturation, so that its queue adds no latency. On a saturated
-/// machine that means below the share of a core that the scheduler gives each thread.
-const MAX_RATE_PER_THREAD: f64 = 2_000.0;
+/// Keeps a thread below half a core, so that its queue adds no latency. More threads would each
+/// wake up for fewer requests, which costs up to 40% more CPU.
+const MAX_RATE_PER_THREAD: f64 = 6_000.0;
 
 /// What the timeline tells the load processes.
 #[derive(Debug, Clone, Copy, Default)]
