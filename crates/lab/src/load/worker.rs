@@ -22,6 +22,9 @@ const CONCURRENT_HANDSHAKES: usize = 32;
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 /// A worker that is behind its schedule lets its connections run after this many requests.
 const REQUESTS_PER_YIELD: usize = 32;
+/// tokio's timer is about 1 ms late, which batches requests. A thread with fewer requests a second
+/// than this would gain nothing from that.
+const PRECISE_TIMER_RATE: f64 = 1_000.0;
 
 /// What the workers of one process share.
 pub(super) struct Shared {
@@ -47,6 +50,22 @@ impl Shared {
             drain_deadline: plan.drain_deadline.unwrap_or(Micros::MAX),
             phase_index: Arc::default(),
         }
+    }
+
+    /// Waits until `due_at` in a thread that has `terminal_count` terminals.
+    async fn wait_until_due(&self, due_at: Micros, terminal_count: usize) -> Result<()> {
+        let scenario = self.workload.get_scenario();
+        let [_, rate] = scenario.phases[self.phase_index.load(Ordering::Relaxed)].rate.get_bounds();
+        if rate * terminal_count as f64 / f64::from(scenario.terminals) < PRECISE_TIMER_RATE
+            && due_at > get_unix_time()
+        {
+            let sleep = move || {
+                std::thread::sleep(Duration::from_micros(due_at.saturating_sub(get_unix_time())))
+            };
+            tokio::task::spawn_blocking(sleep).await?;
+        }
+        sleep_until(due_at).await;
+        Ok(())
     }
 
     /// A terminal sits at its bank's site, so it has that replica's links.
@@ -166,7 +185,7 @@ impl Worker {
             if index % REQUESTS_PER_YIELD == 0 {
                 tokio::task::yield_now().await;
             }
-            sleep_until(started_at + due).await;
+            self.shared.wait_until_due(started_at + due, terminals.len()).await?;
             let client = &clients[terminals.partition_point(|&other| other < terminal)];
             rand::rng().fill_bytes(&mut random_bytes);
             let remittance = remittance.as_ref().unwrap_or(&random_bytes);
@@ -214,7 +233,7 @@ impl Worker {
         let cluster_id = &self.shared.cluster.get_committee().cluster_id;
         record.answer = match resolution {
             _ if record.answered_at >= self.shared.drain_deadline => Answer::Unanswered,
-            Resolution::Saved(receipt) => Answer::from_receipt(&request, &receipt, cluster_id),
+            Resolution::Saved(receipt) => Answer::from_receipt(request, &receipt, cluster_id),
             Resolution::Refused(refusal) => Answer::Refused(refusal),
             Resolution::Unknown => Answer::Unanswered,
         };
