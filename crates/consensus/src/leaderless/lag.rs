@@ -27,8 +27,8 @@ pub struct LagMonitor {
     waiting_headers: Vec<BTreeMap<Slot, Arc<RoundHeader>>>,
     /// For each lane, the time in which it was late minus the later time in which it was not.
     lane_late_times: Vec<Micros>,
-    /// The same for the active lanes together, so that taking turns does not hide a delay.
-    total_late_time: Micros,
+    /// The same for the own vote. Lanes can delay it in turn, or cite batches that need a fetch.
+    vote_late_time: Micros,
     updated_at: Micros,
 }
 
@@ -46,7 +46,7 @@ impl LagMonitor {
             rounds: BTreeMap::new(),
             waiting_headers: vec![BTreeMap::new(); replica_count],
             lane_late_times: vec![0; replica_count],
-            total_late_time: 0,
+            vote_late_time: 0,
             updated_at: now,
         }
     }
@@ -109,6 +109,7 @@ impl LagMonitor {
         context: &Context,
         now: Micros,
         open_rounds: RangeInclusive<Slot>,
+        unvoted_round: Option<Slot>,
     ) {
         let elapsed = now.saturating_sub(self.updated_at).min(MAX_UPDATE_INTERVAL);
         self.updated_at = now;
@@ -117,7 +118,8 @@ impl LagMonitor {
         let update_time = |time: &mut Micros, is_late| {
             *time = if is_late { *time + elapsed } else { time.saturating_sub(elapsed) }
         };
-        update_time(&mut self.total_late_time, !late.is_empty());
+        let quorum_at = unvoted_round.and_then(|round| self.rounds.get(&round)?.quorum_at);
+        update_time(&mut self.vote_late_time, quorum_at.is_some_and(|time| time < due_before));
         for (lane, time) in (0..).zip(&mut self.lane_late_times) {
             let is_late = |&(round, _): &(Slot, _)| late.binary_search(&(round, lane)).is_ok();
             update_time(time, late.first().is_some_and(is_late));
@@ -125,7 +127,7 @@ impl LagMonitor {
     }
 
     pub fn has_timed_out(&self, context: &Context) -> bool {
-        self.total_late_time > context.timeouts.get_round_timeout()
+        self.vote_late_time > context.timeouts.get_round_timeout()
     }
 
     /// Half of the timeout suffices, because other replicas' timers may end the view first.

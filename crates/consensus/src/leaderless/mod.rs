@@ -249,13 +249,15 @@ impl Rounds {
     }
 
     /// Runs on every tick of view 0, and returns whether to request a view with a leader.
+    /// `unvoted_round` is the first of `open_rounds` without an own vote.
     pub fn needs_fallback(
         &mut self,
         context: &Context,
         now: Micros,
         open_rounds: RangeInclusive<Slot>,
+        unvoted_round: Option<Slot>,
     ) -> bool {
-        self.lag_monitor.update_late_times(context, now, open_rounds);
+        self.lag_monitor.update_late_times(context, now, open_rounds, unvoted_round);
         self.lag_monitor.has_timed_out(context)
             || context.configuration.active_lanes.iter().any(|&lane| context.has_failed(lane))
     }

@@ -42,10 +42,11 @@ impl StableLeader {
     /// Runs on every tick, and returns whether the current view is leaderless and has failed.
     pub(super) fn check_rounds(&mut self, host: &mut dyn Host) -> bool {
         let (is_leaderless, open_rounds) = (self.is_leaderless(), self.get_open_rounds());
-        self.rounds.as_mut().filter(|_| is_leaderless).is_some_and(|rounds| {
-            rounds.fetch_late_headers(&self.context, host, open_rounds.clone());
-            rounds.needs_fallback(&self.context, host.get_time(), open_rounds)
-        })
+        let Some(rounds) = self.rounds.as_mut().filter(|_| is_leaderless) else { return false };
+        let unvoted_round = (open_rounds.clone())
+            .find(|round| self.slots.get(round).is_none_or(|state| state.prepare.is_none()));
+        rounds.fetch_late_headers(&self.context, host, open_rounds.clone());
+        rounds.needs_fallback(&self.context, host.get_time(), open_rounds, unvoted_round)
     }
 
     pub(super) fn get_round_deadline(&self) -> Option<Micros> {

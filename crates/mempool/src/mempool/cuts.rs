@@ -54,7 +54,7 @@ impl Mempool {
     }
 
     /// Returns how long a correct leader holds back the certified tips of `lane`.
-    fn get_lane_delay(&self, lane: &Lane) -> Micros {
+    pub(super) fn get_lane_delay(&self, lane: &Lane) -> Micros {
         if lane.ordering.is_delayed { self.context.timing.get_fetch_duration() } else { 0 }
     }
 

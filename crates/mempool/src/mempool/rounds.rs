@@ -21,7 +21,8 @@ impl Mempool {
             > self.context.timing.get_certification_timeout();
         let choose_tip = |lane: &Lane| {
             let tip = if lane.owner != self.context.keyring.own_id {
-                lane.ordering.find_certified_tip(now.checked_sub(get_citation_age(lane.owner))?)?
+                let age = get_citation_age(lane.owner).max(self.get_lane_delay(lane));
+                lane.ordering.find_certified_tip(now.checked_sub(age)?)?
             } else if is_backlogged {
                 lane.ordering.find_certified_tip(now)?
             } else {
