@@ -1,0 +1,68 @@
+//! What `leaderless` saves, and what its faults and hand-overs cost. The round trip is 100 ms.
+
+use wulan_lab::scenario::{FaultKind, Rate};
+use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome};
+use wulan_types::ProtocolKind::{Leaderless, Zyzzyva};
+use wulan_types::{MILLISECOND, Micros, Policy, SECOND};
+
+use crate::support::{add_disruption, create_fault, create_plan, run_checked};
+
+const DELAY_MS: f64 = 50.0;
+/// Covers one interval, the jitter and the syncs.
+const MARGIN_MS: f64 = 20.0;
+
+fn create_wide_area_plan(replica_count: usize, policy: Policy, duration: Micros) -> Plan {
+    let mut plan = create_plan(replica_count, policy, duration);
+    let phase = &mut plan.scenario.phases[0];
+    (phase.rtt_ms, phase.rate) = (2.0 * DELAY_MS, Rate::Constant(200.0));
+    plan.parameters.epoch_duration_us = SECOND;
+    plan
+}
+
+/// Returns the highest p99 of any of `seconds`.
+fn find_worst_p99(outcome: &RunOutcome, seconds: std::ops::Range<usize>) -> f64 {
+    outcome.summary.seconds[seconds].iter().map(|second| second.p99_ms.unwrap()).fold(0.0, f64::max)
+}
+
+#[test]
+fn requests_take_three_delays_across_epochs_whatever_the_clocks_show() {
+    let mut plan = create_wide_area_plan(7, Policy::Fixed(Leaderless), 8 * SECOND);
+    for replica in 0..7 {
+        let offset_us = (i64::from(replica) - 3) * 30 * MILLISECOND as i64;
+        add_disruption(&mut plan, 0..8 * SECOND, DisruptionKind::ClockSkew { replica, offset_us });
+    }
+    let outcome = run_checked(&plan);
+    let p99_ms = find_worst_p99(&outcome, 2..8);
+    assert!(outcome.summary.epochs.len() > 6 && p99_ms < 3.0 * DELAY_MS + MARGIN_MS, "{p99_ms}");
+}
+
+#[test]
+fn switches_to_and_from_a_leader_are_no_slower_than_the_leader() {
+    let mut plan = create_wide_area_plan(4, Policy::Rotate, 100 * SECOND);
+    plan.parameters.epoch_duration_us = 3 * SECOND;
+    let outcome = run_checked(&plan);
+    for pair in [[Leaderless, Zyzzyva], [Zyzzyva, Leaderless]] {
+        let mut windows = outcome.summary.epochs.windows(2);
+        let epochs = windows.find(|epochs| [epochs[0].protocol, epochs[1].protocol] == pair);
+        let second = epochs.unwrap()[1].start_s as usize;
+        let p99_ms = find_worst_p99(&outcome, second - 1..second + 2);
+        assert!(p99_ms < 4.0 * DELAY_MS + MARGIN_MS, "{pair:?}: {p99_ms}");
+    }
+}
+
+#[test]
+fn faulty_lane_is_dropped_within_three_epochs_and_no_leader_is_barred() {
+    for kind in [FaultKind::SlowVotes, FaultKind::Equivocate, FaultKind::Mute] {
+        let mut plan = create_wide_area_plan(7, Policy::Fixed(Leaderless), 10 * SECOND);
+        plan.parameters.lane_closure_us = 10 * SECOND;
+        add_disruption(&mut plan, 3 * SECOND..10 * SECOND, create_fault(kind, &[6]));
+        let outcome = run_checked(&plan);
+        let epochs = &outcome.summary.epochs;
+        let later_epochs = epochs.iter().filter(|epoch| (3.0..10.0).contains(&epoch.start_s));
+        let inactive: Vec<_> = later_epochs.map(|epoch| &epoch.inactive_lanes[..]).collect();
+        assert!(inactive[2..].iter().all(|lanes| lanes == &[6]), "{kind:?}: {inactive:?}");
+        let records = outcome.chain.iter().filter_map(|block| block.decision.get_record());
+        let mut reasons = records.flat_map(|record| &record.decision.reasons);
+        assert!(!reasons.any(|reason| matches!(reason, wulan_types::Reason::LeaderFailed { .. })));
+    }
+}
