@@ -122,7 +122,8 @@ def check_headers(history: History) -> Iterator[str]:
             yield f"heights {header.height} and {next_header.height}: {error}"
     policy = history.genesis.policy
     if policy.startswith("fixed:"):
-        expected_protocol = PROTOCOLS.index(policy.split(":")[1].removesuffix("-wait"))
+        name = policy.split(":")[1].removesuffix("-wait")
+        expected_protocol = PROTOCOLS.index("zyzzyva" if name == "leaderless" else name)
         if any(header.protocol != expected_protocol for header in headers):
             yield f"a header's protocol contradicts the policy {policy}"
 

@@ -99,7 +99,7 @@ impl Auditor {
         if header.epoch != self.epoch {
             return Err(AuditFinding::UnexpectedEpoch { expected: self.epoch });
         }
-        if header.protocol != self.protocol {
+        if header.protocol != self.protocol.get_header_protocol() {
             let (actual, expected) = (header.protocol, self.protocol);
             return Err(AuditFinding::WrongProtocol { actual, expected });
         }

@@ -9,7 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use serde::Serialize;
-use wulan_types::{Block, BlockHeader, Entry, Micros, ProtocolKind, Refusal, ReplicaId, SECOND};
+use wulan_types::{Block, Entry, Micros, ProtocolKind, Refusal, ReplicaId, SECOND};
 
 use crate::switches::SwitchLog;
 use crate::trace::{Milestone, RequestTrace, Tracer};
@@ -148,7 +148,7 @@ impl Activity {
     pub fn record_block(&self, block: &Block, certified_at: Micros) {
         let header = &block.header;
         self.counters.executed_requests.inc_by(header.entry_count.into());
-        self.count_block(header, certified_at);
+        self.count_block(block, certified_at);
         let Some(record) = block.decision.get_record() else { return };
         let (decision, configuration) = (&record.decision, &record.decision.configuration);
         if configuration.protocol != header.protocol {
@@ -159,15 +159,15 @@ impl Activity {
         self.switches.lock().record_decision(header, decision);
     }
 
-    fn count_block(&self, header: &BlockHeader, certified_at: Micros) {
-        let time = header.ledger_time;
+    fn count_block(&self, block: &Block, certified_at: Micros) {
+        let (header, time) = (&block.header, block.header.ledger_time);
         let Samples { finished, current, .. } = &mut *self.samples.lock();
         let is_live =
             time >= self.started_at && certified_at.saturating_sub(time) < MAX_LIVE_BLOCK_AGE;
         let mut samples = std::iter::once(current).chain(finished.iter_mut().rev());
         if let Some(sample) = samples.find(|sample| is_live || sample.started_at <= time) {
             sample.executed_count += u64::from(header.entry_count);
-            sample.protocol = Some(header.protocol);
+            sample.protocol = Some(block.get_ordering_protocol());
             sample.update_rate();
         }
     }

@@ -148,7 +148,7 @@ impl Executor {
             height: state.height,
             epoch: state.configuration.epoch,
             slot: state.slot,
-            protocol: state.configuration.protocol,
+            protocol: state.configuration.protocol.get_header_protocol(),
             parent: state.header_digest,
             cut_digest: cut.compute_digest(),
             ledger_time: state.ledger_time,

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchId, BlockDecision, Committee, Cut, Digest, Entry, Epoch, Height, MerkleTree, Micros,
-    ProtocolKind, Remittance, Signable, SignatureSet, Slot, compute_merkle_root, hash_value,
+    NO_LEADER, ProtocolKind, Remittance, Signable, SignatureSet, Slot, compute_merkle_root,
+    hash_value,
 };
 
 /// What every replica signs after it has executed and synced a block. It holds nothing that may
@@ -17,6 +18,7 @@ pub struct BlockHeader {
     pub height: Height,
     pub epoch: Epoch,
     pub slot: Slot,
+    /// The [`ProtocolKind::get_header_protocol`] of the epoch's protocol.
     pub protocol: ProtocolKind,
     /// The digest of the previous header, or the cluster id at height 1.
     pub parent: Digest,
@@ -69,6 +71,11 @@ pub fn compute_summary_digest(batches: &[BatchId], net_positions: &[i128]) -> Di
 }
 
 impl Block {
+    /// Returns the protocol that created the cut. After a fall-back from `leaderless` it is `zyzzyva`.
+    pub fn get_ordering_protocol(&self) -> ProtocolKind {
+        if self.cut.proposer == NO_LEADER { ProtocolKind::Leaderless } else { self.header.protocol }
+    }
+
     /// Returns whether every field matches the header.
     pub fn verify_contents(&self) -> bool {
         let header = &self.header;

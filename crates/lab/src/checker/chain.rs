@@ -52,17 +52,21 @@ impl EpochRecord {
     /// Keeps the more complete view. A replica that caught up late has a late start time.
     pub(super) fn merge_record(&mut self, other: Self) {
         let started_at = self.started_at.min(other.started_at);
+        // Only a replica that has the decision can tell `leaderless` from `zyzzyva`.
+        let protocol = if self.decision.is_some() { self.protocol } else { other.protocol };
         let decision = self.decision.take().or(other.decision.clone());
         if other.block_count > self.block_count {
             *self = other;
         }
-        (self.started_at, self.decision) = (started_at, decision);
+        (self.started_at, self.protocol, self.decision) = (started_at, protocol, decision);
     }
 }
 
 struct ChainChecker {
     replica_id: ReplicaId,
     cluster_id: Digest,
+    /// That of epoch 0, which no decision names.
+    first_protocol: ProtocolKind,
     witness: Witness,
     previous: Option<(BlockHeader, Digest)>,
     highest_height: Height,
@@ -72,12 +76,14 @@ struct ChainChecker {
 /// Checks `history`, and passes the blocks that have entries to `replay_queue`.
 pub(super) fn check_chain(
     cluster_id: &Digest,
+    first_protocol: ProtocolKind,
     history: ReplicaHistory,
     replay_queue: SyncSender<BlockRecord>,
 ) -> Witness {
     let mut checker = ChainChecker {
         replica_id: history.replica_id,
         cluster_id: *cluster_id,
+        first_protocol,
         witness: Witness::default(),
         previous: None,
         highest_height: 0,
@@ -158,7 +164,7 @@ impl ChainChecker {
         let decided_protocol = self.decisions.get(&header.epoch).map(|decision| decision.0);
         let first_protocol = self.witness.epochs.get(&header.epoch).map(|epoch| epoch.protocol);
         if let Some(expected) = decided_protocol.or(first_protocol)
-            && expected != header.protocol
+            && expected.get_header_protocol() != header.protocol
         {
             let problem = format!("has protocol {}, expected {expected}", header.protocol);
             self.add_violation(ViolationKind::WrongProtocol, header.height, &problem);
@@ -182,7 +188,11 @@ impl ChainChecker {
         let header = &block.header;
         let decision = self.decisions.get(&header.epoch);
         let epoch = self.witness.epochs.entry(header.epoch).or_insert_with(|| EpochRecord {
-            protocol: header.protocol,
+            protocol: match decision {
+                Some(&(protocol, _)) => protocol,
+                None if header.epoch == 0 => self.first_protocol,
+                None => header.protocol,
+            },
             started_at: block.certified_at,
             leader: None,
             block_count: 0,

@@ -109,6 +109,7 @@ pub fn check_host(
     requests: Vec<RecordStream<RequestRecord>>,
 ) -> (Witness, LoadStatistics) {
     let cluster_id = genesis.compute_cluster_id();
+    let first_protocol = wulan_learner::Learner::new(genesis).get_configuration().protocol;
     let mut witness = Witness::default();
     let mut replay = Replay::new(genesis, !requests.is_empty());
     std::thread::scope(|scope| {
@@ -116,7 +117,11 @@ pub fn check_host(
         let mut receivers = Vec::new();
         for history in replicas {
             let (sender, receiver) = std::sync::mpsc::sync_channel(REPLAY_QUEUE_BLOCKS);
-            readers.push(scope.spawn(move || chain::check_chain(&cluster_id, history, sender)));
+            readers.push(
+                scope.spawn(move || {
+                    chain::check_chain(&cluster_id, first_protocol, history, sender)
+                }),
+            );
             receivers.push(receiver);
         }
         replay.replay_blocks(receivers, &mut witness.violations);

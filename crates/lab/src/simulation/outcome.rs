@@ -243,7 +243,7 @@ impl World<'_> {
         Coverage {
             counts: counts.into_iter().map(|(name, count)| (name, count as u64)).collect(),
             switches: boundaries
-                .map(|(last, first)| (last.header.protocol, first.header.protocol))
+                .map(|(last, first)| (last.get_ordering_protocol(), first.get_ordering_protocol()))
                 .collect(),
         }
     }

@@ -20,8 +20,9 @@ fn create_wide_area_plan(replica_count: usize, policy: Policy, duration: Micros)
 }
 
 /// Returns the highest p99 of any of `seconds`.
-fn find_worst_p99(outcome: &RunOutcome, seconds: std::ops::Range<usize>) -> f64 {
-    outcome.summary.seconds[seconds].iter().map(|second| second.p99_ms.unwrap()).fold(0.0, f64::max)
+fn find_worst_p99(outcome: &RunOutcome, seconds: impl IntoIterator<Item = usize>) -> f64 {
+    let get_p99 = |second: usize| outcome.summary.seconds[second].p99_ms.unwrap();
+    seconds.into_iter().map(get_p99).fold(0.0, f64::max)
 }
 
 #[test]
@@ -34,19 +35,23 @@ fn requests_take_three_delays_across_epochs_whatever_the_clocks_show() {
     let outcome = run_checked(&plan);
     let p99_ms = find_worst_p99(&outcome, 2..8);
     assert!(outcome.summary.epochs.len() > 6 && p99_ms < 3.0 * DELAY_MS + MARGIN_MS, "{p99_ms}");
+    // Terminals of release 0.1.0 must be able to decode every header.
+    assert!(outcome.chain.iter().all(|block| block.header.protocol == Zyzzyva));
+    assert!(outcome.summary.epochs.iter().all(|epoch| epoch.protocol == Leaderless));
 }
 
 #[test]
-fn switches_to_and_from_a_leader_are_no_slower_than_the_leader() {
+fn switches_to_and_from_a_leader_are_no_slower_than_the_adjacent_seconds() {
     let mut plan = create_wide_area_plan(4, Policy::Rotate, 100 * SECOND);
     plan.parameters.epoch_duration_us = 3 * SECOND;
     let outcome = run_checked(&plan);
     for pair in [[Leaderless, Zyzzyva], [Zyzzyva, Leaderless]] {
         let mut windows = outcome.summary.epochs.windows(2);
         let epochs = windows.find(|epochs| [epochs[0].protocol, epochs[1].protocol] == pair);
-        let second = epochs.unwrap()[1].start_s as usize;
-        let p99_ms = find_worst_p99(&outcome, second - 1..second + 2);
-        assert!(p99_ms < 4.0 * DELAY_MS + MARGIN_MS, "{pair:?}: {p99_ms}");
+        let second = (epochs.unwrap()[1].start_s - 0.25) as usize;
+        let p99_ms = find_worst_p99(&outcome, second..second + 2);
+        let control_ms = find_worst_p99(&outcome, [second - 1, second + 2]);
+        assert!(p99_ms < 1.03 * control_ms, "{pair:?}: {p99_ms}, control: {control_ms}");
     }
 }
 
