@@ -12,6 +12,8 @@ use crate::rate::{Nanos, compute_cost};
 const MEBIBYTE: usize = 1024 * 1024;
 /// The response to one fetch range ends with the batch that crosses this weight.
 pub(crate) const MAX_RESPONSE_WEIGHT: usize = 2 * MEBIBYTE;
+/// The weight that a lane's window and the entry queue may hold at any delay.
+pub(crate) const MIN_QUEUE_WEIGHT: usize = 64 * 1024;
 /// The memory charged for a batch beside its payload. It also bounds the count of empty batches.
 const BATCH_OVERHEAD_BYTES: usize = 1024;
 
@@ -31,7 +33,7 @@ pub struct MempoolConfig {
     /// The memory of all sealed, unexecuted batches of correct lanes.
     pub cluster_window_bytes: usize,
     pub lane_batches_per_s: u64,
-    /// The queueing delay, beyond the network's latency, at which overload gives `Busy`.
+    /// How long a request may wait for a lane while blocks execute. Then its bank is overloaded.
     pub max_queueing_delay_us: Micros,
     /// From this round trip on, an optimistic leader holds every partially replicated batch. That
     /// saves one message delay, but gives the leader 2.2 times the ingress of the others. Below it,
@@ -55,11 +57,11 @@ impl Default for MempoolConfig {
             heartbeat_interval_us: 100 * MILLISECOND,
             ack_interval_us: 4 * MILLISECOND,
             batch_bytes: 256 * 1024,
-            cluster_bytes_per_s: 400_000_000,
-            cluster_requests_per_s: 372_000,
+            cluster_bytes_per_s: 540_000_000,
+            cluster_requests_per_s: 496_000,
             cluster_window_bytes: 372 * MEBIBYTE,
             lane_batches_per_s: 500,
-            max_queueing_delay_us: 400 * MILLISECOND,
+            max_queueing_delay_us: SECOND,
             holding_leader_round_trip_us: 120 * MILLISECOND,
             is_forwarding_enabled: true,
             egress_share_percent: 110,
@@ -83,6 +85,8 @@ pub(crate) struct Limits {
     pub fetch_window: usize,
     /// The bytes in flight to one peer: half a second at the lane's rate limit.
     pub peer_window: usize,
+    /// The weight of the requests that wait for a lane. Outstanding forwards may have as much again.
+    pub entry_queue_weight: usize,
     bytes_per_s: u64,
     requests_per_s: u64,
     min_batch_cost: Nanos,
@@ -100,6 +104,7 @@ impl Limits {
             fetch_window: send_window.saturating_mul(3),
             peer_window: (bytes_per_s as usize / 2).max(MAX_RESPONSE_WEIGHT),
             bytes_per_s,
+            entry_queue_weight: (config.cluster_window_bytes / 4).max(MAX_BATCH_BYTES),
             requests_per_s: config.cluster_requests_per_s / lane_count as u64,
             min_batch_cost: compute_cost(1, config.lane_batches_per_s),
         }

@@ -8,6 +8,7 @@ use wulan_types::{
 
 use crate::ack_queue::AckQueue;
 use crate::config::Limits;
+use crate::rate::ProgressClock;
 use crate::timing::Timing;
 use crate::{MempoolConfig, Message, Output};
 
@@ -29,6 +30,9 @@ pub struct Context {
     pub leader: Option<ReplicaId>,
     /// Whether that member stays the leader, and proposes uncertified tips.
     pub has_optimistic_leader: bool,
+    pub progress: ProgressClock,
+    /// The pending weight that the cluster's capacity currently allows for one lane.
+    pub lane_window: usize,
     /// Held batches that have become vouched since the previous poll.
     pub vouched_batches: Vec<Arc<Batch>>,
     pub outputs: Vec<Output>,
@@ -37,11 +41,14 @@ pub struct Context {
 impl Context {
     pub fn new(keyring: Keyring, config: MempoolConfig) -> Self {
         let committee = &keyring.committee;
+        let limits = Limits::new(&config, committee.get_size());
         Self {
             now: 0,
             quorum: committee.get_quorum(),
             weak_quorum: committee.get_weak_quorum(),
-            limits: Limits::new(&config, committee.get_size()),
+            progress: ProgressClock::default(),
+            lane_window: limits.send_window,
+            limits,
             timing: Timing::new(&config),
             environment: Environment::default(),
             ack_queue: AckQueue::default(),

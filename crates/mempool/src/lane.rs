@@ -53,13 +53,6 @@ pub struct HeldBatch {
     acked_at: Option<Micros>,
 }
 
-/// A smaller window for admitted batches, imposed on a flooding lane.
-#[derive(Clone, Copy)]
-pub struct Restriction {
-    pub window: usize,
-    pub ends_at: Micros,
-}
-
 pub struct Lane {
     pub owner: ReplicaId,
     pub executed: Tip,
@@ -74,8 +67,9 @@ pub struct Lane {
     pub process_at: Micros,
     /// When a missing batch or full form is next due to be fetched.
     pub fetch_at: Micros,
-    pub restriction: Option<Restriction>,
     admitted_weight: usize,
+    /// Beyond this admitted weight, batches wait unacked unless a vote needs them.
+    weight_limit: Option<usize>,
     unacked: BTreeSet<Tip>,
     /// Each peer's newest acks for missing batches. Their number bounds `missing`.
     unresolved_acks: Vec<VecDeque<Tip>>,
@@ -117,8 +111,8 @@ impl Lane {
             newest_header: None,
             process_at: Micros::MAX,
             fetch_at: Micros::MAX,
-            restriction: None,
             admitted_weight: 0,
+            weight_limit: None,
             unacked: BTreeSet::new(),
             unresolved_acks: vec![VecDeque::new(); replica_count],
             throttle: Throttle::new(RECEIVE_BURST),
@@ -138,6 +132,16 @@ impl Lane {
 
     pub fn get_memory_bytes(&self) -> usize {
         self.pending_weight + self.missing.len() * size_of::<(Tip, MissingBatch)>()
+    }
+
+    pub fn has_weight_limit(&self) -> bool {
+        self.weight_limit.is_some()
+    }
+
+    pub fn set_weight_limit(&mut self, limit: Option<usize>) {
+        if std::mem::replace(&mut self.weight_limit, limit) != limit {
+            self.process_at = 0;
+        }
     }
 
     pub fn is_pending(&self, tip: Tip) -> bool {

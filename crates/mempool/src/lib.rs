@@ -5,20 +5,23 @@
 //! turn, and carries out the [`Output`]s.
 
 mod ack_queue;
+mod admission;
 mod config;
-mod congestion;
 mod context;
-mod fairness;
 mod fetcher;
+mod forward_target;
 mod forwarder;
 mod holders;
 mod lane;
+mod lane_share;
+mod lane_window;
 mod mempool;
 mod message;
 mod producer;
 mod rate;
 mod recent_batches;
 mod request_index;
+mod router;
 mod send_window;
 mod sender;
 mod timing;
@@ -27,9 +30,10 @@ use std::sync::Arc;
 
 use wulan_types::{Batch, Evidence, Observation, Recipients, ReplicaId, Request, Tip};
 
+pub use admission::AdmissionState;
 pub use config::MempoolConfig;
 pub use mempool::Mempool;
-pub use message::{DeliveryTag, FetchRange, Message};
+pub use message::{DeliveryTag, FetchRange, LaneStatus, Message};
 
 /// The state of one lane after the replica's executed prefix.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

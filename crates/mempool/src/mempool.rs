@@ -14,14 +14,13 @@ use wulan_types::{
 
 use crate::ack_queue::MAX_DELIVERIES;
 use crate::context::Context;
-use crate::fairness::restrict_flooding_lanes;
 use crate::fetcher::{FETCH_BURST, Fetcher};
-use crate::forwarder::{Forwarder, QUOTA_BURST};
 use crate::lane::Lane;
 use crate::producer::Producer;
 use crate::rate::{Throttle, compute_cost};
 use crate::recent_batches::RecentBatches;
 use crate::request_index::RequestIndex;
+use crate::router::Router;
 use crate::sender::Sender;
 use crate::{DeliveryTag, LaneProgress, MempoolConfig, Message, Output};
 
@@ -36,7 +35,6 @@ const MAX_ACKS_PER_LANE: usize = 64;
 struct PeerQuotas {
     acks: Throttle,
     fetches: Throttle,
-    forwards: Throttle,
     /// Covers unvouched batches of other lanes, whose headers are verified on the core thread.
     relays: Throttle,
     forks: Throttle,
@@ -49,7 +47,7 @@ pub struct Mempool {
     quotas: Vec<PeerQuotas>,
     producer: Producer,
     fetcher: Fetcher,
-    forwarder: Forwarder,
+    router: Router,
     sender: Sender,
     executed_batches: RecentBatches,
     request_index: RefCell<RequestIndex>,
@@ -70,7 +68,6 @@ impl Mempool {
         let quotas = PeerQuotas {
             acks: Throttle::new(ACK_BURST),
             fetches: Throttle::new(FETCH_BURST),
-            forwards: Throttle::new(QUOTA_BURST),
             relays: Throttle::new(FETCH_BURST),
             forks: Throttle::new(SECOND),
         };
@@ -78,7 +75,7 @@ impl Mempool {
             quotas: vec![quotas; replica_count],
             producer: Producer::new(lanes[usize::from(context.keyring.own_id)].executed),
             fetcher: Fetcher::new(replica_count),
-            forwarder: Forwarder::new(&context),
+            router: Router::new(&context),
             sender: Sender::new(&context),
             executed_batches: RecentBatches::new(context.config.retention_bytes),
             request_index: RefCell::new(RequestIndex::new(replica_count)),
@@ -124,7 +121,7 @@ impl Mempool {
 
     /// Returns whether requests wait for the next own batch.
     pub fn has_queued_requests(&self) -> bool {
-        self.producer.get_queued_count() > 0
+        self.producer.get_queued_count() + self.router.get_queued_count() > 0
     }
 
     /// Returns the newest own batch that was sealed or restored here, or the executed tip if that
@@ -152,6 +149,7 @@ impl Mempool {
         self.context.has_optimistic_leader = self.context.timing.is_optimistic
             && configuration.protocol.get_leadership() == Leadership::Stable;
         self.select_holders();
+        self.router.set_configuration(&self.context, configuration);
         for lane in &mut self.lanes {
             lane.ordering.is_delayed = configuration.delayed_lanes.contains(&lane.owner);
         }
@@ -181,7 +179,7 @@ impl Mempool {
             return;
         }
         match message {
-            Message::Acks { acks, incarnation, deliveries, accepts_forwards } => {
+            Message::Acks { acks, incarnation, deliveries, lane_status } => {
                 if !self.charge_ack_quota(from, acks.len()) {
                     return;
                 }
@@ -189,7 +187,7 @@ impl Mempool {
                 let deliveries = deliveries.into_iter().filter(|&(sender, _)| sender == own_id);
                 let tags = deliveries.map(|(_, tag)| tag).take(MAX_DELIVERIES);
                 self.sender.record_deliveries(self.context.now, from, tags);
-                self.forwarder.set_accepting(from, accepts_forwards);
+                self.router.record_status(self.context.now, from, lane_status);
                 if incarnation >= self.lanes[usize::from(from)].get_incarnation() {
                     self.record_acks(from, &acks);
                 }
@@ -199,7 +197,7 @@ impl Mempool {
                 self.handle_forward(from, sequence_number, requests);
             }
             Message::Decline { sequence_number } => {
-                self.forwarder.handle_decline(&self.context, from, sequence_number);
+                self.router.handle_decline(self.context.now, from, sequence_number);
             }
         }
     }
@@ -244,9 +242,10 @@ impl Mempool {
             self.run_maintenance();
         }
         self.fetch_missing_batches();
-        self.reroute_requests();
+        self.route_requests();
         let own_index = self.get_own_index();
         self.producer.seal_batches(&mut self.context, &mut self.lanes[own_index]);
+        self.router.record_stages(now, &self.lanes[own_index], self.producer.get_tip());
         self.process_lanes();
         self.sender.send_own_batches(&mut self.context, &self.lanes[own_index]);
         if now >= self.context.ack_queue.get_deadline() {
@@ -257,10 +256,9 @@ impl Mempool {
     fn run_maintenance(&mut self) {
         let now = self.context.now;
         self.maintenance_at = now + MAINTENANCE_INTERVAL;
-        self.forwarder.update_share(&self.context);
+        self.router.update_share(&self.context);
         self.select_holders();
         self.fetcher.evict_expired(now);
-        restrict_flooding_lanes(&self.context, &mut self.lanes, self.producer.is_congested());
     }
 
     fn process_lanes(&mut self) {
@@ -289,15 +287,14 @@ impl Mempool {
         mut acks: &[BatchId],
         mut deliveries: Vec<(ReplicaId, DeliveryTag)>,
     ) {
-        let accepts_forwards = !self.context.environment.is_congested
-            && self.producer.has_spare_room(&self.context, self.get_own_lane());
+        let lane_status = self.get_lane_status();
         let incarnation = self.get_own_lane().get_incarnation();
         while !acks.is_empty() || !deliveries.is_empty() {
             let (chunk, rest) = acks.split_at(acks.len().min(MAX_ACKS_PER_LANE * self.lanes.len()));
             acks = rest;
             let deliveries = std::mem::take(&mut deliveries);
             let message =
-                Message::Acks { acks: chunk.to_vec(), incarnation, deliveries, accepts_forwards };
+                Message::Acks { acks: chunk.to_vec(), incarnation, deliveries, lane_status };
             self.context.outputs.push(Output::Send { to: to.clone(), message });
         }
     }
@@ -310,7 +307,7 @@ impl Mempool {
             context.ack_queue.get_deadline(),
             self.sender.get_deadline(context),
             self.producer.get_deadline(context, self.get_own_lane()),
-            self.forwarder.get_deadline(),
+            self.router.get_deadline(context.now),
         ];
         // A leader gets a turn when it can propose its next own batch.
         let is_leading = context.leader == Some(context.keyring.own_id);
@@ -323,7 +320,7 @@ impl Mempool {
     /// Returns the number of requests in all pending batches and in the own queue.
     pub fn get_backlog_request_count(&self) -> usize {
         let pending_count: usize = self.lanes.iter().map(|lane| lane.pending_request_count).sum();
-        pending_count + self.producer.get_queued_count()
+        pending_count + self.producer.get_queued_count() + self.router.get_queued_count()
     }
 
     /// Estimates the memory of all held batches and requests, in bytes.
@@ -332,7 +329,7 @@ impl Mempool {
             + self.executed_batches.get_weight()
             + self.fetcher.get_staged_weight()
             + self.producer.get_queued_weight()
-            + self.forwarder.get_outstanding_weight()
+            + self.router.get_weight()
     }
 
     /// Removes and returns the outputs, in the order in which they must be carried out.

@@ -14,8 +14,7 @@ pub enum Message {
         /// The batches that have arrived since the previous message, each with the peer that sent
         /// it. They free that peer's window, and promise nothing.
         deliveries: Vec<(ReplicaId, DeliveryTag)>,
-        /// Whether the sender's lane has room for forwarded requests.
-        accepts_forwards: bool,
+        lane_status: LaneStatus,
     },
     Fetch(Vec<FetchRange>),
     /// Asks the receiver to put `requests` in its lane.
@@ -27,6 +26,18 @@ pub enum Message {
     Decline {
         sequence_number: u64,
     },
+}
+
+/// What a replica reports of its own lane, so that others can choose where to forward.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneStatus {
+    pub accepts_forwards: bool,
+    /// Whether all recent batches were late to be certified.
+    pub is_queueing: bool,
+}
+
+impl LaneStatus {
+    pub const AVAILABLE: Self = Self { accepts_forwards: true, is_queueing: false };
 }
 
 impl Message {

@@ -7,7 +7,6 @@ use wulan_types::{Batch, Control, MAX_BATCH_CONTROLS, MILLISECOND, Micros, Reque
 
 use crate::Output;
 use crate::config::compute_request_weight;
-use crate::congestion::CongestionControl;
 use crate::context::Context;
 use crate::lane::{Lane, Validity};
 use crate::rate::{NANOS_PER_MICRO, Throttle};
@@ -37,7 +36,6 @@ pub struct Producer {
     heartbeat_at: Micros,
     is_idle: bool,
     throttle: Throttle,
-    congestion: CongestionControl,
 }
 
 impl Producer {
@@ -54,7 +52,6 @@ impl Producer {
             heartbeat_at: 0,
             is_idle: false,
             throttle: Throttle::new(SEND_BURST),
-            congestion: CongestionControl::default(),
         }
     }
 
@@ -101,15 +98,14 @@ impl Producer {
     /// Returns whether the lane can take a request of one of its own terminals.
     pub fn has_room(&self, context: &Context, lane: &Lane) -> bool {
         self.is_open(context, lane)
-            && lane.pending_weight + self.queued_weight < self.congestion.get_window(context)
+            && lane.pending_weight + self.queued_weight < context.lane_window
             && self.is_queue_short(context, 1)
     }
 
     /// Returns whether the lane can take forwarded requests, and still has room for its own.
     pub fn has_spare_room(&self, context: &Context, lane: &Lane) -> bool {
         self.is_open(context, lane)
-            && lane.pending_weight + self.queued_weight
-                < self.congestion.get_window(context) / 4 * 3
+            && lane.pending_weight + self.queued_weight < context.lane_window / 4 * 3
             && self.is_queue_short(context, 8)
     }
 
@@ -127,16 +123,11 @@ impl Producer {
         self.controls.push_back(control);
     }
 
-    /// Notes that a block has executed own batches of `executed_weight`.
-    pub fn advance_prefix(&mut self, context: &Context, executed: Tip, executed_weight: usize) {
+    /// Notes that a block has executed the own batches up to `executed`.
+    pub fn advance_prefix(&mut self, executed: Tip) {
         self.raise_tip(executed);
         while self.seal_times.pop_front_if(|(tip, _)| tip.position <= executed.position).is_some() {
         }
-        self.congestion.record_block(context, executed_weight, self.get_oldest_age(context.now));
-    }
-
-    pub fn is_congested(&self) -> bool {
-        self.congestion.is_congested()
     }
 
     /// Returns the newest batch that the peers should have processed by now, and when the next one follows.

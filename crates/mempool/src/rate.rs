@@ -59,14 +59,12 @@ impl Throttle {
 
 /// An exponentially weighted rate.
 #[derive(Clone, Default)]
-pub struct RateMeter {
+pub struct RateMeter<const TIME_CONSTANT: Micros = { 250 * MILLISECOND }> {
     total: u64,
     updated_at: Micros,
 }
 
-impl RateMeter {
-    pub const TIME_CONSTANT: Micros = 250 * MILLISECOND;
-
+impl<const TIME_CONSTANT: Micros> RateMeter<TIME_CONSTANT> {
     pub fn add_amount(&mut self, now: Micros, amount: u64) {
         self.total = self.get_total(now).saturating_add(amount);
         self.updated_at = now;
@@ -74,12 +72,33 @@ impl RateMeter {
 
     /// Returns the amount for each second.
     pub fn get_rate(&self, now: Micros) -> u64 {
-        self.get_total(now).saturating_mul(SECOND / Self::TIME_CONSTANT)
+        self.get_total(now).saturating_mul(SECOND / TIME_CONSTANT)
     }
 
     fn get_total(&self, now: Micros) -> u64 {
         let elapsed = now.saturating_sub(self.updated_at);
-        self.total.saturating_mul(Self::TIME_CONSTANT) / (Self::TIME_CONSTANT + elapsed)
+        self.total.saturating_mul(TIME_CONSTANT) / (TIME_CONSTANT + elapsed)
+    }
+}
+
+/// A clock that runs only while blocks execute. A stall says nothing about capacity, so the
+/// delay that detects overload is measured in this *progress time*.
+#[derive(Default)]
+pub struct ProgressClock {
+    time: Micros,
+    executed_at: Micros,
+}
+
+impl ProgressClock {
+    /// What exceeds this between two blocks is a stall.
+    const MAX_BLOCK_GAP: Micros = 200 * MILLISECOND;
+
+    pub fn get_time(&self) -> Micros {
+        self.time
+    }
+
+    pub fn record_block(&mut self, now: Micros) {
+        self.time += (now - std::mem::replace(&mut self.executed_at, now)).min(Self::MAX_BLOCK_GAP);
     }
 }
 

@@ -127,11 +127,6 @@ impl Timing {
         self.round_trip * 3 / 2 + 4 * self.get_ack_delay() + 10 * MILLISECOND
     }
 
-    /// Returns the time without progress after which a lane or a peer counts as silent.
-    pub fn get_silence_timeout(&self) -> Micros {
-        2 * self.heartbeat_interval + self.round_trip / 2 + 4 * self.get_ack_delay()
-    }
-
     /// Returns an upper estimate of the time from sealing to execution without queueing.
     pub fn get_base_latency(&self) -> Micros {
         4 * self.round_trip + 50 * MILLISECOND

@@ -16,7 +16,7 @@ use crate::inbox::{Backlog, Inbox};
 use crate::pacing::{CpuPressure, Pacer};
 use crate::peers::Peers;
 use crate::status::StatusSource;
-use crate::terminals::Reply;
+use crate::terminals::{Gateway, Reply};
 use crate::trace::Tracer;
 use crate::verifier::{MemberWork, Verifier, Work};
 use crate::workers::{JobQueues, Recorder};
@@ -34,6 +34,7 @@ pub(crate) struct Outputs {
     pub encoder: Sender<(Recipients, PeerMessage)>,
     pub log: Log,
     pub verifier: Arc<Verifier>,
+    pub gateway: Arc<Gateway>,
     pub replies: mpsc::Sender<Vec<Reply>>,
     pub jobs: JobQueues,
     pub recorder: Recorder,
@@ -66,6 +67,7 @@ impl Outputs {
                 Action::Certified(certified) => {
                     self.recorder.record_block(certified.block.clone(), get_unix_time());
                 }
+                Action::SetAdmission(state) => self.gateway.set_admission(state),
                 Action::Run(job) => self.jobs.submit_job(job),
                 Action::Stop(reason) => {
                     crate::process::stop_process("the replica cannot continue", reason)

@@ -94,13 +94,6 @@ impl Peers {
         Outgoing { recipients, priority, message: bytes.into() }
     }
 
-    /// Returns whether the own interface is the bottleneck.
-    pub fn is_congested(&self) -> bool {
-        let links = self.network.get_link_statistics();
-        let links = links.iter().map(|link| link.connected && link.is_congested);
-        wulan_types::detect_congestion(&self.keyring.committee, links)
-    }
-
     pub fn get_measurements(&self) -> Vec<LinkMeasurement> {
         let links = self.keyring.committee.get_ids().zip(self.network.get_link_statistics());
         links

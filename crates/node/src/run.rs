@@ -264,6 +264,7 @@ impl Node {
                 peers,
                 log,
                 verifier: self.verifier.clone(),
+                gateway: self.gateway.clone(),
                 replies,
                 jobs: JobQueues::start_threads(&self.storage, &self.inbox)?,
                 recorder: Recorder::start_thread(self.activity.clone(), history, trace_file)?,

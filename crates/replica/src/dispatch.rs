@@ -231,18 +231,24 @@ impl Replica {
         matches!(self.executor.ledger.check_admission(request), Admission::New)
     }
 
-    /// Declines requests that cannot execute, which every replica would otherwise store.
-    fn handle_forward(&mut self, from: ReplicaId, sequence_number: u64, requests: Vec<Request>) {
-        let now = self.context.now;
-        let Some(request) = requests.iter().find(|request| !self.is_new_request(request)) else {
+    /// Drops the requests that cannot execute, which every replica would otherwise store.
+    fn handle_forward(
+        &mut self,
+        from: ReplicaId,
+        sequence_number: u64,
+        mut requests: Vec<Request>,
+    ) {
+        let sample = requests.extract_if(.., |request| !self.is_new_request(request)).last();
+        let Some(request) = sample.filter(|_| requests.is_empty()) else {
             let forward = MempoolMessage::Forward { sequence_number, requests };
-            return self.mempool.handle_message(now, from, forward);
+            return self.mempool.handle_message(self.context.now, from, forward);
         };
+        let now = self.context.now;
         let decline = MempoolMessage::Decline { sequence_number };
         self.context.send_to_peer(from, PeerMessage::Mempool(decline));
         // A sample is still verified, because the driver suspends the sender of an invalid one.
         if self.context.peers.get_peer_mut(from).sample_limit.try_pass(now, SAMPLE_INTERVAL) {
-            let requests = vec![request.clone()];
+            let requests = vec![request];
             self.context.actions.push(Action::VerifyForward { from, requests });
         }
     }

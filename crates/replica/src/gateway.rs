@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use wulan_ledger::{Admission, Ledger};
-use wulan_mempool::Mempool;
+use wulan_mempool::{AdmissionState, Mempool};
 use wulan_types::{
     CertifiedBlock, Digest, Height, MILLISECOND, Micros, Query, Refusal, ReplicaId, Request,
     RequestId, SECOND,
@@ -28,7 +28,7 @@ const MAX_REPEAT_READ_COUNT: usize = 48;
 const RECENT_BLOCK_COUNT: usize = 1_024;
 const RECENT_ENTRY_COUNT: usize = 600_000;
 /// A younger request is unlikely to be in a batch, so the search is skipped.
-const RETRY_AGE: Micros = 200 * MILLISECOND;
+const RETRY_AGE: Micros = 100 * MILLISECOND;
 /// After this long, a repeated request is ordered again, since its batch may never commit.
 const RESUBMIT_DELAY: Micros = SECOND;
 
@@ -54,6 +54,7 @@ pub(crate) struct Gateway {
     connection_quotas: ConnectionQuotas,
     query_times: QueryTimes,
     read_count: usize,
+    admission: AdmissionState,
 }
 
 /// What the gateway needs to know of the rest of the replica.
@@ -120,6 +121,7 @@ impl Gateway {
             return Err(Refusal::TooEarly);
         }
         let is_unexecuted = matches!(admission, Admission::New);
+        let find_bank = || inputs.ledger.get_owner(&id.terminal).ok_or(Refusal::UnknownTerminal);
         if let Some(pending) = self.pending.get_mut(&digest) {
             self.connection_quotas.charge_connection(context, connection)?;
             if connection != pending.first_connection
@@ -136,7 +138,7 @@ impl Gateway {
                 && now >= pending.submitted_at + RESUBMIT_DELAY
                 && inputs.certified_at + RESUBMIT_DELAY / 2 > now;
             if is_needed {
-                mempool.submit_request(now, request)?;
+                mempool.submit_request(now, find_bank()?, request)?;
                 pending.submitted_at = now;
             }
             return Ok(is_needed);
@@ -148,13 +150,13 @@ impl Gateway {
             && (unix_time.saturating_sub(id.created_at) < RETRY_AGE
                 || !mempool.holds_request(&request));
         if is_needed {
-            let bank = inputs.ledger.get_owner(&id.terminal).ok_or(Refusal::UnknownTerminal)?;
+            let bank = find_bank()?;
             let can_execute =
                 unix_time <= *validity.end() && inputs.ledger.find_execution(&id).is_none();
             let quotas =
                 if can_execute { &mut self.signer_quotas } else { &mut self.unexecutable_quotas };
             let signer = Signer { terminal: id.terminal, bank };
-            quotas.charge_signer(context, signer, || mempool.submit_request(now, request))?;
+            quotas.charge_signer(context, signer, || mempool.submit_request(now, bank, request))?;
         } else {
             self.connection_quotas.charge_connection(context, connection)?;
         }
@@ -165,6 +167,21 @@ impl Gateway {
             PendingRequest { first_connection: connection, other_connections, submitted_at: now },
         );
         Ok(is_needed)
+    }
+
+    /// Passes the admission controller's decisions to the driver.
+    pub fn update_admission(&mut self, context: &mut Context, mempool: &mut Mempool) {
+        let (state, expired) = mempool.update_admission();
+        if std::mem::replace(&mut self.admission, state) != state {
+            context.actions.push(Action::SetAdmission(state));
+        }
+        expired.into_iter().for_each(|digest| self.refuse_pending(context, digest, Refusal::Busy));
+    }
+
+    fn refuse_pending(&mut self, context: &mut Context, digest: Digest, reason: Refusal) {
+        for connection in self.take_waiters(&digest) {
+            context.send_refusal(connection, digest, reason);
+        }
     }
 
     /// Counts `query` of a terminal of `bank` against its signer or, if it may be a repeat, against
@@ -261,9 +278,7 @@ impl Gateway {
             context.actions.push(Action::Receipts { block: block.clone(), recipients });
         }
         for &(digest, reason) in refusals {
-            for connection in self.take_waiters(&digest) {
-                context.send_refusal(connection, digest, reason);
-            }
+            self.refuse_pending(context, digest, reason);
         }
         self.recent_entry_count += block.block.entries.len();
         self.recent_blocks.push_back(block.clone());

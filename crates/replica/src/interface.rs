@@ -8,7 +8,7 @@ use wulan_types::{
     Recipients, Record, ReplicaId, Report, Request, ServerMessage,
 };
 
-use crate::{Job, JobResult, PeerMessage, ReplicaConfig, ReplicaStatus};
+use crate::{AdmissionState, Job, JobResult, PeerMessage, ReplicaConfig, ReplicaStatus};
 
 /// The driver's name for a terminal's connection.
 pub type ConnectionId = u64;
@@ -75,6 +75,8 @@ pub enum Action {
         connection: ConnectionId,
         message: ServerMessage,
     },
+    /// The driver applies it to terminals' messages until the next one.
+    SetAdmission(AdmissionState),
     /// Each connection gets the receipt of one entry index. The driver builds them.
     Receipts {
         block: Arc<CertifiedBlock>,

@@ -54,3 +54,4 @@ pub use message::*;
 pub use recovery::Recovery;
 pub use replica::Replica;
 pub use status::{MemberStatus, ReplicaStatus, Standing};
+pub use wulan_mempool::AdmissionState;

@@ -325,6 +325,7 @@ impl Core for Replica {
             }
             self.route_outputs();
             self.mempool.poll(now);
+            self.gateway.update_admission(&mut self.context, &mut self.mempool);
             self.route_outputs();
         }
         self.send_progress();

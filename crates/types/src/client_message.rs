@@ -79,6 +79,8 @@ pub enum Notice {
     Redirect,
     /// The cluster certifies no blocks, so a copy to another replica will not help.
     Stalled,
+    /// The cluster is at its capacity, so a copy to another replica only lengthens the queues.
+    Queueing,
 }
 
 impl ServerMessage {

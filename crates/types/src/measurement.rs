@@ -69,14 +69,6 @@ pub struct Environment {
     /// Unix time minus the driver's monotonic time.
     pub clock_offset_us: i64,
     pub is_disk_full: bool,
-    /// Whether the replica sends more than its own network interface can carry.
-    pub is_congested: bool,
-}
-
-/// Computes [`Environment::is_congested`] from whether each link is connected and congested.
-/// Faulty peers alone cannot make f + 1 links say so.
-pub fn detect_congestion(committee: &crate::Committee, links: impl Iterator<Item = bool>) -> bool {
-    links.filter(|&is_congested| is_congested).count() >= committee.get_weak_quorum()
 }
 
 impl Environment {

@@ -256,6 +256,7 @@ impl Cluster {
                 let result = job.run(&*process.storage).unwrap();
                 self.pass_event(bank, Event::JobFinished(result));
             }
+            Action::SetAdmission(_) => {}
             Action::Stop(reason) => panic!("replica {bank} stopped: {reason}"),
         }
     }

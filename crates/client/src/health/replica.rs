@@ -9,6 +9,7 @@ const QUARANTINE_DURATION: Micros = 10 * SECOND;
 /// The same for a replica that fails again soon after its recovery. It doubles each time.
 const BACKOFF_RANGE: (Micros, Micros) = (2 * SECOND, 60 * SECOND);
 const STALL_REPORT_DURATION: Micros = 5 * SECOND;
+const QUEUEING_REPORT_DURATION: Micros = 2 * SECOND;
 /// One late request outweighs this many timely ones.
 const LATE_PENALTY: u32 = 4;
 const MAX_PENALTY: u32 = 3 * LATE_PENALTY;
@@ -38,6 +39,7 @@ pub(crate) struct ReplicaHealth {
     probation_until: Micros,
     next_probe_at: Micros,
     stall_reported_until: Micros,
+    queueing_reported_until: Micros,
 }
 
 impl ReplicaHealth {
@@ -61,6 +63,14 @@ impl ReplicaHealth {
 
     pub fn has_reported_stall(&self, now: Micros) -> bool {
         now < self.stall_reported_until
+    }
+
+    pub fn record_queueing_report(&mut self, now: Micros) {
+        self.queueing_reported_until = now + QUEUEING_REPORT_DURATION;
+    }
+
+    pub fn has_reported_queueing(&self, now: Micros) -> bool {
+        now < self.queueing_reported_until
     }
 
     /// Starts or renews the avoidance.

@@ -88,6 +88,7 @@ impl Router {
                 self.redirected_until = now + self.apply_jitter(REDIRECT_DURATION_RANGE);
             }
             Notice::Redirect => {}
+            Notice::Queueing => health.get_replica_mut(replica).record_queueing_report(now),
             Notice::Stalled => health.get_replica_mut(replica).record_stall_report(now),
         }
     }
@@ -112,7 +113,8 @@ impl Router {
         };
         let can_probe = submission.routing == Routing::Entry
             && submission.is_request()
-            && !health.overload.is_ongoing(now);
+            && !health.overload.is_ongoing(now)
+            && !health.get_replica(replica).has_reported_queueing(now);
         let probed = can_probe.then(|| self.claim_probe(now, health, replica)).flatten();
         match probed {
             Some(pair) => {
@@ -215,7 +217,10 @@ impl Router {
         } else if age < self.get_hedge_delay(health, self.get_home_replica()) {
             false
         } else {
-            let can_hedge = open_count <= 1 && !is_stalled && !health.overload.is_ongoing(now);
+            let is_queueing = (submission.list_waiting())
+                .any(|attempt| health.get_replica(attempt.replica).has_reported_queueing(now));
+            let can_hedge =
+                open_count <= 1 && !is_queueing && !is_stalled && !health.overload.is_ongoing(now);
             let interval = self.apply_jitter(STALLED_ROUND_INTERVAL_RANGE);
             let can_search = age >= SEARCH_AGE
                 && (!is_stalled || now >= submission.get_last_send_time() + interval);

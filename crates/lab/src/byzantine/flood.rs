@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use wulan_consensus::{Message, Status};
-use wulan_mempool::{FetchRange, Message as MempoolMessage};
+use wulan_mempool::{FetchRange, LaneStatus, Message as MempoolMessage};
 use wulan_replica::{Action, HeightSignature, PeerMessage, TransferRequest};
 use wulan_types::{
     Batch, BatchId, Height, MILLISECOND, Micros, Recipients, Record, Request, Tip, Vote,
@@ -131,7 +131,7 @@ impl Flooder {
                     acks,
                     incarnation: u64::MAX,
                     deliveries: Vec::new(),
-                    accepts_forwards: true,
+                    lane_status: LaneStatus::AVAILABLE,
                 })
             }
             selector @ (5 | 6) => {

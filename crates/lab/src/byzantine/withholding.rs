@@ -1,6 +1,6 @@
 //! `withhold_data`.
 
-use wulan_mempool::Message;
+use wulan_mempool::{LaneStatus, Message};
 use wulan_replica::{Action, PeerMessage};
 use wulan_types::{BatchId, Recipients};
 
@@ -33,7 +33,12 @@ pub(super) fn ack_blindly(attacker: &Attacker, message: &PeerMessage, output: &m
 /// Returns acks that claim an incarnation which no rejoin ends.
 pub fn create_false_acks(acks: Vec<BatchId>) -> PeerMessage {
     let (incarnation, deliveries) = (u64::MAX, Vec::new());
-    PeerMessage::Mempool(Message::Acks { acks, incarnation, deliveries, accepts_forwards: true })
+    PeerMessage::Mempool(Message::Acks {
+        acks,
+        incarnation,
+        deliveries,
+        lane_status: LaneStatus::AVAILABLE,
+    })
 }
 
 /// Keeps batches from f correct replicas, which differ between Byzantine replicas. Returns whether

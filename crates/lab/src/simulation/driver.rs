@@ -8,7 +8,7 @@ use wulan_node::{MemberWork, Offenders};
 use wulan_replica::{Action, Core, Event, PeerMessage, Recovery, Setup};
 use wulan_types::{
     ClientMessage, Digest, Environment, LinkMeasurement, MILLISECOND, Micros, Recipients, Record,
-    ReplicaId, SECOND, ServerMessage, detect_congestion,
+    ReplicaId, SECOND, ServerMessage,
 };
 
 use super::cpu::{EVENT_COST, JOB_COST, PACKET_COST};
@@ -38,7 +38,6 @@ pub(super) struct DriverCounts {
     pub adversary_proposal_count: usize,
     pub adversary_request_count: usize,
     pub recovered_member_count: usize,
-    pub congested_sample_count: usize,
     pub saturated_sample_count: usize,
 }
 
@@ -84,6 +83,7 @@ impl World<'_> {
             offenders: Offenders::new(replica_count),
             deferred_events: Vec::new(),
             connections: Default::default(),
+            admission: Default::default(),
         });
         self.measure_environment(index);
         self.reconnect_machine(index);
@@ -166,12 +166,7 @@ impl World<'_> {
             }
             measurement.is_connected &= now < *reached_at + LINK_TIMEOUT;
         }
-        let congested_links = (0..).zip(&process.links).map(|(peer, measurement)| {
-            measurement.is_connected && self.links.is_congested(now, id, peer)
-        });
-        let is_congested = detect_congestion(&self.keys.committee, congested_links);
         let cpu_permille = machine.cpu.measure_utilisation(now);
-        self.counts.congested_sample_count += usize::from(is_congested);
         self.counts.saturated_sample_count += usize::from(cpu_permille >= SATURATED_CPU_PERMILLE);
         let (egress_permille, egress_queue_us) = self.links.measure_egress(now, id);
         let environment = Environment {
@@ -182,7 +177,6 @@ impl World<'_> {
             sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
             clock_offset_us: (UNIX_START + process.started_at) as i64 + machine.clock_skew_us,
             is_disk_full: machine.full_disk_count > 0,
-            is_congested,
         };
         process.core.handle_event(now - process.started_at, Event::Environment(environment));
         machine.needs_poll = true;
@@ -306,6 +300,9 @@ impl World<'_> {
                 self.start_verification(index, MemberWork::Forward { from, requests });
             }
             Action::Reply { connection, message } => self.send_reply(index, connection, message),
+            Action::SetAdmission(state) => {
+                self.machines[index].process.iter_mut().for_each(|own| own.admission = state)
+            }
             Action::Receipts { block, recipients } => {
                 for (connection, entry_index) in recipients {
                     let receipt =

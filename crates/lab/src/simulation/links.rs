@@ -17,10 +17,6 @@ const SMALL_EXPECTED_WAIT_US: f64 = 200.0;
 /// The real link sends a small message in at most this many packets.
 const MAX_COPY_COUNT: i32 = 3;
 const MIN_RETRANSMISSION_US: Micros = 5 * MILLISECOND;
-/// The real link signals congestion at this queueing delay plus a tenth of the round trip.
-const CONGESTED_QUEUE_US: Micros = 14 * MILLISECOND;
-/// How long the real link reports one signal.
-const CONGESTION_SIGNAL_DURATION: Micros = 300 * MILLISECOND;
 
 /// The share of a packet that a small message takes, since those for one peer are coalesced.
 const SMALL_MESSAGE_PACKETS: f64 = 0.5;
@@ -65,8 +61,6 @@ pub(super) struct Links {
     egresses: Vec<Bottleneck>,
     /// Each replica's limit on the packets that it sends and receives.
     interfaces: Vec<Bottleneck>,
-    /// For each directed link, until when it reports congestion.
-    congested_until: Vec<Micros>,
     /// For each directed link, the classes that are dropped, by disruption index.
     filters: Vec<BTreeMap<usize, Traffic>>,
 }
@@ -81,7 +75,6 @@ impl Links {
             hardware,
             egresses: vec![Bottleneck::default(); replica_count],
             interfaces: vec![Bottleneck::default(); replica_count],
-            congested_until: vec![0; replica_count * replica_count],
             filters: vec![BTreeMap::new(); replica_count * replica_count],
         };
         links.start_phase(scenario, 0);
@@ -133,11 +126,6 @@ impl Links {
             || self.filters[index].values().any(|&traffic| traffic == Traffic::All)
     }
 
-    /// Returns whether a recent message from `from` to `to` waited in the egress queue.
-    pub fn is_congested(&self, now: Micros, from: ReplicaId, to: ReplicaId) -> bool {
-        now < self.congested_until[self.get_index(from, to)]
-    }
-
     /// Returns the utilisation of the tighter limit since the previous call, and the queueing delay.
     pub fn measure_egress(&mut self, now: Micros, replica: ReplicaId) -> (u16, Micros) {
         let index = usize::from(replica);
@@ -187,9 +175,6 @@ impl Links {
         }
         let byte_count = self.hardware.count_bytes(message);
         let egress = &mut self.egresses[usize::from(from)];
-        if egress.get_queue_delay(now) > CONGESTED_QUEUE_US + round_trip_us / 10 {
-            self.congested_until[index] = now + CONGESTION_SIGNAL_DURATION;
-        }
         let egress_delay = (self.bytes_per_us)
             .map_or(0, |rate| egress.charge_service(now, byte_count / rate, is_small));
         let least_count = if is_small { SMALL_MESSAGE_PACKETS } else { 1.0 };

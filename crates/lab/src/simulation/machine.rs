@@ -33,6 +33,7 @@ pub(super) struct Process {
     pub deferred_events: Vec<ProcessEvent>,
     /// The open connections, with the time at which each completes its handshake.
     pub connections: BTreeMap<TerminalIndex, Micros>,
+    pub admission: wulan_replica::AdmissionState,
 }
 
 impl Process {

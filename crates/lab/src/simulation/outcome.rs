@@ -193,7 +193,6 @@ impl World<'_> {
             ),
             ("recovered_members", self.counts.recovered_member_count),
             ("suspensions", self.counts.suspension_count),
-            ("congested_samples", self.counts.congested_sample_count),
             ("saturated_samples", self.counts.saturated_sample_count),
             ("blocks", blocks().count()),
             ("executions", self.invariants.executions.len()),

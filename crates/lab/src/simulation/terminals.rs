@@ -6,8 +6,8 @@ use std::sync::Arc;
 use wulan_client::{Cluster, Completion, ConnectionFailure, Output, Terminal, Ticket};
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
-    AccountId, ClientMessage, EntryPosition, Micros, Operation, QueryKind, ReplicaId, Request,
-    RequestId, SECOND,
+    AccountId, ClientMessage, EntryPosition, Micros, Notice, Operation, QueryKind, Refusal,
+    ReplicaId, Request, RequestId, SECOND, ServerMessage,
 };
 
 use super::invariants::require;
@@ -287,9 +287,23 @@ impl World<'_> {
             Some(process) => {
                 // TCP and TLS take two round trips.
                 let ready_at = *process.connections.entry(terminal).or_insert(now + 4 * delay);
-                let delay = delay
-                    + self.links.charge_terminal(now, replica)
-                    + machine.cpu.charge_verification(now, 1);
+                let delay = delay + self.links.charge_terminal(now, replica);
+                let (admission, is_running) = (process.admission, machine.pause_count == 0);
+                let is_refused = is_running && admission.refuses_message(&message);
+                if is_refused || (is_running && admission.is_cluster_queueing) {
+                    let digest = message.compute_digest(&self.keys.committee.cluster_id);
+                    let message = Box::new(match is_refused {
+                        true => ServerMessage::Refusal { digest, reason: Refusal::Busy },
+                        false => ServerMessage::Notice { digest, notice: Notice::Queueing },
+                    });
+                    let event = TerminalEvent::Receive { from: replica, message };
+                    let delay = ready_at.saturating_sub(now) + 2 * delay;
+                    self.queue.schedule_after(delay, WorldEvent::Terminal { terminal, event });
+                }
+                if is_refused {
+                    return;
+                }
+                let delay = delay + machine.cpu.charge_verification(now, 1);
                 let event = ProcessEvent::Submit { terminal, message: Box::new(message) };
                 self.schedule_for_process(ready_at.saturating_sub(now) + delay, target, event);
             }

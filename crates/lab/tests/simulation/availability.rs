@@ -17,7 +17,7 @@ fn create_ack(id: BatchId) -> PeerMessage {
         acks,
         incarnation,
         deliveries: Vec::new(),
-        accepts_forwards,
+        lane_status: wulan_mempool::LaneStatus { accepts_forwards, is_queueing: false },
     })
 }
 

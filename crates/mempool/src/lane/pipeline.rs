@@ -132,8 +132,8 @@ impl Lane {
         let Some(held) = self.batches.get_mut(&tip) else { return Micros::MAX };
         let is_own = self.owner == context.keyring.own_id;
         if !held.is_admitted {
-            let is_restricted =
-                self.restriction.is_some_and(|limit| self.admitted_weight >= limit.window);
+            let is_restricted = !held.is_awaited
+                && self.weight_limit.is_some_and(|limit| self.admitted_weight >= limit);
             if !held.is_vouched && (self.is_closed || is_restricted) {
                 return Micros::MAX;
             }

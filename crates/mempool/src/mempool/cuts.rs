@@ -9,6 +9,7 @@ use wulan_types::{
 
 use super::Mempool;
 use crate::lane::{HeldBatch, Lane, Need};
+use crate::lane_window::enforce_window;
 use crate::{LaneProgress, Output};
 
 /// How much later than expected a certification must be to count as an outage.
@@ -218,6 +219,7 @@ impl Mempool {
             if let Err(missing) = lane.collect_chain(tip, executed.position, &mut batches) {
                 is_complete = false;
                 if is_committed {
+                    self.router.record_missing_batch();
                     lane.require_batch(&self.context, missing, Need::Blocking);
                 }
             }
@@ -251,7 +253,6 @@ impl Mempool {
     pub fn advance_lanes(&mut self, now: Micros, progress: &[LaneProgress]) {
         self.context.set_time(now);
         self.executed_batches.start_generation();
-        self.record_vouched_batches();
         let context = &self.context;
         for (member, progress) in (0..).zip(progress).take(self.lanes.len()) {
             if member != context.keyring.own_id
@@ -262,26 +263,20 @@ impl Mempool {
             }
         }
         for (lane, &progress) in self.lanes.iter_mut().zip(progress) {
-            let previous_weight = lane.pending_weight;
             let removed = lane.advance_prefix(progress);
             // Every executed batch has a log record. Others are forks or junk.
             let is_logged = |held: &HeldBatch| held.durability.has_record();
-            for held in removed.iter().filter(|held| is_logged(held) && !held.is_vouched) {
-                self.forwarder.record_batch(context, &held.batch);
-            }
-            self.forwarder.advance_lane(context.now, lane.owner, lane.executed, &removed);
-            self.forwarder.take_back_uncertified(context, lane);
+            self.router.record_execution(context, lane, &removed);
             for held in removed.into_iter().filter(is_logged) {
                 self.executed_batches.insert_batch(context.now, held.batch);
             }
             if lane.owner == context.keyring.own_id {
-                self.producer.advance_prefix(
-                    context,
-                    lane.executed,
-                    previous_weight - lane.pending_weight,
-                );
+                self.producer.advance_prefix(lane.executed);
             }
         }
         self.executed_batches.evict_expired(context.now, context.config.retention_us);
+        let own_lane = &self.lanes[self.get_own_index()];
+        self.router.finish_block(&mut self.context, own_lane);
+        enforce_window(&self.context, &mut self.lanes);
     }
 }

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use wulan_mempool::{LaneProgress, Mempool, MempoolConfig, Message, Output};
 use wulan_types::testing::TestCluster;
 use wulan_types::{
-    AccountId, Batch, BatchForm, BatchId, Cut, Environment, EpochConfiguration, Evidence,
+    AccountId, Batch, BatchForm, BatchId, Cut, Digest, Environment, EpochConfiguration, Evidence,
     LinkMeasurement, MILLISECOND, Micros, Observation, Operation, ProtocolKind, ReplicaId,
     Replication, Request, SECOND, Signer, Tip, TipMode,
 };
@@ -48,6 +48,7 @@ pub struct Counters {
     pub verified_requests: usize,
     pub forwarded_requests: usize,
     pub sealed_requests: usize,
+    pub refused_requests: usize,
     pub fetched_batches: usize,
     pub received_batch_bytes: usize,
     pub ack_messages: usize,
@@ -76,6 +77,7 @@ pub struct Replica {
     /// The only sender whose batches get `batch_queue_delay`, if not all do.
     pub queued_sender: Option<ReplicaId>,
     executing_until: Micros,
+    is_refusing: bool,
 }
 
 /// What happened to the offered requests, as replica 0 executed them.
@@ -109,8 +111,8 @@ pub struct Cluster {
     pub replication: Replication,
     pub executions_per_s: u64,
     pub results: Results,
-    /// Accepted requests that replica 0 has not executed, by creation time.
-    pub outstanding: HashMap<u64, Micros>,
+    /// Accepted requests that replica 0 has not executed.
+    pub outstanding: HashMap<Digest, Micros>,
     config: MempoolConfig,
     terminal: Arc<dyn Signer>,
     slots: Vec<Slot>,
@@ -142,6 +144,7 @@ impl Cluster {
                 batch_queue_delay: 0,
                 queued_sender: None,
                 executing_until: 0,
+                is_refusing: false,
             }
         };
         Self {
@@ -305,10 +308,12 @@ impl Cluster {
         let replica = &mut self.replicas[index];
         let mut has_work = !requests.is_empty() || replica.mempool.get_deadline() <= Some(now);
         for request in requests {
-            let key = request.id.created_at;
-            match replica.mempool.submit_request(now, request) {
-                Ok(()) => drop(self.outstanding.insert(key, now)),
-                Err(_) => self.results.refused_count += 1,
+            let key = request.digest;
+            if !replica.is_refusing && replica.mempool.submit_request(now, id, request).is_ok() {
+                self.outstanding.insert(key, now);
+            } else {
+                self.results.refused_count += 1;
+                replica.counters.refused_requests += 1;
             }
         }
         while let Some(entry) = replica.inbox.first_entry().filter(|entry| entry.key().0 <= now) {
@@ -323,6 +328,11 @@ impl Cluster {
             replica.mempool.poll(now);
             assert!(replica.mempool.get_deadline() > Some(now));
             replica.counters.turns += 1;
+            let (admission, expired) = replica.mempool.update_admission();
+            replica.is_refusing = admission.refused_banks.contains(id);
+            self.results.refused_count += expired.len();
+            replica.counters.refused_requests += expired.len();
+            expired.iter().for_each(|digest| _ = self.outstanding.remove(digest));
         }
         let outputs = replica.mempool.take_outputs();
         replica.counters.busy_time += started_at.elapsed();
@@ -398,7 +408,7 @@ impl Cluster {
             return;
         }
         for request in &batch.requests {
-            match self.outstanding.remove(&request.id.created_at) {
+            match self.outstanding.remove(&request.digest) {
                 Some(accepted_at) => self.results.latencies.push(self.now - accepted_at),
                 None => self.results.duplicate_count += 1,
             }

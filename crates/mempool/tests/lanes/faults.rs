@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use wulan_mempool::{MempoolConfig, Message};
+use wulan_mempool::{LaneStatus, MempoolConfig, Message};
 use wulan_types::{
     Batch, BatchId, MILLISECOND, ReplicaId, Replication, Request, SECOND, Tip, TipMode, hash_value,
 };
 
 use crate::cluster::{Cluster, Packet, Results};
-use crate::load::create_small_cluster;
+use crate::load::{create_small_cluster, scale_down_cluster};
 
 const LIARS: [ReplicaId; 2] = [5, 6];
 const CORRECT: std::ops::Range<ReplicaId> = 0..5;
@@ -53,7 +53,7 @@ fn send_liar_acks(cluster: &mut Cluster, acks: Vec<BatchId>) {
         acks,
         incarnation: u64::MAX,
         deliveries: Vec::new(),
-        accepts_forwards: true,
+        lane_status: LaneStatus::AVAILABLE,
     });
     for liar in LIARS {
         CORRECT.for_each(|to| cluster.send_packet(liar, to, &packet));
@@ -152,7 +152,9 @@ fn vouched_batch_is_fetched_past_silent_ackers_and_certified_everywhere() {
 
 #[test]
 fn withholding_lanes_cost_at_most_one_fetch() {
-    let mut cluster = create_small_cluster(50 * MILLISECOND);
+    // The withholders are correct mempools, which would otherwise move their load to faster lanes.
+    let config = MempoolConfig { is_forwarding_enabled: false, ..MempoolConfig::default() };
+    let mut cluster = scale_down_cluster(50 * MILLISECOND, config);
     cluster.drop_rule = Box::new(|from, to, packet| match packet {
         Packet::Batch(batch) => {
             LIARS.contains(&from) && (batch.id.lane != from || to % 5 / 2 == from % 5)

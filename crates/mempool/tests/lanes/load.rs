@@ -5,12 +5,15 @@ use wulan_types::{MILLISECOND, Micros, SECOND, TipMode};
 
 use crate::cluster::{Cluster, Results};
 
-/// Creates 7 replicas whose lanes have a tenth of the limits that 31 have by default.
+/// Creates 7 replicas whose lanes carry 1,200 requests a second, with a tenth of the memory of 31.
 pub fn create_small_cluster(round_trip: Micros) -> Cluster {
-    let default = MempoolConfig::default();
+    scale_down_cluster(round_trip, MempoolConfig::default())
+}
+
+pub fn scale_down_cluster(round_trip: Micros, default: MempoolConfig) -> Cluster {
     let config = MempoolConfig {
-        cluster_bytes_per_s: default.cluster_bytes_per_s * 7 / 310,
-        cluster_requests_per_s: default.cluster_requests_per_s * 7 / 310,
+        cluster_bytes_per_s: 400_000_000 * 7 / 310,
+        cluster_requests_per_s: 7 * 1_200,
         cluster_window_bytes: default.cluster_window_bytes * 7 / 310,
         min_egress_bytes_per_s: default.min_egress_bytes_per_s / 10,
         batch_bytes: default.batch_bytes / 10,

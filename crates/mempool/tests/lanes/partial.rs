@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wulan_mempool::{MempoolConfig, Message};
+use wulan_mempool::{LaneStatus, MempoolConfig, Message};
 use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, Replication, SECOND, Tip, TipMode};
 
 use crate::cluster::{Cluster, Counters, Packet, Results};
@@ -146,7 +146,7 @@ fn send_faulty_batch(cluster: &mut Cluster, full_recipients: &[ReplicaId]) -> Ti
         acks: vec![id],
         incarnation: 0,
         deliveries: Vec::new(),
-        accepts_forwards: false,
+        lane_status: LaneStatus::default(),
     });
     for to in 0..FAULTY_OWNER {
         cluster.send_packet(FAULTY_OWNER, to, &forms[usize::from(full_recipients.contains(&to))]);

@@ -247,6 +247,7 @@ impl ClientPort {
         ) {
             (true, _) => Notice::Stalled,
             (false, false) => Notice::Redirect,
+            (false, true) if self.gateway.get_admission().is_cluster_queueing => Notice::Queueing,
             (false, true) => return,
         };
         if now >= session.next_notice_at.load(Relaxed) && !self.gateway.is_isolated() {

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use wulan_replica::ConnectionId;
-use wulan_types::{CertifiedBlock, ClientMessage, Digest, ServerMessage};
+use wulan_replica::{AdmissionState, ConnectionId};
+use wulan_types::{CertifiedBlock, ClientMessage, Digest, Refusal, ServerMessage};
 
 use super::session::{Delivery, Session};
 use crate::activity::Activity;
@@ -53,6 +53,7 @@ pub struct Gateway {
     next_id: AtomicU64,
     total_outbox_bytes: Arc<AtomicUsize>,
     is_isolated: AtomicBool,
+    admission: Mutex<AdmissionState>,
     max_connections: usize,
     cluster_id: Digest,
     verifier: Arc<Verifier>,
@@ -85,6 +86,7 @@ impl Gateway {
             next_id: AtomicU64::new(1),
             total_outbox_bytes: Arc::default(),
             is_isolated: AtomicBool::new(false),
+            admission: Mutex::default(),
             max_connections,
             cluster_id,
             verifier,
@@ -168,8 +170,20 @@ impl Gateway {
     pub(super) fn submit_message(&self, session: &Arc<Session>, message: ClientMessage) {
         if !self.is_isolated() {
             self.activity.counters.terminal_messages.inc();
-            self.verifier.submit_terminal_message(session, message);
+            if self.get_admission().refuses_message(&message) {
+                session.send_refusal(message.compute_digest(&self.cluster_id), Refusal::Busy);
+            } else {
+                self.verifier.submit_terminal_message(session, message);
+            }
         }
+    }
+
+    pub(crate) fn set_admission(&self, state: AdmissionState) {
+        *self.admission.lock() = state;
+    }
+
+    pub(super) fn get_admission(&self) -> AdmissionState {
+        *self.admission.lock()
     }
 
     /// Hands `reply` to its sessions. It runs inside the runtime, where waking a task needs no

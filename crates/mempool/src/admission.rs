@@ -1,0 +1,187 @@
+//! The entry queue, in which verified requests wait for a lane, and the admission controller that
+//! bounds its delay. See `journal/admission.md`.
+
+use std::collections::{HashSet, VecDeque};
+
+use wulan_types::{
+    Batch, ClientMessage, Digest, MILLISECOND, Micros, Operation, Refusal, ReplicaId, ReplicaSet,
+    Request, SECOND,
+};
+
+use crate::config::{MIN_QUEUE_WEIGHT, compute_request_weight};
+use crate::context::Context;
+use crate::rate::RateMeter;
+use crate::request_index::{FixedHasher, compute_fingerprint};
+
+/// The queueing delay of an overloaded bank. It bridges the time that new requests take to be verified.
+const OVERLOAD_QUEUEING_DELAY: Micros = 150 * MILLISECOND;
+/// An overload ends after this long without a refusal.
+const OVERLOAD_TIMEOUT: Micros = SECOND;
+
+/// What the driver applies to terminals' messages before it verifies them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct AdmissionState {
+    pub refused_banks: ReplicaSet,
+    /// Whether half of all lanes queue, so that a terminal's second copy would only add load.
+    pub is_cluster_queueing: bool,
+}
+
+impl AdmissionState {
+    /// Returns whether `message` gets `Busy`. Administration and queries always pass.
+    ///
+    /// The account names the bank. A request that names another bank's account only reaches its
+    /// signer's queue, which is bounded too.
+    pub fn refuses_message(&self, message: &ClientMessage) -> bool {
+        let ClientMessage::Request(request) = message else { return false };
+        let account = match request.operation {
+            Operation::Balance { account } => Some(account),
+            _ => request.operation.get_transfer().map(|(from, ..)| from),
+        };
+        account.is_some_and(|account| self.refused_banks.contains(account.bank))
+    }
+}
+
+/// Delays are progress times, so a stall refuses nothing until the queue's memory is full.
+#[derive(Default)]
+struct BankQueue {
+    /// The requests with their arrival times.
+    requests: VecDeque<(Micros, Request)>,
+    weight: usize,
+    dequeued_weight: RateMeter,
+    overloaded_until: Micros,
+}
+
+pub struct EntryQueue {
+    banks: Vec<BankQueue>,
+    /// The banks that have requests, in the order in which they are served.
+    schedule: VecDeque<ReplicaId>,
+    /// How many requests of the first scheduled bank have been served in this round.
+    served_count: usize,
+    /// The queued requests that have not executed through another replica meanwhile.
+    unexecuted: HashSet<u64, FixedHasher>,
+    weight: usize,
+}
+
+impl EntryQueue {
+    pub fn new(bank_count: usize) -> Self {
+        Self {
+            banks: (0..bank_count).map(|_| BankQueue::default()).collect(),
+            schedule: VecDeque::new(),
+            served_count: 0,
+            unexecuted: HashSet::default(),
+            weight: 0,
+        }
+    }
+
+    pub fn get_weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn get_request_count(&self) -> usize {
+        self.schedule.iter().map(|&bank| self.banks[usize::from(bank)].requests.len()).sum()
+    }
+
+    /// A bank may use as much memory as remains free, so it cannot exclude the others.
+    fn is_full(&self, context: &Context, queue: &BankQueue) -> bool {
+        queue.weight + self.weight >= context.limits.entry_queue_weight
+    }
+
+    pub fn push_request(
+        &mut self,
+        context: &Context,
+        bank: ReplicaId,
+        request: Request,
+    ) -> Result<(), Refusal> {
+        if self.banks.get(usize::from(bank)).is_none_or(|queue| self.is_full(context, queue)) {
+            return Err(Refusal::Busy);
+        }
+        let queue = &mut self.banks[usize::from(bank)];
+        if queue.requests.is_empty() {
+            self.schedule.push_back(bank);
+        }
+        queue.weight += compute_request_weight(&request);
+        self.weight += compute_request_weight(&request);
+        self.unexecuted.insert(compute_fingerprint(&request));
+        queue.requests.push_back((context.progress.get_time(), request));
+        Ok(())
+    }
+
+    pub fn record_execution(&mut self, batch: &Batch) {
+        if !self.unexecuted.is_empty() {
+            batch
+                .requests
+                .iter()
+                .for_each(|request| _ = self.unexecuted.remove(&compute_fingerprint(request)));
+        }
+    }
+
+    /// Returns the next request that still needs a lane.
+    pub fn pop_request(&mut self, context: &Context) -> Option<Request> {
+        loop {
+            let request = self.pop_scheduled(context)?;
+            if self.unexecuted.remove(&compute_fingerprint(&request)) {
+                return Some(request);
+            }
+        }
+    }
+
+    /// Serves the banks in weighted round robin: n requests of the own bank for one of each other.
+    /// A bank whose terminals have spread over all replicas then gets one lane's worth too.
+    fn pop_scheduled(&mut self, context: &Context) -> Option<Request> {
+        let bank = *self.schedule.front()?;
+        let quantum = if bank == context.keyring.own_id { self.banks.len() } else { 1 };
+        self.served_count += 1;
+        if self.served_count >= quantum {
+            self.served_count = 0;
+            self.schedule.rotate_left(1);
+        }
+        let request = self.remove_oldest(bank)?;
+        let weight = compute_request_weight(&request) as u64;
+        self.banks[usize::from(bank)].dequeued_weight.add_amount(context.now, weight);
+        Some(request)
+    }
+
+    fn remove_oldest(&mut self, bank: ReplicaId) -> Option<Request> {
+        let queue = &mut self.banks[usize::from(bank)];
+        let (_, request) = queue.requests.pop_front()?;
+        queue.weight -= compute_request_weight(&request);
+        self.weight -= compute_request_weight(&request);
+        if queue.requests.is_empty() {
+            self.schedule.retain(|&scheduled| scheduled != bank);
+        }
+        Some(request)
+    }
+
+    /// Drops the requests that have waited for `max_queueing_delay_us`, which starts an overload of
+    /// their bank. Returns the banks whose new requests must be refused, and the dropped digests.
+    pub fn update_admission(&mut self, context: &Context) -> (ReplicaSet, Vec<Digest>) {
+        let time = context.progress.get_time();
+        let is_expired = |queue: &BankQueue| {
+            let waited = queue.requests.front().map_or(0, |(arrived_at, _)| time - arrived_at);
+            waited > context.config.max_queueing_delay_us
+        };
+        let (mut refused_banks, mut expired) = (ReplicaSet::default(), Vec::new());
+        for bank in self.schedule.iter().copied().collect::<ReplicaSet>().list_members() {
+            let index = usize::from(bank);
+            while self.weight > MIN_QUEUE_WEIGHT
+                && is_expired(&self.banks[index])
+                && let Some(request) = self.remove_oldest(bank)
+            {
+                if self.unexecuted.remove(&compute_fingerprint(&request)) {
+                    expired.push(request.digest);
+                }
+                self.banks[index].overloaded_until = time + OVERLOAD_TIMEOUT;
+            }
+            let queue = &mut self.banks[index];
+            let limit =
+                queue.dequeued_weight.get_rate(context.now) * OVERLOAD_QUEUEING_DELAY / SECOND;
+            if time < queue.overloaded_until && queue.weight > limit as usize {
+                queue.overloaded_until = time + OVERLOAD_TIMEOUT;
+                refused_banks.insert(bank);
+            } else if self.is_full(context, &self.banks[index]) {
+                refused_banks.insert(bank);
+            }
+        }
+        (refused_banks, expired)
+    }
+}

@@ -1,0 +1,189 @@
+//! Limits the own lane's pending weight, so that an excess of load waits in the entry queue and not
+//! in links, disks and verifiers, where it would delay votes and could not be refused.
+
+use std::collections::VecDeque;
+
+use wulan_types::{MILLISECOND, Micros, SECOND};
+
+use crate::config::MIN_QUEUE_WEIGHT;
+use crate::context::Context;
+use crate::lane::Lane;
+use crate::rate::{NANOS_PER_MICRO, RateMeter, Throttle, update_average};
+
+/// The processing delay that the window permits, beyond two round trips.
+const TARGET_QUEUEING_DELAY: Micros = 300 * MILLISECOND;
+/// A certification delay of this much beyond two round trips shows a queue.
+const MIN_QUEUEING_DELAY: Micros = 30 * MILLISECOND;
+/// How long the delay must exceed a threshold. A pause of a host or a retransmission ends sooner.
+const DETECTION_INTERVAL: Micros = 200 * MILLISECOND;
+/// A window that is far from full is reduced only for a backlog of this much more execution time.
+const MIN_BACKLOG_DURATION: Micros = 500 * MILLISECOND;
+const PACING_BURST: Micros = 30 * MILLISECOND;
+/// A lane floods only with more than the largest window divided by this.
+const FLOOD_WINDOW_DIVISOR: usize = 8;
+
+struct PendingBatch {
+    position: u64,
+    sealed_at: Micros,
+    certified_at: Option<Micros>,
+    committed_at: Option<Micros>,
+}
+
+impl PendingBatch {
+    /// Returns the time from certification to commit. Load does not change it, because the size of
+    /// a cut is constant, so a slow or failed leader must not shrink the window.
+    fn get_ordering_delay(&self, now: Micros) -> Micros {
+        self.committed_at.unwrap_or(now).saturating_sub(self.certified_at.unwrap_or(now))
+    }
+
+    /// Returns the time spent in dissemination and execution.
+    fn get_processing_delay(&self, now: Micros) -> Micros {
+        now - self.sealed_at - self.get_ordering_delay(now)
+    }
+}
+
+pub struct LaneWindow {
+    batches: VecDeque<PendingBatch>,
+    executed_weight: RateMeter<{ 500 * MILLISECOND }>,
+    ordering_delay: Micros,
+    /// The time in which a full window is expected to execute, or zero if the window is not reduced.
+    latency: Micros,
+    pacer: Throttle,
+    /// The latest progress time at which the delay showed no queue.
+    unqueued_at: Micros,
+    above_target_since: Option<Micros>,
+    updated_at: Micros,
+}
+
+impl LaneWindow {
+    pub fn new() -> Self {
+        Self {
+            batches: VecDeque::new(),
+            executed_weight: RateMeter::default(),
+            ordering_delay: 0,
+            latency: 0,
+            pacer: Throttle::new(PACING_BURST),
+            unqueued_at: 0,
+            above_target_since: None,
+            updated_at: 0,
+        }
+    }
+
+    /// Returns when the lane may take its next request.
+    pub fn get_ready_at(&self) -> Micros {
+        self.pacer.get_ready_at()
+    }
+
+    /// Paces the lane at 1.25 windows for each latency. If all lanes refilled their windows at once,
+    /// one block would take everything, and links and executors would be idle in turn.
+    pub fn charge_weight(&mut self, context: &Context, weight: usize) {
+        let duration = self.latency * NANOS_PER_MICRO / 5 * 4;
+        self.pacer.charge_cost(
+            context.now,
+            duration.saturating_mul(weight as u64) / context.lane_window as u64,
+        );
+    }
+
+    /// Returns whether all recent own batches have queued on their way to the peers.
+    pub fn is_queueing(&self, context: &Context) -> bool {
+        context.progress.get_time() > self.unqueued_at + DETECTION_INTERVAL
+    }
+
+    /// Records the stages that own batches have reached since the previous call.
+    pub fn record_stages(&mut self, now: Micros, lane: &Lane, sealed_position: u64) {
+        let known_position = self.batches.back().map_or(0, |batch| batch.position);
+        if sealed_position > known_position.max(lane.executed.position) {
+            self.batches.push_back(PendingBatch {
+                position: sealed_position,
+                sealed_at: now,
+                certified_at: None,
+                committed_at: None,
+            });
+        }
+        let certified_position = lane.ordering.get_certified_position();
+        for batch in &mut self.batches {
+            if batch.position <= certified_position {
+                batch.certified_at.get_or_insert(now);
+            }
+            if batch.position <= lane.ordering.committed_position {
+                batch.committed_at.get_or_insert(now);
+            }
+        }
+    }
+
+    /// Records that execution waits for a batch. That time is no queueing of the own lane.
+    pub fn record_missing_batch(&mut self) {
+        self.batches.iter_mut().for_each(|batch| batch.committed_at = None);
+    }
+
+    /// Records a block that has executed `weight`, and returns when its last own batch was sealed.
+    pub fn record_block(
+        &mut self,
+        context: &mut Context,
+        lane: &Lane,
+        weight: usize,
+    ) -> Option<Micros> {
+        let now = context.now;
+        self.executed_weight.add_amount(now, weight as u64);
+        let queued_delay = 2 * context.timing.round_trip + MIN_QUEUEING_DELAY;
+        if (self.batches.front())
+            .is_none_or(|batch| batch.certified_at.unwrap_or(now) < batch.sealed_at + queued_delay)
+        {
+            self.unqueued_at = context.progress.get_time();
+        }
+        let count = self.batches.partition_point(|batch| batch.position <= lane.executed.position);
+        // Loss and pauses delay some batches. Only a standing queue also delays the fastest.
+        let fastest = self.batches.drain(..count).next_back()?;
+        update_average(&mut self.ordering_delay, fastest.get_ordering_delay(now));
+        self.update_window(context, lane.pending_weight, &fastest);
+        Some(fastest.sealed_at)
+    }
+
+    fn update_window(
+        &mut self,
+        context: &mut Context,
+        pending_weight: usize,
+        batch: &PendingBatch,
+    ) {
+        let (now, time) = (context.now, context.progress.get_time());
+        let delay = batch.get_processing_delay(now);
+        let target = 2 * context.timing.round_trip + TARGET_QUEUEING_DELAY;
+        let latency = context.timing.batch_interval + target + self.ordering_delay;
+        let elapsed = (time - std::mem::replace(&mut self.updated_at, time)).min(latency);
+        let previous = context.lane_window as u64;
+        let (pending_weight, rate) = (pending_weight as u64, self.executed_weight.get_rate(now));
+        let has_backlog = pending_weight
+            >= (previous / 2).min(rate.saturating_mul(latency + MIN_BACKLOG_DURATION) / SECOND);
+        let adjusted = if delay < target {
+            self.above_target_since = None;
+            previous + previous.saturating_mul(target - delay) / target * elapsed / latency
+        } else if time < *self.above_target_since.get_or_insert(time) + DETECTION_INTERVAL
+            || !has_backlog
+        {
+            previous
+        } else {
+            previous.min(pending_weight.saturating_mul(target) / delay)
+        };
+        // By Little's law this sustains the current throughput with a processing delay of `target`.
+        let sustaining = rate.saturating_mul(latency) / SECOND;
+        let max_window = context.limits.send_window;
+        context.lane_window =
+            (adjusted.max(sustaining) as usize).clamp(MIN_QUEUE_WEIGHT, max_window);
+        self.latency = if context.lane_window < max_window { latency } else { 0 };
+    }
+}
+
+/// Limits each lane that exceeds 1.5 times `context.lane_window` to half the median weight, until
+/// its backlog is gone. It would otherwise take the capacity that the correct lanes give up.
+pub fn enforce_window(context: &Context, lanes: &mut [Lane]) {
+    let mut weights: Vec<_> = lanes.iter().map(|lane| lane.pending_weight).collect();
+    let median = *weights.select_nth_unstable(lanes.len() / 2).1;
+    let min_backlog = (median / 2 * 3).max(context.limits.send_window / FLOOD_WINDOW_DIVISOR);
+    for lane in lanes.iter_mut().filter(|lane| lane.owner != context.keyring.own_id) {
+        let has_exceeded =
+            lane.has_weight_limit() || lane.pending_weight > context.lane_window / 2 * 3;
+        lane.set_weight_limit(
+            (has_exceeded && lane.pending_weight > min_backlog).then_some(1 + median / 2),
+        );
+    }
+}

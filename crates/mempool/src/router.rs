@@ -1,0 +1,202 @@
+//! Moves requests from the entry queue to the own lane or to another, as far as lanes have capacity.
+
+use wulan_types::{
+    Digest, EpochConfiguration, MILLISECOND, Micros, Refusal, ReplicaId, Request, Tip,
+};
+
+use crate::LaneStatus;
+use crate::admission::{AdmissionState, EntryQueue};
+use crate::config::{compute_batch_weight, compute_request_weight};
+use crate::context::Context;
+use crate::forwarder::Forwarder;
+use crate::lane::{HeldBatch, Lane, get_parent_tip};
+use crate::lane_share::{LaneShare, LaneState};
+use crate::lane_window::LaneWindow;
+use crate::producer::Producer;
+use crate::rate::Throttle;
+
+/// A receiver takes from one sender at most its lane's rate divided by this.
+const QUOTA_DIVISOR: u64 = 2;
+const QUOTA_BURST: Micros = 400 * MILLISECOND;
+
+pub struct Router {
+    entry_queue: EntryQueue,
+    share: LaneShare,
+    window: LaneWindow,
+    forwarder: Forwarder,
+    forward_quotas: Vec<Throttle>,
+    is_own_lane_inactive: bool,
+    /// What the current block has executed in the own lane, and in all lanes.
+    own_block_weight: usize,
+    total_block_weight: usize,
+}
+
+impl Router {
+    pub fn new(context: &Context) -> Self {
+        let replica_count = context.get_replica_count();
+        Self {
+            entry_queue: EntryQueue::new(replica_count),
+            share: LaneShare::new(context),
+            window: LaneWindow::new(),
+            forwarder: Forwarder::new(replica_count),
+            forward_quotas: vec![Throttle::new(QUOTA_BURST); replica_count],
+            is_own_lane_inactive: false,
+            own_block_weight: 0,
+            total_block_weight: 0,
+        }
+    }
+
+    pub fn submit_request(
+        &mut self,
+        context: &Context,
+        bank: ReplicaId,
+        request: Request,
+    ) -> Result<(), Refusal> {
+        self.entry_queue.push_request(context, bank, request)
+    }
+
+    pub fn update_admission(&mut self, context: &Context) -> (AdmissionState, Vec<Digest>) {
+        let (refused_banks, expired) = self.entry_queue.update_admission(context);
+        let is_cluster_queueing = self.forwarder.is_cluster_queueing();
+        (AdmissionState { refused_banks, is_cluster_queueing }, expired)
+    }
+
+    pub fn get_queued_count(&self) -> usize {
+        self.entry_queue.get_request_count()
+    }
+
+    pub fn get_weight(&self) -> usize {
+        self.entry_queue.get_weight() + self.forwarder.get_weight()
+    }
+
+    pub fn get_deadline(&self, now: Micros) -> Micros {
+        let ready_at = Some(self.window.get_ready_at()).filter(|&ready_at| ready_at > now);
+        self.forwarder.get_deadline().min(ready_at.unwrap_or(Micros::MAX))
+    }
+
+    pub fn get_lane_status(&self, context: &Context, has_capacity: bool) -> LaneStatus {
+        LaneStatus {
+            accepts_forwards: has_capacity
+                && self.entry_queue.get_weight() == 0
+                && self.share.has_spare_egress(),
+            is_queueing: self.window.is_queueing(context),
+        }
+    }
+
+    pub fn set_configuration(&mut self, context: &Context, configuration: &EpochConfiguration) {
+        let is_inactive = |lane| !configuration.active_lanes.contains(&lane);
+        self.is_own_lane_inactive = is_inactive(context.keyring.own_id);
+        for peer in context.keyring.get_peers() {
+            self.forwarder.get_target_mut(peer).is_inactive = is_inactive(peer);
+        }
+    }
+
+    pub fn record_status(&mut self, now: Micros, peer: ReplicaId, status: LaneStatus) {
+        self.forwarder.get_target_mut(peer).record_status(now, status);
+    }
+
+    pub fn handle_decline(&mut self, now: Micros, peer: ReplicaId, sequence_number: u64) {
+        self.forwarder.handle_decline(now, peer, sequence_number);
+    }
+
+    /// Charges a received forward to its sender's quota, and returns false if it exceeds it.
+    pub fn admit_forward(
+        &mut self,
+        context: &Context,
+        from: ReplicaId,
+        requests: &[Request],
+    ) -> bool {
+        let cost = context.limits.compute_requests_cost(requests).saturating_mul(QUOTA_DIVISOR);
+        self.forward_quotas[usize::from(from)].admit_cost(context.now, cost)
+    }
+
+    pub fn update_share(&mut self, context: &Context) {
+        let mean_load = self.forwarder.update_targets(context);
+        let state = match self.window.is_queueing(context) {
+            _ if self.is_own_lane_inactive => LaneState::Slow,
+            true if self.forwarder.is_cluster_queueing() => LaneState::Queueing,
+            true => LaneState::Slow,
+            false => LaneState::Normal,
+        };
+        self.share.update_share(context, mean_load, state);
+    }
+
+    /// Forwards that have failed go first, because their requests are the oldest.
+    pub fn route_requests(
+        &mut self,
+        context: &mut Context,
+        producer: &mut Producer,
+        own_lane: &Lane,
+    ) {
+        for batch in context.vouched_batches.drain(..) {
+            let cost =
+                context.limits.compute_payload_cost(batch.get_full_length(), batch.requests.len());
+            self.forwarder.get_target_mut(batch.id.lane).record_batch(context.now, cost);
+        }
+        loop {
+            let has_own_capacity =
+                producer.has_room(context, own_lane) && self.window.get_ready_at() <= context.now;
+            if let Some(requests) = self.forwarder.send_forwards(context, has_own_capacity) {
+                requests
+                    .into_iter()
+                    .for_each(|request| self.push_to_lane(context, producer, request));
+                continue;
+            }
+            let can_forward = self.forwarder.has_capacity(context);
+            if !has_own_capacity && !can_forward {
+                return;
+            }
+            let Some(request) = self.entry_queue.pop_request(context) else { return };
+            let cost = context.limits.compute_requests_cost(std::slice::from_ref(&request));
+            let is_within_share = self.share.admit_cost(context.now, cost);
+            if has_own_capacity && (is_within_share || !can_forward) {
+                self.push_to_lane(context, producer, request);
+            } else {
+                self.forwarder.push_request(request);
+            }
+        }
+    }
+
+    pub fn push_to_lane(&mut self, context: &Context, producer: &mut Producer, request: Request) {
+        self.window.charge_weight(context, compute_request_weight(&request));
+        producer.push_request(request);
+    }
+
+    /// Records the progress of the own batches, of which `sealed` is the highest.
+    pub fn record_stages(&mut self, now: Micros, own_lane: &Lane, sealed: Tip) {
+        self.window.record_stages(now, own_lane, sealed.position);
+    }
+
+    pub fn record_missing_batch(&mut self) {
+        self.window.record_missing_batch();
+    }
+
+    /// Records what a block has executed in `lane`. `removed` also lists the forks that lost, and
+    /// is ordered by position.
+    pub fn record_execution(&mut self, context: &Context, lane: &Lane, removed: &[HeldBatch]) {
+        let mut executed = lane.executed;
+        for batch in removed.iter().rev().map(|stored| &stored.batch) {
+            if batch.id.get_tip() == executed {
+                executed = get_parent_tip(batch);
+                self.forwarder.record_execution(batch);
+                self.entry_queue.record_execution(batch);
+                self.total_block_weight += compute_batch_weight(batch);
+                if lane.owner == context.keyring.own_id {
+                    self.own_block_weight += compute_batch_weight(batch);
+                }
+            }
+        }
+    }
+
+    /// Ends a block that `own_lane` has passed.
+    pub fn finish_block(&mut self, context: &mut Context, own_lane: &Lane) {
+        context.progress.record_block(context.now);
+        let own_weight = std::mem::take(&mut self.own_block_weight);
+        let mean_weight =
+            std::mem::take(&mut self.total_block_weight) / self.forwarder.count_live_lanes(context);
+        // Lanes that share a bottleneck converge to equal windows, because each moves to the mean.
+        let own_sealed_at =
+            self.window.record_block(context, own_lane, own_weight.midpoint(mean_weight));
+        self.forwarder.hedge_forwards(context, own_sealed_at);
+    }
+}
