@@ -178,3 +178,31 @@ fn without_faults_no_batch_is_fetched_and_an_idle_cluster_orders_no_ack() {
     assert_replicated_within(&statuses[..14], 2);
     assert!(statuses[1..14].iter().all(|status| status.fault_margin == 3));
 }
+
+#[test]
+fn ten_crashes_under_load_cause_less_repair_than_one_second_of_batches() {
+    let policy = Policy::FixedWith(ProtocolKind::Zyzzyva, Replication::Partial);
+    let mut plan = create_plan(31, policy, 10 * SECOND);
+    plan.parameters.epoch_duration_us = SECOND;
+    plan.scenario.request_bytes = 1_024;
+    plan.scenario.terminals = 124;
+    (plan.scenario.phases[0].rate, plan.scenario.phases[0].rtt_ms) = (Rate::Constant(300.0), 50.0);
+    let crashed = Vec::from_iter((1..31).step_by(3));
+    add_disruption(&mut plan, 2 * SECOND..NEVER, create_fault(FaultKind::Crash, &crashed));
+    let (mut batch_bytes, mut repair_bytes) = (0, 0);
+    let statuses = record_statuses(&plan, 0, |transit| match &transit.message {
+        PeerMessage::Batch(batch) if transit.time / SECOND == 1 => {
+            batch_bytes += batch.get_bytes().len()
+        }
+        PeerMessage::TransferResponse {
+            response: TransferResponse::Payloads(payloads), ..
+        } => {
+            let batches =
+                payloads.iter().flatten().filter(|payload| matches!(payload, Payload::Batch(_)));
+            repair_bytes += batches.map(Payload::count_bytes).sum::<usize>();
+        }
+        _ => {}
+    });
+    assert!((1..batch_bytes).contains(&repair_bytes), "{repair_bytes} of {batch_bytes}");
+    assert_replicated_within(&statuses, 8);
+}
