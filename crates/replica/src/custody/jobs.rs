@@ -13,9 +13,8 @@ use super::spot_check::Sample;
 use super::state::Replacements;
 use crate::transfer::{FetchedPayload, MissingPayload};
 
-/// A scan ends after the block that reaches one of these sizes.
+/// A scan ends after the block that reaches this size, or its `max_missing_bytes`.
 const MAX_READ_BYTES: usize = 4 << 20;
-const MAX_MISSING_BYTES: usize = 16 << 20;
 /// What reading a block costs besides its entries.
 const BLOCK_COST_BYTES: usize = 8 << 10;
 const MAX_ABSENT_RUNS: usize = 64;
@@ -45,6 +44,7 @@ pub(crate) enum CustodyResult {
 pub(crate) struct Scan {
     pub duty: Duty,
     pub heights: Vec<Height>,
+    pub max_missing_bytes: usize,
     pub replacements: Replacements,
     pub recent_blocks: RecentBlocks,
 }
@@ -98,7 +98,7 @@ impl Scan {
         let (mut result, mut local_payloads, mut missing_bytes) =
             (ScanResult::default(), Vec::new(), 0);
         for &height in &self.heights {
-            if result.read_bytes >= MAX_READ_BYTES || missing_bytes >= MAX_MISSING_BYTES {
+            if result.read_bytes >= MAX_READ_BYTES || missing_bytes >= self.max_missing_bytes {
                 result.unscanned_heights.push(height);
                 continue;
             }

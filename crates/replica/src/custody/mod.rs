@@ -41,6 +41,9 @@ const SURVEY_INTERVAL: Micros = SECOND;
 const ACK_INTERVAL: Micros = SECOND;
 const SCRUB_INTERVAL: Micros = 3_600 * SECOND;
 const ACCUSED_SCRUB_INTERVAL: Micros = 10 * SECOND;
+/// The rate at which a repair reads blocks, which is about 200,000 entries a second.
+const SCAN_BYTES_PER_S: u64 = 20_000_000;
+const MAX_ROUND_BYTES: usize = 16 << 20;
 /// Each holds up to 1 MiB of an answer.
 const MAX_WAITING_QUERIES: usize = 32;
 
@@ -268,18 +271,29 @@ impl Custody {
             self.scrubbed_at = Some(now);
             self.get_queue(Duty::Scrub).add_heights(stored_heights.clone());
         }
-        for duty in Duty::ALL {
-            if let Some(heights) = self.get_queue(duty).start_round(now, certified_height) {
-                let (replacements, recent_blocks) =
-                    (self.replacements.clone(), self.recent_blocks.clone());
-                run_task(
-                    context,
-                    CustodyTask::Scan(Scan { duty, heights, replacements, recent_blocks }),
-                );
-            }
-        }
+        self.start_rounds(context, certified_height);
         if let Some(sample) = self.spot_checker.start_check(context, chain, stored_heights) {
             run_task(context, CustodyTask::Sample(sample));
+        }
+    }
+
+    fn start_rounds(&mut self, context: &mut Context, certified_height: Height) {
+        let is_replaced =
+            self.replacements.get_members(Height::MAX).contains(context.keyring.own_id);
+        for duty in Duty::ALL {
+            let max_missing_bytes = match duty {
+                Duty::NewShare | Duty::Scrub => MAX_ROUND_BYTES,
+                // Members that return together would copy each other's shares just before that ends.
+                Duty::Substitute if is_replaced => continue,
+                // New blocks wait for the running round, and must not leave the holders' memory.
+                _ => MAX_ROUND_BYTES.min(context.get_background_rate().div_ceil(2) as usize),
+            };
+            if let Some(heights) = self.get_queue(duty).start_round(context.now, certified_height) {
+                let (replacements, recent_blocks) =
+                    (self.replacements.clone(), self.recent_blocks.clone());
+                let scan = Scan { duty, heights, max_missing_bytes, replacements, recent_blocks };
+                run_task(context, CustodyTask::Scan(scan));
+            }
         }
     }
 
@@ -410,11 +424,12 @@ impl Custody {
     fn handle_scan(&mut self, context: &Context, duty: Duty, result: ScanResult) {
         let (now, queue) = (context.now, self.get_queue(duty));
         result.unscanned_heights.iter().for_each(|&height| queue.add_heights(height..=height));
-        if duty != Duty::NewShare {
-            queue.delay_round(
-                now + result.read_bytes as u64 * SECOND / context.get_background_rate(),
-            );
-        }
+        let scan_rate = match duty {
+            Duty::NewShare => u64::MAX,
+            Duty::Scrub => context.get_background_rate(),
+            _ => SCAN_BYTES_PER_S.max(context.get_background_rate()),
+        };
+        queue.delay_round(now + result.read_bytes as u64 * SECOND / scan_rate);
         self.absent_heights.extend(result.absent_heights.iter().map(|&height| height..=height));
         if duty == Duty::Scrub || result.missing_payloads.is_empty() {
             for (missing_duty, payload) in result.missing_payloads {

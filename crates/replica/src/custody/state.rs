@@ -162,7 +162,11 @@ impl CustodyState {
 
     /// Returns the height up to which f + 3 members have acknowledged each batch.
     pub fn get_replicated_height(&self, executed_height: Height) -> Height {
-        let height = self.find_lowest_ack(|ack| ack.named_height.min(ack.substitute_height));
+        let unreplaced_height =
+            self.replacements.0.values().min().map_or(Height::MAX, |first| first - 1);
+        let height = self.find_lowest_ack(|ack| {
+            ack.named_height.min(ack.substitute_height.max(unreplaced_height))
+        });
         // A replaced member still counts as a copy below its first replaced height.
         let replaced = self.replacements.0.iter();
         let shortfalls = replaced.filter_map(|(&id, &first)| {
