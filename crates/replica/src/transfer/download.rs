@@ -16,7 +16,7 @@ use crate::peers::Peer;
 use crate::rate_limit::IntervalLimit;
 use crate::{BlockOutline, TransferRequest, TransferResponse};
 
-/// The most outlines held, and the batch bytes above which only the oldest block is fetched.
+/// The most outlines held, and the batch bytes above which only the next block is fetched.
 const MAX_BLOCK_COUNT: usize = 512;
 const MAX_BUFFERED_BYTES: usize = 128 * 1024 * 1024;
 /// Outlines are requested from one more peer after two round trips and this margin. Otherwise
@@ -81,6 +81,8 @@ enum Tag {
 
 pub(crate) struct Downloader {
     with_results: bool,
+    /// Whether the highest block is taken first.
+    is_descending: bool,
     max_request_count: usize,
     blocks: BTreeMap<Height, DownloadedBlock>,
     buffered_bytes: usize,
@@ -104,6 +106,7 @@ impl Downloader {
     pub fn new(with_results: bool, max_request_count: usize) -> Self {
         Self {
             with_results,
+            is_descending: false,
             max_request_count,
             blocks: BTreeMap::new(),
             buffered_bytes: 0,
@@ -113,6 +116,10 @@ impl Downloader {
             ancestor_limit: IntervalLimit::default(),
             proven_cuts: BTreeMap::new(),
         }
+    }
+
+    pub fn create_descending(max_request_count: usize) -> Self {
+        Self { is_descending: true, ..Self::new(true, max_request_count) }
     }
 
     pub fn get_block_mut(&mut self, height: Height) -> Option<&mut DownloadedBlock> {
@@ -262,7 +269,12 @@ impl Downloader {
 
     fn request_batches(&mut self, context: &mut Context) -> Option<()> {
         let block_count = if self.buffered_bytes < MAX_BUFFERED_BYTES { usize::MAX } else { 1 };
-        let missing = self.blocks.iter().take(block_count).flat_map(|(&height, block)| {
+        let mut blocks = self.blocks.iter();
+        let blocks =
+            std::iter::from_fn(
+                || if self.is_descending { blocks.next_back() } else { blocks.next() },
+            );
+        let missing = blocks.take(block_count).flat_map(|(&height, block)| {
             block
                 .states
                 .iter()

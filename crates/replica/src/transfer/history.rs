@@ -17,6 +17,8 @@ use crate::rate_limit::RateLimit;
 /// How often the store is asked for gaps, and how long one range may go without progress.
 const SEARCH_INTERVAL: Micros = 2 * SECOND;
 const STALL_TIMEOUT: Micros = 10 * SECOND;
+/// Compact batches are small, so fewer requests would not reach the rate on long links.
+const REQUEST_COUNT: usize = 8;
 
 pub(crate) struct HistoryFill {
     pub downloader: Downloader,
@@ -38,7 +40,7 @@ pub(crate) struct HistoryFill {
 impl HistoryFill {
     pub fn new() -> Self {
         Self {
-            downloader: Downloader::new(true, 3),
+            downloader: Downloader::create_descending(REQUEST_COUNT),
             heights: None,
             run_start: 0,
             window_length: MAX_ITEM_COUNT as u64,
@@ -70,6 +72,9 @@ impl HistoryFill {
         } else if self.bytes.has_capacity(context.now) {
             self.downloader
                 .send_requests(context, heights.clone(), |peer| peer.progress.certified_height);
+        } else {
+            // Waiting for the own rate limit is no stall.
+            self.search_at = context.now + STALL_TIMEOUT;
         }
     }
 
