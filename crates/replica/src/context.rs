@@ -26,6 +26,8 @@ pub(crate) struct Context {
     pub actions: Vec<Action>,
     /// Once this is set, the replica sends and writes nothing more.
     pub stop_reason: Option<String>,
+    /// One bit for each of the latest environments, set if it showed load.
+    load_samples: u16,
     appended_count: u64,
     synced_count: u64,
     /// Messages with the record count that must be durable before they leave.
@@ -48,6 +50,7 @@ impl Context {
             peers: Peers::new(replica_count),
             actions: Vec::new(),
             stop_reason: None,
+            load_samples: 0,
             appended_count: 0,
             synced_count: 0,
             held_messages: Vec::new(),
@@ -63,11 +66,18 @@ impl Context {
         self.now < self.peers.get_peer(id).heard_at + SECOND
     }
 
-    /// Returns the bytes a second for each kind of background transfer. They yield to payments.
+    pub fn set_environment(&mut self, environment: Environment) {
+        let is_loaded = environment.cpu_permille.max(environment.egress_permille)
+            >= LOADED_PERMILLE
+            || environment.egress_queue_us >= LOADED_QUEUE_DELAY;
+        self.load_samples = self.load_samples << 1 | u16::from(is_loaded);
+        self.environment = environment;
+    }
+
+    /// Returns the bytes a second for each kind of background transfer. They yield to payments,
+    /// but not to the short peaks that they cause themselves.
     pub fn get_background_rate(&self) -> u64 {
-        let Environment { cpu_permille, egress_permille, egress_queue_us, .. } = self.environment;
-        let is_loaded = cpu_permille.max(egress_permille) >= LOADED_PERMILLE
-            || egress_queue_us >= LOADED_QUEUE_DELAY;
+        let is_loaded = self.load_samples.count_ones() >= u16::BITS / 2;
         (self.config.history_fill_bytes_per_s / if is_loaded { LOADED_RATE_DIVISOR } else { 1 })
             .max(1)
     }

@@ -51,7 +51,7 @@ impl Replica {
             Event::Environment(environment) => {
                 self.mempool.set_environment(&environment);
                 self.monitor.set_environment(&environment);
-                self.context.environment = environment;
+                self.context.set_environment(environment);
             }
             Event::Request { connection, request } => {
                 if self.executor.state.configuration.replication == Replication::Partial {

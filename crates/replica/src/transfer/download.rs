@@ -9,8 +9,8 @@ use wulan_types::{
     ReplicaSet, SECOND, Signable, compute_summary_digest,
 };
 
-use super::MAX_ITEM_COUNT;
 use super::requests::Requests;
+use super::{MAX_BACKGROUND_BYTES, MAX_ITEM_COUNT};
 use crate::context::Context;
 use crate::peers::Peer;
 use crate::rate_limit::IntervalLimit;
@@ -81,8 +81,8 @@ enum Tag {
 
 pub(crate) struct Downloader {
     with_results: bool,
-    /// Whether the highest block is taken first.
-    is_descending: bool,
+    /// Whether it fills the history, which takes the highest block first.
+    is_background: bool,
     max_request_count: usize,
     blocks: BTreeMap<Height, DownloadedBlock>,
     buffered_bytes: usize,
@@ -106,7 +106,7 @@ impl Downloader {
     pub fn new(with_results: bool, max_request_count: usize) -> Self {
         Self {
             with_results,
-            is_descending: false,
+            is_background: false,
             max_request_count,
             blocks: BTreeMap::new(),
             buffered_bytes: 0,
@@ -118,8 +118,8 @@ impl Downloader {
         }
     }
 
-    pub fn create_descending(max_request_count: usize) -> Self {
-        Self { is_descending: true, ..Self::new(true, max_request_count) }
+    pub fn create_background(max_request_count: usize) -> Self {
+        Self { is_background: true, ..Self::new(true, max_request_count) }
     }
 
     pub fn get_block_mut(&mut self, height: Height) -> Option<&mut DownloadedBlock> {
@@ -272,7 +272,7 @@ impl Downloader {
         let mut blocks = self.blocks.iter();
         let blocks =
             std::iter::from_fn(
-                || if self.is_descending { blocks.next_back() } else { blocks.next() },
+                || if self.is_background { blocks.next_back() } else { blocks.next() },
             );
         let missing = blocks.take(block_count).flat_map(|(&height, block)| {
             block
@@ -287,7 +287,11 @@ impl Downloader {
         let peers =
             context.peers.select_peers(|peer| peer.progress.certified_height >= first_height);
         let peer = self.requests.choose_peer(context, peers)?;
-        items.truncate((self.requests.get_byte_budget(peer) / self.mean_batch_bytes.max(1)).max(1));
+        let max_bytes = if self.is_background { MAX_BACKGROUND_BYTES } else { usize::MAX };
+        items.truncate(
+            (self.requests.get_byte_budget(peer).min(max_bytes) / self.mean_batch_bytes.max(1))
+                .max(1),
+        );
         let mut ids: Vec<(Height, BatchId)> = Vec::with_capacity(items.len());
         for &(height, index) in &items {
             let block = self.blocks.get_mut(&height)?;

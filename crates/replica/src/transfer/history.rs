@@ -40,7 +40,7 @@ pub(crate) struct HistoryFill {
 impl HistoryFill {
     pub fn new() -> Self {
         Self {
-            downloader: Downloader::create_descending(REQUEST_COUNT),
+            downloader: Downloader::create_background(REQUEST_COUNT),
             heights: None,
             run_start: 0,
             window_length: MAX_ITEM_COUNT as u64,

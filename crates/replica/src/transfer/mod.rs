@@ -21,6 +21,8 @@ pub(crate) use snapshot::{SnapshotFetch, link_chunks};
 /// The most outlines, and batches, in one request.
 const MAX_ITEM_COUNT: usize = 64;
 const MAX_PAYLOAD_COUNT: usize = 512;
+/// What one background request asks for at most, so that its response delays no batch for long.
+const MAX_BACKGROUND_BYTES: usize = 256 * 1024;
 
 /// Returns the part of a request's digest that [`crate::BlockResults`] lists.
 fn get_digest_prefix(digest: &wulan_types::Digest) -> [u8; 16] {

@@ -6,14 +6,13 @@ use wulan_types::{
     Batch, Digest, Height, MILLISECOND, Micros, Payload, ReplicaId, ReplicaSet, SECOND,
 };
 
-use super::MAX_PAYLOAD_COUNT;
 use super::requests::Requests;
+use super::{MAX_BACKGROUND_BYTES, MAX_PAYLOAD_COUNT};
 use crate::context::Context;
 use crate::rate_limit::RateLimit;
 use crate::{PayloadKey, TransferRequest, TransferResponse};
 
-/// With [`BURST_DURATION`], this bounds the time for which responses occupy the own link.
-const MAX_RESPONSE_BYTES: usize = 256 * 1024;
+/// How far requests may run ahead of the background rate.
 const BURST_DURATION: Micros = 10 * MILLISECOND;
 /// After this many failures any peer is asked: under a faulty owner no holder may have the batch.
 const MAX_HOLDER_FAILURES: usize = 2;
@@ -257,7 +256,7 @@ impl<T> PayloadFetcher<T> {
             .map(|item| item.list_candidates(sources))
             .fold(ReplicaSet::default(), ReplicaSet::unite);
         let peer = self.requests.choose_idle_peer(context, candidates)?;
-        let byte_budget = self.requests.get_byte_budget(peer).min(MAX_RESPONSE_BYTES);
+        let byte_budget = self.requests.get_byte_budget(peer).min(MAX_BACKGROUND_BYTES);
         let (mut indexes, mut keys, mut byte_count) = (Vec::new(), Vec::new(), 0);
         for (&index, item) in &mut fetch.items {
             if byte_count >= byte_budget || keys.len() == MAX_PAYLOAD_COUNT {
