@@ -86,8 +86,10 @@ fn every_remittance_is_retrieved_after_all_replicas_were_wiped_in_turn() {
         unchecked_count += run_audit(path, bank)["unchecked_request_count"].as_u64().unwrap();
     }
     assert!(unchecked_count > 0, "every replica holds every request");
-    for payee in 0..BANK_COUNT {
-        assert_credits(path, payee, payee, round_count);
-        assert_credits(path, payee, (payee + 1) % BANK_COUNT, round_count);
+    for replica in 0..BANK_COUNT {
+        (0..BANK_COUNT).for_each(|payee| assert_credits(path, payee, replica, round_count));
+        // The replica fetched what it lacked, so a caller that cannot fail over is served too.
+        let (_, metrics) = testnet.fetch_bank_page(replica, "/metrics");
+        assert!(!metrics.contains("too_old"), "{metrics}");
     }
 }

@@ -114,7 +114,11 @@ impl Testnet {
 
     /// Returns the status code and the body of a GET on bank 0's operator port.
     pub fn fetch_page(&self, path: &str) -> (u16, String) {
-        let mut socket = TcpStream::connect(self.description.operator_addresses[0]).unwrap();
+        self.fetch_bank_page(0, path)
+    }
+
+    pub fn fetch_bank_page(&self, bank: usize, path: &str) -> (u16, String) {
+        let mut socket = TcpStream::connect(self.description.operator_addresses[bank]).unwrap();
         write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
         let mut response = String::new();
         socket.read_to_string(&mut response).unwrap();
