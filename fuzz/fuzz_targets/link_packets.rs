@@ -5,7 +5,7 @@ use wulan_network::Priority;
 use wulan_network::egress::Egress;
 use wulan_network::link::{Link, LinkConfig, PacketWriter};
 
-const CONFIG: LinkConfig = LinkConfig { queue_bytes: 1 << 20, max_rate: 125e6, redundancy: true };
+const CONFIG: LinkConfig = LinkConfig { queue_bytes: 1 << 20, max_rate: 125e6, redundancy: true, preventive_redundancy: false };
 
 libfuzzer_sys::fuzz_target!(|packets: Vec<(u64, Vec<u8>)>| {
     let mut link = Link::new(0, CONFIG, 1_000);

@@ -70,6 +70,8 @@ pub struct NetworkOptions {
     pub transport: Transport,
     /// Whether lossy links add parity packets.
     pub redundancy: bool,
+    /// Whether long links add some parity before they have seen loss.
+    pub preventive_redundancy: bool,
     /// The least mean interval between the wake-ups of a busy thread.
     pub poll_interval_us: u64,
     /// Packets a second, over all links, up to which a message that does not fill a packet leaves
@@ -93,6 +95,7 @@ impl Default for NetworkOptions {
             thread_count: 1,
             transport: Transport::default(),
             redundancy: true,
+            preventive_redundancy: false,
             poll_interval_us: 100,
             control_packets_per_s: 30_000,
             max_coalescing_us: 8_000,

@@ -64,7 +64,9 @@ pub struct PacketCounts {
 pub struct EgressStatistics {
     /// The mean of about the last 200 ms.
     pub sent_bytes_per_s: u64,
-    /// That rate as a share of the capacity. The capacity is measured from how much later the end
+    /// The rate at which bursts leave, in bytes per second.
+    pub rate_limit: u64,
+    /// The send rate as a share of the capacity. The capacity is measured from how much later the end
     /// of a broadcast arrives than its start, so it is known before a queue stands. If the
     /// network thread is nearer to its limit, this is the share of its time.
     pub utilization_percent: u8,
@@ -79,6 +81,7 @@ impl EgressStatistics {
         let [own_counts, other_counts] = [self.packet_counts, other.packet_counts];
         Self {
             sent_bytes_per_s: self.sent_bytes_per_s + other.sent_bytes_per_s,
+            rate_limit: self.rate_limit + other.rate_limit,
             utilization_percent: self.utilization_percent.max(other.utilization_percent),
             queue_delay_us: self.queue_delay_us.max(other.queue_delay_us),
             packet_counts: PacketCounts {

@@ -57,6 +57,7 @@ impl Connection {
             queue_bytes: options.queue_bytes,
             max_rate: options.get_max_link_rate(),
             redundancy: options.redundancy,
+            preventive_redundancy: options.preventive_redundancy,
         };
         let round_trip = session.connection.rtt().as_micros() as Micros;
         let keys = session.uses_exported_keys().then(|| ExportedKeys {

@@ -188,11 +188,13 @@ impl Egress {
             .max(MIN_BULK_SHARE * capacity.min(INITIAL_BULK_RATE))
     }
 
-    /// Returns whether the capacity suffices for the urgent messages and their parity.
-    pub fn has_headroom(&self) -> bool {
+    /// Returns whether the capacity suffices for the urgent messages and their parity. Preventive
+    /// parity also needs spare time of the thread.
+    pub fn has_headroom(&self, is_preventive: bool) -> bool {
         let rates = self.meters.get_rates();
         rates.bytes - rates.bulk_bytes - rates.parity_bytes
             < MAX_PROTECTED_UTILIZATION * self.capacity
+            && (!is_preventive || self.get_utilization() < MAX_PROTECTED_UTILIZATION)
     }
 
     pub fn admits_packet(&self, priority: Priority) -> bool {
@@ -209,9 +211,11 @@ impl Egress {
         }
     }
 
-    /// Returns how many bytes a link may send in one round.
-    pub fn get_quantum_bytes(&self) -> u64 {
-        (self.pacer.get_burst_bytes() / LINKS_PER_BURST) as u64
+    /// Returns how many bytes a link may send in one round. A batch is of no use until it is
+    /// complete, so one that has begun gets more, unless the links compete for a bottleneck.
+    pub fn get_quantum_bytes(&self, is_within_batch: bool) -> u64 {
+        let is_extended = is_within_batch && self.controller.get_capacity().is_infinite();
+        (self.pacer.get_burst_bytes() / if is_extended { 2.0 } else { LINKS_PER_BURST }) as u64
     }
 
     /// Returns the least mean interval between the short packets of one link.
@@ -233,15 +237,19 @@ impl Egress {
         self.meters.record_idle_time(duration);
     }
 
-    pub fn get_statistics(&self) -> EgressStatistics {
+    fn get_utilization(&self) -> f64 {
         let rates = self.meters.get_rates();
         // The time for short packets does not count, because they become fewer under load.
         let busy_share = (1.0 - rates.idle_us / SECOND as f64)
             * ((rates.bytes - rates.short_bytes) / rates.bytes.max(1.0));
-        let utilization = (rates.bytes / self.capacity).max(busy_share).min(1.0);
+        (rates.bytes / self.capacity).max(busy_share).min(1.0)
+    }
+
+    pub fn get_statistics(&self) -> EgressStatistics {
         EgressStatistics {
-            sent_bytes_per_s: rates.bytes as u64,
-            utilization_percent: (100.0 * utilization).round() as u8,
+            sent_bytes_per_s: self.meters.get_rates().bytes as u64,
+            rate_limit: self.pacer.get_rate() as u64,
+            utilization_percent: (100.0 * self.get_utilization()).round() as u8,
             queue_delay_us: self.queue_delay,
             packet_counts: self.meters.get_packet_counts(),
         }

@@ -75,6 +75,7 @@ pub struct LinkConfig {
     /// Bytes per second.
     pub max_rate: f64,
     pub redundancy: bool,
+    pub preventive_redundancy: bool,
 }
 
 pub struct Link {
@@ -291,7 +292,12 @@ impl Link {
         // Parity for the loss at a full buffer would add to the congestion.
         let is_protected = self.config.redundancy && !self.loss.is_bursty();
         let loss = if is_protected { self.loss.get_loss() } else { 0.0 };
-        self.parity.set_path(loss, self.sent.get_round_trip(), self.controller.get_delivery_rate());
+        self.parity.set_path(
+            loss,
+            self.sent.get_round_trip(),
+            self.controller.get_delivery_rate(),
+            is_protected && self.config.preventive_redundancy,
+        );
     }
 
     /// The ack in a restored packet is skipped, because its timing is that of the parity.

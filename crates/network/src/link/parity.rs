@@ -25,11 +25,15 @@ const EQUIVALENT_BLOCK_LENGTH: usize = 48;
 /// Sources exceed `MIN_SYMBOL_BYTES` only as far as this many a second are full.
 const FULL_SYMBOLS_PER_S: f64 = 800.0;
 const MIN_SYMBOL_BYTES: usize = 1_408;
+/// A long link may send this much parity before it has seen any loss. It repairs about 2%.
+const PREVENTIVE_RATIO: f64 = 0.125;
+const MIN_PREVENTIVE_ROUND_TRIP: Micros = 120 * MILLISECOND;
 
 #[derive(Default)]
 pub struct ParityEncoder {
     /// Parity packets for each source packet. Zero turns protection off.
     ratio: f64,
+    is_preventive: bool,
     trailing_count: usize,
     max_symbol_bytes: usize,
     /// Each with its packet number, and `parity_count` when it was sent.
@@ -43,14 +47,30 @@ pub struct ParityEncoder {
 }
 
 impl ParityEncoder {
+    pub fn is_preventive(&self) -> bool {
+        self.is_preventive
+    }
+
     /// Adapts to a path with random `loss` that carries `bytes_per_s`.
-    pub fn set_path(&mut self, loss: f64, round_trip: Micros, bytes_per_s: f64) {
+    pub fn set_path(
+        &mut self,
+        loss: f64,
+        round_trip: Micros,
+        bytes_per_s: f64,
+        allows_prevention: bool,
+    ) {
         let (target, length) = (
             EXPECTED_WAIT_US / (round_trip + 2 * MAX_RESTORATION_DELAY) as f64,
             EQUIVALENT_BLOCK_LENGTH,
         );
         self.ratio = count_extra_packets(length, loss, target, length / 2) as f64 / length as f64;
         self.trailing_count = count_extra_packets(TAIL_LENGTH, loss, target, MAX_TRAILING_COUNT);
+        let is_long = allows_prevention && round_trip >= MIN_PREVENTIVE_ROUND_TRIP;
+        self.is_preventive = is_long && self.trailing_count == 0;
+        if is_long {
+            self.ratio = self.ratio.max(PREVENTIVE_RATIO);
+            self.trailing_count = MAX_TRAILING_COUNT;
+        }
         self.max_symbol_bytes = MIN_SYMBOL_BYTES.max((bytes_per_s / FULL_SYMBOLS_PER_S) as usize);
     }
 
@@ -64,7 +84,7 @@ impl ParityEncoder {
         self.sources.push_back((number, symbol, self.parity_count));
         self.owed_count += self.ratio;
         self.remaining_trailing_count = self.trailing_count;
-        self.deadline.get_or_insert(compute_deadline(now, number));
+        self.deadline = self.deadline.or(Some(self.compute_deadline(now, number)));
     }
 
     pub fn get_deadline(&self) -> Micros {
@@ -95,16 +115,18 @@ impl ParityEncoder {
         let parity = erasure::encode_parity(number, sources);
         self.owed_count = (self.owed_count - 1.0).max(-0.5);
         self.remaining_trailing_count = self.remaining_trailing_count.saturating_sub(1);
-        self.deadline = (self.remaining_trailing_count > 0).then(|| compute_deadline(now, number));
+        self.deadline =
+            (self.remaining_trailing_count > 0).then(|| self.compute_deadline(now, number));
         if self.deadline.is_none() {
             self.sources.clear();
         }
         Some(parity)
     }
-}
 
-fn compute_deadline(now: Micros, number: u64) -> (Micros, u64) {
-    (now + TRAILING_INTERVAL, number + WINDOW_LENGTH / MAX_TRAILING_COUNT as u64)
+    fn compute_deadline(&self, now: Micros, number: u64) -> (Micros, u64) {
+        let interval = if self.is_preventive { MAX_RESTORATION_DELAY } else { TRAILING_INTERVAL };
+        (now + interval, number + WINDOW_LENGTH / MAX_TRAILING_COUNT as u64)
+    }
 }
 
 /// Returns the fewest extra packets, up to `limit`, with which fewer than `needed_count` arrive

@@ -6,12 +6,13 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::wire::{Ack, MAX_ACK_RANGES};
-use crate::Micros;
+use crate::{MILLISECOND, Micros};
 
 /// A range is reported in this many acks, so that even a burst of lost acks causes no retransmission.
 const REPORT_COUNT: u8 = 32;
 /// This many unacknowledged packets are acknowledged without delay.
 const ACK_THRESHOLD_PACKETS: usize = 64;
+const BURST_DURATION: Micros = 2 * MILLISECOND;
 /// The largest gap or length that an ack frame can hold.
 const MAX_SPAN: u64 = u16::MAX as u64;
 
@@ -27,7 +28,8 @@ pub struct ReceivedPackets {
     /// Lower numbers are no longer tracked, and count as duplicates.
     first_tracked: u64,
     highest_received_at: Micros,
-    /// The number and the arrival time of the last large packet since the last ack.
+    /// The number and the arrival time of the large packet that began the last burst. The end of
+    /// a burst would also show the rate of this link's own path.
     large_packet: Option<(u64, Micros)>,
     unacknowledged_count: usize,
     restored_count: u16,
@@ -76,7 +78,9 @@ impl ReceivedPackets {
     }
 
     pub fn record_large_packet(&mut self, now: Micros, number: u64) {
-        self.large_packet = Some((number, now));
+        if self.large_packet.is_none_or(|(_, received_at)| now - received_at > BURST_DURATION) {
+            self.large_packet = Some((number, now));
+        }
     }
 
     /// Counts a packet that was lost and restored from parity.

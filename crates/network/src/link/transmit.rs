@@ -78,8 +78,8 @@ impl Link {
         if !self.has_open_message() && self.select_priority(now, writer.egress).is_some() {
             self.probe_timer_start = now;
         }
-        let max_sent_bytes = self.sent_bytes + writer.egress.get_quantum_bytes();
-        while self.sent_bytes < max_sent_bytes
+        let initial_bytes = self.sent_bytes;
+        while self.sent_bytes - initial_bytes < self.get_quantum_bytes(writer.egress)
             && let Some(priority) = self.select_priority(now, writer.egress)
         {
             self.write_data_packet(priority, writer);
@@ -90,6 +90,10 @@ impl Link {
         if is_probe_due || now >= self.get_ack_deadline() {
             self.write_ack_packet(is_probe_due, writer);
         }
+    }
+
+    fn get_quantum_bytes(&self, egress: &Egress) -> u64 {
+        egress.get_quantum_bytes(self.queues[Priority::Batch as usize].has_unfinished_message())
     }
 
     /// A keepalive is an ack that nothing requested. Those of all links share a wake-up.
@@ -141,8 +145,9 @@ impl Link {
     ) {
         const SYMBOL_OFFSET: usize = NUMBER_BYTES + SYMBOL_HEADER_BYTES;
         let now = writer.now;
-        let symbol_bytes =
-            self.get_symbol_bytes(now, first_priority).filter(|_| writer.egress.has_headroom());
+        let symbol_bytes = self
+            .get_symbol_bytes(now, first_priority)
+            .filter(|_| writer.egress.has_headroom(self.parity.is_preventive()));
         let capacity = symbol_bytes.map_or(self.packet_capacity, |bytes| SYMBOL_OFFSET + bytes);
         self.begin_packet(writer.buffer);
         if symbol_bytes.is_some() {

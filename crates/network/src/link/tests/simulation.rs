@@ -13,8 +13,12 @@ use crate::{
     PeerConditions, Priority,
 };
 
-pub const CONFIG: LinkConfig =
-    LinkConfig { queue_bytes: 32 << 20, max_rate: 125e6, redundancy: true };
+pub const CONFIG: LinkConfig = LinkConfig {
+    queue_bytes: 32 << 20,
+    max_rate: 125e6,
+    redundancy: true,
+    preventive_redundancy: false,
+};
 pub const PACKET_CAPACITY: usize = 1_423;
 const TICK: Micros = 250;
 const VOTE_INTERVAL: Micros = 2_500;
