@@ -9,7 +9,7 @@ const CONFIG: LinkConfig = LinkConfig { queue_bytes: 1 << 20, max_rate: 125e6, r
 
 libfuzzer_sys::fuzz_target!(|packets: Vec<(u64, Vec<u8>)>| {
     let mut link = Link::new(0, CONFIG, 1_000);
-    let (egress, buffer) = (&mut Egress::new(1_000.0, 0), &mut Default::default());
+    let (egress, buffer) = (&mut Egress::new(&Default::default(), 1), &mut Default::default());
     for (now, (number, packet)) in (0..).step_by(7_000).zip(packets) {
         link.set_packet_capacity(packet.len());
         link.push_message(now, Priority::Batch, &vec![0; 3 * packet.len()].into());

@@ -65,12 +65,14 @@ pub enum Transport {
 pub struct NetworkOptions {
     /// Upper bound of the UDP payload. Each link discovers how much of it its path carries.
     pub packet_bytes: u16,
-    /// Number of threads that share the peers.
-    pub thread_count: usize,
+    /// Number of threads that share the peers. See [`Self::select_thread_count`].
+    pub thread_count: Option<usize>,
     pub transport: Transport,
     /// Whether lossy links add parity packets.
     pub redundancy: bool,
-    /// Whether long links add some parity before they have seen loss.
+    /// Whether links of over 120 ms add parity before they have seen loss. It spares the messages
+    /// of the first round trip of loss a retransmission (`journal/erasure-coding.md`). It is off
+    /// because it always costs 15% more bytes. Turn it on where loss comes and goes.
     pub preventive_redundancy: bool,
     /// The least mean interval between the wake-ups of a busy thread.
     pub poll_interval_us: u64,
@@ -92,7 +94,7 @@ impl Default for NetworkOptions {
         Self {
             // An Ethernet frame over IPv4.
             packet_bytes: 1_472,
-            thread_count: 1,
+            thread_count: None,
             transport: Transport::default(),
             redundancy: true,
             preventive_redundancy: false,
@@ -111,13 +113,24 @@ impl NetworkOptions {
     pub fn validate(&self) -> Result<(), NetworkError> {
         let max_thread_count = if cfg!(target_os = "linux") { 64 } else { 1 };
         check_range("packet_bytes", self.packet_bytes, MIN_PACKET_BYTES..=MAX_PACKET_BYTES)?;
-        check_range("thread_count", self.thread_count, 1..=max_thread_count)?;
+        check_range("thread_count", self.get_thread_count(), 1..=max_thread_count)?;
         check_range("poll_interval_us", self.poll_interval_us, 0..=10_000)?;
         check_range("control_packets_per_s", self.control_packets_per_s, 1_000..=u64::MAX)?;
         check_range("max_coalescing_us", self.max_coalescing_us, 0..=20_000)?;
         check_range("queue_bytes", self.queue_bytes, 1 << 16..=1 << 30)?;
         check_range("max_link_mbit", self.max_link_mbit, 10..=100_000)?;
         check_range("socket_buffer_bytes", self.socket_buffer_bytes, 1 << 16..=1 << 29)
+    }
+
+    /// Sets an unset `thread_count`. A second thread costs about 0.2 cores, and shortens the tail
+    /// where one would be over 70% busy (`journal/link-packets.md`).
+    pub fn select_thread_count(&mut self, core_count: usize, replica_count: usize) {
+        let is_large = cfg!(target_os = "linux") && core_count >= 6 && replica_count >= 16;
+        self.thread_count.get_or_insert(if is_large { 2 } else { 1 });
+    }
+
+    pub(crate) fn get_thread_count(&self) -> usize {
+        self.thread_count.unwrap_or(1)
     }
 
     /// Returns `max_link_mbit` in bytes per second.

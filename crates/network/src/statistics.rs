@@ -10,8 +10,6 @@ pub struct LinkStatistics {
     pub round_trip_us: u64,
     /// Recent loss of the packets that this replica sends, in parts per million.
     pub loss_ppm: u32,
-    /// Whether a queue on the path is growing, or packets are being lost in bursts.
-    pub is_congested: bool,
     /// How long a batch now waits in the link's queue and in those of the path.
     #[serde(default)]
     pub queue_delay_us: u64,

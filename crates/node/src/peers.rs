@@ -65,6 +65,8 @@ impl Peers {
             address: member.peer_address.clone(),
             transport_key: member.transport_key.0,
         };
+        let mut options = home.config.network.clone();
+        options.select_thread_count(home.config.get_thread_count(), home.genesis.members.len());
         let config = NetworkConfig {
             own_index: home.replica_id,
             cluster_id: keyring.committee.cluster_id.0,
@@ -72,7 +74,7 @@ impl Peers {
             listen_address: home.config.peer_listen_address,
             resolver: wulan_network::create_system_resolver(),
             peers: home.genesis.members.iter().map(create_peer).collect(),
-            options: home.config.network.clone(),
+            options,
         };
         let counters = decoder.counters.clone();
         Ok(Self { network: Network::start(config, Arc::new(decoder))?, counters, keyring })

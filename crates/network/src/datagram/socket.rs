@@ -145,9 +145,9 @@ pub struct Sockets {
 }
 
 impl Sockets {
-    /// Binds `options.thread_count` listeners to `address`, in the order of the thread indexes.
+    /// Binds `options.get_thread_count()` listeners to `address`, in the order of the thread indexes.
     pub fn bind_listeners(address: SocketAddr, options: &NetworkOptions) -> io::Result<Vec<Self>> {
-        let is_shared = options.thread_count > 1;
+        let is_shared = options.get_thread_count() > 1;
         let address = canonicalize_address(address);
         // Without SO_REUSEPORT this fails if another process has the port.
         let address = if is_shared { UdpSocket::bind(address)?.local_addr()? } else { address };
@@ -155,7 +155,10 @@ impl Sockets {
             let listener = Socket::bind_address(address, options.socket_buffer_bytes, is_shared)?;
             #[cfg(target_os = "linux")]
             if is_shared {
-                linux::attach_steering_program(&listener.socket, options.thread_count as u32)?;
+                linux::attach_steering_program(
+                    &listener.socket,
+                    options.get_thread_count() as u32,
+                )?;
             }
             let buffer_bytes = listener.get_buffer_bytes()?;
             let backlog = BurstQueue::new(options.socket_buffer_bytes.saturating_sub(buffer_bytes));
@@ -168,7 +171,7 @@ impl Sockets {
             };
             Ok(Self { pair, backlog })
         };
-        (0..options.thread_count).map(bind_listener).collect()
+        (0..options.get_thread_count()).map(bind_listener).collect()
     }
 
     /// Returns the smaller of the buffer sizes that the kernel granted.

@@ -67,7 +67,7 @@ impl Worker {
     ) -> Result<Self, NetworkError> {
         let mut slots = Vec::new();
         for (index, identity) in context.config.list_remote_peers() {
-            if get_thread_index(index, context.config.options.thread_count) == thread_index {
+            if get_thread_index(index, context.config.options.get_thread_count()) == thread_index {
                 let peer = RemotePeer::new(&context, index, identity)?;
                 slots.push(PeerSlot { index, peer, line: DelayLine::new(index) });
             }
@@ -78,10 +78,7 @@ impl Worker {
         let buffer_bytes = sockets.get_buffer_bytes();
         Ok(Self {
             router: Router::new(endpoint, config.options.packet_bytes),
-            egress: Egress::new(
-                config.options.control_packets_per_s as f64 / config.options.thread_count as f64,
-                (config.peers.len() - 1) / 3,
-            ),
+            egress: Egress::new(&config.options, config.peers.len() - 1),
             coalescing: CoalescingPolicy::new(&config.options, buffer_bytes),
             context,
             mailbox,
@@ -143,7 +140,17 @@ impl Worker {
             let retransmission_count: u64 =
                 links.clone().map(|link| link.1.retransmission_count).sum();
             let short_packet_interval = self.egress.get_short_packet_interval();
-            tracing::debug!(?egress, retransmission_count, short_packet_interval);
+            let max_queue_delay_us = links.clone().map(|link| link.1.queue_delay_us).max();
+            let max_rate = self.context.config.options.get_max_link_rate() as u64;
+            let limited_count =
+                links.clone().filter(|link| (1..max_rate).contains(&link.1.rate_limit)).count();
+            tracing::debug!(
+                ?egress,
+                max_queue_delay_us,
+                limited_count,
+                retransmission_count,
+                short_packet_interval
+            );
         }
         self.mailbox.publish_statistics(egress, links);
     }

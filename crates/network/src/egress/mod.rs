@@ -16,10 +16,12 @@ pub use self::meters::PacketKind;
 pub use self::pacer::Pacer;
 pub use self::rate_control::{Congestion, Feedback, RateController};
 use crate::link::Link;
-use crate::{EgressStatistics, MILLISECOND, Micros, Priority, SECOND};
+use crate::{EgressStatistics, MILLISECOND, Micros, NetworkOptions, Priority, SECOND};
 
 /// The interval of [`Egress::update_rates`].
 pub const UPDATE_INTERVAL: Micros = 20 * MILLISECOND;
+/// A standing queue that the links share is congestion above this.
+const QUEUE_THRESHOLD: Micros = 9 * MILLISECOND;
 /// Bytes per second without a bottleneck.
 const MAX_RATE: f64 = 12.5e9;
 /// The egress is always paced at this multiple of its measured capacity.
@@ -47,6 +49,8 @@ pub struct Egress {
     controller: RateController,
     pacer: Pacer,
     bulk_pacer: Pacer,
+    /// This thread's share of the interface.
+    share: f64,
     /// Packets a second up to which short packets are sent without delay.
     packet_budget: f64,
     /// How many peers may be Byzantine.
@@ -65,13 +69,15 @@ pub struct Egress {
 }
 
 impl Egress {
-    pub fn new(packet_budget: f64, fault_count: usize) -> Self {
+    pub fn new(options: &NetworkOptions, peer_count: usize) -> Self {
+        let share = 1.0 / options.get_thread_count() as f64;
         Self {
-            controller: RateController::default(),
+            controller: RateController::new(QUEUE_THRESHOLD),
             pacer: Pacer::new(MAX_RATE),
             bulk_pacer: Pacer::new(INITIAL_BULK_RATE),
-            packet_budget,
-            fault_count,
+            share,
+            packet_budget: share * options.control_packets_per_s as f64,
+            fault_count: peer_count / 3,
             short_packet_interval: 0,
             min_short_packet_interval: 0,
             meters: Meters::default(),
@@ -172,7 +178,8 @@ impl Egress {
     fn compute_burst_rate(&self, links: &[&mut Link]) -> f64 {
         let packet_bytes = links.iter().map(|link| link.get_packet_capacity()).max();
         let rate = packet_bytes.map_or(MAX_RATE, |bytes| BURST_PACKETS_PER_S * bytes as f64);
-        rate.min(BURST_BYTES_PER_S).max(BURST_GAIN * self.controller.get_delivery_rate())
+        (self.share * rate.min(BURST_BYTES_PER_S))
+            .max(BURST_GAIN * self.controller.get_delivery_rate())
     }
 
     fn compute_bulk_rate(&self) -> f64 {
@@ -183,7 +190,7 @@ impl Egress {
         };
         let other_rate = rates.bytes - rates.bulk_bytes;
         let capacity = self.max_capacity.min(self.controller.get_capacity());
-        rate.min(INITIAL_BULK_RATE.max(2.0 * rates.bulk_bytes))
+        rate.min((self.share * INITIAL_BULK_RATE).max(2.0 * rates.bulk_bytes))
             .min(MAX_BULK_UTILIZATION * capacity - other_rate)
             .max(MIN_BULK_SHARE * capacity.min(INITIAL_BULK_RATE))
     }

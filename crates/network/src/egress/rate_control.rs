@@ -23,8 +23,6 @@ const MIN_RATE: f64 = 64e3;
 const MAX_QUEUE_STEP_US: f64 = 4_000.0;
 /// The estimate decays in each interval, so that an error in it does not persist.
 const QUEUE_DECAY: f64 = 0.995;
-/// The queue is congestion above this plus a twentieth of the round trip, for jitter.
-const QUEUE_THRESHOLD_US: f64 = 9_000.0;
 /// Loss is congestion when it exceeds the random loss by this share of the bytes.
 const HEAVY_LOSS_MARGIN: f64 = 0.15;
 /// A buffer that overflows is taken to hold at least this much.
@@ -84,6 +82,7 @@ impl Cycle {
 
 #[derive(Default)]
 pub struct RateController {
+    queue_threshold: Micros,
     updated_at: Micros,
     last: Feedback,
     congestion: Congestion,
@@ -99,6 +98,11 @@ pub struct RateController {
 }
 
 impl RateController {
+    /// A queue is congestion above `queue_threshold` plus a twentieth of the round trip, for jitter.
+    pub fn new(queue_threshold: Micros) -> Self {
+        Self { queue_threshold, ..Self::default() }
+    }
+
     /// Returns the rate limit in bytes per second, which may be infinite.
     pub fn get_rate(&self, now: Micros) -> f64 {
         let gain = match self.get_probe_progress(now) {
@@ -150,7 +154,7 @@ impl RateController {
         let has_heavy_loss = feedback.loss - self.random_loss.max(shared.loss) > HEAVY_LOSS_MARGIN
             || self.overflow_limit.has_overflowed_within(now, 0);
         let has_queue = self.congestion.queue_us - shared.queue_us
-            > QUEUE_THRESHOLD_US + feedback.round_trip as f64 / 20.0;
+            > (self.queue_threshold + feedback.round_trip / 20) as f64;
         let min_queue_us = if has_heavy_loss { FULL_BUFFER_US } else { 0.0 };
         let queue_us = self.get_excess_delay_us().max(min_queue_us);
         if let Some(cycle) = self.cycle.as_mut().filter(|cycle| !cycle.is_drained) {

@@ -39,6 +39,9 @@ const MAX_ACK_DELAY: Micros = 26 * MILLISECOND;
 /// The ack that reveals a loss waits only for the rest of the burst.
 const LOSS_ACK_DELAY: Micros = MILLISECOND;
 const KEEPALIVE_INTERVAL: Micros = 100 * MILLISECOND;
+/// A queue that only this link has is congestion above this. A shorter one is mostly a busy peer's
+/// socket buffer, and a limit would only move it to the sender and prolong it.
+const QUEUE_THRESHOLD: Micros = 60 * MILLISECOND;
 /// The link has failed when a packet is neither acknowledged nor overtaken for this long.
 const FAILURE_TIMEOUT: Micros = 3 * SECOND;
 /// Each delivery costs the receiver's core thread time, however small the message. A correct
@@ -122,7 +125,7 @@ impl Link {
             parity: ParityEncoder::default(),
             decoder: Decoder::default(),
             feedback: FeedbackCollector::default(),
-            controller: RateController::default(),
+            controller: RateController::new(QUEUE_THRESHOLD),
             pacer: Pacer::new(config.max_rate),
             receive_limiter: TokenBucket::new(),
             delivery_limiter: TokenBucket::new(),
@@ -269,13 +272,11 @@ impl Link {
     }
 
     pub fn get_statistics(&self, now: Micros) -> LinkStatistics {
-        let queue_delay_us = self.get_queue_delay(now);
         LinkStatistics {
             connected: true,
             round_trip_us: self.sent.get_round_trip(),
             loss_ppm: (self.loss.get_loss() * 1e6) as u32,
-            is_congested: queue_delay_us > 20 * MILLISECOND + self.sent.get_round_trip() / 10,
-            queue_delay_us,
+            queue_delay_us: self.get_queue_delay(now),
             queued_bytes: self.get_unsent_bytes() as u64,
             sent_bytes: self.sent_bytes,
             retransmission_count: self.retransmission_count,

@@ -40,7 +40,7 @@ impl TcpTransport {
     pub fn start(context: &Arc<Context>, priorities: &[Priority]) -> Result<Self, NetworkError> {
         let config = &context.config;
         let runtime = Builder::new_multi_thread()
-            .worker_threads(config.options.thread_count)
+            .worker_threads(config.options.get_thread_count())
             .thread_name("network-tcp")
             .enable_all()
             .build()

@@ -34,7 +34,7 @@ fn delivers_every_message_once_under_loss() {
 
 #[test]
 fn delivers_with_several_threads() {
-    check_all_to_all(NetworkOptions { thread_count: 3, ..Default::default() }, 0);
+    check_all_to_all(NetworkOptions { thread_count: Some(3), ..Default::default() }, 0);
 }
 
 #[test]
@@ -47,8 +47,12 @@ fn delivers_with_either_packet_protection() {
     for (transport, packet_bytes, thread_count) in
         [(Transport::Quic, 1_200, 2), (Transport::Udp, 1_472, 3), (Transport::Udp, 65_000, 1)]
     {
-        let options =
-            NetworkOptions { transport, packet_bytes, thread_count, ..Default::default() };
+        let options = NetworkOptions {
+            transport,
+            packet_bytes,
+            thread_count: Some(thread_count),
+            ..Default::default()
+        };
         check_all_to_all(options, 50_000);
     }
 }
@@ -99,7 +103,7 @@ fn emulates_loss_in_one_direction_and_measures_it() {
 
 #[test]
 fn emulates_bandwidth_shared_by_all_peers() {
-    let options = NetworkOptions { thread_count: 2, ..Default::default() };
+    let options = NetworkOptions { thread_count: Some(2), ..Default::default() };
     let replicas = start_cluster(&create_configs(3, &options));
     let conditions = LinkConditions { bandwidth_mbit: Some(16), ..Default::default() };
     replicas[0].network.set_link_conditions(conditions);
@@ -123,9 +127,9 @@ fn refuses_invalid_configurations() {
     assert!(get_error(|c| c.transport_secret = [0; 32]).contains("does not match"));
     assert!(get_error(|c| c.peers[1] = c.peers[0].clone()).contains("key of another peer"));
     let mut running = valid.clone();
-    running.options.thread_count = 2;
+    running.options.thread_count = Some(2);
     let _replica = Replica::start(&running);
-    assert!(get_error(|c| c.options.thread_count = 2).contains("cannot listen"));
+    assert!(get_error(|c| c.options.thread_count = Some(2)).contains("cannot listen"));
 }
 
 #[test]

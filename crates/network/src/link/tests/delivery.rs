@@ -125,3 +125,19 @@ proptest! {
         prop_assert_eq!(split_packet(&packet, expected_number), Some((number, &b"frames"[..])));
     }
 }
+
+#[test]
+fn preventive_parity_covers_the_first_round_trip_of_loss() {
+    let measure_delay = |preventive_redundancy| {
+        let mut simulation =
+            Simulation::new(8, 10_000, LinkConfig { preventive_redundancy, ..CONFIG });
+        simulation.set_conditions(200, 0, None);
+        simulation.run_traffic(SECOND);
+        simulation.set_conditions(200, 2, None);
+        let period = simulation.run_traffic(SECOND / 2);
+        simulation.run_traffic(SECOND);
+        simulation.get_delay_quantile(Priority::Batch, &period, 0.99)
+    };
+    assert!(measure_delay(true) < 125 * MILLISECOND);
+    assert!((300 * MILLISECOND..400 * MILLISECOND).contains(&measure_delay(false)));
+}

@@ -129,3 +129,14 @@ fn bulk_data_takes_only_the_spare_capacity() {
     assert!(simulation.get_delay_quantile(Priority::Batch, &period, 1.0) < 45 * MILLISECOND);
     assert_eq!(simulation.deliveries.iter().filter(|d| d.bytes == 1 << 20).count(), 30);
 }
+
+#[test]
+fn repeated_overflows_limit_the_rate_before_a_bottleneck_is_confirmed() {
+    let mut simulation = create_simulation();
+    simulation.set_conditions(200, 0, None);
+    simulation.run_traffic(SECOND);
+    simulation.set_conditions(200, 0, Some(30));
+    simulation.run_traffic(600 * MILLISECOND);
+    let rate_limit_mbit = simulation.get_egress_statistics().rate_limit / 125_000;
+    assert!((60..120).contains(&rate_limit_mbit), "the limit is {rate_limit_mbit} Mbit/s");
+}

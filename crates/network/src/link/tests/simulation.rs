@@ -26,7 +26,7 @@ const VOTE_BYTES: usize = 200;
 const BATCH_INTERVAL: Micros = 10 * MILLISECOND;
 
 fn create_egress(link_count: usize) -> Egress {
-    Egress::new(NetworkOptions::default().control_packets_per_s as f64, link_count / 3)
+    Egress::new(&NetworkOptions::default(), link_count)
 }
 
 /// Returns the packets of one burst of `link`, behind an egress of its own.
