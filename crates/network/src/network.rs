@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use crate::address::PeerAddress;
 use crate::datagram::DatagramTransport;
+use crate::egress::InterfaceCounter;
 use crate::emulator::Bottleneck;
 use crate::tcp::TcpTransport;
 use crate::{
@@ -17,6 +18,7 @@ pub(crate) struct Context {
     pub config: NetworkConfig,
     pub receiver: Arc<dyn Receiver>,
     pub bottleneck: Bottleneck,
+    pub interface_counter: InterfaceCounter,
     pub started_at: Instant,
     /// By replica index.
     addresses: Vec<Arc<PeerAddress>>,
@@ -57,7 +59,14 @@ impl Network {
         let create_address =
             |peer: &Peer| PeerAddress::new(&peer.address, &config.resolver, config.listen_address);
         let addresses = config.peers.iter().map(create_address).collect();
-        let context = Arc::new(Context { config, receiver, bottleneck, started_at, addresses });
+        let context = Arc::new(Context {
+            config,
+            receiver,
+            bottleneck,
+            interface_counter: InterfaceCounter::default(),
+            started_at,
+            addresses,
+        });
         let start_datagram = || DatagramTransport::start(&context).map(Arc::new).map(Some);
         let start_tcp =
             |priorities| TcpTransport::start(&context, priorities).map(Arc::new).map(Some);

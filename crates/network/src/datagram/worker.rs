@@ -78,7 +78,11 @@ impl Worker {
         let buffer_bytes = sockets.get_buffer_bytes();
         Ok(Self {
             router: Router::new(endpoint, config.options.packet_bytes),
-            egress: Egress::new(&config.options, config.peers.len() - 1),
+            egress: Egress::new(
+                &config.options,
+                config.peers.len() - 1,
+                context.interface_counter.clone(),
+            ),
             coalescing: CoalescingPolicy::new(&config.options, buffer_bytes),
             context,
             mailbox,

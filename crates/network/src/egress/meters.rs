@@ -17,6 +17,8 @@ pub enum PacketKind {
 #[derive(Clone, Copy, Default)]
 pub struct Traffic {
     pub bytes: f64,
+    /// Those of all threads.
+    pub interface_bytes: f64,
     pub bulk_bytes: f64,
     pub parity_bytes: f64,
     /// Bytes of short packets and acks.
@@ -57,11 +59,12 @@ impl Meters {
     }
 
     /// Ends an interval.
-    pub fn update_rates(&mut self, now: Micros) {
+    pub fn update_rates(&mut self, now: Micros, interface_bytes: u64) {
         let elapsed_us = (now - std::mem::replace(&mut self.updated_at, now)).max(1) as f64;
         let (rates, interval) = (&mut self.rates, std::mem::take(&mut self.interval));
         for (rate, amount) in [
             (&mut rates.bytes, interval.bytes),
+            (&mut rates.interface_bytes, interface_bytes as f64),
             (&mut rates.bulk_bytes, interval.bulk_bytes),
             (&mut rates.parity_bytes, interval.parity_bytes),
             (&mut rates.short_bytes, interval.short_bytes),

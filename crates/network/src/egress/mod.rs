@@ -4,6 +4,7 @@
 //! Congestion that two thirds of the links see is at that interface. So a third of the peers can
 //! neither fake nor hide it, and a slow peer slows only its own link.
 
+mod backlog;
 mod meters;
 mod overflow;
 mod pacer;
@@ -11,6 +12,8 @@ mod rate_control;
 
 use std::f64::consts::GOLDEN_RATIO;
 
+use self::backlog::Backlog;
+pub use self::backlog::InterfaceCounter;
 use self::meters::Meters;
 pub use self::meters::PacketKind;
 pub use self::pacer::Pacer;
@@ -59,17 +62,16 @@ pub struct Egress {
     min_short_packet_interval: Micros,
     meters: Meters,
     queue_delay: Micros,
-    /// The best estimate, and an upper bound, in bytes per second.
+    /// The best estimate of this thread's capacity, and an upper bound, in bytes per second.
     capacity: f64,
     max_capacity: f64,
-    /// A model of the interface's queue, and its time.
-    backlog: (f64, Micros),
+    backlog: Backlog,
     /// The link that goes first, as a share of their number, and the full packets when it changed.
     rotation: (f64, u64),
 }
 
 impl Egress {
-    pub fn new(options: &NetworkOptions, peer_count: usize) -> Self {
+    pub fn new(options: &NetworkOptions, peer_count: usize, counter: InterfaceCounter) -> Self {
         let share = 1.0 / options.get_thread_count() as f64;
         Self {
             controller: RateController::new(QUEUE_THRESHOLD),
@@ -84,7 +86,7 @@ impl Egress {
             queue_delay: 0,
             capacity: MAX_RATE,
             max_capacity: MAX_RATE,
-            backlog: (0.0, 0),
+            backlog: Backlog::new(counter),
             rotation: (0.0, 0),
         }
     }
@@ -102,9 +104,7 @@ impl Egress {
     ) -> impl Iterator<Item = usize> + use<> {
         self.pacer.refill_tokens(now);
         self.bulk_pacer.refill_tokens(now);
-        let drain_rate = CAPACITY_MARGIN * self.max_capacity / SECOND as f64;
-        let drained_bytes = drain_rate * (now - self.backlog.1).max(1) as f64;
-        self.backlog = ((self.backlog.0 - drained_bytes).max(0.0), now);
+        self.backlog.drain_bytes(now, CAPACITY_MARGIN * self.max_capacity / self.get_byte_share());
         if self.rotation.1 < self.meters.get_packet_counts().full {
             self.rotation =
                 ((self.rotation.0 + GOLDEN_RATIO).fract(), self.meters.get_packet_counts().full);
@@ -115,7 +115,7 @@ impl Egress {
 
     /// Feeds the acks since the last call to the rate controllers, and sets every limit.
     pub fn update_rates<'a>(&mut self, now: Micros, links: impl Iterator<Item = &'a mut Link>) {
-        self.meters.update_rates(now);
+        self.meters.update_rates(now, self.backlog.take_sent_bytes());
         let mut links: Vec<_> = links.collect();
         self.update_controllers(now, &mut links);
         self.update_capacity(&links);
@@ -154,9 +154,10 @@ impl Egress {
     }
 
     fn update_capacity(&mut self, links: &[&mut Link]) {
+        let share = self.get_byte_share();
         let select_capacity = |error_count, rank| {
             let durations_us = links.iter().map(|link| link.get_byte_duration_us(error_count));
-            1.0 / (select_value(durations_us, rank) / SECOND as f64).max(1.0 / MAX_RATE)
+            share / (select_value(durations_us, rank) / SECOND as f64).max(1.0 / MAX_RATE)
         };
         let estimate = select_capacity(0.0, self.get_rank(links.len(), 2));
         self.capacity = estimate.min(self.controller.get_capacity());
@@ -166,6 +167,12 @@ impl Egress {
             let error_count = CONFIDENCE_FACTOR / (links.len() as f64).sqrt();
             select_capacity(error_count, self.get_rank(links.len(), 3))
         };
+    }
+
+    /// Returns this thread's share of the recent bytes. An idle thread keeps a part of its share.
+    fn get_byte_share(&self) -> f64 {
+        let rates = self.meters.get_rates();
+        ((rates.bytes + 1.0) / (rates.interface_bytes + 1.0)).max(self.share / 2.0)
     }
 
     /// Returns the rank below which one in `divisor` of the links lie. It is lowered until a
@@ -236,8 +243,7 @@ impl Egress {
         self.pacer.spend_tokens(bytes);
         self.bulk_pacer.spend_tokens(bulk_bytes);
         self.meters.record_packet(kind, bytes, bulk_bytes);
-        self.backlog.0 += bytes as f64;
-        self.backlog.0 as f32
+        self.backlog.add_packet(bytes as u64) as f32
     }
 
     pub fn record_idle_time(&mut self, duration: Micros) {

@@ -26,7 +26,7 @@ const VOTE_BYTES: usize = 200;
 const BATCH_INTERVAL: Micros = 10 * MILLISECOND;
 
 fn create_egress(link_count: usize) -> Egress {
-    Egress::new(&NetworkOptions::default(), link_count)
+    Egress::new(&NetworkOptions::default(), link_count, Default::default())
 }
 
 /// Returns the packets of one burst of `link`, behind an egress of its own.
