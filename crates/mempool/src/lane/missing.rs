@@ -100,7 +100,13 @@ impl Lane {
         if !missing.acks.insert(acker) {
             return;
         }
-        let ack_count = missing.acks.get_count();
+        // The attempts that have failed say nothing about a new source, so their back-off ends.
+        if missing.fetch.attempt_count > 0 {
+            let due_at = context.now + context.timing.get_fetch_timeout(1);
+            missing.fetch.due_at = missing.fetch.due_at.min(due_at);
+        }
+        let (ack_count, due_at) = (missing.acks.get_count(), missing.fetch.due_at);
+        self.fetch_at = self.fetch_at.min(due_at);
         if ack_count >= context.weak_quorum {
             self.require_batch(context, tip, Need::Vouched);
         } else if acker == self.owner {
