@@ -6,8 +6,8 @@ use std::sync::Arc;
 use wulan_consensus::{Host, Message, Output, Protocol, create_protocol};
 use wulan_mempool::Mempool;
 use wulan_types::{
-    BlockCertificate, BlockHeader, Cut, Epoch, EpochConfiguration, Evidence, Micros, NO_LEADER,
-    Observation, Record, ReplicaId, Signed, Slot, View, Vote,
+    BlockCertificate, BlockHeader, Cut, Epoch, EpochConfiguration, Evidence, Leadership, Micros,
+    NO_LEADER, Observation, Record, ReplicaId, Signed, Slot, View, Vote,
 };
 
 use crate::chain::ChainState;
@@ -351,14 +351,15 @@ impl Epochs {
     }
 
     /// A leader that stays must close the old epoch before its proposals in the next one count.
-    /// One that took over after the decision is not to blame for the wait.
+    /// One that took over after the decision, or has rotated out, is not to blame for the wait.
     fn note_proposals(&mut self, now: Micros, mempool: &mut Mempool) {
         let mut blocking_leader = None;
         for instance in self.instances.values_mut() {
             let leader = Some(instance.get_leader());
             if leader != blocking_leader {
                 let is_closed = instance.slots.note_proposals(now, mempool);
-                let has_led_decision = instance.decision_view == Some(instance.get_view());
+                let has_led_decision = instance.decision_view == Some(instance.get_view())
+                    && instance.configuration.protocol.get_leadership() != Leadership::Rotating;
                 blocking_leader = leader.filter(|_| has_led_decision && !is_closed);
             }
         }
