@@ -9,7 +9,7 @@ use wulan_types::Policy;
 use crate::report::publish_summary;
 use crate::run::{HostOptions, ProcessOptions, RunArguments, count_cores, run_host};
 use crate::scenario::{Scenario, ScenarioOptions};
-use crate::summary::Summary;
+use crate::summary::{EpochSummary, Summary, format_milliseconds, format_table};
 
 const SCENARIO: &str = include_str!("../../../scenarios/demo.toml");
 const MEMORY_PER_REPLICA_MB: u64 = 400;
@@ -38,6 +38,39 @@ fn read_available_memory_mb() -> Option<u64> {
     let text = std::fs::read_to_string("/proc/meminfo").ok()?;
     let line = text.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
     Some(line.split_whitespace().next()?.parse::<u64>().ok()? / 1_000)
+}
+
+/// Lists each change of protocol or replication mode, with the highest p99 of the two seconds
+/// up to it and of the two seconds after it.
+fn list_switches(summary: &Summary) -> Vec<Vec<String>> {
+    let format_arm = |epoch: &EpochSummary| {
+        format!("{}:{}", epoch.protocol, epoch.replication.unwrap_or_default())
+    };
+    let format_p99 = |first_second: usize| {
+        let mut seconds = summary.seconds.iter().skip(first_second).take(2);
+        format_milliseconds(
+            seconds.try_fold(0.0, |highest: f64, second| Some(highest.max(second.p99_ms?))),
+        )
+    };
+    let pairs =
+        summary.epochs.windows(2).filter(|pair| format_arm(&pair[0]) != format_arm(&pair[1]));
+    let rows = pairs.filter_map(|pair| {
+        let time_s = pair[1].start_s;
+        let phase =
+            summary.phases.iter().find(|phase| (phase.start_s..phase.end_s).contains(&time_s))?;
+        let second = time_s as usize;
+        summary.seconds.get(second + 1)?;
+        Some(vec![
+            phase.name.clone(),
+            format!("{time_s:.1}"),
+            format_arm(&pair[0]),
+            format_arm(&pair[1]),
+            format_p99(second.saturating_sub(1)),
+            format_p99(second + 1),
+        ])
+    });
+    let header = ["phase", "at s", "from", "to", "before", "after"].map(String::from).to_vec();
+    std::iter::once(header).chain(rows).collect()
 }
 
 /// Runs the demo.
@@ -76,6 +109,7 @@ pub fn run_demo(arguments: DemoArguments) -> Result<ExitCode> {
         host_options: HostOptions { base_port: arguments.base_port, ..HostOptions::default() },
     };
     let host = run_host(&run_arguments, scenario, true)?;
-    println!();
-    publish_summary(&Summary::from_hosts(vec![host])?, &run_arguments.output_directory)
+    let summary = Summary::from_hosts(vec![host])?;
+    println!("\nSwitches, with p99 in ms\n{}", format_table(&list_switches(&summary)));
+    publish_summary(&summary, &run_arguments.output_directory)
 }

@@ -24,6 +24,8 @@ const SATURATED_QUEUE_US: u64 = 15_000;
 const MIN_LINK_LIMIT_PERMILLE: u64 = 150;
 /// In each epoch without a queue, the learned limit of the links rises by one part in this many.
 const LINK_LIMIT_RECOVERY_EPOCHS: u64 = 2_000;
+/// No supported machine needs more CPU for its work, so any further use is that of other tenants.
+const MIN_WORK_PER_CPU_PERMILLE: u64 = 20_000;
 /// A rising load is extrapolated by one epoch, up to this factor.
 const MAX_GROWTH_PERCENT: u64 = 130;
 /// With fewer requests in an epoch, their rate is too noisy for a trend.
@@ -155,6 +157,9 @@ impl Capacity {
         let work = self.get_work(mode);
         self.links.record_utilisation(work, link_permille);
         self.cpu.record_utilisation(work, get_median(|report| report.cpu_permille.into()));
+        let unexplained_permille =
+            self.cpu.permille.saturating_sub(work / MIN_WORK_PER_CPU_PERMILLE);
+        self.cpu.idle_permille = self.cpu.idle_permille.max(unexplained_permille);
     }
 
     /// Updates `link_limit_ppm`, and returns `reported_permille` relative to it. The limit

@@ -111,10 +111,10 @@ pub(super) async fn print_progress(
             statuses.values().filter_map(|status| Some(status.borrow().as_ref()?.replica.clone()));
         // The first that answers, because the last ones have long block files with entries.
         if let Some(status) = replicas.find(|status| status.is_ready) {
-            line += &format!(
-                "  epoch {:>4}  {:<9}  leader {}",
-                status.epoch, status.protocol, status.leader
-            );
+            line += &format!("  epoch {:>4}  {}", status.epoch, status.protocol);
+            if status.protocol.get_leadership() != Leadership::Fallback || status.view > 0 {
+                line += &format!(", leader {}", status.leader);
+            }
             let switches = switch_reader.list_new_switches(&plan, status.replica_id);
             switches.iter().flatten().for_each(|switch| println!("       {switch}"));
         }

@@ -23,6 +23,8 @@ pub struct Hardware {
     pub packets_per_s: Option<u32>,
     /// Against that limit, each packet costs as much as this many more bytes.
     pub packet_cost_bytes: usize,
+    /// What the two machines add to the delay of each message.
+    pub hop_delay_us: Micros,
     /// The mean error of a measured round trip. The two ends of a link have different errors.
     pub round_trip_noise_us: Micros,
     /// How many requests each simulated one stands for in CPU time, bytes and packets.
@@ -36,6 +38,7 @@ impl Default for Hardware {
             packet_bytes: STANDARD_PACKET_BYTES,
             packets_per_s: None,
             packet_cost_bytes: 0,
+            hop_delay_us: 0,
             round_trip_noise_us: 0,
             request_weight: 1.0,
         }

@@ -20,8 +20,8 @@ const MIN_RETRANSMISSION_US: Micros = 5 * MILLISECOND;
 
 /// The share of a packet that a small message takes, since those for one peer are coalesced.
 const SMALL_MESSAGE_PACKETS: f64 = 0.5;
-/// The packets and bytes of one request at the client port: itself, its receipt and their acks.
-const TERMINAL_TRAFFIC: (f64, f64) = (3.0, 2_500.0);
+/// The packets and bytes of one request at the client port: itself and its receipt.
+const TERMINAL_TRAFFIC: (f64, f64) = (2.0, 2_500.0);
 
 /// A resource that serves bulk data in order of arrival.
 #[derive(Clone, Default)]
@@ -101,13 +101,16 @@ impl Links {
     /// Returns the round trip that `from` measures. Its error is exponential and lasts a second.
     pub fn measure_round_trip(&self, now: Micros, from: ReplicaId, to: ReplicaId) -> Micros {
         let Link { round_trip_us, jitter_us, .. } = self.get_link(from, to);
+        if from == to {
+            return 0;
+        }
         let mut error_us = 0.0;
-        if self.hardware.round_trip_noise_us > 0 && from != to {
+        if self.hardware.round_trip_noise_us > 0 {
             let seed = (now / SECOND) << 16 | self.get_index(from, to) as u64;
             let quantile: f64 = ChaCha8Rng::seed_from_u64(seed).random();
             error_us = -(1.0 - quantile).ln() * self.hardware.round_trip_noise_us as f64;
         }
-        round_trip_us + jitter_us / 2 + error_us as Micros
+        round_trip_us + jitter_us / 2 + 2 * self.hardware.hop_delay_us + error_us as Micros
     }
 
     pub fn get_filters_mut(
@@ -160,7 +163,8 @@ impl Links {
             return None;
         }
         let is_small = message.get_urgency() == Urgency::Control;
-        let mut delay = (round_trip_us + rng.random_range(0..=jitter_us)) / 2;
+        let mut delay =
+            (round_trip_us + rng.random_range(0..=jitter_us)) / 2 + self.hardware.hop_delay_us;
         if loss_fraction > 0.0 {
             let expected_wait =
                 if is_small { SMALL_EXPECTED_WAIT_US } else { CODED_EXPECTED_WAIT_US };

@@ -216,13 +216,11 @@ impl Plan {
     pub fn set_hardware(&mut self, hardware: Hardware) {
         self.hardware = hardware;
         let mempool = &mut self.config.mempool;
-        for limit in [
-            &mut mempool.cluster_bytes_per_s,
-            &mut mempool.cluster_requests_per_s,
-            &mut mempool.min_egress_bytes_per_s,
-        ] {
-            *limit = (*limit as f64 / hardware.request_weight) as u64;
-        }
+        let scale_limit = |limit: u64| (limit as f64 / hardware.request_weight) as u64;
+        mempool.cluster_bytes_per_s = scale_limit(mempool.cluster_bytes_per_s);
+        mempool.cluster_requests_per_s = scale_limit(mempool.cluster_requests_per_s);
+        mempool.cluster_window_bytes = scale_limit(mempool.cluster_window_bytes as u64) as usize;
+        mempool.min_egress_bytes_per_s = scale_limit(mempool.min_egress_bytes_per_s);
     }
 
     /// Writes the plan as JSON. Settings with default values are left out, so that a stored plan

@@ -37,7 +37,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["fcb470e99bf18dad", "1029e209b1cb9d05", "95ed75f8ba70a89a"]);
+        assert_eq!(digests, ["232c216d7ab38dd3", "17c841244659ab65", "28311e77c921f180"]);
     }
 }
 
