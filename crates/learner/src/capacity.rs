@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    DecisionInput, Epoch, EpochConfiguration, Replication, Report, SECOND, get_fault_bound,
+    DecisionInput, Epoch, EpochConfiguration, Micros, Replication, Report, SECOND, get_fault_bound,
     get_quorum,
 };
 
@@ -20,16 +20,19 @@ const QUEUE_UNIT_US: u64 = 15_000;
 const SATURATED_PERMILLE: u64 = 900;
 /// Links with this standing queue are saturated, whatever utilisation they report.
 const SATURATED_QUEUE_US: u64 = 15_000;
-/// A queue at a lower reported utilisation has another cause than the load.
-const MIN_LINK_LIMIT_PERMILLE: u64 = 150;
-/// In each epoch without a queue, the learned limit of the links rises by one part in this many.
-const LINK_LIMIT_RECOVERY_EPOCHS: u64 = 2_000;
+/// A surge is a load of this multiple of the measured one, over at least this much ledger time.
+const SURGE_PERCENT: u64 = 150;
+const MIN_SURGE_DURATION_US: Micros = 150_000;
+/// Below this predicted utilisation, a surge can wait for the next regular decision.
+const MIN_SURGE_PERMILLE: u64 = 400;
 /// No supported machine needs more CPU for its work, so any further use is that of other tenants.
 const MIN_WORK_PER_CPU_PERMILLE: u64 = 20_000;
 /// A rising load is extrapolated by one epoch, up to this factor.
 const MAX_GROWTH_PERCENT: u64 = 130;
 /// With fewer requests in an epoch, their rate is too noisy for a trend.
 const MIN_TREND_REQUEST_COUNT: u64 = 400;
+/// A measurement is extrapolated to at most this multiple of its work.
+pub(crate) const MAX_WORK_PERCENT: u64 = 400;
 /// Keeps every product below within `u64`.
 const MAX_BYTES_PER_S: u64 = 1 << 40;
 
@@ -77,15 +80,14 @@ impl Resource {
 pub(crate) struct Capacity {
     links: Resource,
     cpu: Resource,
-    /// The reported utilisation at which the links saturate. It is below 100% if a limit that
-    /// the links cannot measure, such as one on packets, comes first.
-    link_limit_ppm: u64,
     has_link_queue: bool,
     /// The running mode, and the first epoch of its run.
     term: (Replication, Epoch),
     /// By mode: the bytes that a replica receives each second.
     works: [u64; 2],
-    /// By mode: the next epoch's work, in percent of the measured one.
+    /// The work that caused the reported utilisation.
+    measured_work: u64,
+    /// By mode: the next epoch's work, in percent of `measured_work`.
     work_percents: [u64; 2],
 }
 
@@ -105,13 +107,17 @@ fn compute_shares(input: &DecisionInput, replica_count: usize) -> [u64; 2] {
     [1_000, holder_permille + compact_permille]
 }
 
+fn compute_bytes_per_s(input: &DecisionInput, duration_us: Micros) -> u64 {
+    (input.request_bytes.saturating_mul(SECOND) / duration_us.max(1)).min(MAX_BYTES_PER_S)
+}
+
 impl Capacity {
     pub fn new() -> Self {
         Self {
             links: Resource::default(),
             // The CPU has other users, so only a measured slope attributes any of it to the load.
             cpu: Resource { idle_permille: 1_000, ..Resource::default() },
-            link_limit_ppm: 1_000_000,
+            measured_work: 0,
             has_link_queue: false,
             term: (Replication::Full, 0),
             works: [0; 2],
@@ -119,61 +125,66 @@ impl Capacity {
         }
     }
 
+    /// Takes the load from `input`, and the utilisation from `table` if it `has_new_reports`.
     pub fn record_epoch(
         &mut self,
         configuration: &EpochConfiguration,
         input: &DecisionInput,
         table: &ReportTable,
+        has_new_reports: bool,
     ) {
         let (mode, replica_count) = (configuration.replication, table.reports.len());
         if mode != self.term.0 {
             self.term = (mode, configuration.epoch);
         }
-        let reports: Vec<_> =
-            table.iterate_reports().filter(|(_, report)| report.epoch >= self.term.1).collect();
-        if reports.len() < get_quorum(replica_count) {
+        // The rate of an epoch that an alarm has cut shorter is that of a backlog.
+        if input.duration_us < MIN_SURGE_DURATION_US.min(configuration.max_duration_us) {
             return;
         }
-        let get_median = |get_field: fn(&Report) -> u32| {
-            u64::from(compute_median(reports.iter().map(|(_, report)| get_field(report))))
-        };
-        let bytes_per_s = (input.request_bytes.saturating_mul(SECOND) / input.duration_us.max(1))
-            .min(MAX_BYTES_PER_S);
-        let previous_bytes_per_s = self.get_work(Replication::Full);
-        let growth_percent = match input.request_count >= MIN_TREND_REQUEST_COUNT {
-            true => {
-                (100 * bytes_per_s / previous_bytes_per_s.max(1)).clamp(100, MAX_GROWTH_PERCENT)
-            }
-            false => 100,
-        };
-        let shares = compute_shares(input, replica_count);
-        let share = shares[mode as usize];
-        self.work_percents = shares.map(|other_share| growth_percent * other_share / share);
-        let link_permille = self.calibrate_links(
-            get_median(|report| report.egress_permille.into()),
-            get_median(|report| report.egress_queue_us),
-        );
-        self.works = shares.map(|share| bytes_per_s * share / 1_000);
-        let work = self.get_work(mode);
-        self.links.record_utilisation(work, link_permille);
-        self.cpu.record_utilisation(work, get_median(|report| report.cpu_permille.into()));
-        let unexplained_permille =
-            self.cpu.permille.saturating_sub(work / MIN_WORK_PER_CPU_PERMILLE);
-        self.cpu.idle_permille = self.cpu.idle_permille.max(unexplained_permille);
+        let bytes_per_s = compute_bytes_per_s(input, input.duration_us);
+        let mut growth_percent = 100;
+        if input.request_count >= MIN_TREND_REQUEST_COUNT {
+            let previous_bytes_per_s = self.get_work(Replication::Full).max(1);
+            growth_percent =
+                (100 * bytes_per_s / previous_bytes_per_s).clamp(100, MAX_GROWTH_PERCENT);
+        }
+        self.works = compute_shares(input, replica_count).map(|share| bytes_per_s * share / 1_000);
+        let reports: Vec<_> =
+            table.iterate_reports().filter(|(_, report)| report.epoch >= self.term.1).collect();
+        if has_new_reports && reports.len() >= get_quorum(replica_count) {
+            let get_median = |get_field: fn(&Report) -> u32| {
+                u64::from(compute_median(reports.iter().map(|(_, report)| get_field(report))))
+            };
+            let work = self.get_work(mode);
+            self.measured_work = work;
+            self.has_link_queue = get_median(|report| report.egress_queue_us) >= SATURATED_QUEUE_US;
+            self.links.record_utilisation(work, get_median(|report| report.egress_permille.into()));
+            self.cpu.record_utilisation(work, get_median(|report| report.cpu_permille.into()));
+            let unexplained_permille =
+                self.cpu.permille.saturating_sub(work / MIN_WORK_PER_CPU_PERMILLE);
+            self.cpu.idle_permille = self.cpu.idle_permille.max(unexplained_permille);
+        }
+        self.work_percents =
+            self.works.map(|work| self.compute_work_percent(work * growth_percent / 100));
     }
 
-    /// Updates `link_limit_ppm`, and returns `reported_permille` relative to it. The limit
-    /// rises in each epoch without a queue, so that a wrong one does not last.
-    fn calibrate_links(&mut self, reported_permille: u64, queue_us: u64) -> u64 {
-        let (limit_ppm, reported_ppm) = (&mut self.link_limit_ppm, 1_000 * reported_permille);
-        if queue_us < SATURATED_QUEUE_US {
-            *limit_ppm = (*limit_ppm + *limit_ppm / LINK_LIMIT_RECOVERY_EPOCHS)
-                .clamp(reported_ppm, 1_000_000);
-        } else if reported_permille >= MIN_LINK_LIMIT_PERMILLE {
-            *limit_ppm = reported_ppm;
-        }
-        self.has_link_queue = queue_us >= SATURATED_QUEUE_US;
-        1_000 * reported_ppm / *limit_ppm
+    fn compute_work_percent(&self, work: u64) -> u64 {
+        (100 * work / self.measured_work.max(1)).min(MAX_WORK_PERCENT)
+    }
+
+    /// Returns whether the requests of `input`, ordered in `duration_us`, are a surge that could
+    /// saturate a resource under full replication.
+    pub fn is_surge(&self, input: &DecisionInput, duration_us: Micros) -> bool {
+        let bytes_per_s = compute_bytes_per_s(input, duration_us);
+        let work_percent = self.compute_work_percent(bytes_per_s);
+        let is_loaded = |resource: &Resource| {
+            resource.predict_utilisation(work_percent)
+                >= MIN_SURGE_PERMILLE.max(resource.permille + 50)
+        };
+        duration_us >= MIN_SURGE_DURATION_US
+            && input.request_count >= MIN_TREND_REQUEST_COUNT
+            && 100 * bytes_per_s >= SURGE_PERCENT * self.get_work(Replication::Full)
+            && (is_loaded(&self.links) || is_loaded(&self.cpu))
     }
 
     /// Returns the bytes that a replica would receive each second under `mode`.

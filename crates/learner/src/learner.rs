@@ -2,8 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    BlockHeader, Decision, DecisionInput, Digest, EpochConfiguration, Genesis,
-    NEWEST_RULES_VERSION, ProtocolRules, Reason, ReplicaId, Report, Signable, Tip, version_1,
+    BlockHeader, Decision, DecisionInput, Digest, EpochConfiguration, Genesis, Micros,
+    NEWEST_RULES_VERSION, ProtocolRules, Reason, ReplicaId, Replication, Report, Signable, Tip,
+    get_fault_bound, version_1,
 };
 
 use crate::arm::Arm;
@@ -109,6 +110,15 @@ impl Learner {
         &self.reports.reports
     }
 
+    /// Returns whether the load of the `duration_us` since the previous decision calls for the next
+    /// one at once. `input` holds the counts so far.
+    pub fn needs_early_decision(&self, input: &DecisionInput, duration_us: Micros) -> bool {
+        matches!(self.policy, PolicyState::Learned(_))
+            && self.configuration.replication == Replication::Full
+            && input.pinned_replication.is_none()
+            && self.capacity.is_surge(input, duration_us)
+    }
+
     /// Decides the configuration of the epoch after `input.epoch`. Reports may hold any values.
     pub fn decide(&mut self, input: &DecisionInput) -> Decision {
         let new_reporters = self.reports.add_reports(input);
@@ -119,7 +129,8 @@ impl Learner {
         if let Some(conditions) = &conditions {
             self.update_measurements(conditions, has_failures);
         }
-        self.capacity.record_epoch(&self.configuration, input, &self.reports);
+        let has_new_reports = new_reporters.len() > get_fault_bound(self.reports.reports.len());
+        self.capacity.record_epoch(&self.configuration, input, &self.reports, has_new_reports);
         let is_saturated = self.capacity.is_saturated();
         reasons.extend(self.lanes.record_failures(&self.configuration, input, is_saturated));
         let has_failures = has_failures || !reasons.is_empty();
@@ -147,6 +158,7 @@ impl Learner {
             configuration: &self.configuration,
             reports: &self.reports,
             new_reporters: &new_reporters,
+            has_new_reports,
             model,
             ranking: &ranking,
             leader,

@@ -122,8 +122,8 @@ impl Tuning {
             .map(|round_trip| 3 * round_trip + 6 * self.sync_us + 2 * interval);
         // Queues can add much to that. The bound keeps a slow leader from buying a long timeout.
         let latency = self.reported_latency_us.clamp(least_latency, 2 * latency);
-        // Reports lose one latency at each end of the epoch, and should still sample a third of it.
-        let stretched_duration = if self.has_measurements { 3 * latency } else { 0 };
+        // A report needs one latency to be ordered, and should have sampled another.
+        let stretched_duration = if self.has_measurements { 2 * latency } else { 0 };
         let max_duration_us =
             stretched_duration.clamp(self.min_epoch_duration_us, 4 * self.min_epoch_duration_us);
         let overlap = (3 * latency).max(MIN_OVERLAP_US).div_ceil(interval);

@@ -173,6 +173,7 @@ impl ChainState {
         let is_closed = self.decision_slot.is_some() && cut.closes_epoch;
         let is_decision_due = has_alarm
             || self.slot >= configuration.block_count.saturating_sub(configuration.overlap)
+            || self.learner.needs_early_decision(&self.input, self.ledger_time - self.decided_at)
             || self.ledger_time - self.decided_at >= configuration.max_duration_us;
         let decision = (self.decision_slot.is_none() && is_decision_due)
             .then(|| self.decide_configuration(protocol_rules));

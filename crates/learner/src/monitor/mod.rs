@@ -93,6 +93,12 @@ impl Monitor {
                 }
                 self.leader_watch.record_latency(latency_us);
             }
+            // A remote member learns of a switch later, so its first rounds are late.
+            Observation::RoundLag { .. }
+                if now < self.action_started_at + 2 * self.environment.get_quorum_round_trip() =>
+            {
+                return;
+            }
             Observation::Proposal { leader, .. } => self.leader_watch.record_proposal(leader),
             Observation::RotationDelay { leader, delay_us } => {
                 self.leader_watch.record_rotation_delay(leader, delay_us);

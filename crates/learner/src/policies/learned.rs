@@ -109,7 +109,7 @@ impl LearnedPolicy {
             .filter(|(_, report)| report.latency_sample_count > 0 && has_same_arm(report.epoch))
             .map(|(_, report)| compute_cost(report, model.conditions.requests_per_s))
             .collect();
-        if costs.len() >= get_quorum(order.len()) {
+        if situation.has_new_reports && costs.len() >= get_quorum(order.len()) {
             let predictions = model.predict_latencies(arm, &model.predict_first_round(arm, order));
             self.load_error.record_epoch(
                 situation,

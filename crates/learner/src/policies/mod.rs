@@ -34,6 +34,8 @@ pub(crate) struct Situation<'a> {
     pub reports: &'a ReportTable,
     /// The members whose report no earlier decision has seen.
     pub new_reporters: &'a [usize],
+    /// Whether those are more than f. They are not if the epoch has ended early.
+    pub has_new_reports: bool,
     /// `None` without a quorum of reports.
     pub model: Option<Model<'a>>,
     pub ranking: &'a Ranking<'a>,

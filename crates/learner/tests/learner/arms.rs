@@ -162,3 +162,16 @@ fn rotation_and_forest_use_both_replication_modes() {
         assert!(epochs.iter().any(is_leaderless), "{policy}");
     }
 }
+
+#[test]
+fn step_of_the_load_leads_to_partial_before_any_report_shows_it() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    fixture.requests_per_s = 40_000;
+    assert!(!is_partial(&fixture.run_epochs(10)[9]));
+    for (requests_per_s, expected) in [(50_000, false), (95_000, true)] {
+        fixture.requests_per_s = requests_per_s;
+        let input = fixture.create_input(|_, _| {});
+        assert_eq!(fixture.learner.needs_early_decision(&input, input.duration_us), expected);
+    }
+    assert!(is_partial(&fixture.decide_with(|input| input.reports.clear()).decision.configuration));
+}

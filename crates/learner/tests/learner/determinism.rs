@@ -37,7 +37,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["232c216d7ab38dd3", "17c841244659ab65", "28311e77c921f180"]);
+        assert_eq!(digests, ["9e26ce1e479e00ed", "5a1e6bcdc06e36f6", "96e7872775c2a3d3"]);
     }
 }
 

@@ -107,7 +107,7 @@ impl Fixture {
         };
         let link_permille =
             (self.requests_per_s * share_permille / self.link_capacity_per_s).min(1_000);
-        let egress_queue_us = 1_000 * link_permille.saturating_sub(900) as u32;
+        let egress_queue_us = 3_000 * link_permille.saturating_sub(900) as u32;
         let latency_us = holder_wait_us
             + egress_queue_us
             + delay_count * sorted_round_trips[REPLICA_COUNT / 2] / 2
@@ -125,7 +125,7 @@ impl Fixture {
             offered_per_s: 2_000,
             cpu_permille: self.cpu_permille,
             egress_permille: (link_permille * self.measured_link_percent / 100) as u16,
-            egress_queue_us,
+            egress_queue_us: if self.measured_link_percent == 100 { egress_queue_us } else { 0 },
             round_lag_us: vec![0; REPLICA_COUNT],
             sync_us: 200,
             median_latency_us: latency_us,

@@ -2,7 +2,7 @@
 
 use wulan_types::{CandidateScore, ProtocolKind, ReplicaId};
 
-use super::load_error::{LoadError, scale_error};
+use super::load_error::{LoadError, Queueing};
 use crate::arm::Arm;
 use crate::model::Model;
 use crate::policies::Situation;
@@ -50,8 +50,10 @@ fn compare_errors(
         std::iter::once(&arm).chain(variants).chain(arms_of_mode.filter(|_| changes_mode));
     similar_arms.find_map(|&similar| {
         // What the running mode has lost since would be more or less under the other one.
-        let drift_us = context.get_drift(similar)?;
-        let scaling_us = scale_error(situation, drift_us, current.replication, arm.replication);
+        let [work, other_work] =
+            [current, arm].map(|arm| situation.capacity.get_work(arm.replication));
+        let drift = Queueing::from_error(context.get_drift(similar)?, work);
+        let scaling_us = drift.extrapolate_delay(other_work) - drift.extrapolate_delay(work);
         Some(context.compare_errors(similar, current)? + scaling_us)
     })
 }
