@@ -27,10 +27,10 @@ const MIN_SURGE_DURATION_US: Micros = 150_000;
 const MIN_SURGE_PERMILLE: u64 = 400;
 /// No supported machine needs more CPU for its work, so any further use is that of other tenants.
 const MIN_WORK_PER_CPU_PERMILLE: u64 = 20_000;
-/// A rising load is extrapolated by one epoch, up to this factor.
-const MAX_GROWTH_PERCENT: u64 = 130;
-/// With fewer requests in an epoch, their rate is too noisy for a trend.
-const MIN_TREND_REQUEST_COUNT: u64 = 400;
+/// A mode is also judged at this multiple of the load, since a burst outruns any switch.
+const BURST_FACTOR: u64 = 2;
+/// With fewer requests in an epoch, their rate is too noisy to show a surge.
+const MIN_SURGE_REQUEST_COUNT: u64 = 400;
 /// A measurement is extrapolated to at most this multiple of its work.
 pub(crate) const MAX_WORK_PERCENT: u64 = 400;
 /// Keeps every product below within `u64`.
@@ -87,8 +87,6 @@ pub(crate) struct Capacity {
     works: [u64; 2],
     /// The work that caused the reported utilisation.
     measured_work: u64,
-    /// By mode: the next epoch's work, in percent of `measured_work`.
-    work_percents: [u64; 2],
 }
 
 /// Returns the delay of an M/M/1 queue, continued linearly from saturation on.
@@ -121,7 +119,6 @@ impl Capacity {
             has_link_queue: false,
             term: (Replication::Full, 0),
             works: [0; 2],
-            work_percents: [100; 2],
         }
     }
 
@@ -142,12 +139,6 @@ impl Capacity {
             return;
         }
         let bytes_per_s = compute_bytes_per_s(input, input.duration_us);
-        let mut growth_percent = 100;
-        if input.request_count >= MIN_TREND_REQUEST_COUNT {
-            let previous_bytes_per_s = self.get_work(Replication::Full).max(1);
-            growth_percent =
-                (100 * bytes_per_s / previous_bytes_per_s).clamp(100, MAX_GROWTH_PERCENT);
-        }
         self.works = compute_shares(input, replica_count).map(|share| bytes_per_s * share / 1_000);
         let reports: Vec<_> =
             table.iterate_reports().filter(|(_, report)| report.epoch >= self.term.1).collect();
@@ -158,14 +149,17 @@ impl Capacity {
             let work = self.get_work(mode);
             self.measured_work = work;
             self.has_link_queue = get_median(|report| report.egress_queue_us) >= SATURATED_QUEUE_US;
-            self.links.record_utilisation(work, get_median(|report| report.egress_permille.into()));
+            // The members that the queue holds back send less than their links could carry.
+            let link_permille = match self.has_link_queue {
+                true => 1_000,
+                false => get_median(|report| report.egress_permille.into()),
+            };
+            self.links.record_utilisation(work, link_permille);
             self.cpu.record_utilisation(work, get_median(|report| report.cpu_permille.into()));
             let unexplained_permille =
                 self.cpu.permille.saturating_sub(work / MIN_WORK_PER_CPU_PERMILLE);
             self.cpu.idle_permille = self.cpu.idle_permille.max(unexplained_permille);
         }
-        self.work_percents =
-            self.works.map(|work| self.compute_work_percent(work * growth_percent / 100));
     }
 
     fn compute_work_percent(&self, work: u64) -> u64 {
@@ -182,7 +176,7 @@ impl Capacity {
                 >= MIN_SURGE_PERMILLE.max(resource.permille + 50)
         };
         duration_us >= MIN_SURGE_DURATION_US
-            && input.request_count >= MIN_TREND_REQUEST_COUNT
+            && input.request_count >= MIN_SURGE_REQUEST_COUNT
             && 100 * bytes_per_s >= SURGE_PERCENT * self.get_work(Replication::Full)
             && (is_loaded(&self.links) || is_loaded(&self.cpu))
     }
@@ -200,16 +194,26 @@ impl Capacity {
         self.has_link_queue || is_saturated(&self.links) || is_saturated(&self.cpu)
     }
 
-    /// Returns the queueing delay that the next epoch's load would cause under each mode.
+    /// Returns the queueing delay at `load_factor` times the load.
+    fn predict_delay(&self, mode: Replication, load_factor: u64) -> u64 {
+        let work_percent = load_factor * self.compute_work_percent(self.get_work(mode));
+        // Several cores share the CPU's queue, so it stays short for longer.
+        let cpu_permille = self.cpu.predict_utilisation(work_percent).pow(2) / 1_000;
+        let link_permille = self.links.predict_utilisation(work_percent);
+        compute_queue_delay(link_permille.min(10_000))
+            + compute_queue_delay(cpu_permille.min(10_000))
+    }
+
+    /// Returns the queueing delay that the load would cause under each mode.
     pub fn predict_queue_delays(&self) -> [u32; 2] {
-        let predict_delay = |work_percent| {
-            // Several cores share the CPU's queue, so it stays short for longer.
-            let cpu_permille = self.cpu.predict_utilisation(work_percent).pow(2) / 1_000;
-            let link_permille = self.links.predict_utilisation(work_percent);
-            compute_queue_delay(link_permille.min(3_000))
-                + compute_queue_delay(cpu_permille.min(3_000))
-        };
-        self.work_percents
-            .map(|work_percent| (predict_delay(work_percent) - predict_delay(0)) as u32)
+        Replication::ALL
+            .map(|mode| (self.predict_delay(mode, 1) - self.predict_delay(mode, 0)) as u32)
+    }
+
+    /// Returns how much more delay a burst would add under `mode` than under partial replication.
+    pub fn predict_burst_risk(&self, mode: Replication) -> u64 {
+        let predict_increase =
+            |mode| self.predict_delay(mode, BURST_FACTOR) - self.predict_delay(mode, 1);
+        predict_increase(mode).saturating_sub(predict_increase(Replication::Partial))
     }
 }

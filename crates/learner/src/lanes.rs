@@ -103,7 +103,11 @@ impl LaneSelection {
         is_saturated: bool,
     ) -> Vec<Reason> {
         let mut reasons = Vec::new();
-        if !Arm::from_configuration(configuration).is_leaderless() || is_saturated {
+        // Without requests, rounds start on demand and so at different times.
+        if !Arm::from_configuration(configuration).is_leaderless()
+            || is_saturated
+            || input.request_count == 0
+        {
             return reasons;
         }
         for &lane in &configuration.active_lanes {

@@ -168,13 +168,14 @@ impl Learner {
             is_leaderless_suspended: self.lanes.is_leaderless_suspended(input),
         };
         situation.has_failures |= self.leader_selection.check_leader(&situation);
-        let choice = self.policy.choose_action(&situation);
-        reasons.push(choice.reason);
         let successor = self.leader_selection.replace_slow_leader(&situation, &mut reasons);
         let next_leader = successor.unwrap_or(leader);
         let next_leader = (self.leader_selection)
             .find_better_leader(&situation, next_leader, &mut reasons)
             .unwrap_or(next_leader);
+        situation.leader = next_leader;
+        let choice = self.policy.choose_action(&situation);
+        reasons.push(choice.reason);
         let (leader_order, trusted_count) = ranking.sample_leader_order(next_leader, &mut random);
         let EpochConfiguration { rules_version, version_1_tip, .. } = self.configuration;
         self.configuration = self.tuning.create_configuration(

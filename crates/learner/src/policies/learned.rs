@@ -64,9 +64,6 @@ impl LearnedPolicy {
         if !is_steady {
             self.dwell.release_once();
         }
-        if let Some(past) = self.past_epochs.back_mut().filter(|past| past.epoch == epoch) {
-            past.leader = situation.configuration.leader_order[0];
-        }
         if situation.is_disturbed() {
             // This epoch measures the disturbance, not the arm.
             self.past_epochs.retain(|past| past.epoch != epoch);
@@ -174,9 +171,11 @@ impl LearnedPolicy {
         let win_count = self.dwell.record_winner(winner.map(|winner| winner.arm));
         if let Some(winner) = winner {
             let is_degraded = gain_us > DEGRADATION_MARGINS * scores.margin_us;
-            let is_confirmed = win_count >= REQUIRED_WIN_COUNT
-                || is_degraded
+            let is_clear = is_degraded
                 || (situation.changes.demand.is_recent() && gain_us > 2 * scores.margin_us);
+            // A wrong return to full replication costs seconds, and a late one a message delay.
+            let adds_load = winner.arm.replication < current.arm.replication;
+            let is_confirmed = win_count >= REQUIRED_WIN_COUNT || (is_clear && !adds_load);
             let is_confirmed = is_confirmed
                 && (self.dwell.has_passed(epoch)
                     || (is_degraded && self.allows_override(current.arm, winner.arm)));

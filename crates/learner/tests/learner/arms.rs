@@ -39,13 +39,13 @@ fn ramp_leads_to_partial_before_the_links_saturate_and_full_returns_afterwards()
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     for requests_per_s in (10_000..=150_000).step_by(10_000) {
         fixture.requests_per_s = requests_per_s;
-        assert!(requests_per_s <= 80_000 || is_partial(fixture.get_configuration()));
-        assert!(requests_per_s >= 50_000 || is_leaderless(fixture.get_configuration()));
+        assert!(requests_per_s <= 60_000 || is_partial(fixture.get_configuration()));
+        assert!(requests_per_s >= 30_000 || is_leaderless(fixture.get_configuration()));
         fixture.run_epochs(1);
     }
     assert!(fixture.run_epochs(100).iter().all(is_partial));
     fixture.requests_per_s = 5_000;
-    assert!(fixture.run_epochs(20).iter().all(is_leaderless));
+    assert!(fixture.run_epochs(20)[2..].iter().all(is_leaderless));
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn limit_that_the_links_cannot_measure_is_learned_once() {
     fixture.network = FAR;
     assert!(fixture.run_epochs(60).iter().all(is_partial));
     fixture.requests_per_s = 40_000;
-    assert!(fixture.run_epochs(20).iter().all(is_leaderless));
+    assert!(fixture.run_epochs(20)[2..].iter().all(is_leaderless));
 }
 
 #[test]
@@ -166,9 +166,9 @@ fn rotation_and_forest_use_both_replication_modes() {
 #[test]
 fn step_of_the_load_leads_to_partial_before_any_report_shows_it() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
-    fixture.requests_per_s = 40_000;
+    fixture.requests_per_s = 30_000;
     assert!(!is_partial(&fixture.run_epochs(10)[9]));
-    for (requests_per_s, expected) in [(50_000, false), (95_000, true)] {
+    for (requests_per_s, expected) in [(40_000, false), (95_000, true)] {
         fixture.requests_per_s = requests_per_s;
         let input = fixture.create_input(|_, _| {});
         assert_eq!(fixture.learner.needs_early_decision(&input, input.duration_us), expected);

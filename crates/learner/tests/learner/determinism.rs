@@ -37,7 +37,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["9e26ce1e479e00ed", "5a1e6bcdc06e36f6", "96e7872775c2a3d3"]);
+        assert_eq!(digests, ["081ceaf506071547", "14acaf1f4b64e2b3", "7dc50d4f3ba9c771"]);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Each arm's score: the model's prediction for the worst bank, plus its learned error.
+//! Each arm's score: the model's prediction for the worst bank, plus its learned error and its risk.
 
 use wulan_types::{CandidateScore, ProtocolKind, ReplicaId};
 
@@ -58,6 +58,17 @@ fn compare_errors(
     })
 }
 
+/// Returns what p99 is likely to lose under `arm` although the reported p95 does not show it.
+fn estimate_risk(situation: &Situation, model: &Model, arm: Arm) -> i64 {
+    let mut risk_us = situation.capacity.predict_burst_risk(arm.replication) as i64;
+    // A request waits for its round before it is sealed, and every late lane delays all requests.
+    if arm.is_leaderless() {
+        let delays = model.active_lanes.iter().map(|&lane| model.lane_delays_us[usize::from(lane)]);
+        risk_us += i64::from(model.block_interval_us + delays.max().unwrap_or(0));
+    }
+    risk_us
+}
+
 impl Scores {
     pub fn new(
         situation: &Situation,
@@ -84,7 +95,8 @@ impl Scores {
                     compare_errors(situation, context, &arms, similar_arm, current_arm).unwrap_or(0)
                         + load_error.estimate_difference(situation, arm.replication)
                 });
-            let score_us = (predicted_us + current_error + difference).max(predicted_us / 4 + 1);
+            let score_us = (predicted_us + current_error + difference).max(predicted_us / 4 + 1)
+                + estimate_risk(situation, model, arm);
             Candidate { arm, predicted_us, score_us, drift_us: context.get_drift(arm) }
         };
         let current = create_candidate(current_arm);
