@@ -12,6 +12,10 @@ use crate::rate::ProgressClock;
 use crate::timing::Timing;
 use crate::{MempoolConfig, Message, Output};
 
+/// A leader that holds every lane has 1.6 times the traffic of other members, in both directions
+/// together. Above this utilisation of theirs it would be saturated.
+const MAX_EGRESS_PERMILLE: u64 = 625;
+
 pub struct Context {
     /// The newest time that the driver has passed in.
     pub now: Micros,
@@ -33,6 +37,8 @@ pub struct Context {
     pub progress: ProgressClock,
     /// The pending weight that the cluster's capacity currently allows for one lane.
     pub lane_window: usize,
+    /// The mean of [`Environment::egress_permille`] over about 0.4 s.
+    pub mean_egress_permille: u64,
     /// Held batches that have become vouched since the previous poll.
     pub vouched_batches: Vec<Arc<Batch>>,
     pub outputs: Vec<Output>,
@@ -55,6 +61,7 @@ impl Context {
             replication: Replication::Full,
             holders: None,
             leader: None,
+            mean_egress_permille: 0,
             has_optimistic_leader: false,
             vouched_batches: Vec::new(),
             outputs: Vec::new(),
@@ -70,7 +77,8 @@ impl Context {
     /// Returns the leader, if it saves a message delay by receiving every batch in full.
     pub fn get_verifying_leader(&self) -> Option<ReplicaId> {
         let is_delay_long = self.timing.base_round_trip >= self.config.holding_leader_round_trip_us;
-        self.leader.filter(|_| self.has_optimistic_leader && is_delay_long)
+        let has_capacity = self.mean_egress_permille <= MAX_EGRESS_PERMILLE;
+        self.leader.filter(|_| self.has_optimistic_leader && is_delay_long && has_capacity)
     }
 
     pub fn get_replica_count(&self) -> usize {

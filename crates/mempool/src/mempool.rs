@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::fetcher::{FETCH_BURST, Fetcher};
 use crate::lane::Lane;
 use crate::producer::Producer;
-use crate::rate::{Throttle, compute_cost};
+use crate::rate::{Throttle, compute_cost, update_average};
 use crate::recent_batches::RecentBatches;
 use crate::request_index::RequestIndex;
 use crate::router::Router;
@@ -139,6 +139,7 @@ impl Mempool {
     pub fn set_environment(&mut self, environment: &Environment) {
         self.context.environment.clone_from(environment);
         self.context.timing.set_environment(environment);
+        update_average(&mut self.context.mean_egress_permille, environment.egress_permille.into());
     }
 
     /// Takes the batch interval, the modes and the delayed lanes of the newest epoch.
@@ -263,12 +264,31 @@ impl Mempool {
 
     fn process_lanes(&mut self) {
         let context = &mut self.context;
-        let certification_timeout = context.timing.get_certification_timeout();
         for lane in &mut self.lanes {
             if lane.process_at <= context.now {
                 lane.process_batches(context);
             }
-            lane.ordering.review_optimism(context.now, certification_timeout);
+        }
+        self.review_optimism();
+    }
+
+    /// Withdraws optimism about each lane whose proposed tip is certified so late that voters have
+    /// had to fetch it. If most lanes are late, the cause is elsewhere.
+    fn review_optimism(&mut self) {
+        let (now, timeout) = (self.context.now, self.context.timing.get_certification_timeout());
+        let count_older = |age| {
+            self.lanes.iter().filter(|lane| lane.ordering.get_proposal_age(now) > age).count()
+        };
+        if count_older(timeout) == 0 {
+            return;
+        }
+        let is_common_delay = count_older(timeout * 3 / 4) > self.lanes.len() / 2;
+        for ordering in self.lanes.iter_mut().map(|lane| &mut lane.ordering) {
+            if is_common_delay {
+                ordering.restart_proposal_age(now);
+            } else {
+                ordering.review_optimism(now, timeout);
+            }
         }
     }
 

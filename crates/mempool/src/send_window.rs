@@ -71,6 +71,11 @@ impl SendWindow {
             > context.timing.get_delivery_margin()
     }
 
+    /// Returns whether [`Self::try_reserve_redundant`] fails for every batch.
+    pub fn is_closed(&self, context: &Context) -> bool {
+        context.now < self.probe_at && (self.is_full(context) || self.is_late(context))
+    }
+
     /// Returns from when [`Self::try_reserve`] succeeds.
     pub fn get_ready_at(&self, context: &Context) -> Micros {
         if self.is_full(context) { self.probe_at } else { 0 }

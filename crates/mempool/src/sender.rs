@@ -181,6 +181,10 @@ impl Sender {
         self.check_at = 0;
     }
 
+    pub fn is_window_closed(&self, context: &Context, peer: ReplicaId) -> bool {
+        self.windows[usize::from(peer)].is_closed(context)
+    }
+
     /// Answers a fetch. Returns false if the window of `peer` does not allow it.
     pub fn send_response(
         &mut self,

@@ -15,7 +15,7 @@ const JITTER_MARGIN: Micros = 15 * MILLISECOND;
 pub struct Timing {
     /// The round trip within which a quorum answers.
     pub round_trip: Micros,
-    /// Follows `round_trip` down at once, and up within seconds, so it excludes short queues.
+    /// Follows `round_trip` down at once, and up over several samples, so it excludes short stalls.
     pub base_round_trip: Micros,
     /// Peers with a shorter round trip count as equally near. Never zero.
     pub near_round_trip: Micros,
@@ -41,7 +41,7 @@ impl Timing {
     pub fn set_environment(&mut self, environment: &Environment) {
         self.round_trip = environment.get_quorum_round_trip().min(MAX_MEASURED_DELAY);
         self.base_round_trip =
-            ((63 * self.base_round_trip + self.round_trip) / 64).min(self.round_trip);
+            ((3 * self.base_round_trip + self.round_trip) / 4).min(self.round_trip);
         let round_trips = environment.links.iter().map(|link| link.round_trip_us);
         let nearest = round_trips.filter(|&round_trip| round_trip > 0).min().unwrap_or(0);
         self.near_round_trip = nearest.min(MAX_MEASURED_DELAY) * 3 / 2 + NEAR_MARGIN;
@@ -118,7 +118,7 @@ impl Timing {
     }
 
     pub fn get_fetch_timeout(&self, attempt_count: u32) -> Micros {
-        let back_off = (10 * MILLISECOND) << attempt_count.min(6);
+        let back_off = (10 * MILLISECOND) << attempt_count.min(4);
         self.round_trip * 3 / 2 + 2 * self.get_ack_delay() + back_off
     }
 

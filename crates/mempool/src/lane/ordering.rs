@@ -120,6 +120,17 @@ impl OrderingState {
         self.committed_position = self.committed_position.max(position);
     }
 
+    /// Returns the age of the oldest proposal that is not certified yet, or zero.
+    pub fn get_proposal_age(&self, now: Micros) -> Micros {
+        self.optimistic_proposal.map_or(0, |(_, proposed_at)| now.saturating_sub(proposed_at))
+    }
+
+    pub fn restart_proposal_age(&mut self, now: Micros) {
+        if let Some((_, proposed_at)) = &mut self.optimistic_proposal {
+            *proposed_at = now;
+        }
+    }
+
     /// Withdraws optimism if a proposed tip has stayed uncertified for `timeout`, because voters
     /// then had to fetch it.
     pub fn review_optimism(&mut self, now: Micros, timeout: Micros) {

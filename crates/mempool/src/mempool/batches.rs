@@ -217,7 +217,9 @@ impl Mempool {
             let mut id = range.tip;
             let mut response_weight = 0;
             while id.position > range.above_position && response_weight < MAX_RESPONSE_WEIGHT {
-                if !self.quotas[usize::from(peer)].fetches.is_ready(now) {
+                if !self.quotas[usize::from(peer)].fetches.is_ready(now)
+                    || self.sender.is_window_closed(&self.context, peer)
+                {
                     return;
                 }
                 let batch = self.prepare_response(peer, &id, range.needs_full_form);

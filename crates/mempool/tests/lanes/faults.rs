@@ -169,6 +169,19 @@ fn withholding_lanes_cost_at_most_one_fetch() {
 }
 
 #[test]
+fn late_acks_of_all_lanes_withdraw_no_optimism() {
+    let mut cluster = create_small_cluster(50 * MILLISECOND);
+    cluster.set_load(1_400, 14);
+    cluster.run_for(SECOND / 2);
+    cluster.drop_rule = Box::new(|_, to, packet| to == 0 && matches!(packet, Packet::Message(_)));
+    cluster.run_for(200 * MILLISECOND);
+    cluster.drop_rule = Box::new(|_, _, _| false);
+    cluster.run_for(SECOND / 2);
+    let latency = cluster.results.compute_percentile(100);
+    assert!(latency < 125 * MILLISECOND, "{latency}");
+}
+
+#[test]
 fn lane_that_sends_only_to_the_leader_loses_optimism() {
     let mut cluster = create_small_cluster(50 * MILLISECOND);
     cluster.drop_rule = Box::new(|from, to, _| from == 6 && to != 0);
