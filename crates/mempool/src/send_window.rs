@@ -28,11 +28,19 @@ pub struct SendWindow {
     byte_count: usize,
     probe_at: Micros,
     reported_at: Micros,
+    delivered_at: Micros,
 }
 
 impl SendWindow {
     pub fn new(peer: ReplicaId) -> Self {
-        Self { peer, in_flight: VecDeque::new(), byte_count: 0, probe_at: 0, reported_at: 0 }
+        Self {
+            peer,
+            in_flight: VecDeque::new(),
+            byte_count: 0,
+            probe_at: 0,
+            reported_at: 0,
+            delivered_at: 0,
+        }
     }
 
     /// Frees the batches with `tags` and all earlier ones, which have left the queue or are lost.
@@ -41,6 +49,7 @@ impl SendWindow {
         for tag in tags {
             if let Some(index) = self.in_flight.iter().position(|entry| entry.tag == tag) {
                 self.free_oldest(index + 1);
+                self.delivered_at = now;
             }
         }
     }
@@ -90,7 +99,9 @@ impl SendWindow {
     pub fn try_reserve_redundant(&mut self, context: &Context, batch: &Batch) -> bool {
         let is_paused = self.is_full(context) || self.is_late(context);
         let tag = DeliveryTag::new(batch);
-        (is_paused || self.in_flight.iter().all(|entry| entry.tag != tag))
+        // A queue that still drains has not lost its batches.
+        let is_draining = 2 * (context.now - self.delivered_at) < self.get_oldest_age(context.now);
+        ((is_paused && !is_draining) || self.in_flight.iter().all(|entry| entry.tag != tag))
             && self.reserve_bytes(context, batch, is_paused)
     }
 
