@@ -275,7 +275,7 @@ impl Mempool {
     /// Withdraws optimism about each lane whose proposed tip is certified so late that voters have
     /// had to fetch it. If most lanes are late, the cause is elsewhere.
     fn review_optimism(&mut self) {
-        let (now, timeout) = (self.context.now, self.context.timing.get_certification_timeout());
+        let (now, timeout) = (self.context.now, self.context.timing.get_optimism_timeout());
         let count_older = |age| {
             self.lanes.iter().filter(|lane| lane.ordering.get_proposal_age(now) > age).count()
         };

@@ -122,7 +122,12 @@ impl Timing {
         self.round_trip * 3 / 2 + 2 * self.get_ack_delay() + back_off
     }
 
-    /// Returns how soon after its proposal a tip is certified if no voter had to fetch it.
+    /// Returns a time after its proposal by which a tip that voters must fetch is not certified.
+    pub fn get_optimism_timeout(&self) -> Micros {
+        self.round_trip * 3 / 2 + self.get_fetch_delay() + self.get_ack_delay()
+    }
+
+    /// Returns how soon after its ack here a batch is certified if no peer had to fetch it.
     pub fn get_certification_timeout(&self) -> Micros {
         self.round_trip * 3 / 2 + 4 * self.get_ack_delay() + 10 * MILLISECOND
     }
