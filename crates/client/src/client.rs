@@ -64,8 +64,9 @@ impl Shared {
         let result = update(state, self.cluster.get_time());
         for output in state.terminal.drain_outputs() {
             match output {
-                Output::Send { replica, message } => {
-                    let command = Command::Send { message, sender: Arc::downgrade(self) };
+                Output::Send { replica, message, hedge_age } => {
+                    let command =
+                        Command::Send { message, hedge_age, sender: Arc::downgrade(self) };
                     self.queue_command(&mut state.home_connection, replica, command);
                 }
                 Output::Complete { ticket, completion } => {

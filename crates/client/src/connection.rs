@@ -23,8 +23,8 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use wulan_network::client_datagram::DatagramCipher;
 use wulan_network::tls;
 use wulan_types::{
-    CLIENT_PROTOCOL, ClientMessage, Digest, MAX_SERVER_MESSAGE_BYTES, ReplicaId, ServerMessage,
-    decode, encode_into,
+    CLIENT_PROTOCOL, ClientMessage, Digest, MAX_SERVER_MESSAGE_BYTES, Micros, ReplicaId,
+    ServerMessage, decode, encode_client_message,
 };
 
 use self::datagram_path::DatagramPath;
@@ -44,7 +44,7 @@ const MAX_DELAYED_MESSAGES: usize = 4_096;
 
 pub(crate) enum Command {
     /// The replies to `message` go to `sender`.
-    Send { message: ClientMessage, sender: Weak<Shared> },
+    Send { message: ClientMessage, hedge_age: Option<Micros>, sender: Weak<Shared> },
     /// Keeps the connection open while it leads to the terminal's standby replica.
     Reserve(Weak<Shared>),
     /// Asks for the result of the handshake.
@@ -108,9 +108,9 @@ impl Connection {
         // If the connection has just closed, the submission's timer sends the message again.
         let Some(task) = self.task.upgrade() else { return };
         let release_at = task.link.get_release_time();
-        if let Command::Send { message, sender } = &command {
+        if let Command::Send { message, hedge_age, sender } = &command {
             task.add_route(message, sender.clone());
-            if release_at.is_none() && task.try_send_datagram(message) {
+            if release_at.is_none() && task.try_send_datagram(message, *hedge_age) {
                 return;
             }
         }
@@ -156,10 +156,11 @@ impl Task {
         let (failure, connect_error) = match handshake {
             Ok(stream) => {
                 self.open_datagram_path(&stream).await;
+                let accepts_hedges = stream.get_ref().1.alpn_protocol().is_some();
                 let (reader, writer) = tokio::io::split(stream);
                 let failure = tokio::select! {
                     biased;
-                    _ = self.write_messages(writer, &mut commands) => ConnectionFailure::Closed,
+                    _ = self.write_messages(writer, &mut commands, accepts_hedges) => ConnectionFailure::Closed,
                     failure = self.read_messages(reader) => failure,
                 };
                 (failure, None)
@@ -216,9 +217,12 @@ impl Task {
         Some(())
     }
 
-    fn try_send_datagram(&self, message: &ClientMessage) -> bool {
+    fn try_send_datagram(&self, message: &ClientMessage, hedge_age: Option<Micros>) -> bool {
         let now = self.cluster.get_time();
-        self.datagram_path.lock().as_mut().is_some_and(|path| path.try_send_message(now, message))
+        self.datagram_path
+            .lock()
+            .as_mut()
+            .is_some_and(|path| path.try_send_message(now, message, hedge_age))
     }
 
     fn add_route(&self, message: &ClientMessage, sender: Weak<Shared>) {
@@ -242,6 +246,7 @@ impl Task {
         &self,
         mut writer: impl AsyncWrite + Unpin,
         commands: &mut mpsc::UnboundedReceiver<QueuedCommand>,
+        accepts_hedges: bool,
     ) -> io::Result<()> {
         let mut buffer = Vec::new();
         while let Some((command, release_at)) = self.receive_command(commands).await {
@@ -250,9 +255,11 @@ impl Task {
                 sleep_until(release_at).await;
             }
             match command {
-                Command::Send { message, .. }
-                    if release_at.is_some() && self.try_send_datagram(&message) => {}
-                Command::Send { message, .. } => append_frame(&mut buffer, &message),
+                Command::Send { message, hedge_age, .. } => {
+                    if release_at.is_none() || !self.try_send_datagram(&message, hedge_age) {
+                        append_frame(&mut buffer, &message, hedge_age.filter(|_| accepts_hedges));
+                    }
+                }
                 Command::Reserve(sender) => self.add_reservation(sender),
                 Command::ReportStatus(caller) => drop(caller.send(Ok(()))),
             }
@@ -328,9 +335,10 @@ impl Task {
     }
 }
 
-fn append_frame(buffer: &mut Vec<u8>, message: &ClientMessage) {
+fn append_frame(buffer: &mut Vec<u8>, message: &ClientMessage, hedge_age: Option<Micros>) {
     let start = buffer.len();
-    encode_into(buffer, &(0u32, message));
+    buffer.extend([0; 4]);
+    encode_client_message(buffer, message, hedge_age);
     let length = (buffer.len() - start - 4) as u32;
     buffer[start..start + 4].copy_from_slice(&length.to_le_bytes());
 }

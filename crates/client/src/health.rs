@@ -60,9 +60,4 @@ impl Health {
     pub fn get_overtaking_time(&self, sent_at: Micros) -> Micros {
         self.latest_saved_submission.saturating_sub(sent_at)
     }
-
-    /// Returns whether several replicas have just reported that ordering has stalled.
-    pub fn is_stall_reported(&self, now: Micros) -> bool {
-        self.replicas.iter().filter(|replica| replica.has_reported_stall(now)).count() >= 2
-    }
 }

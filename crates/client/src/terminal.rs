@@ -4,12 +4,13 @@ mod router;
 mod submission;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Absence, BlockCertificate, ClientMessage, DecodeError, Digest, Micros, Operation, QueryAnswer,
-    QueryKind, Receipt, Refusal, ReplicaId, Request, ServerMessage, Signable, Signed, SignedQuery,
-    Signer,
+    Absence, BlockCertificate, ClientMessage, DecodeError, Digest, Micros, Notice, Operation,
+    QueryAnswer, QueryKind, Receipt, Refusal, ReplicaId, Request, ServerMessage, Signable, Signed,
+    SignedQuery, Signer,
 };
 
 use self::router::Router;
@@ -21,6 +22,10 @@ use crate::{Cluster, Resolution};
 pub struct Ticket {
     digest: Digest,
     number: u64,
+}
+
+fn create_ticket_range(digest: Digest) -> RangeInclusive<Ticket> {
+    Ticket { digest, number: 0 }..=Ticket { digest, number: u64::MAX }
 }
 
 /// How a request or a query ended.
@@ -53,6 +58,8 @@ pub enum Output {
     Send {
         replica: ReplicaId,
         message: ClientMessage,
+        /// The age of a late request, if `replica` may decline this copy.
+        hedge_age: Option<Micros>,
     },
     Complete {
         ticket: Ticket,
@@ -257,6 +264,17 @@ impl Terminal {
                 self.handle_refusal(now, replica, digest, reason);
                 true
             }
+            ServerMessage::Notice { digest, notice: Notice::HedgeDeclined } => {
+                for (_, submission) in self.submissions.range_mut(create_ticket_range(digest)) {
+                    self.router.record_decline(
+                        now,
+                        &mut self.cluster.lock_health(),
+                        submission,
+                        replica,
+                    );
+                }
+                true
+            }
             ServerMessage::Notice { notice, .. } => {
                 self.router.handle_notice(now, &mut self.cluster.lock_health(), replica, notice);
                 true
@@ -288,7 +306,7 @@ impl Terminal {
     /// Lists the submissions of `digest` that were sent to `replica`.
     fn list_tickets(&self, digest: Digest, replica: ReplicaId) -> Vec<Ticket> {
         self.submissions
-            .range(Ticket { digest, number: 0 }..=Ticket { digest, number: u64::MAX })
+            .range(create_ticket_range(digest))
             .filter(|(_, submission)| submission.find_attempt(replica).is_some())
             .map(|(ticket, _)| *ticket)
             .collect()

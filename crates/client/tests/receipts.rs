@@ -28,7 +28,7 @@ fn run_query(
     for asked_count in 0.. {
         let (replica, message) = match terminal.drain_outputs().last().unwrap() {
             Output::Complete { completion, .. } => return (completion, asked_count),
-            Output::Send { replica, message } => (replica, message),
+            Output::Send { replica, message, .. } => (replica, message),
         };
         let digest = message.compute_digest(&keys.committee.cluster_id);
         let reply = match create_answer(asked_count, valid.clone()) {
@@ -79,7 +79,7 @@ fn pruned_replicas_do_not_end_a_lookup_that_another_has_not_decided() {
     let completion = loop {
         let (replica, message) = match terminal.drain_outputs().last().unwrap() {
             Output::Complete { completion, .. } => break completion,
-            Output::Send { replica, message } => (replica, message),
+            Output::Send { replica, message, .. } => (replica, message),
         };
         let digest = message.compute_digest(&keys.committee.cluster_id);
         let reason = if replica == 0 { Refusal::Undecided } else { Refusal::TooOld };

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    BlockCertificate, DecodeError, Digest, EntryProof, Height, MAX_REQUEST_BYTES, QueryAnswer,
-    Receipt, Refusal, Request, Signable, SignedQuery, decode,
+    BlockCertificate, DecodeError, Digest, EntryProof, Height, MAX_REQUEST_BYTES, Micros,
+    QueryAnswer, Receipt, Refusal, Request, Signable, SignedQuery, decode, encode_into,
 };
 
 /// The largest message from a terminal.
@@ -41,6 +41,31 @@ impl ClientMessage {
     }
 }
 
+/// Precedes a copy of a late request, with the request's age. It needs [`CLIENT_PROTOCOL`].
+const HEDGE_TAG: u8 = 2;
+
+/// Appends the encoding of `message`, as a hedge if `hedge_age` is given.
+pub fn encode_client_message(
+    buffer: &mut Vec<u8>,
+    message: &ClientMessage,
+    hedge_age: Option<Micros>,
+) {
+    if let Some(age) = hedge_age {
+        encode_into(buffer, &(HEDGE_TAG, age));
+    }
+    encode_into(buffer, message);
+}
+
+/// Reverses [`encode_client_message`].
+pub fn decode_client_message(frame: Bytes) -> Result<(ClientMessage, Option<Micros>), DecodeError> {
+    match frame.split_first_chunk::<9>() {
+        Some((&[HEDGE_TAG, age @ ..], message)) => {
+            Ok((ClientMessage::decode(frame.slice_ref(message))?, Some(Micros::from_le_bytes(age))))
+        }
+        _ => Ok((ClientMessage::decode(frame)?, None)),
+    }
+}
+
 /// Returns the payload of `frame` if it encodes an enum's first variant that holds one byte string.
 pub fn get_leading_variant(frame: &Bytes) -> Option<Bytes> {
     let (&[0, ref length @ ..], payload) = frame.split_first_chunk::<5>()? else { return None };
@@ -65,25 +90,30 @@ pub enum ServerMessage {
         digest: Digest,
         answer: QueryAnswer,
     },
-    /// Precedes the reply to the message `digest`, and needs [`CLIENT_PROTOCOL`].
+    /// Concerns the request `digest`, and needs [`CLIENT_PROTOCOL`].
     Notice {
         digest: Digest,
         notice: Notice,
     },
 }
 
-/// A replica's unverified hint. It refuses nothing.
+/// A replica's unverified hint.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Notice {
     /// The client port is above its rate: use another replica for a few seconds.
     Redirect,
-    /// The cluster certifies no blocks, so a copy to another replica will not help.
-    Stalled,
-    /// The cluster is at its capacity, so a copy to another replica only lengthens the queues.
-    Queueing,
+    /// The replica's requests wait long, so it has no use for copies.
+    Delayed,
+    /// The replica has dropped a hedge, because its own requests of that age are waiting too.
+    HedgeDeclined,
 }
 
 impl ServerMessage {
+    /// Returns whether the replica sends nothing more about this copy of the request or query.
+    pub fn is_final_reply(&self) -> bool {
+        !matches!(self, Self::Notice { notice: Notice::Redirect | Notice::Delayed, .. })
+    }
+
     /// Returns the digest of the request or query that this message answers.
     pub fn get_digest(&self) -> Digest {
         match self {

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
 use wulan_network::client_datagram::{DatagramCipher, PATH_PROBE};
-use wulan_types::{ClientMessage, Micros, SECOND, ServerMessage, decode, encode_into};
+use wulan_types::{ClientMessage, Micros, SECOND, ServerMessage, decode, encode_client_message};
 
 use super::datagram_socket::{DatagramHandler, DatagramSocket};
 
@@ -62,7 +62,12 @@ impl DatagramPath {
     }
 
     /// Returns false if `message` must use the stream.
-    pub fn try_send_message(&mut self, now: Micros, message: &ClientMessage) -> bool {
+    pub fn try_send_message(
+        &mut self,
+        now: Micros,
+        message: &ClientMessage,
+        hedge_age: Option<Micros>,
+    ) -> bool {
         if self.unanswered_count > 0 && now >= self.next_loss_at {
             self.unanswered_count -= 1;
             self.next_loss_at = now + LOSS_INTERVAL;
@@ -76,7 +81,8 @@ impl DatagramPath {
             self.probe_path(now);
             return false;
         }
-        let is_sent = self.send_datagram(|buffer| encode_into(buffer, message));
+        let is_sent =
+            self.send_datagram(|buffer| encode_client_message(buffer, message, hedge_age));
         if is_sent {
             self.unanswered_count += 1;
             self.usable_until = self.usable_until.min(now + REPLY_TIMEOUT);
@@ -93,9 +99,9 @@ impl DatagramPath {
     pub fn open_datagram(&mut self, datagram: &mut [u8]) -> Option<ServerMessage> {
         let message = self.cipher.open_datagram(datagram)?;
         (self.usable_until, self.probe_interval) = (Micros::MAX, 0);
-        let message = decode(message).ok()?;
-        let is_reply = !matches!(message, ServerMessage::Notice { .. });
-        self.unanswered_count = self.unanswered_count.saturating_sub(is_reply.into());
+        let message: ServerMessage = decode(message).ok()?;
+        self.unanswered_count =
+            self.unanswered_count.saturating_sub(message.is_final_reply().into());
         Some(message)
     }
 }

@@ -44,7 +44,7 @@ impl RouteTable {
         let Entry::Occupied(mut entry) = self.routes.entry(reply.get_digest()) else {
             return Vec::new();
         };
-        if matches!(reply, ServerMessage::Notice { .. }) {
+        if !reply.is_final_reply() {
             return remove_duplicates(entry.get().senders.clone());
         }
         if matches!(reply, ServerMessage::Receipt(_)) || entry.get().senders.len() == 1 {

@@ -8,8 +8,7 @@ const AVOIDANCE_DURATION: Micros = 30 * SECOND;
 const QUARANTINE_DURATION: Micros = 10 * SECOND;
 /// The same for a replica that fails again soon after its recovery. It doubles each time.
 const BACKOFF_RANGE: (Micros, Micros) = (2 * SECOND, 60 * SECOND);
-const STALL_REPORT_DURATION: Micros = 5 * SECOND;
-const QUEUEING_REPORT_DURATION: Micros = 2 * SECOND;
+const DELAY_REPORT_DURATION: Micros = 5 * SECOND;
 /// One late request outweighs this many timely ones.
 const LATE_PENALTY: u32 = 4;
 const MAX_PENALTY: u32 = 3 * LATE_PENALTY;
@@ -38,8 +37,7 @@ pub(crate) struct ReplicaHealth {
     /// A failure before this time doubles `backoff`.
     probation_until: Micros,
     next_probe_at: Micros,
-    stall_reported_until: Micros,
-    queueing_reported_until: Micros,
+    delay_reported_until: Micros,
 }
 
 impl ReplicaHealth {
@@ -57,20 +55,12 @@ impl ReplicaHealth {
         self.latest_answered_send > Some(time)
     }
 
-    pub fn record_stall_report(&mut self, now: Micros) {
-        self.stall_reported_until = now + STALL_REPORT_DURATION;
+    pub fn record_delay_report(&mut self, now: Micros) {
+        self.delay_reported_until = now + DELAY_REPORT_DURATION;
     }
 
-    pub fn has_reported_stall(&self, now: Micros) -> bool {
-        now < self.stall_reported_until
-    }
-
-    pub fn record_queueing_report(&mut self, now: Micros) {
-        self.queueing_reported_until = now + QUEUEING_REPORT_DURATION;
-    }
-
-    pub fn has_reported_queueing(&self, now: Micros) -> bool {
-        now < self.queueing_reported_until
+    pub fn has_reported_delay(&self, now: Micros) -> bool {
+        now < self.delay_reported_until
     }
 
     /// Starts or renews the avoidance.

@@ -17,13 +17,13 @@ const MAX_HEDGE_DELAY: Micros = SECOND;
 const SEARCH_AGE: Micros = 1_500 * MILLISECOND;
 /// A terminal takes one fixed value from each range, so that terminals do not act together.
 const ROUND_INTERVAL_RANGE: (Micros, Micros) = (750 * MILLISECOND, SECOND);
-const STALLED_ROUND_INTERVAL_RANGE: (Micros, Micros) = (1_500 * MILLISECOND, 2 * SECOND);
+const DELAYED_ROUND_INTERVAL_RANGE: (Micros, Micros) = (4 * SECOND, 5_500 * MILLISECOND);
 const PROBE_INTERVAL_RANGE: (Micros, Micros) = (2 * SECOND, 3 * SECOND);
 /// The number of late requests after which the entry replica is probed.
 const LATE_COUNT_RANGE: (u64, u64) = (3, 11);
 const REDIRECT_DURATION_RANGE: (Micros, Micros) = (2 * SECOND, 4 * SECOND);
 /// `Busy` from fewer than f + 1 replicas ends a request only this soon after a receipt.
-const SERVICE_WINDOW: Micros = 10 * SECOND;
+const SERVICE_WINDOW: Micros = 30 * SECOND;
 
 pub(super) struct Router {
     cluster: Arc<Cluster>,
@@ -87,16 +87,49 @@ impl Router {
             Notice::Redirect if replica == self.get_home_replica() => {
                 self.redirected_until = now + self.apply_jitter(REDIRECT_DURATION_RANGE);
             }
-            Notice::Redirect => {}
-            Notice::Queueing => health.get_replica_mut(replica).record_queueing_report(now),
-            Notice::Stalled => health.get_replica_mut(replica).record_stall_report(now),
+            Notice::Delayed => health.get_replica_mut(replica).record_delay_report(now),
+            Notice::Redirect | Notice::HedgeDeclined => {}
         }
     }
 
-    fn send_copy(&mut self, now: Micros, submission: &mut Submission, replica: ReplicaId) {
+    /// Withdraws the hedge that `replica` has declined. Its own latency is at least the hedge's age.
+    pub(super) fn record_decline(
+        &self,
+        now: Micros,
+        health: &mut Health,
+        submission: &mut Submission,
+        replica: ReplicaId,
+    ) {
+        let is_declined = |attempt: &mut Attempt| attempt.replica == replica && attempt.is_hedge;
+        let Some(hedge) = submission.attempts.extract_if(1.., is_declined).next() else { return };
+        let age = hedge.sent_at - submission.submitted_at;
+        if age >= MAX_HEDGE_DELAY {
+            health.get_replica_mut(replica).record_delay_report(now);
+        }
+        health.latency.record_shared_sample(now, age.min(MAX_HEDGE_DELAY));
+        health.get_replica_mut(submission.attempts[0].replica).record_probe(false);
+    }
+
+    fn send_copy(
+        &mut self,
+        now: Micros,
+        submission: &mut Submission,
+        replica: ReplicaId,
+        is_hedge: bool,
+    ) {
+        let is_hedge = is_hedge && submission.is_request();
+        let hedge_age = is_hedge.then(|| now - submission.submitted_at);
+        let first_sent_at =
+            submission.find_attempt(replica).map_or(now, |attempt| attempt.first_sent_at);
         submission.attempts.retain(|attempt| attempt.replica != replica);
-        submission.attempts.push(Attempt { replica, sent_at: now, state: AttemptState::Waiting });
-        self.outputs.push(Output::Send { replica, message: submission.message.clone() });
+        submission.attempts.push(Attempt {
+            replica,
+            sent_at: now,
+            first_sent_at,
+            is_hedge,
+            state: AttemptState::Waiting,
+        });
+        self.outputs.push(Output::Send { replica, message: submission.message.clone(), hedge_age });
     }
 
     /// Sends a new submission and starts its timer.
@@ -113,15 +146,15 @@ impl Router {
         };
         let can_probe = submission.routing == Routing::Entry
             && submission.is_request()
-            && !health.overload.is_ongoing(now)
-            && !health.get_replica(replica).has_reported_queueing(now);
+            && !health.overload.is_ongoing(now);
         let probed = can_probe.then(|| self.claim_probe(now, health, replica)).flatten();
         match probed {
             Some(pair) => {
                 submission.routing = Routing::Probe;
-                pair.into_iter().for_each(|replica| self.send_copy(now, submission, replica));
+                pair.into_iter()
+                    .for_each(|replica| self.send_copy(now, submission, replica, false));
             }
-            None => self.send_copy(now, submission, replica),
+            None => self.send_copy(now, submission, replica, false),
         }
         submission.retry_at = now + self.get_hedge_delay(health, replica);
         submission.latest_retry_at = now + MAX_HEDGE_DELAY;
@@ -138,7 +171,10 @@ impl Router {
         let (home_replica, interval) =
             (self.get_home_replica(), self.apply_jitter(PROBE_INTERVAL_RANGE));
         let home = health.get_replica_mut(home_replica);
-        if entry_replica != home_replica && home.is_avoided(now) && home.claim_probe(now, interval)
+        if entry_replica != home_replica
+            && home.is_avoided(now)
+            && !home.has_reported_delay(now)
+            && home.claim_probe(now, interval)
         {
             return Some([home_replica, entry_replica]);
         }
@@ -148,27 +184,22 @@ impl Router {
         }
         let mut others = self.order.iter().copied().filter(|&other| other != entry_replica);
         let other = others.find(|&other| !health.get_replica(other).is_avoided(now))?;
-        let is_due = health.get_replica_mut(entry_replica).claim_probe(now, interval);
+        let is_due = !health.get_replica(other).has_reported_delay(now)
+            && health.get_replica_mut(entry_replica).claim_probe(now, interval);
         is_due.then_some([entry_replica, other])
     }
 
-    /// Returns the best replica for another copy of `submission`: one that has not had it or has
-    /// had it longest ago, and among those one that has answered since.
     fn select_next_replica(
         &self,
         now: Micros,
         health: &Health,
         submission: &Submission,
     ) -> ReplicaId {
-        let rank_replica = |&replica: &ReplicaId| {
-            let sent_at = submission.find_attempt(replica).map(|attempt| attempt.sent_at);
-            let state = health.get_replica(replica);
-            // An avoidance may be outdated, so it only postpones a replica.
-            let delay = if state.is_avoided(now) { MAX_HEDGE_DELAY } else { 0 };
-            let due_at = sent_at.unwrap_or(submission.submitted_at) + delay;
-            (sent_at.is_some(), due_at, !state.has_answered_after(submission.submitted_at))
-        };
-        self.order.iter().copied().min_by_key(rank_replica).unwrap_or(self.get_home_replica())
+        let best = self
+            .order
+            .iter()
+            .min_by_key(|&&replica| rank_replica(now, health, submission, replica));
+        best.copied().unwrap_or(self.get_home_replica())
     }
 
     /// Sends `submission` to one more replica that is neither tried nor avoided, if one exists.
@@ -177,7 +208,7 @@ impl Router {
         if submission.find_attempt(replica).is_none()
             && !health.get_replica(replica).is_avoided(now)
         {
-            self.send_copy(now, submission, replica);
+            self.send_copy(now, submission, replica, false);
             let late_at = now + self.get_hedge_delay(health, replica);
             submission.retry_at = submission.retry_at.max(late_at.min(submission.latest_retry_at));
         }
@@ -190,11 +221,17 @@ impl Router {
         health: &mut Health,
         submission: &mut Submission,
     ) {
-        let copy_count = self.claim_copies(now, health, submission);
-        for _ in 0..copy_count {
-            self.send_copy(now, submission, self.select_next_replica(now, health, submission));
+        let search_count = self.claim_search(now, health, submission);
+        for _ in 0..search_count {
+            let replica = self.select_next_replica(now, health, submission);
+            self.send_copy(now, submission, replica, false);
         }
-        if copy_count == 0 {
+        let hedge =
+            (search_count == 0).then(|| self.claim_hedge(now, health, submission)).flatten();
+        if let Some(replica) = hedge {
+            self.send_copy(now, submission, replica, true);
+        }
+        if search_count == 0 && hedge.is_none() {
             let age = now - submission.submitted_at;
             let delay = self.get_hedge_delay(health, self.get_home_replica());
             submission.retry_at = now + (delay / 4).max(age / 8).min(MAX_HEDGE_DELAY / 2);
@@ -204,37 +241,73 @@ impl Router {
         submission.latest_retry_at = submission.retry_at;
     }
 
-    /// Returns how many more replicas get the late `submission`. Without evidence against those
-    /// that have it, the whole cluster may be slow, so the copies need budget.
-    fn claim_copies(&self, now: Micros, health: &mut Health, submission: &Submission) -> usize {
-        let age = now - submission.submitted_at;
-        let is_served = health.has_receipt_within(now, MAX_HEDGE_DELAY);
-        let is_stalled = !is_served && health.is_stall_reported(now);
-        let open_count =
-            submission.list_waiting().filter(|attempt| !self.is_lost(now, health, attempt)).count();
-        let is_allowed = if open_count == 0 && self.find_standby_replica(now, health).is_some() {
-            true
-        } else if age < self.get_hedge_delay(health, self.get_home_replica()) {
-            false
-        } else {
-            let is_queueing = (submission.list_waiting())
-                .any(|attempt| health.get_replica(attempt.replica).has_reported_queueing(now));
-            let can_hedge =
-                open_count <= 1 && !is_queueing && !is_stalled && !health.overload.is_ongoing(now);
-            let interval = self.apply_jitter(STALLED_ROUND_INTERVAL_RANGE);
-            let can_search = age >= SEARCH_AGE
-                && (!is_stalled || now >= submission.get_last_send_time() + interval);
-            (can_search && health.budget.claim_search(now, submission.digest, is_served))
-                || (can_hedge && health.budget.claim_hedge())
+    /// Returns how many more replicas get `submission` in a round of its search. Only this and a
+    /// failover open new connections.
+    fn claim_search(&self, now: Micros, health: &mut Health, submission: &Submission) -> usize {
+        let is_cluster_slow = health.overload.is_ongoing(now)
+            || (submission.list_waiting())
+                .any(|attempt| health.get_replica(attempt.replica).has_reported_delay(now));
+        let due_at = match is_cluster_slow {
+            true => {
+                submission.get_widening_time() + self.apply_jitter(DELAYED_ROUND_INTERVAL_RANGE)
+            }
+            false => submission.submitted_at + SEARCH_AGE,
         };
+        let is_served = health.has_receipt_within(now, MAX_HEDGE_DELAY);
+        // Two faulty replicas may drop more requests than one search at a time can save.
+        let overtaking_limit =
+            if is_cluster_slow { 2 * DELAYED_ROUND_INTERVAL_RANGE.0 } else { MAX_HEDGE_DELAY };
+        let is_dropped =
+            health.get_overtaking_time(submission.get_widening_time()) >= overtaking_limit;
+        if now < due_at
+            || !(is_dropped || health.budget.claim_search(now, submission.digest, is_served))
+        {
+            return 0;
+        }
         let (committee, attempt_count) = (self.cluster.get_committee(), submission.attempts.len());
         // One correct replica answers a request, but a lookup may need f + 1.
         let target_count = match submission.get_lookup_id() {
             Some(_) => committee.get_size(),
-            None if age >= SEARCH_AGE && !is_stalled => committee.get_weak_quorum(),
+            None if attempt_count > 2 || !is_cluster_slow => committee.get_weak_quorum(),
             None => 0,
         };
-        usize::from(is_allowed) * target_count.saturating_sub(attempt_count).clamp(1, attempt_count)
+        target_count.saturating_sub(attempt_count).clamp(1, attempt_count)
+    }
+
+    /// Returns a connected replica that gets a copy of the late `submission`. Without evidence
+    /// against those that have it, the whole cluster may be slow, so the copy needs budget.
+    fn claim_hedge(
+        &self,
+        now: Micros,
+        health: &mut Health,
+        submission: &Submission,
+    ) -> Option<ReplicaId> {
+        let standby_replica = self.find_standby_replica(now, health);
+        let is_usable = |&replica: &ReplicaId| {
+            let state = health.get_replica(replica);
+            let is_connected = replica == self.get_home_replica()
+                || standby_replica == Some(replica)
+                || state.has_answered_after(submission.submitted_at);
+            is_connected && !state.is_avoided(now) && !state.has_reported_delay(now)
+        };
+        let replicas = self.order.iter().copied().filter(is_usable);
+        let replica =
+            replicas.min_by_key(|&replica| rank_replica(now, health, submission, replica))?;
+        let is_allowed = match submission
+            .list_waiting()
+            .filter(|attempt| !self.is_lost(now, health, attempt))
+            .count()
+        {
+            0 => true,
+            1 => {
+                now >= submission.submitted_at
+                    + self.get_hedge_delay(health, self.get_home_replica())
+                    && !health.overload.is_ongoing(now)
+                    && health.budget.claim_hedge()
+            }
+            _ => false,
+        };
+        is_allowed.then_some(replica)
     }
 
     /// Returns whether `attempt` will probably get no answer.
@@ -279,7 +352,10 @@ impl Router {
         for loser in submission.attempts.iter().take_while(|attempt| attempt.replica != replica) {
             if loser.sent_at < winner.sent_at || loser.state != AttemptState::Waiting {
                 is_failover = true;
-                self.record_loss(now, health, loser);
+                // While the winner is delayed too, moving would gain little.
+                if !health.get_replica(replica).has_reported_delay(now) {
+                    self.record_loss(now, health, loser);
+                }
             }
         }
         if is_failover {
@@ -334,4 +410,20 @@ impl Router {
             self.order[1..=index + 1].rotate_right(1);
         }
     }
+}
+
+/// Orders the replicas for another copy of `submission`: first those that have not had it or have
+/// had it longest ago, and among them those that have answered since.
+fn rank_replica(
+    now: Micros,
+    health: &Health,
+    submission: &Submission,
+    replica: ReplicaId,
+) -> (bool, Micros, bool) {
+    let sent_at = submission.find_attempt(replica).map(|attempt| attempt.sent_at);
+    let state = health.get_replica(replica);
+    // An avoidance may be outdated, so it only postpones a replica.
+    let delay = if state.is_avoided(now) { MAX_HEDGE_DELAY } else { 0 };
+    let due_at = sent_at.unwrap_or(submission.submitted_at) + delay;
+    (sent_at.is_some(), due_at, !state.has_answered_after(submission.submitted_at))
 }

@@ -20,6 +20,9 @@ pub(super) enum AttemptState {
 pub(super) struct Attempt {
     pub(super) replica: ReplicaId,
     pub(super) sent_at: Micros,
+    pub(super) first_sent_at: Micros,
+    /// Whether the replica may decline it.
+    pub(super) is_hedge: bool,
     pub(super) state: AttemptState,
 }
 
@@ -51,6 +54,11 @@ impl Submission {
 
     pub(super) fn get_last_send_time(&self) -> Micros {
         self.attempts.last().map_or(self.submitted_at, |attempt| attempt.sent_at)
+    }
+
+    /// Returns when the submission last reached a new replica.
+    pub(super) fn get_widening_time(&self) -> Micros {
+        self.attempts.iter().map(|attempt| attempt.first_sent_at).max().unwrap_or(self.submitted_at)
     }
 
     pub(super) fn find_attempt(&self, replica: ReplicaId) -> Option<&Attempt> {

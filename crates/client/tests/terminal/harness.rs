@@ -17,6 +17,7 @@ pub enum Reaction {
     AnswerAfter(Micros),
     /// Sends the notice at once, and the receipt after the delay.
     NotifyAndAnswer(Notice, Micros),
+    Decline,
     Ignore,
     Refuse(Refusal),
     RefuseAfter(Micros, Refusal),
@@ -90,14 +91,14 @@ pub fn run_requests(
     due_times: impl IntoIterator<Item = Micros>,
     mut react: impl FnMut(Micros, ReplicaId) -> Reaction,
 ) -> Trace {
-    run_script(terminals, due_times, |now, replica, _| react(now, replica))
+    run_script(terminals, due_times, |now, replica, _, _| react(now, replica))
 }
 
-/// Like [`run_requests`], but `react` also takes the request.
+/// Like [`run_requests`], but `react` also takes the request and the age of a hedge.
 pub fn run_script(
     (keys, mut terminals): (TestCluster, Vec<Terminal>),
     due_times: impl IntoIterator<Item = Micros>,
-    mut react: impl FnMut(Micros, ReplicaId, &Request) -> Reaction,
+    mut react: impl FnMut(Micros, ReplicaId, &Request, Option<Micros>) -> Reaction,
 ) -> Trace {
     let mut queue = BTreeMap::<Micros, Vec<(usize, Step)>>::new();
     for (index, time) in due_times.into_iter().enumerate() {
@@ -133,9 +134,13 @@ pub fn run_script(
             }
             for output in terminal.drain_outputs() {
                 match output {
-                    Output::Send { replica, message: ClientMessage::Request(request) } => {
+                    Output::Send {
+                        replica,
+                        message: ClientMessage::Request(request),
+                        hedge_age,
+                    } => {
                         trace.sends.push((now, replica));
-                        let reaction = react(now, replica, &request);
+                        let reaction = react(now, replica, &request, hedge_age);
                         if let NotifyAndAnswer(notice, _) = reaction {
                             let message = ServerMessage::Notice { digest: request.digest, notice };
                             schedule(now + MILLISECOND, Step::Receive(replica, message));
@@ -168,6 +173,10 @@ fn create_step(
         AnswerAfter(delay) | NotifyAndAnswer(_, delay) => {
             (delay, ServerMessage::Receipt(create_receipt(keys, request)))
         }
+        Decline => (
+            MILLISECOND,
+            ServerMessage::Notice { digest: request.digest, notice: Notice::HedgeDeclined },
+        ),
         Ignore => return None,
         Refuse(reason) => (MILLISECOND, ServerMessage::Refusal { digest: request.digest, reason }),
         RefuseAfter(delay, reason) => {

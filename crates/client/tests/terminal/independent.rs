@@ -12,6 +12,8 @@ const NORMAL_INTERVAL: Micros = 2 * SECOND / 3 / TERMINAL_COUNT as Micros;
 const ROUND_TRIP: Micros = 50 * MILLISECOND;
 /// Ordering takes between these times, depending on the digest.
 const LATENCY_RANGE: (Micros, Micros) = (140 * MILLISECOND, 210 * MILLISECOND);
+const MEDIAN_LATENCY: Micros = (LATENCY_RANGE.0 + LATENCY_RANGE.1) / 2;
+const DELAYED_AGE: Micros = 900 * MILLISECOND;
 const FAULT_START: Micros = 20 * SECOND;
 const FAULT_END: Micros = 60 * SECOND;
 
@@ -19,7 +21,9 @@ const FAULT_END: Micros = 60 * SECOND;
 enum Service {
     /// It submits the copy after the first delay, and sends the receipt the second delay late.
     Serve(Micros, Micros),
-    Notify(Notice, Micros),
+    /// Like `Serve`, but it reports the delay and declines hedges as a correct replica does.
+    Queue(Micros),
+    Redirect,
     React(Reaction),
 }
 use Service::*;
@@ -28,6 +32,8 @@ struct Run {
     trace: Trace,
     /// Beyond each terminal's connections to its home replica and its standby.
     handshake_count: usize,
+    /// The copies that a replica accepted, beyond one for each request.
+    duplicate_count: usize,
 }
 
 impl Run {
@@ -58,16 +64,27 @@ fn run_terminals(
     let due_times =
         std::iter::successors(Some(1), advance_time).take_while(|&time| time < 80 * SECOND);
     let (mut commit_times, mut connections) = (HashMap::new(), HashSet::new());
+    let mut accepted_count = 0;
     let terminals = create_independent_terminals(TERMINAL_COUNT as u32);
-    let trace = run_script(terminals, due_times, |now, replica, request| {
+    let trace = run_script(terminals, due_times, |now, replica, request, hedge_age| {
         connections.extend((replica != 0).then_some((request.id.terminal, replica)));
         let service =
             if is_faulty(now) { serve(now - FAULT_START, replica, request) } else { Serve(0, 0) };
         let (notice, submission_delay, reply_delay) = match service {
             Serve(submission_delay, reply_delay) => (None, submission_delay, reply_delay),
-            Notify(notice, submission_delay) => (Some(notice), submission_delay, 0),
+            Queue(delay)
+                if hedge_age.is_some_and(|age| age.min(DELAYED_AGE) < delay + MEDIAN_LATENCY) =>
+            {
+                return Decline;
+            }
+            Queue(delay) => {
+                let is_delayed = (delay + MEDIAN_LATENCY).min(now - FAULT_START) > DELAYED_AGE;
+                (is_delayed.then_some(Notice::Delayed), delay, 0)
+            }
+            Redirect => (Some(Notice::Redirect), 0, 0),
             React(reaction) => return reaction,
         };
+        accepted_count += 1;
         let (low, high) = LATENCY_RANGE;
         let arrived_at = now + if replica == 0 { 0 } else { ROUND_TRIP / 2 };
         let latency = low + (high - low) * u64::from(request.digest.0[0]) / 255;
@@ -78,7 +95,11 @@ fn run_terminals(
     });
     let standby_count =
         connections.iter().map(|connection| connection.0).collect::<HashSet<_>>().len();
-    Run { trace, handshake_count: connections.len() - standby_count }
+    Run {
+        trace,
+        handshake_count: connections.len() - standby_count,
+        duplicate_count: accepted_count - commit_times.len(),
+    }
 }
 
 fn run_faulty_home(serve: impl Fn(Micros) -> Service) -> Run {
@@ -128,7 +149,7 @@ fn redirect_moves_the_excess_without_copies_and_only_from_the_home_replica() {
     let mut next_admission_at = 0;
     let run = run_terminals(NORMAL_INTERVAL, |elapsed, replica, _| {
         if replica != 0 || elapsed + SECOND / 5 < next_admission_at {
-            return Notify(Notice::Redirect, 0);
+            return Redirect;
         }
         next_admission_at = next_admission_at.max(elapsed) + 3 * NORMAL_INTERVAL;
         Serve(0, 0)
@@ -141,30 +162,30 @@ fn redirect_moves_the_excess_without_copies_and_only_from_the_home_replica() {
 }
 
 #[test]
-fn latency_jump_causes_few_copies_and_no_handshake() {
-    for delay in [100 * MILLISECOND, 450 * MILLISECOND, SECOND] {
-        let run = run_terminals(NORMAL_INTERVAL, |_, _, _| Serve(delay, 0));
-        let copy_count = run.count_copies();
-        assert!(copy_count <= 7 * TERMINAL_COUNT, "{copy_count} copies of 6,000, delay {delay}");
-        assert_eq!(run.handshake_count, 0);
+fn latency_jump_causes_no_handshake_and_few_duplicates() {
+    for delay in [100 * MILLISECOND, 200 * MILLISECOND, 450 * MILLISECOND, SECOND] {
+        let run = run_terminals(NORMAL_INTERVAL, |_, _, _| Queue(delay));
+        let counts = [run.count_copies(), run.duplicate_count, run.handshake_count];
+        assert!(
+            counts[0] <= 7 * TERMINAL_COUNT && counts[1] <= 2 * TERMINAL_COUNT && counts[2] == 0,
+            "{counts:?} of 6,000, delay {delay}"
+        );
     }
 }
 
 #[test]
-fn reported_stall_of_five_seconds_causes_at_most_three_handshakes_for_each_terminal() {
-    let run = run_terminals(NORMAL_INTERVAL, |elapsed, _, _| {
-        let delay = (5 * SECOND).saturating_sub(elapsed);
-        let is_reported = elapsed >= 750 * MILLISECOND && delay > 0;
-        if is_reported { Notify(Notice::Stalled, delay) } else { Serve(delay, 0) }
+fn stall_of_seven_seconds_and_uneven_backlog_cause_few_handshakes_and_duplicates() {
+    let run = run_terminals(NORMAL_INTERVAL * 2 / 5, |elapsed, _, request| {
+        let backlog = elapsed.min((14 * SECOND).saturating_sub(elapsed));
+        Queue((7 * SECOND).saturating_sub(elapsed) + backlog * u64::from(request.digest.0[1]) / 256)
     });
-    let (copy_count, handshake_count) = (run.count_copies(), run.handshake_count);
-    assert!(copy_count <= 6 * TERMINAL_COUNT, "{copy_count} copies");
-    assert!(handshake_count <= 3 * TERMINAL_COUNT, "{handshake_count} handshakes");
+    let counts = [run.count_copies(), run.duplicate_count, run.handshake_count];
+    assert!(counts[1] <= 4 * TERMINAL_COUNT && counts[2] <= TERMINAL_COUNT, "{counts:?}");
 }
 
 #[test]
-fn request_is_saved_although_the_first_ten_replicas_report_a_false_stall() {
-    let react = crate::fail_first_ten(|_, _| NotifyAndAnswer(Notice::Stalled, 100 * SECOND));
+fn request_is_saved_although_the_first_ten_replicas_report_a_false_delay() {
+    let react = crate::fail_first_ten(|_, _| NotifyAndAnswer(Notice::Delayed, 100 * SECOND));
     let latency = run_requests(create_independent_terminals(1), [1], react).get_worst_latency(0);
     assert!(latency <= 24 * SECOND, "latency {latency}");
 }
@@ -180,7 +201,7 @@ fn fivefold_overload_is_mostly_refused_before_it_is_sent() {
         }
         next_admission_at = next_admission_at.max(elapsed) + capacity_interval;
         admitted_count += 1;
-        Serve(next_admission_at - elapsed, 0)
+        Queue(next_admission_at - elapsed)
     });
     let completions = run.trace.completions.iter();
     let (saved, refused): (Vec<_>, Vec<_>) =
@@ -212,13 +233,13 @@ fn home_and_standby_that_refuse_half_do_not_keep_their_terminals() {
 
 /// Each replica's queue grows to 2 s and drains every 5 s, at its own time.
 #[test]
-fn uneven_queues_everywhere_add_at_most_a_quarter_to_the_load() {
+fn uneven_queues_everywhere_cause_few_copies_and_handshakes() {
     let run = run_terminals(NORMAL_INTERVAL / 10, |elapsed, replica, request| {
         let phase = (elapsed + u64::from(replica) * 1_700 * MILLISECOND) % (5 * SECOND);
         let queue_delay = phase.min(5 * SECOND - phase) * 4 / 5;
-        Serve(queue_delay * (128 + u64::from(request.digest.0[1] / 2)) / 256, 0)
+        Queue(queue_delay * (128 + u64::from(request.digest.0[1] / 2)) / 256)
     });
     let (copy_count, handshake_count) = (run.count_copies(), run.handshake_count);
-    assert!(copy_count <= 15_000, "{copy_count} copies of 60,000");
-    assert!(handshake_count <= 4 * TERMINAL_COUNT, "{handshake_count} handshakes");
+    assert!(copy_count <= 3_600, "{copy_count} copies of 60,000");
+    assert!(handshake_count <= TERMINAL_COUNT, "{handshake_count} handshakes");
 }

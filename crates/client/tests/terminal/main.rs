@@ -256,7 +256,7 @@ fn absence_needs_eleven_signers() {
         let completion = loop {
             match outputs.pop().unwrap() {
                 Output::Complete { completion, .. } => break completion,
-                Output::Send { replica, message } => {
+                Output::Send { replica, message, .. } => {
                     let ClientMessage::Query(signed) = message else { unreachable!() };
                     let digest = signed.query.compute_digest(&keys.committee.cluster_id);
                     let absence = keys.create_keyring(replica).sign_value(Absence { id });
@@ -292,7 +292,7 @@ fn absence_is_proved_although_ten_of_the_first_eleven_replicas_are_silent() {
         outputs.extend(terminal.drain_outputs());
         match outputs.pop() {
             Some(Output::Complete { completion, .. }) => break completion,
-            Some(Output::Send { replica, message }) => {
+            Some(Output::Send { replica, message, .. }) => {
                 if replica == 0 || !matches!(react(now, replica), Ignore) {
                     let digest = message.compute_digest(&keys.committee.cluster_id);
                     let absence = keys.create_keyring(replica).sign_value(Absence { id });

@@ -214,7 +214,9 @@ impl World<'_> {
     fn flush_terminal(&mut self, index: TerminalIndex) -> CheckResult {
         for output in self.terminals.get_terminal(index).drain_outputs().collect::<Vec<_>>() {
             match output {
-                Output::Send { replica, message } => self.send_to_replica(index, replica, message),
+                Output::Send { replica, message, .. } => {
+                    self.send_to_replica(index, replica, message)
+                }
                 Output::Complete { ticket, completion } => {
                     let pending = self.terminals.pending.remove(&(index, ticket));
                     self.record_completion(pending.expect("a ticket completes once"), completion)?;
@@ -294,7 +296,7 @@ impl World<'_> {
                     let digest = message.compute_digest(&self.keys.committee.cluster_id);
                     let message = Box::new(match is_refused {
                         true => ServerMessage::Refusal { digest, reason: Refusal::Busy },
-                        false => ServerMessage::Notice { digest, notice: Notice::Queueing },
+                        false => ServerMessage::Notice { digest, notice: Notice::Delayed },
                     });
                     let event = TerminalEvent::Receive { from: replica, message };
                     let delay = ready_at.saturating_sub(now) + 2 * delay;

@@ -16,11 +16,12 @@ use wulan_network::client_datagram::DatagramCipher;
 use wulan_network::{NetworkError, tls};
 use wulan_types::{
     CLIENT_PROTOCOL, ClientMessage, Digest, Height, Micros, Notice, Refusal, SECOND, ServerMessage,
+    decode_client_message,
 };
 
 use super::datagram_port::DatagramPort;
 use super::framing::{FrameReader, append_frame};
-use super::notices::PortMonitor;
+use super::monitor::{DELAYED_AGE, PortMonitor};
 use super::session::Delivery;
 use super::{ClientPortConfig, Gateway, Session};
 use crate::api::accept_socket;
@@ -98,7 +99,7 @@ pub(crate) async fn serve_client_port(
 struct ClientPort {
     gateway: Arc<Gateway>,
     datagram_port: Option<DatagramPort>,
-    monitor: PortMonitor,
+    monitor: Arc<PortMonitor>,
     clock: Clock,
     io_timeout: Duration,
     /// Indexed by whether the connection is authenticated.
@@ -114,7 +115,7 @@ impl ClientPort {
         Self {
             gateway,
             datagram_port,
-            monitor: PortMonitor::new(config.max_packets_per_s),
+            monitor: PortMonitor::new(config.max_packets_per_s).into(),
             clock: Clock::new(),
             io_timeout: Duration::from_millis(config.io_timeout_ms),
             frame_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(FRAME_BUDGET_BYTES))),
@@ -126,9 +127,10 @@ impl ClientPort {
         let mut receiver = datagram_port.create_receiver();
         loop {
             let (datagram, source) = receiver.receive_datagram().await;
-            if let Some((session, message)) = datagram_port.open_request(datagram, source) {
-                self.send_notice(&session, &message, PACKETS_PER_DATAGRAM);
-                self.gateway.submit_message(&session, message);
+            if let Some((session, message, hedge_age)) =
+                datagram_port.open_request(datagram, source)
+            {
+                self.submit_message(&session, message, hedge_age, PACKETS_PER_DATAGRAM);
             }
         }
     }
@@ -137,6 +139,7 @@ impl ClientPort {
         let registration = self.gateway.register_connection();
         let session = &registration.session;
         socket.set_nodelay(true)?;
+        session.monitor.get_or_init(|| self.monitor.clone());
         let address = socket.peer_addr()?;
         let handshake = Box::pin(acceptor.accept(socket));
         let mut stream = Box::new(self.limit_operation(session, handshake).await?);
@@ -227,36 +230,52 @@ impl ClientPort {
         let byte_budget = &self.frame_budgets[usize::from(session.is_authenticated())];
         let mut message_count = 0;
         while let Some(frame) = reader.read_frame(input, byte_budget)? {
-            let message = ClientMessage::decode(frame).map_err(|_| Refusal::Malformed)?;
-            if message_count == 0 {
-                self.send_notice(session, &message, PACKETS_PER_READ);
-            }
-            self.gateway.submit_message(session, message);
+            let (message, hedge_age) =
+                decode_client_message(frame).map_err(|_| Refusal::Malformed)?;
+            let packet_count = if message_count == 0 { PACKETS_PER_READ } else { 0 };
+            self.submit_message(session, message, hedge_age, packet_count);
             message_count += 1;
         }
         Ok(message_count)
     }
 
-    /// Counts `message` as `packet_count` packets, and queues a notice if one is due.
-    fn send_notice(&self, session: &Session, message: &ClientMessage, packet_count: usize) {
-        let ClientMessage::Request(request) = message else { return };
-        let now = self.clock.get_time();
-        let notice = match (
-            self.monitor.record_message(now),
-            self.monitor.charge_packets(now, packet_count),
-        ) {
-            (true, _) => Notice::Stalled,
-            (false, false) => Notice::Redirect,
-            (false, true) if self.gateway.get_admission().is_cluster_queueing => Notice::Queueing,
-            (false, true) => return,
+    /// Counts `message` as `packet_count` packets, queues the notices that are due, and submits it
+    /// unless it is a needless hedge.
+    fn submit_message(
+        &self,
+        session: &Arc<Session>,
+        message: ClientMessage,
+        hedge_age: Option<Micros>,
+        packet_count: usize,
+    ) {
+        let digest = match &message {
+            ClientMessage::Request(request) if !self.gateway.is_isolated() => request.digest,
+            _ => return self.gateway.submit_message(session, message),
         };
-        if now >= session.next_notice_at.load(Relaxed) && !self.gateway.is_isolated() {
-            session.next_notice_at.store(now + NOTICE_INTERVAL, Relaxed);
-            session.push_delivery(Delivery::Message(ServerMessage::Notice {
-                digest: request.digest,
-                notice,
-            }));
+        let now = self.clock.get_time();
+        let send_notice = |notice| {
+            session.push_delivery(Delivery::Message(ServerMessage::Notice { digest, notice }))
+        };
+        let is_slower_than = |age| {
+            self.gateway.get_admission().is_cluster_queueing
+                || self.monitor.is_latency_above(now, age)
+        };
+        let is_above_rate = !self.monitor.charge_packets(now, packet_count);
+        if now >= session.next_notice_at.load(Relaxed) {
+            let notices = [
+                is_above_rate.then_some(Notice::Redirect),
+                is_slower_than(DELAYED_AGE).then_some(Notice::Delayed),
+            ];
+            for notice in notices.into_iter().flatten() {
+                session.next_notice_at.store(now + NOTICE_INTERVAL, Relaxed);
+                send_notice(notice);
+            }
         }
+        if hedge_age.is_some_and(is_slower_than) {
+            return send_notice(Notice::HedgeDeclined);
+        }
+        self.monitor.record_request(now, &digest);
+        self.gateway.submit_message(session, message);
     }
 
     /// Writes the queued replies, and returns whether there were any.
@@ -269,9 +288,6 @@ impl ClientPort {
         let deliveries = session.take_deliveries();
         if deliveries.is_empty() {
             return Ok(false);
-        }
-        if deliveries.iter().any(Delivery::is_progress) {
-            self.monitor.record_reply();
         }
         let write_all = async {
             let mut buffer = Vec::with_capacity(2_048);

@@ -81,7 +81,9 @@ impl DatagramPath {
             return Some(delivery);
         }
         let (cost, is_eligible) = match &delivery {
-            Delivery::Message(ServerMessage::Notice { .. }) => (0, true),
+            Delivery::Message(notice @ ServerMessage::Notice { .. }) => {
+                (notice.is_final_reply().into(), true)
+            }
             Delivery::Message(ServerMessage::Refusal { reason, .. }) => {
                 (1, *reason == Refusal::Busy)
             }

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use wulan_network::client_datagram::{
     DatagramCipher, DatagramReceiver, PATH_PROBE, SessionId, bind_socket, parse_session_id,
 };
-use wulan_types::ClientMessage;
+use wulan_types::{ClientMessage, Micros, decode_client_message};
 
 use super::Session;
 use super::datagram_path::{DatagramPath, QueuedReply, send_replies};
@@ -69,7 +69,7 @@ impl DatagramPort {
         &self,
         datagram: &mut [u8],
         source: SocketAddr,
-    ) -> Option<(Arc<Session>, ClientMessage)> {
+    ) -> Option<(Arc<Session>, ClientMessage, Option<Micros>)> {
         let session = self.sessions.read().get(parse_session_id(datagram)?)?.clone();
         let path = session.datagram_path.get()?;
         let message = path.open_datagram(datagram, source)?;
@@ -78,9 +78,9 @@ impl DatagramPort {
             self.socket.try_send_to(&echo, address).ok();
             return None;
         }
-        let message = ClientMessage::decode(Bytes::copy_from_slice(message)).ok()?;
+        let (message, hedge_age) = decode_client_message(Bytes::copy_from_slice(message)).ok()?;
         let is_request = matches!(message, ClientMessage::Request(_));
         (is_request && session.can_read() && !session.has_exceeded_invalid_signatures())
-            .then_some((session, message))
+            .then_some((session, message, hedge_age))
     }
 }

@@ -5,7 +5,7 @@ mod datagram_path;
 mod datagram_port;
 mod framing;
 mod gateway;
-mod notices;
+mod monitor;
 mod session;
 
 use serde::{Deserialize, Serialize};

@@ -10,6 +10,7 @@ use wulan_replica::ConnectionId;
 use wulan_types::{CertifiedBlock, Digest, Height, Refusal, ServerMessage};
 
 use super::datagram_path::DatagramPath;
+use super::monitor::PortMonitor;
 use crate::activity::Counters;
 
 /// Reading pauses while this many messages await verification, so that one connection cannot
@@ -51,10 +52,14 @@ impl Delivery {
         Some(message)
     }
 
-    /// Returns whether it shows that the replica makes progress.
-    pub fn is_progress(&self) -> bool {
-        use ServerMessage::{Notice, Refusal as Refused};
-        !matches!(self, Self::Message(Notice { .. } | Refused { reason: Refusal::Busy, .. }))
+    /// Returns the digest of the message that it answers, unless more replies to that follow.
+    fn get_answered_digest(&self) -> Option<Digest> {
+        match self {
+            Self::Message(message) => message.is_final_reply().then(|| message.get_digest()),
+            Self::Receipt { block, index } => {
+                Some(block.block.entries.get(*index as usize)?.request_digest)
+            }
+        }
     }
 
     fn estimate_bytes(&self) -> usize {
@@ -81,6 +86,7 @@ pub(crate) struct Session {
     pub served_at: AtomicU64,
     /// The earliest time of the next notice. It is infinite unless the terminal accepts notices.
     pub(super) next_notice_at: AtomicU64,
+    pub(super) monitor: OnceLock<Arc<PortMonitor>>,
     pub(super) datagram_path: OnceLock<DatagramPath>,
     outbox: Mutex<Outbox>,
     change: Notify,
@@ -101,6 +107,7 @@ impl Session {
             id,
             served_at: AtomicU64::new(0),
             next_notice_at: AtomicU64::new(u64::MAX),
+            monitor: OnceLock::new(),
             datagram_path: OnceLock::new(),
             outbox: Mutex::default(),
             change: Notify::new(),
@@ -165,6 +172,9 @@ impl Session {
     pub fn push_delivery(&self, delivery: Delivery) {
         if let Delivery::Message(ServerMessage::Refusal { reason, .. }) = &delivery {
             self.counters.count_refusal(*reason);
+        }
+        if let Some((monitor, digest)) = self.monitor.get().zip(delivery.get_answered_digest()) {
+            monitor.record_reply(&digest);
         }
         let unsent = match self.datagram_path.get() {
             Some(path) => path.queue_delivery(delivery),

@@ -341,3 +341,25 @@ async fn a_datagram_from_another_address_than_the_connection_is_dropped() {
     terminal.socket.send(&second).await.unwrap();
     assert_eq!(port.wait_for_requests(1)[0].1, requests[1]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_hedge_is_declined_only_while_requests_of_its_age_are_waiting() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let mut connection = port.open_connection().await;
+    // Each accepted hedge stays unanswered, and is a sample for the later ones.
+    for created_at in 0..1_000 {
+        let request = port.fixture.sign_request(created_at, 0);
+        let mut frame = Vec::new();
+        encode_client_message(&mut frame, &ClientMessage::Request(request), Some(0));
+        connection.send_bytes(&encode(&frame)).await;
+        if timeout(Duration::from_millis(25), connection.0.get_ref().0.peek(&mut [0])).await.is_ok()
+        {
+            break;
+        }
+    }
+    let reply = connection.read_message().await;
+    let Some(ServerMessage::Notice { digest, notice: Notice::HedgeDeclined }) = reply else {
+        panic!("{reply:?}")
+    };
+    assert!(port.wait_for_requests(2).iter().all(|(_, request)| request.digest != digest));
+}

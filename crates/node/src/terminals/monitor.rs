@@ -1,0 +1,106 @@
+//! Decides when the client port sends a [`wulan_types::Notice`].
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use wulan_network::TokenBucket;
+use wulan_types::{Digest, MILLISECOND, Micros, SECOND};
+
+/// The traffic above the rate that redirects no terminal, in seconds of that rate.
+const BURST_DURATION_S: f64 = 0.2;
+/// The replica is delayed while its requests take longer than this.
+pub(super) const DELAYED_AGE: Micros = 900 * MILLISECOND;
+const SAMPLE_INTERVAL: Micros = 20 * MILLISECOND;
+const SAMPLE_LIFETIME: Micros = DELAYED_AGE + SECOND;
+
+struct Sample {
+    arrived_at: Micros,
+    /// The start of the request's digest, until the port has replied.
+    pending_key: Option<[u8; 8]>,
+}
+
+pub(super) struct PortMonitor {
+    max_packets_per_s: f64,
+    packet_budget: Mutex<TokenBucket>,
+    /// Oldest first.
+    samples: Mutex<VecDeque<Sample>>,
+}
+
+impl PortMonitor {
+    pub fn new(max_packets_per_s: u32) -> Self {
+        Self {
+            max_packets_per_s: max_packets_per_s.into(),
+            packet_budget: TokenBucket::new().into(),
+            samples: Mutex::default(),
+        }
+    }
+
+    /// Counts `packet_count` packets. Returns false if they exceed `max_packets_per_s`.
+    pub fn charge_packets(&self, now: Micros, packet_count: usize) -> bool {
+        let mut budget = self.packet_budget.lock();
+        budget.refill_tokens(
+            now,
+            self.max_packets_per_s,
+            self.max_packets_per_s * BURST_DURATION_S,
+        );
+        let is_within_rate = budget.get_tokens() > 0.0;
+        budget.spend_tokens(if is_within_rate { packet_count } else { 0 });
+        is_within_rate
+    }
+
+    pub fn record_request(&self, now: Micros, digest: &Digest) {
+        let mut samples = self.samples.lock();
+        if samples.back().is_none_or(|last| now >= last.arrived_at + SAMPLE_INTERVAL) {
+            samples.retain(|sample| now < sample.arrived_at + SAMPLE_LIFETIME);
+            samples.push_back(Sample {
+                arrived_at: now,
+                pending_key: digest.0.first_chunk().copied(),
+            });
+        }
+    }
+
+    pub fn record_reply(&self, digest: &Digest) {
+        for sample in self.samples.lock().iter_mut() {
+            sample.pending_key.take_if(|key| digest.0.starts_with(key));
+        }
+    }
+
+    /// Returns whether two of the last three samples that have reached `age` still await a reply.
+    pub fn is_latency_above(&self, now: Micros, age: Micros) -> bool {
+        let ages = age.min(DELAYED_AGE)..SAMPLE_LIFETIME;
+        let samples = self.samples.lock();
+        let samples = samples
+            .iter()
+            .rev()
+            .filter(|sample| ages.contains(&now.saturating_sub(sample.arrived_at)));
+        samples.take(3).filter(|sample| sample.pending_key.is_some()).count() >= 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_excess_is_above_the_rate() {
+        let monitor = PortMonitor::new(1_000);
+        let times = (0..10 * SECOND).step_by(MILLISECOND as usize);
+        let within_count = times.filter(|&now| monitor.charge_packets(now, 4)).count();
+        assert!((2_500..=2_551).contains(&within_count), "{within_count} of 10,000");
+    }
+
+    #[test]
+    fn latency_follows_the_majority_of_requests_and_is_forgotten_when_idle() {
+        let monitor = PortMonitor::new(1_000);
+        for index in 0..=50 {
+            monitor.record_request(u64::from(index) * SAMPLE_INTERVAL, &Digest([index; 32]));
+        }
+        assert!(monitor.is_latency_above(SECOND, DELAYED_AGE));
+        (0..35)
+            .filter(|&index| index != 30)
+            .for_each(|index| monitor.record_reply(&Digest([index; 32])));
+        assert!(monitor.is_latency_above(SECOND, 250 * MILLISECOND));
+        assert!(!monitor.is_latency_above(SECOND, 400 * MILLISECOND));
+        assert!(!monitor.is_latency_above(60 * SECOND, DELAYED_AGE));
+    }
+}
