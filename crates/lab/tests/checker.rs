@@ -65,7 +65,7 @@ impl Fixture {
             policy: Policy::Rotate,
             rate_scale: 1.0,
             packet_bytes: 1_450,
-            is_simulated: true,
+            is_simulated: false,
             host_count: 1,
             started_at: STARTED_AT,
         };
