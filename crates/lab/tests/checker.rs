@@ -434,7 +434,11 @@ fn writes_a_self_contained_report_with_escaped_names() {
 fn host_summary_gives_up_precision_to_fit_its_limit() {
     let fixture = Fixture::new();
     let history = fixture.create_history();
-    let host = fixture.summarize_host(1, 0, &[0, 1, 2, 3], &history, &history.requests);
+    let mut host = fixture.summarize_host(1, 0, &[0, 1, 2, 3], &history, &history.requests);
+    let traced_size = host.encode_within(MAX_HOST_SUMMARY_BYTES).unwrap().len();
+    let thinned = HostSummary::decode(&host.encode_within(traced_size - 1).unwrap()).unwrap();
+    assert_eq!(thinned.witness, host.witness);
+    while host.statistics.traces.halve_samples() {}
     let full_size = host.encode_within(MAX_HOST_SUMMARY_BYTES).unwrap().len();
     let bytes = host.encode_within(full_size - 1).unwrap();
     let check = Summary::from_hosts(vec![HostSummary::decode(&bytes).unwrap()]).unwrap().check;

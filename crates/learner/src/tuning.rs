@@ -13,13 +13,12 @@ use crate::statistics::compute_median;
 
 /// Epoch 0 assumes this round trip, so that its timeouts hold on any usual network.
 const INITIAL_ROUND_TRIP_US: Micros = 200 * MILLISECOND;
-/// Half the interval of a saturated cluster of `REFERENCE_REPLICA_COUNT` members or more.
-const SATURATED_INTERVAL_US: Micros = 45 * MILLISECOND;
-const REFERENCE_REPLICA_COUNT: u64 = 31;
-/// The CPU utilisation from which the interval grows, quadratically.
-const LOW_CPU_PERMILLE: u64 = 500;
-/// From this utilisation on, the interval grows by up to `SATURATED_INTERVAL_US` more, linearly.
-const HIGH_CPU_PERMILLE: u64 = 800;
+/// What each member adds to the shortest interval, since a block costs packets to all of them.
+/// Less makes requests slower. See `journal/waits.md`.
+const MEMBER_INTERVAL_US: Micros = 300;
+const MAX_INTERVAL_US: Micros = 90 * MILLISECOND;
+/// The interval of a saturated cluster, as a multiple of the shortest.
+const MAX_STRETCH: u64 = 9;
 /// Covers a commit after a jump to a 200 ms round trip, so that the pipeline does not drain.
 const MIN_OVERLAP_US: Micros = 600 * MILLISECOND;
 const MIN_VIEW_TIMEOUT_US: Micros = 200 * MILLISECOND;
@@ -31,8 +30,8 @@ pub(crate) struct Tuning {
     /// The lower bound sets the interval and the epoch length, so that liars cannot stretch them.
     round_trip_us: Micros,
     least_round_trip_us: Micros,
-    /// The interval that CPU pressure demands.
-    cpu_interval_us: Micros,
+    /// The factor by which CPU pressure lengthens the interval.
+    stretch_permille: u64,
     sync_us: Micros,
     reported_latency_us: Micros,
     /// How long after a quorum of votes the last vote arrives.
@@ -41,12 +40,11 @@ pub(crate) struct Tuning {
     has_measurements: bool,
 }
 
-/// Returns the interval for `REFERENCE_REPLICA_COUNT` members at a utilisation of `cpu_permille`.
-fn compute_cpu_interval(cpu_permille: u64) -> Micros {
-    let pressure = cpu_permille.saturating_sub(LOW_CPU_PERMILLE);
-    let saturation = cpu_permille.saturating_sub(HIGH_CPU_PERMILLE);
-    SATURATED_INTERVAL_US * pressure.pow(2) / (1_000 - LOW_CPU_PERMILLE).pow(2)
-        + SATURATED_INTERVAL_US * saturation / (1_000 - HIGH_CPU_PERMILLE)
+/// Returns 1 / (1 − utilisation⁴), roughly by how much queueing slows work on four cores.
+/// So the fixed costs of blocks and batches shrink with the CPU time that is left.
+fn compute_stretch_permille(cpu_permille: u64) -> u64 {
+    let free_ppm = 1_000_000 - cpu_permille.min(1_000).pow(4) / 1_000_000;
+    (1_000_000_000 / free_ppm.max(1)).min(1_000 * MAX_STRETCH)
 }
 
 impl Tuning {
@@ -56,7 +54,7 @@ impl Tuning {
             min_epoch_duration_us,
             round_trip_us: INITIAL_ROUND_TRIP_US,
             least_round_trip_us: INITIAL_ROUND_TRIP_US,
-            cpu_interval_us: 0,
+            stretch_permille: 1_000,
             sync_us: 0,
             reported_latency_us: 0,
             last_vote_lag_us: 0,
@@ -66,13 +64,11 @@ impl Tuning {
     }
 
     pub fn update_from_conditions(&mut self, conditions: &Conditions) {
-        let target = compute_cpu_interval(conditions.cpu_permille.into())
-            * self.replica_count.min(REFERENCE_REPLICA_COUNT)
-            / REFERENCE_REPLICA_COUNT;
+        let target = compute_stretch_permille(conditions.cpu_permille.into());
         // A longer interval lowers the utilisation, so a full step would oscillate. A backlog
         // builds up while the interval is too short, so it rises faster than it falls.
-        let weight = if target > self.cpu_interval_us { 2 } else { 1 };
-        self.cpu_interval_us = ((3 - weight) * self.cpu_interval_us + weight * target) / 3;
+        let weight = if target > self.stretch_permille { 2 } else { 1 };
+        self.stretch_permille = ((3 - weight) * self.stretch_permille + weight * target) / 3;
         self.round_trip_us = conditions.round_trip_us.into();
         self.least_round_trip_us = conditions.least_round_trip_us.into();
         self.sync_us = conditions.sync_us.into();
@@ -97,8 +93,9 @@ impl Tuning {
     /// Returns the block and batch interval. It adds latency, but each block costs CPU in
     /// proportion to the member count, so it is a small share of the round trip.
     pub fn get_interval(&self) -> Micros {
-        let floor = 300 * self.replica_count;
-        (floor + (self.least_round_trip_us / 20).min(10 * MILLISECOND)).max(self.cpu_interval_us)
+        let floor = MEMBER_INTERVAL_US * self.replica_count;
+        let stretched = (floor * self.stretch_permille / 1_000).min(MAX_INTERVAL_US);
+        (floor + (self.least_round_trip_us / 20).min(10 * MILLISECOND)).max(stretched)
     }
 
     /// Returns the wait that covers the last vote, up to the cost of the second round.

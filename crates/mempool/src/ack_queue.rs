@@ -43,6 +43,10 @@ impl AckQueue {
         self.send_at = Some(self.send_at.map_or(time, |send_at| send_at.min(time)));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.send_at.is_none()
+    }
+
     pub fn get_deadline(&self) -> Micros {
         self.send_at.unwrap_or(Micros::MAX).min(self.refresh_at)
     }

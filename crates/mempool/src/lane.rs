@@ -43,6 +43,8 @@ pub struct HeldBatch {
     pub durability: Durability,
     pub validity: Validity,
     pub is_vouched: bool,
+    /// It and its pending ancestors are valid and have log records, which may not be synced.
+    pub is_logged: bool,
     pub is_acked: bool,
     /// Whether it has passed the rate limits, as have all its pending ancestors.
     is_admitted: bool,
@@ -199,6 +201,7 @@ impl Lane {
             durability: Durability::default(),
             validity: Validity::Unknown,
             is_vouched: false,
+            is_logged: false,
             is_acked: false,
             is_admitted: false,
             is_awaited: false,
@@ -311,11 +314,12 @@ impl Lane {
         tip
     }
 
-    /// An own ack shows that the whole pending chain of `tip` is synced here, and is valid.
+    /// `Stored` means that the whole pending chain of `tip` is in the log here, and is valid.
     pub fn get_availability(&self, tip: Tip) -> Availability {
         match self.batches.get(&tip) {
             _ if !self.is_pending(tip) => Availability::Stored,
-            Some(held) if held.is_acked => Availability::Stored,
+            // A vote leaves after its own record's sync, which covers all earlier records.
+            Some(held) if held.is_logged => Availability::Stored,
             Some(held) if held.is_vouched => Availability::Vouched,
             None if self.get_need(tip) >= Some(Need::Vouched) => Availability::Vouched,
             _ => Availability::Unknown,

@@ -245,9 +245,10 @@ impl Mempool {
         self.fetch_missing_batches();
         self.route_requests();
         let own_index = self.get_own_index();
+        self.producer.record_backlog(&self.context, self.get_backlog_request_count());
         self.producer.seal_batches(&mut self.context, &mut self.lanes[own_index]);
         self.router.record_stages(now, &self.lanes[own_index], self.producer.get_tip());
-        self.process_lanes();
+        self.process_lanes(now);
         self.sender.send_own_batches(&mut self.context, &self.lanes[own_index]);
         if now >= self.context.ack_queue.get_deadline() {
             self.broadcast_acks();
@@ -262,7 +263,10 @@ impl Mempool {
         self.fetcher.evict_expired(now);
     }
 
-    fn process_lanes(&mut self) {
+    /// Applies the events since the last poll to the batches, so that votes and proposals see them.
+    /// The outputs must be carried out before those of any vote.
+    pub fn process_lanes(&mut self, now: Micros) {
+        self.context.set_time(now);
         let context = &mut self.context;
         for lane in &mut self.lanes {
             if lane.process_at <= context.now {
@@ -289,6 +293,13 @@ impl Mempool {
             } else {
                 ordering.review_optimism(now, timeout);
             }
+        }
+    }
+
+    /// Sends the queued acks before they are due, because they can share other messages' packets.
+    pub fn flush_acks(&mut self) {
+        if !self.context.ack_queue.is_empty() {
+            self.broadcast_acks();
         }
     }
 

@@ -14,6 +14,10 @@ use crate::rate::{NANOS_PER_MICRO, Throttle};
 const SEND_BURST: Micros = 100 * MILLISECOND;
 /// The longest that a request waits for the lane's rate limit, beyond the batch interval.
 const MAX_QUEUE_DELAY: Micros = 200 * MILLISECOND;
+/// With fewer pending requests than this for each lane, few would share a batch. After
+/// `QUIET_BATCH_COUNT` such batches in a row, none waits for the batch interval.
+const BUSY_BACKLOG: usize = 8;
+const QUIET_BATCH_COUNT: u64 = 8;
 const MAX_QUEUED_CONTROLS: usize = 256;
 /// Heartbeats slow down once the oldest pending batch has this age, and go at this interval.
 /// They never stop before the window's reserve is used, so ledger time is current after a stall.
@@ -35,6 +39,8 @@ pub struct Producer {
     seal_at: Micros,
     heartbeat_at: Micros,
     is_idle: bool,
+    /// The batches with requests since the cluster was last busy.
+    quiet_batch_count: u64,
     throttle: Throttle,
 }
 
@@ -51,6 +57,7 @@ impl Producer {
             seal_at: 0,
             heartbeat_at: 0,
             is_idle: false,
+            quiet_batch_count: 0,
             throttle: Throttle::new(SEND_BURST),
         }
     }
@@ -62,6 +69,13 @@ impl Producer {
     pub fn raise_tip(&mut self, tip: Tip) {
         if tip.position > self.tip.position {
             self.tip = tip;
+        }
+    }
+
+    /// Notes the requests of all lanes that have not executed.
+    pub fn record_backlog(&mut self, context: &Context, request_count: usize) {
+        if request_count >= BUSY_BACKLOG * context.get_replica_count() {
+            self.quiet_batch_count = 0;
         }
     }
 
@@ -201,7 +215,10 @@ impl Producer {
         ));
         self.tip = batch.id.get_tip();
         self.seal_times.push_back((self.tip, now));
-        self.seal_at = self.seal_at.max(now + context.timing.batch_interval);
+        self.quiet_batch_count += u64::from(!batch.requests.is_empty());
+        let is_quiet = self.quiet_batch_count >= QUIET_BATCH_COUNT;
+        self.seal_at =
+            self.seal_at.max(now + if is_quiet { 0 } else { context.timing.batch_interval });
         self.heartbeat_at = now + self.compute_heartbeat_delay(context, timestamp);
         self.throttle.charge_cost(now, context.limits.compute_batch_cost(&batch));
         context.outputs.push(Output::Sealed(batch.clone()));

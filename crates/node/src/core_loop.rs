@@ -13,7 +13,6 @@ use wulan_types::{Micros, Recipients};
 use crate::activity::Counters;
 use crate::clock::{Clock, get_unix_time};
 use crate::inbox::{Backlog, Inbox};
-use crate::pacing::{CpuPressure, Pacer};
 use crate::peers::Peers;
 use crate::status::StatusSource;
 use crate::terminals::{Gateway, Reply};
@@ -100,7 +99,6 @@ pub(crate) struct CoreLoop {
     pub core: Box<dyn Core>,
     pub inbox: Arc<Inbox>,
     pub outputs: Outputs,
-    pub pressure: Arc<CpuPressure>,
     pub status: Arc<StatusSource>,
     pub tracer: Arc<Tracer>,
     pub clock: Clock,
@@ -110,17 +108,13 @@ impl CoreLoop {
     /// Runs until the inbox is closed, then syncs the log and the history file.
     pub fn run_turns(mut self) {
         let mut backlog = Backlog::default();
-        let mut pacer = Pacer::default();
         let mut deadline = 0;
         while self.inbox.take_events(&mut backlog, self.clock.get_remaining(deadline)) {
             let started_at = self.clock.get_time();
-            let next_start = pacer.start_turn(started_at, self.pressure.get_turn_interval());
             self.run_turn(&mut backlog);
             deadline = self.core.get_deadline();
             self.outputs.counters.core_turns.inc();
             self.outputs.counters.core_busy_us.inc_by(self.clock.get_time() - started_at);
-            // Producers do not wake a sleeping thread, so this pause groups their events.
-            std::thread::sleep(self.clock.get_remaining(next_start));
         }
         self.outputs.peers.network.shut_down();
         self.outputs.log.shut_down();

@@ -9,8 +9,8 @@ use wulan_types::ReplicaId;
 
 /// The core holds at most as much again, which it has taken but not yet handled.
 const PEER_QUEUE_BYTES: usize = 32 * 1024 * 1024;
-/// About 50 ms of requests at the highest supported rate.
-const TERMINAL_QUEUE_BYTES: usize = 8 * 1024 * 1024;
+/// Covers the large block after a change of leader, for the largest bank at the highest rate.
+const TERMINAL_QUEUE_BYTES: usize = 64 * 1024 * 1024;
 /// What a queued message costs beside its encoded bytes.
 pub(crate) const MESSAGE_OVERHEAD_BYTES: usize = 256;
 

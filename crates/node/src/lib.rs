@@ -21,7 +21,6 @@ mod inbox;
 mod logging;
 mod offenders;
 mod operator;
-mod pacing;
 mod peers;
 mod process;
 mod run;
@@ -44,7 +43,6 @@ pub use home::{
     read_private_file, write_new_file,
 };
 pub use offenders::Offenders;
-pub use pacing::CpuPressure;
 pub use process::{TerminationSignals, raise_file_limit};
 pub use run::run_node;
 pub use status::{NodeStatus, fetch_status};

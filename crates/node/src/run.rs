@@ -3,7 +3,6 @@
 use std::fs::OpenOptions;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
@@ -20,7 +19,6 @@ use crate::history::HistoryWriter;
 use crate::inbox::Inbox;
 use crate::logging::{flush_log, start_logging};
 use crate::operator::serve_operator_port;
-use crate::pacing::CpuPressure;
 use crate::peers::{Decoder, Peers};
 use crate::process::{
     ConnectionLimits, ignore_hangups, install_panic_hook, spawn_thread, stop_process,
@@ -89,7 +87,6 @@ struct Node {
     runtime: Runtime,
     clock: Clock,
     inbox: Arc<Inbox>,
-    pressure: Arc<CpuPressure>,
     activity: Arc<Activity>,
     verifier: Arc<Verifier>,
     gateway: Arc<Gateway>,
@@ -104,15 +101,9 @@ impl Node {
         storage: Arc<Storage>,
         limits: ConnectionLimits,
     ) -> Result<Self> {
-        let pressure = Arc::<CpuPressure>::default();
-        let park_pressure = pressure.clone();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads((home.config.get_thread_count() / 2).clamp(2, 6))
             .thread_name("client")
-            // One wakeup then serves all sockets that have become ready meanwhile.
-            .on_thread_park(move || {
-                std::thread::sleep(Duration::from_micros(park_pressure.get_wakeup_delay()));
-            })
             .enable_all()
             .build()?;
         let clock = Clock::new();
@@ -121,8 +112,7 @@ impl Node {
         let inbox = Arc::new(Inbox::new(committee.get_size()));
         let activity = Activity::new(home.replica_id);
         activity.open_switch_log(home.data_directory.join("switches.json"));
-        let verifier =
-            Verifier::new(committee, inbox.clone(), pressure.clone(), activity.clone(), clock);
+        let verifier = Verifier::new(committee, inbox.clone(), activity.clone(), clock);
         let gateway =
             Gateway::new(limits.client, cluster_id, verifier.clone(), activity.clone(), clock);
         let status = Arc::new(StatusSource {
@@ -151,7 +141,6 @@ impl Node {
             runtime,
             clock,
             inbox,
-            pressure,
             activity,
             verifier,
             gateway,
@@ -237,7 +226,6 @@ impl Node {
             peers: peers.clone(),
             storage: self.storage.clone(),
             inbox: self.inbox.clone(),
-            pressure: self.pressure.clone(),
             activity: self.activity.clone(),
             clock: self.clock,
         };
@@ -270,7 +258,6 @@ impl Node {
                 recorder: Recorder::start_thread(self.activity.clone(), history, trace_file)?,
                 counters,
             },
-            pressure: self.pressure.clone(),
             status: self.status.clone(),
             tracer: self.activity.tracer.clone(),
             clock: self.clock,

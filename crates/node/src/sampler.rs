@@ -16,7 +16,6 @@ use crate::activity::Activity;
 use crate::clock::{Clock, get_unix_time};
 use crate::cpu::CpuMeter;
 use crate::inbox::Inbox;
-use crate::pacing::CpuPressure;
 use crate::peers::Peers;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,7 +27,6 @@ pub(crate) struct Sampler {
     pub peers: Peers,
     pub storage: Arc<Storage>,
     pub inbox: Arc<Inbox>,
-    pub pressure: Arc<CpuPressure>,
     pub activity: Arc<Activity>,
     pub clock: Clock,
 }
@@ -59,7 +57,6 @@ impl Sampler {
                 && let Some(permille) = meter.measure_permille(self.clock.get_time())
             {
                 cpu_permille = (cpu_permille + permille) / 2;
-                self.pressure.set_utilisation(cpu_permille);
             }
             self.send_environment(cpu_permille);
             self.activity.take_sample();

@@ -114,6 +114,16 @@ impl Context {
         self.actions.push(Action::Send { to, message });
     }
 
+    /// Returns whether the actions so far send a packet to about every peer.
+    pub fn has_broadcast(&self) -> bool {
+        self.actions.iter().any(|action| match action {
+            Action::Send { to: Recipients::Many(_), message } => {
+                matches!(message, PeerMessage::Batch(_))
+            }
+            _ => matches!(action, Action::Send { to: Recipients::AllPeers, .. }),
+        })
+    }
+
     pub fn send_to_peer(&mut self, peer: ReplicaId, message: PeerMessage) {
         self.send_message(Recipients::One(peer), message);
     }

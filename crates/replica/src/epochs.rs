@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use wulan_consensus::{Host, Message, Output, Protocol, create_protocol};
+use wulan_consensus::{Host, Message, Output, Proposal, Protocol, create_protocol};
 use wulan_mempool::Mempool;
 use wulan_types::{
     BlockCertificate, BlockHeader, Cut, Epoch, EpochConfiguration, Evidence, Leadership, Micros,
@@ -428,11 +428,16 @@ impl Epochs {
             Output::Persist(payload) => {
                 instance.record_count = context.append_record(Record::Consensus { epoch, payload })
             }
-            Output::Send { to, message } => context.send_after_sync(
-                instance.record_count,
-                to,
-                PeerMessage::Consensus { epoch, message },
-            ),
+            Output::Send { to, message } => {
+                // In a chained protocol, the votes for later slots commit this one.
+                if let Message::Vote(vote) | Message::Proposal(Proposal { vote, .. }) = &message
+                    && instance.configuration.protocol.get_leadership() != Leadership::Rotating
+                {
+                    instance.slots.add_own_vote(vote.value.slot, instance.record_count);
+                }
+                let message = PeerMessage::Consensus { epoch, message };
+                context.send_after_sync(instance.record_count, to, message)
+            }
             Output::SendAtOnce { to, message } => {
                 context.send_message(to, PeerMessage::Consensus { epoch, message })
             }

@@ -253,10 +253,8 @@ impl Replica {
     fn send_progress(&mut self) {
         let context = &self.context;
         let elapsed = context.now.saturating_sub(self.progress_sent_at);
-        let is_broadcast =
-            |action: &Action| matches!(action, Action::Send { to: Recipients::AllPeers, .. });
         if elapsed >= PROGRESS_INTERVAL
-            || (elapsed >= PROGRESS_INTERVAL / 2 && context.actions.iter().any(is_broadcast))
+            || (elapsed >= PROGRESS_INTERVAL / 2 && context.has_broadcast())
         {
             self.progress_sent_at = context.now;
             self.check_activity();
@@ -317,6 +315,8 @@ impl Core for Replica {
                 self.run_periodic_work();
             }
             self.idle.submit_readings(&self.context, &mut self.mempool, &self.executor.state);
+            self.mempool.process_lanes(now);
+            self.route_outputs();
             self.advance_pipeline();
             self.catch_up();
             self.advance_custody();
@@ -327,6 +327,10 @@ impl Core for Replica {
             self.mempool.poll(now);
             self.gateway.update_admission(&mut self.context, &mut self.mempool);
             self.route_outputs();
+            if self.context.has_broadcast() {
+                self.mempool.flush_acks();
+                self.route_outputs();
+            }
         }
         self.send_progress();
         let actions = std::mem::take(&mut self.context.actions);

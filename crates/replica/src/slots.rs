@@ -12,6 +12,8 @@ struct SlotCuts {
     speculative: Option<Arc<Cut>>,
     /// With the record count that makes the own votes for it durable.
     committed: Option<(Arc<Cut>, u64)>,
+    /// The record count that makes the own votes for this slot durable, if there are any.
+    vote_record_count: Option<u64>,
     /// Whether the mempool counts this slot's cut as proposed.
     is_noted: bool,
 }
@@ -60,8 +62,16 @@ impl Slots {
         self.cuts.entry(slot).or_default().speculative = Some(cut);
     }
 
+    pub fn add_own_vote(&mut self, slot: Slot, record_count: u64) {
+        if self.is_open(slot) {
+            self.cuts.entry(slot).or_default().vote_record_count = Some(record_count);
+        }
+    }
+
+    /// `record_count` covers all of the instance's records. It applies if the slot has no own vote.
     pub fn add_commit(&mut self, slot: Slot, cut: Arc<Cut>, record_count: u64) {
-        self.cuts.entry(slot).or_default().committed.get_or_insert((cut, record_count));
+        let cuts = self.cuts.entry(slot).or_default();
+        cuts.committed.get_or_insert((cut, cuts.vote_record_count.unwrap_or(record_count)));
     }
 
     pub fn get_speculation(&self, slot: Slot) -> Option<&Arc<Cut>> {

@@ -1,11 +1,12 @@
 //! Virtual CPU time: what each step costs, when it finishes, and the resulting utilisation.
 
-use wulan_node::CpuPressure;
 use wulan_types::{MILLISECOND, Micros};
 
 use super::hardware::Hardware;
 use crate::scenario::CpuShare;
 
+/// The least time between two iterations of the core thread, which has to be woken for each.
+const WAKEUP_INTERVAL: Micros = 250;
 /// The node's sampler reads the utilisation this often, and averages it with the previous reading.
 const READING_INTERVAL: Micros = 200 * MILLISECOND;
 
@@ -21,7 +22,6 @@ const SIGNATURE_COST: Micros = 12;
 #[derive(Default)]
 pub(super) struct Cpu {
     hardware: Hardware,
-    pressure: CpuPressure,
     /// `None` unless the host is slow.
     share: Option<CpuShare>,
     core_free_at: Micros,
@@ -65,10 +65,10 @@ impl Cpu {
         self.core_free_at = self.core_free_at.max(now) + cost;
     }
 
-    /// Charges an iteration of the core thread, which the node spaces out under pressure.
+    /// Charges an iteration of the core thread.
     pub fn charge_poll(&mut self, now: Micros) {
         self.charge_core(now, POLL_COST);
-        self.core_free_at = self.core_free_at.max(now + self.pressure.get_turn_interval());
+        self.core_free_at = self.core_free_at.max(now + WAKEUP_INTERVAL);
     }
 
     /// Charges work of the threads that nothing else waits for.
@@ -82,7 +82,7 @@ impl Cpu {
         self.busy_us += cost;
         self.verifiers_free_at =
             self.verifiers_free_at.max(now) + cost / (self.hardware.core_count - 1);
-        self.verifiers_free_at - now + self.pressure.get_group_delay() / 2
+        self.verifiers_free_at - now
     }
 
     /// Returns the smoothed utilisation. Time that other tenants take counts as busy.
@@ -95,7 +95,6 @@ impl Cpu {
             let permille = (own_permille + stolen_permille).min(1_000) as u16;
             self.read_at = now;
             self.utilisation_permille = self.utilisation_permille.midpoint(permille);
-            self.pressure.set_utilisation(self.utilisation_permille);
         }
         self.utilisation_permille
     }

@@ -23,6 +23,9 @@ pub type StageDurations = [Micros; STAGE_NAMES.len()];
 struct Sample {
     /// Present if a terminal saved the request.
     due: Option<i64>,
+    /// The index of the second in which it was created.
+    #[serde(default)]
+    second: usize,
     /// By index of [`Milestone`].
     times: BTreeMap<usize, i64>,
 }
@@ -91,8 +94,11 @@ impl Traces {
     }
 
     fn select_sample(&mut self, key: TraceKey, created_at: Micros) -> Option<&mut Sample> {
+        let second =
+            (created_at.checked_sub(self.phases.first()?.interval.start)? / SECOND) as usize;
         let phase = self.phases.iter_mut().find(|phase| phase.interval.contains(&created_at))?;
-        (key < phase.key_limit).then(|| phase.samples.entry(key).or_default())
+        (key < phase.key_limit)
+            .then(|| phase.samples.entry(key).or_insert(Sample { second, ..Sample::default() }))
     }
 
     /// Adds a terminal's times of a saved request.
@@ -127,7 +133,7 @@ impl Traces {
         for (own, other) in self.phases.iter_mut().zip(&other.phases) {
             for (&key, other) in &other.samples {
                 let sample = own.samples.entry(key).or_default();
-                sample.due = sample.due.or(other.due);
+                (sample.due, sample.second) = (sample.due.or(other.due), other.second);
                 other.times.iter().for_each(|(&milestone, &time)| sample.add_time(milestone, time));
             }
             own.lower_key_limit(other.key_limit);
@@ -139,6 +145,17 @@ impl Traces {
         let has_samples = self.phases.iter().any(|phase| !phase.samples.is_empty());
         self.phases.iter_mut().for_each(|phase| phase.lower_key_limit(phase.key_limit / 2));
         has_samples
+    }
+
+    /// Lists the same requests as [`Self::list_durations`], for each of `second_count` seconds.
+    pub fn group_by_second(&self, second_count: usize) -> Vec<Vec<StageDurations>> {
+        let mut seconds = vec![Vec::new(); second_count];
+        for sample in self.phases.iter().flat_map(|phase| phase.samples.values()) {
+            if let Some(second) = seconds.get_mut(sample.second) {
+                second.extend(sample.compute_durations());
+            }
+        }
+        seconds
     }
 
     /// Lists the saved requests of one phase that their entry replica has traced.

@@ -77,6 +77,9 @@ pub struct SecondSummary {
     pub receipts: u64,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
+    /// In the order of a phase's `stages`.
+    #[serde(default)]
+    pub stage_mean_ms: Vec<f64>,
 }
 
 impl SecondSummary {
@@ -206,7 +209,9 @@ fn list_epochs(run: &RunDescription, witness: &Witness) -> Vec<EpochSummary> {
 }
 
 fn list_seconds(statistics: &LoadStatistics) -> Vec<SecondSummary> {
-    let seconds = statistics.seconds.iter().map(|second| SecondSummary {
+    let traces = statistics.traces.group_by_second(statistics.seconds.len());
+    let seconds = statistics.seconds.iter().zip(traces).map(|(second, traces)| SecondSummary {
+        stage_mean_ms: stages::summarize_stages(traces).iter().map(|stage| stage.mean_ms).collect(),
         offered: second.latencies.offered,
         receipts: second.arrived_count,
         p50_ms: second.latencies.get_percentile_ms(0.5),

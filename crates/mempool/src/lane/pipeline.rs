@@ -98,10 +98,8 @@ impl HeldBatch {
         context.ack_queue.push_ack(context.now, self.batch.id, interval);
     }
 
-    fn is_ready_for_ack(&self) -> bool {
-        self.durability.is_synced()
-            && (self.validity == Validity::Valid
-                || (self.is_vouched && self.validity != Validity::Invalid))
+    fn is_valid(&self) -> bool {
+        self.validity == Validity::Valid || (self.is_vouched && self.validity != Validity::Invalid)
     }
 }
 
@@ -128,7 +126,9 @@ impl Lane {
 
     /// Returns when a timer lets the batch advance further.
     fn process_batch(&mut self, context: &mut Context, tip: Tip) -> Micros {
-        let Some(is_parent_acked) = self.check_parent(tip) else { return Micros::MAX };
+        let Some((is_parent_logged, is_parent_acked)) = self.check_parent(tip) else {
+            return Micros::MAX;
+        };
         let Some(held) = self.batches.get_mut(&tip) else { return Micros::MAX };
         let is_own = self.owner == context.keyring.own_id;
         if !held.is_admitted {
@@ -153,7 +153,8 @@ impl Lane {
         }
         held.start_write(context);
         held.start_verification(context);
-        if is_parent_acked && held.is_ready_for_ack() {
+        held.is_logged = is_parent_logged && held.is_valid();
+        if is_parent_acked && held.is_logged && held.durability.is_synced() {
             held.is_acked = true;
             held.acked_at = Some(context.now);
             held.queue_ack(context);
@@ -164,14 +165,16 @@ impl Lane {
         Micros::MAX
     }
 
-    /// Returns whether the parent of `tip` is acked, or `None` if it blocks `tip` altogether.
-    fn check_parent(&self, tip: Tip) -> Option<bool> {
+    /// Returns whether the parent of `tip` is logged and whether it is acked, or `None` if it
+    /// blocks `tip` altogether.
+    fn check_parent(&self, tip: Tip) -> Option<(bool, bool)> {
         let parent_tip = get_parent_tip(&self.batches.get(&tip)?.batch);
         if !self.is_pending(parent_tip) {
-            return Some(true);
+            return Some((true, true));
         }
         let parent = self.batches.get(&parent_tip)?;
-        (parent.is_admitted && parent.validity != Validity::Invalid).then_some(parent.is_acked)
+        (parent.is_admitted && parent.validity != Validity::Invalid)
+            .then_some((parent.is_logged, parent.is_acked))
     }
 
     /// Schedules the fetch of what a vote for `tip` waits for.

@@ -216,7 +216,7 @@ async fn a_stalled_core_makes_the_port_answer_busy() {
     let port = Port::start_port(ClientPortConfig::default());
     let mut connection = port.open_connection().await;
     let request = port.fixture.sign_request(1, 100_000);
-    connection.send_requests(&vec![request.clone(); 200]).await;
+    connection.send_requests(&vec![request.clone(); 800]).await;
     connection.expect_refusal(request.digest, Refusal::Busy).await;
 }
 

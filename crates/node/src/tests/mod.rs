@@ -33,13 +33,8 @@ impl Fixture {
     fn new() -> Self {
         let cluster = TestCluster::new(4);
         let (inbox, activity) = (Arc::new(Inbox::new(4)), Activity::new(0));
-        let verifier = Verifier::new(
-            cluster.committee.clone(),
-            inbox.clone(),
-            Arc::default(),
-            activity.clone(),
-            Clock::new(),
-        );
+        let verifier =
+            Verifier::new(cluster.committee.clone(), inbox.clone(), activity.clone(), Clock::new());
         Self { cluster, inbox, activity, verifier }
     }
 

@@ -1,7 +1,6 @@
-//! The inbox, the signature pools and pacing.
+//! The inbox and the signature pools.
 
 use super::*;
-use crate::pacing::Pacer;
 use crate::verifier::{MemberWork, Work};
 
 fn create_batch(fixture: &Fixture, lane: ReplicaId, requests: Vec<Request>) -> Arc<Batch> {
@@ -85,13 +84,4 @@ fn concurrent_workers_lose_no_work() {
         }
         assert_eq!(fixture.wait_for_events(work_count).len(), work_count);
     }
-}
-
-#[test]
-fn only_dense_turns_are_paced() {
-    let mut pacer = Pacer::default();
-    assert_eq!(pacer.start_turn(10_000, 250), 10_000);
-    assert_eq!(pacer.start_turn(10_100, 250), 10_350);
-    assert_eq!(pacer.start_turn(10_400, 250), 10_650);
-    assert_eq!(pacer.start_turn(20_000, 250), 20_000);
 }

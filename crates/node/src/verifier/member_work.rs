@@ -12,11 +12,11 @@ pub enum MemberWork {
 }
 
 impl MemberWork {
-    /// Returns the number of signatures, without approvals.
+    /// Returns the number of signatures, without approvals, and at least 1.
     pub fn get_signature_count(&self) -> usize {
         match self {
             Self::Batch(batch) => batch.requests.len() + 1,
-            Self::Forward { requests, .. } => requests.len(),
+            Self::Forward { requests, .. } => requests.len().max(1),
         }
     }
 

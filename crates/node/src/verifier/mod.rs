@@ -19,7 +19,6 @@ use crate::activity::Activity;
 use crate::clock::{Clock, get_unix_time};
 use crate::inbox::{Inbox, MESSAGE_OVERHEAD_BYTES};
 use crate::offenders::Offenders;
-use crate::pacing::{CpuPressure, Pacer};
 use crate::process::spawn_thread;
 use crate::terminals::Session;
 use crate::trace::Milestone;
@@ -100,7 +99,6 @@ pub(crate) struct Verifier {
     pub offenders: Arc<Offenders>,
     committee: Arc<Committee>,
     inbox: Arc<Inbox>,
-    pressure: Arc<CpuPressure>,
     activity: Arc<Activity>,
     clock: Clock,
 }
@@ -109,18 +107,16 @@ impl Verifier {
     pub fn new(
         committee: Arc<Committee>,
         inbox: Arc<Inbox>,
-        pressure: Arc<CpuPressure>,
         activity: Arc<Activity>,
         clock: Clock,
     ) -> Arc<Self> {
         Arc::new(Self {
-            trusted_pool: Pool::new(pressure.clone()),
-            new_pool: Pool::new(pressure.clone()),
-            suspect_pool: Pool::new(pressure.clone()),
+            trusted_pool: Pool::default(),
+            new_pool: Pool::default(),
+            suspect_pool: Pool::default(),
             offenders: Arc::new(Offenders::new(committee.get_size())),
             committee,
             inbox,
-            pressure,
             activity,
             clock,
         })
@@ -180,14 +176,10 @@ impl Verifier {
     }
 
     fn run_worker(&self, pool: &Pool) {
-        let mut pacer = Pacer::default();
         let mut group = Vec::new();
-        let mut next_start = 0;
         pool.register_worker();
         loop {
-            pool.take_group(&mut group, self.clock.get_remaining(next_start));
-            let interval = self.pressure.get_turn_interval().max(self.pressure.get_group_delay());
-            next_start = pacer.start_turn(self.clock.get_time(), interval);
+            pool.take_group(&mut group);
             self.process_group(&mut group);
         }
     }
