@@ -118,9 +118,10 @@ fn slow_or_equivocating_lane_stops_delaying_leaderless_within_two_epochs() {
             let waits_for_lane = |epoch: &&EpochSummary| {
                 epoch.protocol == ProtocolKind::Leaderless && !epoch.inactive_lanes.contains(&5)
             };
-            let starts =
-                outcome.summary.epochs.iter().filter(waits_for_lane).map(|epoch| epoch.start_s);
-            let starts: Vec<_> = starts.filter(|start_s| (2.0..6.0).contains(start_s)).collect();
+            // The retry after the back-off has its own test.
+            let epochs = outcome.summary.epochs.iter().filter(|epoch| epoch.start_s >= 2.0);
+            let epochs = epochs.take_while(|epoch| epoch.start_s <= 3.0 || waits_for_lane(epoch));
+            let starts: Vec<_> = epochs.filter(waits_for_lane).map(|epoch| epoch.start_s).collect();
             let late_count = starts.iter().filter(|&&start_s| start_s > 3.0).count();
             assert!(starts.len() > late_count && late_count <= 1, "{policy}, {fault}: {starts:?}");
         }

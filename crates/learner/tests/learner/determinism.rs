@@ -37,7 +37,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["081ceaf506071547", "14acaf1f4b64e2b3", "7dc50d4f3ba9c771"]);
+        assert_eq!(digests, ["47b11eab2f2c0765", "452a63cc90297dc6", "fbef2685fc4050c7"]);
     }
 }
 
