@@ -106,7 +106,9 @@ impl Scan {
             let recent = self.recent_blocks.find_block(height).filter(|_| self.duty == Duty::Party);
             let inventory = recent.map(|recent| recent.create_inventory());
             let Some(inventory) = inventory.or_else(|| store.read_inventory(height)) else {
-                result.absent_heights.push(height);
+                result
+                    .absent_heights
+                    .extend((height >= store.get_oldest_height()).then_some(height));
                 continue;
             };
             if recent.is_none() {
