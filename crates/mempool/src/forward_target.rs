@@ -6,16 +6,16 @@ use crate::LaneStatus;
 use crate::context::Context;
 use crate::rate::{Nanos, RateMeter};
 
-/// The lag that is as bad as the mean load.
-const MEAN_LOAD_LAG: Micros = 12 * MILLISECOND;
-/// The same for each mean load beyond 1.25 of them.
-const EXCESS_LOAD_LAG: Micros = 200 * MILLISECOND;
+/// The lag that is as bad as the median load.
+const MEDIAN_LOAD_LAG: Micros = 12 * MILLISECOND;
+/// The same for each median load beyond 1.25 of them.
+const EXCESS_LOAD_LAG: Micros = 600 * MILLISECOND;
 const QUEUEING_LAG: Micros = 100 * MILLISECOND;
 const MAX_LAG: Micros = 200 * MILLISECOND;
 /// A target gets no more forwards if it has sent no status for this long after one.
 const STATUS_TIMEOUT: Micros = 500 * MILLISECOND;
 /// Lag decays without samples, so a lane that has recovered is tried again.
-const LAG_TIME_CONSTANT: Micros = 8 * SECOND;
+const LAG_TIME_CONSTANT: Micros = 4 * SECOND;
 
 #[derive(Clone, Default)]
 pub struct ForwardTarget {
@@ -62,14 +62,14 @@ impl ForwardTarget {
 
     /// Returns the expected extra delay, plus a term that spreads the load. The lowest score wins.
     /// `random` changes the load by up to an eighth, so that the senders do not all choose the same lane.
-    pub fn compute_score(&self, context: &Context, mean_load: u64, random: u8) -> Micros {
+    pub fn compute_score(&self, context: &Context, median_load: u64, random: u8) -> Micros {
         let (now, timing) = (context.now, &context.timing);
         let status_delay = now.saturating_sub(self.status_at + 2 * timing.batch_interval);
         let ordering_delay = if self.is_inactive { timing.round_trip } else { 0 };
         let queueing_delay = if self.status.is_queueing { QUEUEING_LAG } else { 0 };
         let load = self.get_load(now) * (896 + u64::from(random)) / 1_024;
-        let excess = load.saturating_sub(mean_load + mean_load / 4);
-        let load_term = (load * MEAN_LOAD_LAG + excess * EXCESS_LOAD_LAG) / mean_load.max(1);
+        let excess = load.saturating_sub(median_load + median_load / 4);
+        let load_term = (load * MEDIAN_LOAD_LAG + excess * EXCESS_LOAD_LAG) / median_load.max(1);
         self.lag + status_delay + ordering_delay + queueing_delay + load_term
     }
 

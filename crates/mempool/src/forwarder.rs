@@ -11,6 +11,7 @@ use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, Request};
 use crate::config::compute_request_weight;
 use crate::context::Context;
 use crate::forward_target::ForwardTarget;
+use crate::rate::compute_median;
 use crate::request_index::{FixedHasher, compute_fingerprint};
 use crate::{LaneStatus, Message};
 
@@ -53,7 +54,7 @@ pub struct Forwarder {
     /// What was sent until this time should have executed. A forward *lags* by how much older it is.
     due_sent_at: Micros,
     median_lag: Micros,
-    mean_load: u64,
+    median_load: u64,
     updated_at: Micros,
 }
 
@@ -70,10 +71,13 @@ impl Forwarder {
         &mut self.targets[usize::from(lane)]
     }
 
-    /// Returns whether half of the lanes queue. Copies or moved load would then only lengthen the queues.
+    pub fn count_queueing_lanes(&self) -> usize {
+        self.targets.iter().filter(|target| target.get_status().is_queueing).count()
+    }
+
+    /// Returns whether half of the lanes queue. Second copies would then only lengthen the queues.
     pub fn is_cluster_queueing(&self) -> bool {
-        let statuses = self.targets.iter().map(ForwardTarget::get_status);
-        statuses.filter(|status| status.is_queueing).count() >= self.targets.len() / 2
+        self.count_queueing_lanes() >= self.targets.len() / 2
     }
 
     /// Updates the targets' lags, and returns the mean load of the live lanes.
@@ -81,20 +85,25 @@ impl Forwarder {
         let now = context.now;
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         self.targets.iter_mut().for_each(|target| target.decay_lag(elapsed));
-        let mut lags: Vec<_> = self.targets.iter().map(ForwardTarget::get_lag).collect();
-        self.median_lag = *lags.select_nth_unstable(self.targets.len() / 2).1;
-        let total_load: u64 = self.targets.iter().map(|target| target.get_load(now)).sum();
-        self.mean_load = total_load / self.count_live_lanes(context) as u64;
-        self.mean_load
+        let live = || self.list_live_lanes(context);
+        let total_load: u64 = live().map(|target| target.get_load(now)).sum();
+        (self.median_lag, self.median_load) = (
+            compute_median(live().map(ForwardTarget::get_lag)),
+            compute_median(live().map(|target| target.get_load(now))),
+        );
+        total_load / self.count_live_lanes(context) as u64
     }
 
-    /// Counts the lanes that carry load or offer to.
+    /// Lists the lanes that carry load or offer to.
+    fn list_live_lanes(&self, context: &Context) -> impl Iterator<Item = &ForwardTarget> {
+        let connected = (0..).zip(&self.targets).filter(|(peer, _)| context.is_connected(*peer));
+        connected.map(|(_, target)| target).filter(|target| {
+            target.get_status().accepts_forwards || target.get_load(context.now) > 0
+        })
+    }
+
     pub fn count_live_lanes(&self, context: &Context) -> usize {
-        let is_live = |(peer, target): &(ReplicaId, &ForwardTarget)| {
-            context.is_connected(*peer)
-                && (target.get_status().accepts_forwards || target.get_load(context.now) > 0)
-        };
-        (0..).zip(&self.targets).filter(is_live).count().max(1)
+        self.list_live_lanes(context).count().max(1)
     }
 
     fn list_candidates(
@@ -142,7 +151,7 @@ impl Forwarder {
             let best = self.list_candidates(context).min_by_key(|(peer, target)| {
                 let random =
                     FixedHasher::new().hash_one((context.keyring.own_id, peer, sequence_number));
-                target.compute_score(context, self.mean_load, random as u8)
+                target.compute_score(context, self.median_load, random as u8)
             });
             let peer = best.map(|(peer, _)| peer);
             if peer.is_none() && !has_own_capacity {

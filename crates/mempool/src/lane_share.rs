@@ -12,7 +12,7 @@ const MAX_SHARE: u64 = NANOS_PER_SECOND / 10 * 9;
 /// The own lane keeps this fraction of the fair share, so that its delay is still measured.
 const MIN_SHARE_DIVISOR: u64 = 16;
 /// Serving a request takes about as many packets as sending it to this many peers: the request,
-/// the receipt, a TCP ack for each, and the forward.
+/// the receipt, the forward, and the acks of terminals that use TCP.
 const TERMINAL_COPY_COUNT: u64 = 6;
 /// How many compact copies of a usual request have the size of a full one.
 const COMPACT_COPIES_PER_COPY: usize = 10;
@@ -31,16 +31,18 @@ fn count_copies(context: &Context) -> u64 {
 pub enum LaneState {
     /// The share may rise to `min_egress_bytes_per_s`, which saves the hop of a forward.
     Normal,
-    /// Most lanes queue, so the share falls to the fair one.
+    /// The lane queues or the egress is nearly full, so the share falls to the fair one.
     Queueing,
-    /// Most lanes are faster than the own, so the share falls to its minimum.
+    /// Few other lanes queue, so the share falls further.
     Slow,
+    /// The epoch orders the lane a round trip late, which is slower than a forward.
+    Inactive,
 }
 
 pub struct LaneShare {
     /// Limits the share above the fair one. It falls fast while own batches queue, and rises slowly.
     max_share: u64,
-    /// Scales the share. It falls fast while the own lane is slow, and rises slowly.
+    /// Scales the share. It changes slowly, so that lanes do not overload each other in turn.
     scale_permille: u64,
     share: u64,
     offered: RateMeter,
@@ -74,14 +76,17 @@ impl LaneShare {
         let min_egress = context.limits.compute_payload_cost(min_bytes_per_s, 0);
         let min_share = fair_share.max(min_egress / 4) / MIN_SHARE_DIVISOR;
         let max_share = match state {
-            LaneState::Normal => self.max_share + self.max_share.max(fair_share) / 256,
+            LaneState::Normal | LaneState::Inactive => {
+                self.max_share + self.max_share.max(fair_share) / 256
+            }
             LaneState::Queueing | LaneState::Slow if offered <= min_share => self.max_share,
             LaneState::Queueing | LaneState::Slow => self.max_share.min(offered) / 8 * 7,
         };
         self.max_share = max_share.max(min_share).min(MAX_SHARE);
         self.scale_permille = match state {
-            LaneState::Normal | LaneState::Queueing => (self.scale_permille + 10).min(1_000),
-            LaneState::Slow => self.scale_permille * 7 / 8,
+            LaneState::Normal | LaneState::Queueing => (self.scale_permille + 20).min(1_000),
+            LaneState::Slow => self.scale_permille.saturating_sub(20),
+            LaneState::Inactive => 0,
         };
         let terminal_load = convert_terminal_load(offered);
         let unscaled = min_egress
@@ -90,7 +95,7 @@ impl LaneShare {
             .max(fair_share.saturating_sub(terminal_load));
         let share = unscaled * self.scale_permille / 1_000;
         self.share = share.max(min_share).clamp(1, MAX_SHARE);
-        self.has_spare_egress = state != LaneState::Slow && offered / 2 <= self.share;
+        self.has_spare_egress = offered / 2 <= unscaled.max(min_share);
     }
 
     /// Returns false if the lane is light on purpose, so that other replicas must not fill it.

@@ -8,7 +8,7 @@ use wulan_types::{MILLISECOND, Micros, SECOND};
 use crate::config::MIN_QUEUE_WEIGHT;
 use crate::context::Context;
 use crate::lane::Lane;
-use crate::rate::{NANOS_PER_MICRO, RateMeter, Throttle, update_average};
+use crate::rate::{NANOS_PER_MICRO, RateMeter, Throttle, compute_median, update_average};
 
 /// The processing delay that the window permits, beyond two round trips.
 const TARGET_QUEUEING_DELAY: Micros = 300 * MILLISECOND;
@@ -18,6 +18,11 @@ const MIN_QUEUEING_DELAY: Micros = 30 * MILLISECOND;
 const DETECTION_INTERVAL: Micros = 200 * MILLISECOND;
 /// A window that is far from full is reduced only for a backlog of this much more execution time.
 const MIN_BACKLOG_DURATION: Micros = 500 * MILLISECOND;
+/// A measured round trip includes the queue that the window controls. So the window's estimate falls
+/// at once, but rises by only the elapsed time divided by this, and far less while it is reduced.
+const ROUND_TRIP_RISE_DIVISOR: u64 = 32;
+/// Votes queue too, so the window allows only this much ordering delay beyond three round trips.
+const MAX_ORDERING_MARGIN: Micros = 150 * MILLISECOND;
 const PACING_BURST: Micros = 30 * MILLISECOND;
 /// A lane floods only with more than the largest window divided by this.
 const FLOOD_WINDOW_DIVISOR: usize = 8;
@@ -30,8 +35,8 @@ struct PendingBatch {
 }
 
 impl PendingBatch {
-    /// Returns the time from certification to commit. Load does not change it, because the size of
-    /// a cut is constant, so a slow or failed leader must not shrink the window.
+    /// Returns the time from certification to commit. It is left out of the processing delay,
+    /// so that a slow or failed leader does not shrink the window.
     fn get_ordering_delay(&self, now: Micros) -> Micros {
         self.committed_at.unwrap_or(now).saturating_sub(self.certified_at.unwrap_or(now))
     }
@@ -46,6 +51,8 @@ pub struct LaneWindow {
     batches: VecDeque<PendingBatch>,
     executed_weight: RateMeter<{ 500 * MILLISECOND }>,
     ordering_delay: Micros,
+    /// The round trip without queueing.
+    base_round_trip: Option<Micros>,
     /// The time in which a full window is expected to execute, or zero if the window is not reduced.
     latency: Micros,
     pacer: Throttle,
@@ -61,6 +68,7 @@ impl LaneWindow {
             batches: VecDeque::new(),
             executed_weight: RateMeter::default(),
             ordering_delay: 0,
+            base_round_trip: None,
             latency: 0,
             pacer: Throttle::new(PACING_BURST),
             unqueued_at: 0,
@@ -125,7 +133,8 @@ impl LaneWindow {
     ) -> Option<Micros> {
         let now = context.now;
         self.executed_weight.add_amount(now, weight as u64);
-        let queued_delay = 2 * context.timing.round_trip + MIN_QUEUEING_DELAY;
+        let queued_delay = (2 * context.timing.round_trip + MIN_QUEUEING_DELAY)
+            .min(self.base_round_trip.map_or(Micros::MAX, |base| 2 * base + TARGET_QUEUEING_DELAY));
         if (self.batches.front())
             .is_none_or(|batch| batch.certified_at.unwrap_or(now) < batch.sealed_at + queued_delay)
         {
@@ -139,6 +148,14 @@ impl LaneWindow {
         Some(fastest.sealed_at)
     }
 
+    fn update_round_trip(&mut self, context: &Context, elapsed: Micros) -> Micros {
+        let (measured, is_reduced) = (context.timing.round_trip, self.latency > 0);
+        let rise = elapsed / ROUND_TRIP_RISE_DIVISOR / if is_reduced { 16 } else { 1 };
+        let round_trip = self.base_round_trip.map_or(measured, |base| measured.min(base + rise));
+        self.base_round_trip = (round_trip > 0).then_some(round_trip);
+        round_trip
+    }
+
     fn update_window(
         &mut self,
         context: &mut Context,
@@ -147,16 +164,19 @@ impl LaneWindow {
     ) {
         let (now, time) = (context.now, context.progress.get_time());
         let delay = batch.get_processing_delay(now);
-        let target = 2 * context.timing.round_trip + TARGET_QUEUEING_DELAY;
-        let latency = context.timing.batch_interval + target + self.ordering_delay;
-        let elapsed = (time - std::mem::replace(&mut self.updated_at, time)).min(latency);
+        let elapsed = time - std::mem::replace(&mut self.updated_at, time);
+        let round_trip = self.update_round_trip(context, elapsed);
+        let target = 2 * round_trip + TARGET_QUEUEING_DELAY;
+        let ordering_delay = self.ordering_delay.min(3 * round_trip + MAX_ORDERING_MARGIN);
+        let latency = context.timing.batch_interval + target + ordering_delay;
         let previous = context.lane_window as u64;
         let (pending_weight, rate) = (pending_weight as u64, self.executed_weight.get_rate(now));
         let has_backlog = pending_weight
             >= (previous / 2).min(rate.saturating_mul(latency + MIN_BACKLOG_DURATION) / SECOND);
         let adjusted = if delay < target {
             self.above_target_since = None;
-            previous + previous.saturating_mul(target - delay) / target * elapsed / latency
+            previous
+                + previous.saturating_mul(target - delay) / target * elapsed.min(latency) / latency
         } else if time < *self.above_target_since.get_or_insert(time) + DETECTION_INTERVAL
             || !has_backlog
         {
@@ -176,8 +196,7 @@ impl LaneWindow {
 /// Limits each lane that exceeds 1.5 times `context.lane_window` to half the median weight, until
 /// its backlog is gone. It would otherwise take the capacity that the correct lanes give up.
 pub fn enforce_window(context: &Context, lanes: &mut [Lane]) {
-    let mut weights: Vec<_> = lanes.iter().map(|lane| lane.pending_weight).collect();
-    let median = *weights.select_nth_unstable(lanes.len() / 2).1;
+    let median = compute_median(lanes.iter().map(|lane| lane.pending_weight));
     let min_backlog = (median / 2 * 3).max(context.limits.send_window / FLOOD_WINDOW_DIVISOR);
     for lane in lanes.iter_mut().filter(|lane| lane.owner != context.keyring.own_id) {
         let has_exceeded =

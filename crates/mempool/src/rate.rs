@@ -137,3 +137,10 @@ impl Penalty {
 pub fn update_average(average: &mut Micros, sample: Micros) {
     *average = (7 * *average + sample) / 8;
 }
+
+/// Returns the upper median of `values`, or the default if there are none.
+pub fn compute_median<T: Copy + Default + Ord>(values: impl Iterator<Item = T>) -> T {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or_default()
+}

@@ -18,6 +18,7 @@ use crate::rate::Throttle;
 /// A receiver takes from one sender at most its lane's rate divided by this.
 const QUOTA_DIVISOR: u64 = 2;
 const QUOTA_BURST: Micros = 400 * MILLISECOND;
+const FULL_EGRESS_PERMILLE: u16 = 850;
 
 pub struct Router {
     entry_queue: EntryQueue,
@@ -112,11 +113,14 @@ impl Router {
 
     pub fn update_share(&mut self, context: &Context) {
         let mean_load = self.forwarder.update_targets(context);
+        let is_alone = self.forwarder.count_queueing_lanes() < context.get_replica_count() / 4;
         let state = match self.window.is_queueing(context) {
-            _ if self.is_own_lane_inactive => LaneState::Slow,
-            true if self.forwarder.is_cluster_queueing() => LaneState::Queueing,
-            true => LaneState::Slow,
-            false => LaneState::Normal,
+            _ if self.is_own_lane_inactive => LaneState::Inactive,
+            true if is_alone => LaneState::Slow,
+            false if context.environment.egress_permille < FULL_EGRESS_PERMILLE => {
+                LaneState::Normal
+            }
+            _ => LaneState::Queueing,
         };
         self.share.update_share(context, mean_load, state);
     }
