@@ -8,8 +8,6 @@ use wulan_types::{MILLISECOND, Micros, Policy, SECOND};
 use crate::support::{add_disruption, create_fault, create_plan, run_checked};
 
 const DELAY_MS: f64 = 50.0;
-/// Covers one interval, the jitter and the syncs.
-const MARGIN_MS: f64 = 20.0;
 
 fn create_wide_area_plan(replica_count: usize, policy: Policy, duration: Micros) -> Plan {
     let mut plan = create_plan(replica_count, policy, duration);
@@ -26,7 +24,7 @@ fn find_worst_p99(outcome: &RunOutcome, seconds: impl IntoIterator<Item = usize>
 }
 
 #[test]
-fn requests_take_three_delays_across_epochs_whatever_the_clocks_show() {
+fn requests_save_one_delay_across_epochs_whatever_the_clocks_show() {
     let mut plan = create_wide_area_plan(7, Policy::Fixed(Leaderless), 8 * SECOND);
     for replica in 0..7 {
         let offset_us = (i64::from(replica) - 3) * 30 * MILLISECOND as i64;
@@ -34,7 +32,12 @@ fn requests_take_three_delays_across_epochs_whatever_the_clocks_show() {
     }
     let outcome = run_checked(&plan);
     let p99_ms = find_worst_p99(&outcome, 2..8);
-    assert!(outcome.summary.epochs.len() > 6 && p99_ms < 3.0 * DELAY_MS + MARGIN_MS, "{p99_ms}");
+    plan.parameters.policy = Policy::Fixed(Zyzzyva);
+    let control_ms = find_worst_p99(&run_checked(&plan), [5]);
+    assert!(
+        outcome.summary.epochs.len() > 6 && p99_ms < control_ms - DELAY_MS,
+        "{p99_ms}, control: {control_ms}"
+    );
     // Terminals of release 0.1.0 must be able to decode every header.
     assert!(outcome.chain.iter().all(|block| block.header.protocol == Zyzzyva));
     assert!(outcome.summary.epochs.iter().all(|epoch| epoch.protocol == Leaderless));
