@@ -1,4 +1,4 @@
-//! The core thread. Each turn handles the queued events, polls the replica once, and hands its
+//! The core thread. Each iteration handles the queued events, polls the replica once, and hands its
 //! actions to other threads in groups.
 
 use std::sync::Arc;
@@ -20,10 +20,11 @@ use crate::trace::Tracer;
 use crate::verifier::{MemberWork, Verifier, Work};
 use crate::workers::{JobQueues, Recorder};
 
-/// The time after which a turn moves on from one peer, so that a flood delays others little.
+/// The time after which an iteration moves on from one peer, so that a flood delays others little.
 const PEER_TIME_SLICE: Micros = 300;
-/// The same for all terminals together.
+/// The same for all terminals together. It grows to half of the previous iteration's duration.
 const TERMINAL_TIME_SLICE: Micros = 1_500;
+const SLOW_ITERATION: Micros = 30_000;
 const MAX_LOG_QUEUE_BYTES: u64 = 768 * 1024 * 1024;
 const LOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -106,22 +107,26 @@ pub(crate) struct CoreLoop {
 
 impl CoreLoop {
     /// Runs until the inbox is closed, then syncs the log and the history file.
-    pub fn run_turns(mut self) {
+    pub fn run_loop(mut self) {
         let mut backlog = Backlog::default();
-        let mut deadline = 0;
+        let (mut deadline, mut duration) = (0, 0);
         while self.inbox.take_events(&mut backlog, self.clock.get_remaining(deadline)) {
             let started_at = self.clock.get_time();
-            self.run_turn(&mut backlog);
+            self.run_iteration(&mut backlog, TERMINAL_TIME_SLICE.max(duration / 2));
             deadline = self.core.get_deadline();
             self.outputs.counters.core_turns.inc();
-            self.outputs.counters.core_busy_us.inc_by(self.clock.get_time() - started_at);
+            duration = self.clock.get_time() - started_at;
+            self.outputs.counters.core_busy_us.inc_by(duration);
+            if duration > SLOW_ITERATION {
+                tracing::debug!(duration_us = duration, "an iteration of the core thread was slow");
+            }
         }
         self.outputs.peers.network.shut_down();
         self.outputs.log.shut_down();
         self.outputs.recorder.shut_down();
     }
 
-    fn run_turn(&mut self, backlog: &mut Backlog) {
+    fn run_iteration(&mut self, backlog: &mut Backlog, terminal_time_slice: Micros) {
         let mut event_count = backlog.completions.len() as u64;
         let mut cpu_permille = None;
         let mut now = self.clock.get_time();
@@ -138,7 +143,7 @@ impl CoreLoop {
         for (index, events) in backlog.sources.iter_mut().enumerate() {
             let is_terminal_queue = index == terminal_index;
             let slice_end =
-                now + if is_terminal_queue { TERMINAL_TIME_SLICE } else { PEER_TIME_SLICE };
+                now + if is_terminal_queue { terminal_time_slice } else { PEER_TIME_SLICE };
             while now < slice_end
                 && let Some(event) = events.pop_front()
             {

@@ -30,7 +30,7 @@ use crate::verifier::Verifier;
 use crate::workers::{JobQueues, Recorder, start_encoder};
 use crate::{ClientPortConfig, Gateway, Home, TerminationSignals, raise_file_limit};
 
-/// Each element holds the replies of one turn.
+/// Each element holds the replies of one iteration of the core thread.
 const REPLY_QUEUE_LENGTH: usize = 1_024;
 
 /// Runs the replica of `home_directory` until SIGTERM or SIGINT. `wrap` turns the recovered
@@ -71,7 +71,7 @@ fn run_replica(home: Home, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Resul
     // Until here a signal ends the process at once, which recovery tolerates.
     let mut signals = TerminationSignals::install_handlers()?;
     let core_loop = node.start_workers(wrap(replica), log, replies)?;
-    let core_thread = spawn_thread("core", move || core_loop.run_turns())?;
+    let core_thread = spawn_thread("core", move || core_loop.run_loop())?;
     node.runtime.block_on(signals.wait_for_signal());
     node.inbox.close_queues();
     core_thread.join().expect("a panic ends the process");

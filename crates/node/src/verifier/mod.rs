@@ -134,7 +134,7 @@ impl Verifier {
             .try_for_each(|_| start_worker("verify", |verifier| &verifier.trusted_pool))
     }
 
-    /// Queues the batches and forwards of one turn of the core, and empties `works`.
+    /// Queues the batches and forwards of one iteration of the core, and empties `works`.
     pub fn submit_member_work(&self, works: &mut Vec<Work>) {
         let now = self.clock.get_time();
         let is_suspect = |work: &mut Work| {
@@ -189,9 +189,9 @@ impl Verifier {
         let signature_count: usize = group.iter().map(Work::get_signature_count).sum();
         self.activity.counters.verified_signatures.inc_by(signature_count as u64);
         self.activity.counters.signature_groups.inc();
-        let verdicts = verify_group(&self.committee, group);
+        let validities = verify_group(&self.committee, group);
         let mut results = GroupResults::default();
-        for (work, is_valid) in group.drain(..).zip(verdicts) {
+        for (work, is_valid) in group.drain(..).zip(validities) {
             if !is_valid && let Some(member) = work.get_member() {
                 self.record_offence(member);
             }

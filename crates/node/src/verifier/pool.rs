@@ -9,8 +9,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::Work;
 
-/// Over a second of the largest bank's requests at the highest supported rate.
-const TERMINAL_QUEUE_BYTES: usize = 64 * 1024 * 1024;
+/// Bounds the wait where this replica's CPU is the limit.
+const TERMINAL_QUEUE_BYTES: usize = 8 * 1024 * 1024;
 /// A group takes 1 to 2 ms. Behind a backlog it is larger, and so cheaper for each signature.
 const GROUP_SIZE: usize = 256;
 const MAX_GROUP_SIZE: usize = 1_024;
