@@ -127,7 +127,7 @@ impl Host for InstanceHost<'_> {
         if peer == self.context.keyring.own_id {
             return 0;
         }
-        self.context.now.saturating_sub(self.context.peers.get_peer(peer).heard_at)
+        self.context.peers.get_silence(self.context.now, peer)
     }
 
     fn was_deposed(&self, member: ReplicaId) -> bool {

@@ -1,9 +1,13 @@
 //! When each peer was last heard, and what it claims to hold.
 
-use wulan_types::{Digest, Height, Micros, ReplicaId, ReplicaSet};
+use wulan_types::{Digest, Height, MILLISECOND, Micros, ReplicaId, ReplicaSet};
 
 use crate::Progress;
 use crate::rate_limit::IntervalLimit;
+
+/// The longest interval between `Progress` messages, and after one that claims idleness.
+pub(crate) const PROGRESS_INTERVAL: Micros = 50 * MILLISECOND;
+pub(crate) const IDLE_PROGRESS_INTERVAL: Micros = 600 * MILLISECOND;
 
 #[derive(Clone, Default)]
 pub(crate) struct Peer {
@@ -46,6 +50,14 @@ impl Peers {
 
     pub fn get_peer_mut(&mut self, id: ReplicaId) -> &mut Peer {
         &mut self.peers[usize::from(id)]
+    }
+
+    /// Returns the time since `id` was heard, less the longer interval that an idle peer may take.
+    pub fn get_silence(&self, now: Micros, id: ReplicaId) -> Micros {
+        let peer = self.get_peer(id);
+        let allowance =
+            if peer.progress.is_idle { IDLE_PROGRESS_INTERVAL - PROGRESS_INTERVAL } else { 0 };
+        now.saturating_sub(peer.heard_at + allowance)
     }
 
     /// Restarts every silence, so that no peer is suspected for this replica's own downtime.

@@ -1,14 +1,27 @@
-//! The parts of a replica, and the turn that passes their outputs to each other and to the driver.
+//! The parts of a replica, and the poll that passes their outputs to each other and to the driver.
+//!
+//! Only this module and its children see the parts together. `Replica::advance_parts` has the
+//! order in which they run.
+
+mod dispatch;
+pub(crate) mod health;
+mod pipeline;
+pub(crate) mod recovery;
+mod rules_version;
+pub(crate) mod status;
+mod timers;
+pub(crate) mod upgrade;
 
 use std::collections::VecDeque;
 
 use wulan_learner::{EpochProgress, Monitor, MonitorOutput};
 use wulan_mempool::{Mempool, Output};
 use wulan_types::{
-    BatchId, Control, Evidence, Keyring, MILLISECOND, Micros, Observation, Recipients, Record,
-    SECOND,
+    BatchId, Control, Evidence, Height, Keyring, MILLISECOND, Micros, Observation, Recipients,
+    Record, SECOND,
 };
 
+use self::timers::{Timer, Timers};
 use crate::certifier::Certifier;
 use crate::chain::ChainState;
 use crate::context::Context;
@@ -16,20 +29,19 @@ use crate::custody::Custody;
 use crate::epochs::Epochs;
 use crate::executor::Executor;
 use crate::gateway::Gateway;
-use crate::health::HealthMonitor;
 use crate::idle::{Activity, IdleDetector};
 use crate::membership::Membership;
+use crate::peers::{IDLE_PROGRESS_INTERVAL, PROGRESS_INTERVAL};
 use crate::rate_limit::IntervalLimit;
+use crate::replica::health::HealthMonitor;
+use crate::replica::upgrade::Upgrade;
 use crate::snapshots::Snapshots;
 use crate::transfer::{Downloader, HistoryFill, SnapshotFetch, TransferServer};
-use crate::upgrade::Upgrade;
 use crate::{
     Action, Core, Event, Hooks, PeerMessage, ReplicaConfig, ReplicaStatus, Setup, Standing,
 };
 
-/// The longest interval between `Progress` messages. In its second half, one joins any other
-/// broadcast, which saves a packet to every peer.
-const PROGRESS_INTERVAL: Micros = 50 * MILLISECOND;
+const MAINTENANCE_INTERVAL: Micros = 50 * MILLISECOND;
 const MONITOR_INTERVAL: Micros = 5 * MILLISECOND;
 /// How often a peer may cause a retransmission or an ordered record.
 pub(crate) const PEER_DEMAND_INTERVAL: Micros = 200 * MILLISECOND;
@@ -37,7 +49,7 @@ pub(crate) const PEER_DEMAND_INTERVAL: Micros = 200 * MILLISECOND;
 const MAX_LEDGER_AGE: Micros = 2 * SECOND;
 const DOWNLOAD_REQUEST_COUNT: usize = 12;
 
-pub(crate) struct SealedBatch {
+struct SealedBatch {
     pub position: u64,
     pub sealed_at: Micros,
     pub request_count: u32,
@@ -45,36 +57,37 @@ pub(crate) struct SealedBatch {
 
 /// A correct replica. [`crate::Recovery`] creates it.
 pub struct Replica {
-    pub(crate) context: Context,
-    pub(crate) membership: Membership,
-    pub(crate) mempool: Mempool,
-    pub(crate) epochs: Epochs,
-    pub(crate) executor: Executor,
-    pub(crate) certifier: Certifier,
-    pub(crate) gateway: Gateway,
-    pub(crate) monitor: Monitor,
-    pub(crate) health: HealthMonitor,
-    pub(crate) idle: IdleDetector,
-    pub(crate) snapshots: Snapshots,
-    pub(crate) downloader: Downloader,
-    pub(crate) snapshot_fetch: SnapshotFetch,
-    pub(crate) history_fill: HistoryFill,
-    pub(crate) custody: Custody,
-    pub(crate) transfer_server: TransferServer,
+    context: Context,
+    membership: Membership,
+    mempool: Mempool,
+    epochs: Epochs,
+    executor: Executor,
+    certifier: Certifier,
+    gateway: Gateway,
+    monitor: Monitor,
+    health: HealthMonitor,
+    idle: IdleDetector,
+    snapshots: Snapshots,
+    downloader: Downloader,
+    snapshot_fetch: SnapshotFetch,
+    history_fill: HistoryFill,
+    custody: Custody,
+    transfer_server: TransferServer,
     /// Present while the state is of rules version 1.
-    pub(crate) upgrade: Option<Upgrade>,
-    pub(crate) advertisement_limit: IntervalLimit,
+    upgrade: Option<Upgrade>,
+    advertisement_limit: IntervalLimit,
     /// Own batches that are not certified yet.
-    pub(crate) sealed_batches: VecDeque<SealedBatch>,
+    sealed_batches: VecDeque<SealedBatch>,
     /// Batches with the record count at which they are durable.
-    pub(crate) unsynced_batches: VecDeque<(u64, BatchId)>,
-    pub(crate) is_behind: bool,
-    /// Whether the last turn left blocks to execute.
-    pub(crate) has_backlog: bool,
-    pub(crate) terminal_time_limit: IntervalLimit,
+    unsynced_batches: VecDeque<(u64, BatchId)>,
+    is_behind: bool,
+    terminal_time_limit: IntervalLimit,
+    timers: Timers,
     progress_sent_at: Micros,
-    monitored_at: Micros,
-    pub(crate) view_change_count: u64,
+    /// The certified height in the latest `Progress` message.
+    claimed_height: Height,
+    monitor_limit: IntervalLimit,
+    view_change_count: u64,
 }
 
 fn create_mempool(keyring: &Keyring, config: &ReplicaConfig, state: &ChainState) -> Mempool {
@@ -85,7 +98,7 @@ fn create_mempool(keyring: &Keyring, config: &ReplicaConfig, state: &ChainState)
 }
 
 impl Replica {
-    pub(crate) fn new(setup: Setup, executor: Executor) -> Self {
+    fn new(setup: Setup, executor: Executor) -> Self {
         let state = &executor.state;
         Self {
             membership: Membership::new(setup.nonce),
@@ -107,10 +120,11 @@ impl Replica {
             sealed_batches: VecDeque::new(),
             unsynced_batches: VecDeque::new(),
             is_behind: false,
-            has_backlog: false,
             terminal_time_limit: IntervalLimit::default(),
             progress_sent_at: 0,
-            monitored_at: 0,
+            claimed_height: 0,
+            monitor_limit: IntervalLimit::default(),
+            timers: Timers::default(),
             view_change_count: 0,
             context: Context::new(setup),
             executor,
@@ -118,7 +132,7 @@ impl Replica {
     }
 
     /// Forgets every batch, and starts the lanes at the executed state.
-    pub(crate) fn reset_mempool(&mut self) {
+    fn reset_mempool(&mut self) {
         let context = &self.context;
         self.mempool = create_mempool(&context.keyring, &context.config, &self.executor.state);
         self.mempool.set_environment(&context.environment);
@@ -135,7 +149,7 @@ impl Replica {
     }
 
     /// Passes on what the mempool and the protocols have produced.
-    pub(crate) fn route_outputs(&mut self) {
+    fn route_outputs(&mut self) {
         let now = self.context.now;
         for observation in self.epochs.observations.drain(..) {
             if matches!(observation, Observation::ViewChange { .. }) {
@@ -201,7 +215,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn poll_protocols(&mut self) {
+    fn poll_protocols(&mut self) {
         let first_voting_epoch =
             self.membership.get_first_voting_epoch(&self.context, &self.executor.state);
         self.epochs.start_protocols(&mut self.context, &mut self.mempool, first_voting_epoch);
@@ -210,10 +224,9 @@ impl Replica {
         self.mempool.set_leader(leader);
     }
 
-    /// Does the work that need not run in every turn.
+    /// Does the work that need not run in every poll.
     fn run_periodic_work(&mut self) {
         let (now, state) = (self.context.now, &self.executor.state);
-        self.monitored_at = now;
         self.gateway.expire_requests(now);
         self.is_behind = self.context.get_unix_time().saturating_sub(state.ledger_time)
             > MAX_LEDGER_AGE + self.idle.get_idle_duration()
@@ -251,17 +264,61 @@ impl Replica {
     }
 
     fn send_progress(&mut self) {
-        let context = &self.context;
-        let elapsed = context.now.saturating_sub(self.progress_sent_at);
-        if elapsed >= PROGRESS_INTERVAL
-            || (elapsed >= PROGRESS_INTERVAL / 2 && context.has_broadcast())
-        {
-            self.progress_sent_at = context.now;
-            self.check_activity();
-            self.observe_members();
-            let message = PeerMessage::Progress(self.create_progress());
-            self.context.send_message(Recipients::AllPeers, message);
+        let (now, height) = (self.context.now, self.certifier.certified_height);
+        if height != self.claimed_height || !self.idle.is_idle() {
+            self.timers.set_timer(Timer::Progress, Some(self.progress_sent_at + PROGRESS_INTERVAL));
         }
+        // Joining another broadcast early saves a packet to every peer.
+        if self.timers.is_due(Timer::Progress, now)
+            || (now >= self.progress_sent_at + PROGRESS_INTERVAL / 2
+                && self.context.has_broadcast())
+        {
+            let progress = self.create_progress();
+            let interval =
+                if progress.is_idle { IDLE_PROGRESS_INTERVAL } else { PROGRESS_INTERVAL };
+            self.timers.set_timer(Timer::Progress, Some(now + interval));
+            (self.progress_sent_at, self.claimed_height) = (now, height);
+            self.context.send_message(Recipients::AllPeers, PeerMessage::Progress(progress));
+        }
+    }
+
+    /// Runs the parts of a replica that has started.
+    ///
+    /// The log's order is that of the calls to [`Self::route_outputs`] and of the parts' own
+    /// records. A vote or a block relies on following the records of its batches.
+    fn advance_parts(&mut self) {
+        let now = self.context.now;
+        // 1. Controls, which the next own batch carries.
+        if self.monitor_limit.try_pass(now, MONITOR_INTERVAL) {
+            self.run_periodic_work();
+        }
+        self.idle.submit_readings(&self.context, &mut self.mempool, &self.executor.state);
+        // 2. Received, verified and synced batches, so that this poll can vote for them.
+        self.mempool.process_lanes(now);
+        self.route_outputs();
+        // 3. Votes, execution and certificates.
+        let has_backlog = self.advance_pipeline();
+        self.set_backlog(has_backlog);
+        // 4. What depends on the new certified height.
+        self.catch_up();
+        self.advance_custody();
+        while let Some(lookup) = self.idle.take_due_lookup(now) {
+            self.answer_query(lookup.connection, lookup.digest, &lookup.query);
+        }
+        self.route_outputs();
+        // 5. Own batches, forwards and fetches, within the windows that execution has freed.
+        self.mempool.poll(now);
+        self.gateway.update_admission(&mut self.context, &mut self.mempool);
+        self.route_outputs();
+        // 6. Acks that can share the packets of the steps above.
+        if self.context.has_broadcast() {
+            self.mempool.flush_acks();
+            self.route_outputs();
+        }
+    }
+
+    fn set_backlog(&mut self, has_backlog: bool) {
+        self.timers.set_timer(Timer::Execution, has_backlog.then_some(self.context.now));
     }
 
     fn check_activity(&mut self) {
@@ -289,7 +346,7 @@ impl Replica {
         self.idle.check_activity(&mut self.context, &mut self.mempool, state, &activity);
     }
 
-    pub(crate) fn is_serving(&self) -> bool {
+    fn is_serving(&self) -> bool {
         let state = &self.executor.state;
         self.membership.is_admitted()
             && self.upgrade.is_none()
@@ -306,31 +363,26 @@ impl Core for Replica {
 
     fn poll(&mut self, now: Micros) -> Vec<Action> {
         self.context.now = now;
+        self.set_backlog(false);
         self.membership.send_requests(&mut self.context, &self.executor.state);
         if !self.membership.is_starting() {
             self.advance_upgrade();
         }
-        if !self.membership.is_starting() && self.upgrade.is_none() {
-            if now >= self.monitored_at + MONITOR_INTERVAL {
-                self.run_periodic_work();
-            }
-            self.idle.submit_readings(&self.context, &mut self.mempool, &self.executor.state);
-            self.mempool.process_lanes(now);
-            self.route_outputs();
-            self.advance_pipeline();
-            self.catch_up();
-            self.advance_custody();
-            while let Some(lookup) = self.idle.take_due_lookup(now) {
-                self.answer_query(lookup.connection, lookup.digest, &lookup.query);
-            }
-            self.route_outputs();
-            self.mempool.poll(now);
-            self.gateway.update_admission(&mut self.context, &mut self.mempool);
-            self.route_outputs();
-            if self.context.has_broadcast() {
-                self.mempool.flush_acks();
-                self.route_outputs();
-            }
+        let is_running = !self.membership.is_starting() && self.upgrade.is_none();
+        if is_running {
+            self.advance_parts();
+        }
+        if self.timers.is_due(Timer::Maintenance, now) {
+            self.timers.set_timer(Timer::Maintenance, Some(now + MAINTENANCE_INTERVAL));
+            self.check_activity();
+            self.observe_members();
+        }
+        for (timer, deadline) in [
+            (Timer::Lanes, self.mempool.get_deadline()),
+            (Timer::Protocols, self.epochs.get_deadline()),
+            (Timer::Custody, self.custody.get_deadline(self.certifier.certified_height)),
+        ] {
+            self.timers.set_timer(timer, deadline.filter(|_| is_running));
         }
         self.send_progress();
         let actions = std::mem::take(&mut self.context.actions);
@@ -338,18 +390,7 @@ impl Core for Replica {
     }
 
     fn get_deadline(&self) -> Micros {
-        let progress_at = self.progress_sent_at + PROGRESS_INTERVAL;
-        if self.membership.is_starting() {
-            return progress_at;
-        }
-        let backlog_at = self.has_backlog.then_some(self.context.now);
-        let custody_at = self.custody.get_deadline(self.certifier.certified_height);
-        let deadline =
-            [backlog_at, custody_at, self.mempool.get_deadline(), self.epochs.get_deadline()]
-                .into_iter()
-                .flatten()
-                .fold(progress_at, Micros::min);
-        deadline.max(self.context.now + 1)
+        self.timers.get_next_deadline().max(self.context.now + 1)
     }
 
     fn get_status(&self, now: Micros) -> ReplicaStatus {

@@ -12,7 +12,7 @@ use crate::{Progress, Replica, Standing};
 
 /// Blocks, and every lane, normally advance ten times a second.
 const STALL_TIMEOUT: Micros = 3 * SECOND;
-/// A live peer sends every 50 ms.
+/// A live peer sends every 50 ms, and an idle one every 600 ms.
 const MAX_SILENCE: Micros = 2 * SECOND;
 /// Two seconds at the shortest block interval.
 const MAX_LAG_BLOCKS: Height = 1_000;

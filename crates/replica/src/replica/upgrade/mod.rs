@@ -19,9 +19,9 @@ use wulan_types::{
 use crate::certifier::{Certifier, SignatureCollector};
 use crate::chain::ChainState;
 use crate::context::Context;
-use crate::health::HealthMonitor;
-use crate::pipeline::{BLOCKS_PER_TURN, MAX_UNSYNCED_RECORDS};
 use crate::rate_limit::IntervalLimit;
+use crate::replica::health::HealthMonitor;
+use crate::replica::pipeline::{BLOCKS_PER_POLL, MAX_UNSYNCED_RECORDS};
 use crate::transfer::{Downloader, rebuild_block};
 use crate::{HeightSignature, PeerMessage, Replica, UpgradeStatus, Version1Log};
 use agreement::{Agreement, compute_tip};
@@ -313,7 +313,7 @@ impl Replica {
                 .send_requests(context, heights, |peer| peer.progress.certified_height);
         }
         let mut block_count = 0;
-        while block_count < BLOCKS_PER_TURN
+        while block_count < BLOCKS_PER_POLL
             && self.context.get_unsynced_count() < MAX_UNSYNCED_RECORDS
             && let Some(upgrade) = &mut self.upgrade
             && let Some(certificate) = upgrade.certify_next_block(&mut self.context)
@@ -322,7 +322,7 @@ impl Replica {
             self.context.append_record(Record::Certificate(certificate.clone()));
             self.apply_version_1_block(certificate);
         }
-        self.has_backlog = block_count == BLOCKS_PER_TURN;
+        self.set_backlog(block_count == BLOCKS_PER_POLL);
         self.try_finish_upgrade();
     }
 

@@ -10,8 +10,8 @@ use crate::certifier::Certifier;
 use crate::executor::{ExecutedBlock, Executor};
 use crate::{Action, Replica};
 
-/// The most blocks executed in one turn, so that a backlog does not starve other events.
-pub(crate) const BLOCKS_PER_TURN: usize = 8;
+/// The most blocks executed in one poll, so that a backlog does not starve other events.
+pub(crate) const BLOCKS_PER_POLL: usize = 8;
 /// Downloads can outrun the disk, so they pause while this many records are not durable.
 pub(crate) const MAX_UNSYNCED_RECORDS: u64 = 1_024;
 /// Uncertified blocks and their batches stay in memory, so execution pauses at this many.
@@ -20,18 +20,20 @@ const MAX_UNCERTIFIED_BLOCKS: u64 = 256;
 const EXCLUSION_MARGIN: Micros = 20 * MILLISECOND;
 
 impl Replica {
-    /// Orders, executes and certifies as far as the events of this turn allow.
-    pub(crate) fn advance_pipeline(&mut self) {
+    /// Orders, executes and certifies as far as the events of this poll allow. Returns whether the
+    /// next poll has more to execute.
+    pub(super) fn advance_pipeline(&mut self) -> bool {
         self.poll_protocols();
         let certified_height = self.certifier.certified_height;
-        let has_executed = self.execute_blocks();
+        let block_count = self.execute_blocks();
+        let has_executed = block_count > 0;
         self.certify_blocks(false);
         self.snapshots.sign_snapshot(&mut self.context);
         // A decision starts an instance and a checkpoint opens slots, so a leader may propose now.
         if has_executed || self.certifier.certified_height > certified_height {
             self.poll_protocols();
         }
-        // Speculation waits for a turn without output, so that it does not hold back a vote's record.
+        // Speculation waits for a poll without output, so that it does not hold back a vote's record.
         let is_speculation_due = self.context.actions.is_empty();
         let state = &self.executor.state;
         let has_commit = has_executed
@@ -39,13 +41,15 @@ impl Replica {
                 .epochs
                 .get_committed_cut(&self.context, state.configuration.epoch, state.slot + 1)
                 .is_some();
-        self.has_backlog |= has_commit || (is_speculation_due && self.execute_speculatively());
+        block_count == BLOCKS_PER_POLL
+            || has_commit
+            || (is_speculation_due && self.execute_speculatively())
     }
 
-    /// Executes the committed blocks whose batches are here. Returns whether any ran.
-    fn execute_blocks(&mut self) -> bool {
+    /// Executes the committed blocks whose batches are here. Returns their count.
+    fn execute_blocks(&mut self) -> usize {
         let mut block_count = 0;
-        while block_count < BLOCKS_PER_TURN
+        while block_count < BLOCKS_PER_POLL
             && self.count_uncertified_blocks() < MAX_UNCERTIFIED_BLOCKS
             && let Some(executed) = self.execute_next_block()
         {
@@ -59,8 +63,7 @@ impl Replica {
             }
             self.add_executed_block(executed, record_count);
         }
-        self.has_backlog = block_count == BLOCKS_PER_TURN;
-        block_count > 0
+        block_count
     }
 
     fn execute_next_block(&mut self) -> Option<ExecutedBlock> {
@@ -90,7 +93,7 @@ impl Replica {
     }
 
     /// Executes the committed cut of the next slot, unless a batch is missing.
-    pub(crate) fn execute_cut(&mut self, cut: Arc<Cut>) -> Option<ExecutedBlock> {
+    pub(super) fn execute_cut(&mut self, cut: Arc<Cut>) -> Option<ExecutedBlock> {
         if self.context.stop_reason.is_some() {
             return None;
         }
@@ -126,7 +129,7 @@ impl Replica {
         true
     }
 
-    pub(crate) fn add_executed_block(&mut self, mut executed: ExecutedBlock, record_count: u64) {
+    pub(super) fn add_executed_block(&mut self, mut executed: ExecutedBlock, record_count: u64) {
         let (now, batches) = (self.context.now, std::mem::take(&mut executed.batches));
         self.custody.add_block(
             &self.context,
@@ -149,7 +152,7 @@ impl Replica {
         self.executor.state.height - self.certifier.certified_height
     }
 
-    pub(crate) fn advance_lanes(&mut self) {
+    pub(super) fn advance_lanes(&mut self) {
         self.mempool.set_uncertified_block_count(self.count_uncertified_blocks());
         self.mempool.advance_lanes(self.context.now, &self.executor.state.get_lane_progress());
     }
@@ -171,7 +174,7 @@ impl Replica {
 
     /// Answers the requests of the blocks that have a certificate. `is_replay` means that the log
     /// has their certificates already.
-    pub(crate) fn certify_blocks(&mut self, is_replay: bool) {
+    pub(super) fn certify_blocks(&mut self, is_replay: bool) {
         while let Some(downloaded) = self.downloader.take_block_up_to(self.executor.state.height) {
             self.certifier.add_certificate(downloaded.outline.certificate);
         }
@@ -222,7 +225,7 @@ impl Replica {
     }
 
     /// Fetches the blocks, or the snapshot, that consensus has not delivered in time.
-    pub(crate) fn catch_up(&mut self) {
+    pub(super) fn catch_up(&mut self) {
         let context = &mut self.context;
         self.downloader.request_ancestors(
             context,
@@ -267,7 +270,7 @@ impl Replica {
     }
 
     /// Repairs and acknowledges the payloads that this replica is to hold.
-    pub(crate) fn advance_custody(&mut self) {
+    pub(super) fn advance_custody(&mut self) {
         let (context, state) = (&mut self.context, &self.executor.state);
         let certified_height = self.certifier.certified_height;
         self.mempool
@@ -286,7 +289,7 @@ impl Replica {
     }
 
     /// Replaces the state with that of a fetched snapshot, which is already durable.
-    pub(crate) fn install_snapshot(
+    pub(super) fn install_snapshot(
         &mut self,
         certificate: Arc<SnapshotCertificate>,
         executor: Executor,

@@ -34,7 +34,7 @@ fn create_gateway_inputs<'a>(
 }
 
 impl Replica {
-    pub(crate) fn dispatch_event(&mut self, now: Micros, event: Event) {
+    pub(super) fn dispatch_event(&mut self, now: Micros, event: Event) {
         self.context.now = now;
         self.confirm_clock_jump(&event);
         let inputs = create_gateway_inputs(&self.executor, &self.certifier, self.is_serving());
@@ -104,7 +104,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn answer_query(&mut self, connection: ConnectionId, digest: Digest, query: &Query) {
+    pub(super) fn answer_query(&mut self, connection: ConnectionId, digest: Digest, query: &Query) {
         let inputs = create_gateway_inputs(&self.executor, &self.certifier, self.is_serving());
         self.gateway.handle_query(&mut self.context, &inputs, connection, digest, query)
     }
@@ -219,7 +219,7 @@ impl Replica {
     }
 
     /// Begins to take part, once the handshake and any upgrade have ended.
-    pub(crate) fn resume_after_start(&mut self) {
+    pub(super) fn resume_after_start(&mut self) {
         if self.upgrade.is_none() {
             self.context.peers.reset_silence(self.context.now);
             self.context.send_message(Recipients::AllPeers, PeerMessage::Resume);

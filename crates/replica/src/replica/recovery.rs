@@ -5,8 +5,8 @@ use std::sync::Arc;
 use wulan_types::{Block, Micros, Record, SnapshotCertificate, Store};
 
 use crate::executor::Executor;
+use crate::replica::upgrade::Upgrade;
 use crate::snapshots::{LoadError, load_snapshot};
-use crate::upgrade::Upgrade;
 use crate::{Action, Replica, Setup};
 
 /// A replica that is replaying its log. It sends and writes nothing.
