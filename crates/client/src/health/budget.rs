@@ -6,7 +6,7 @@ use wulan_types::{Digest, Micros, SECOND};
 const HEDGE_COST: u32 = 20;
 const MAX_TOKEN_COUNT: u32 = 4 * HEDGE_COST;
 /// Longer than the time between two rounds of a search.
-const SEARCH_LEASE_DURATION: Micros = 3 * SECOND;
+const SEARCH_LEASE_DURATION: Micros = 7 * SECOND;
 /// The time between searches while receipts arrive.
 const SEARCH_INTERVAL: Micros = 20 * SECOND;
 

@@ -17,7 +17,7 @@ const MAX_HEDGE_DELAY: Micros = SECOND;
 const SEARCH_AGE: Micros = 1_500 * MILLISECOND;
 /// A terminal takes one fixed value from each range, so that terminals do not act together.
 const ROUND_INTERVAL_RANGE: (Micros, Micros) = (750 * MILLISECOND, SECOND);
-const DELAYED_ROUND_INTERVAL_RANGE: (Micros, Micros) = (4 * SECOND, 5_500 * MILLISECOND);
+const DELAYED_ROUND_INTERVAL_RANGE: (Micros, Micros) = (4 * SECOND, 5 * SECOND);
 const PROBE_INTERVAL_RANGE: (Micros, Micros) = (2 * SECOND, 3 * SECOND);
 /// The number of late requests after which the entry replica is probed.
 const LATE_COUNT_RANGE: (u64, u64) = (3, 11);
@@ -233,8 +233,13 @@ impl Router {
         }
         if search_count == 0 && hedge.is_none() {
             let age = now - submission.submitted_at;
-            let delay = self.get_hedge_delay(health, self.get_home_replica());
-            submission.retry_at = now + (delay / 4).max(age / 8).min(MAX_HEDGE_DELAY / 2);
+            // In a stall, checking every pending request often would cost more than sending them.
+            let delay = if is_cluster_slow(now, health, submission) {
+                SEARCH_AGE
+            } else {
+                age.min(MAX_HEDGE_DELAY) / 2
+            };
+            submission.retry_at = now + delay;
         } else {
             submission.retry_at = now + self.apply_jitter(ROUND_INTERVAL_RANGE);
         }
@@ -244,9 +249,7 @@ impl Router {
     /// Returns how many more replicas get `submission` in a round of its search. Only this and a
     /// failover open new connections.
     fn claim_search(&self, now: Micros, health: &mut Health, submission: &Submission) -> usize {
-        let is_cluster_slow = health.overload.is_ongoing(now)
-            || (submission.list_waiting())
-                .any(|attempt| health.get_replica(attempt.replica).has_reported_delay(now));
+        let is_cluster_slow = is_cluster_slow(now, health, submission);
         let due_at = match is_cluster_slow {
             true => {
                 submission.get_widening_time() + self.apply_jitter(DELAYED_ROUND_INTERVAL_RANGE)
@@ -288,7 +291,8 @@ impl Router {
             let is_connected = replica == self.get_home_replica()
                 || standby_replica == Some(replica)
                 || state.has_answered_after(submission.submitted_at);
-            is_connected && !state.is_avoided(now) && !state.has_reported_delay(now)
+            let is_waiting = submission.list_waiting().any(|attempt| attempt.replica == replica);
+            is_connected && !is_waiting && !state.is_avoided(now) && !state.has_reported_delay(now)
         };
         let replicas = self.order.iter().copied().filter(is_usable);
         let replica =
@@ -426,4 +430,10 @@ fn rank_replica(
     let delay = if state.is_avoided(now) { MAX_HEDGE_DELAY } else { 0 };
     let due_at = sent_at.unwrap_or(submission.submitted_at) + delay;
     (sent_at.is_some(), due_at, !state.has_answered_after(submission.submitted_at))
+}
+
+fn is_cluster_slow(now: Micros, health: &Health, submission: &Submission) -> bool {
+    let is_delayed =
+        |attempt: &Attempt| health.get_replica(attempt.replica).has_reported_delay(now);
+    health.overload.is_ongoing(now) || submission.list_waiting().any(is_delayed)
 }
