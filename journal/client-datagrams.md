@@ -1,0 +1,31 @@
+# Packets at the client port
+
+## Problem
+
+The largest bank has a quarter of the terminals. Each request cost its host 4.0 packets, so 150,000/s filled a tunnel of 145,000
+packets a second with the client port alone. A receipt of a block with 4,096 entries has about 1,390 bytes, and does fit one segment.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Delay TCP's acks | Linux delays an ack by about 40 ms on a local path. A terminal sends every 270 to 670 ms. Not built. |
+| QUIC | Has the same acks. Not built. |
+| Leave out what the terminal knows of a receipt | 6% of its bytes, and no packet. Not built. |
+| Spread the terminals | Costs each a round trip. Kept for the excess only. |
+| One datagram each way, with keys exported from the TLS session | Chosen. The receipt is the ack, and a hedge is the retransmission. |
+
+Seven replicas and one load host of six cores, 3,333 terminals of which two thirds are bank 0's, one run each:
+
+| 25,000/s | e0bf45b | 7a4dda4 |
+|---|---|---|
+| Packets a second on the load host | 93,500 | 53,800 |
+| Packets a second on bank 0's host, links included | 72,800 | 41,800 |
+| Cores of bank 0's client threads | 0.53 | 0.36 |
+
+## What failed
+
+The first version had only a rate limit, and read its socket in an ordinary task. At 83,000/s the load host's run queue starved
+that task, the socket dropped 149,000 receipts, and their hedges kept the host saturated after the load had ended. TCP had
+recovered from the same overload in 2 s. The reader now drains its socket, and a connection has at most 8 unanswered datagrams, so a
+lossy path returns to TCP.
