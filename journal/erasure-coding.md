@@ -45,3 +45,33 @@ including 5% jitter:
   no parity (`transport.md`). Smaller shards on lossy links were not tried.
 - A link learns of new loss one round trip late. Until then its messages wait for retransmissions.
 - Runs of more than three lost packets are left out of the estimate, since parity sent in the same burst cannot repair them.
+
+## Parity over packets
+
+Partial replication made most batches two or three packets long, so parity for each message cost up to 100%, and every vote was sent
+three times. Shards also kept votes and acks out of a batch's packets. Parity now covers a sliding window of 32 packets of the link,
+whatever they hold. One mechanism replaced shards, copies, and the re-encoding after a fall of the MTU.
+
+The price is that links no longer share an encoding. Coding takes 14% of the link thread at 5% loss, mostly to read cold sources.
+
+Virtual time as above, 60 MB/s of batches. Batch delay p99 / p99.9 in ms above the path's own, and MB/s sent:
+
+| Link | For each message | Sliding window |
+|---|---|---|
+| 200 ms, 2% | 5 / 5; 87 | 7 / 12; 80 |
+| 200 ms, 5% | 5 / 5; 98 | 11 / 15; 85 |
+
+On 31 hosts at 33 MB/s, 200 ms and 5% loss it sent 22% fewer packets and 12% fewer bytes, for 0.72 cores against 0.66. The batch p99 was 44 ms
+against 19, and 20 with a second thread (one run each). On 7 hosts at 62 MB/s, where the old code saturated the hosts,
+retransmissions fell from about 3,400 to 3 a second.
+
+What went wrong first:
+
+- Parity is as long as the longest source. With 8,900-byte packets it cost 64% at 2% loss, because votes counted as sources. Sources are
+  now only as long as the link's rate justifies, and leave the window once they have had their share: 40%.
+- A link with a backlog sends no parity. At 5 ms, a vote that waited for a shared packet counted as a backlog, and the p99 was 22 ms instead of 5.
+
+### The first round trip of loss
+
+With `preventive_redundancy`, a long link always sends one parity packet for eight. In virtual time, the batch p99 of the first 2 s of 2% loss
+fell from 215 to 8 ms above the path's own, for 15% more bytes before the loss.

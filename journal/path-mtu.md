@@ -73,8 +73,10 @@ an otherwise idle 32-core virtual machine, and its host was contended in the sec
 | And fat LTO instead | | 0.76, 0.81, 0.87 | |
 
 No gain exceeds that noise, so LTO was left off. In the same runs `udp` with 8,900 bytes cost 0.43 to 0.55, and `quic` with 32,000 bytes 0.59 to 0.71:
-beyond jumbo frames the cost is bytes and wake-ups, not packets. `docs/links.md` has the final figures.
+beyond jumbo frames the cost is bytes and wake-ups, not packets. In the end, six replicas at 150 MB/s took 0.58 to 0.65 cores each with `quic`, 0.45 to 0.51 with 8,900 bytes, and 0.44 to 0.51 with `udp`.
 
 The kernel's time is the same for both transports. The difference is quinn's code, spread flat over its packet builder, its map of sent packets,
 header protection and frame parsing; no function has 3%. Copies are 7% in all, mostly first reads of cold data. So `quic` stays dearer than
 the 0.1 core that we expected, and the remaining levers are larger packets and `thread_count`.
+
+Shards were later replaced by fragments of any length, which a retransmission splits anew: see `erasure-coding.md`.

@@ -49,3 +49,37 @@ A permanent bottleneck, measured from 3 to 9 s after it appears, in Mbit/s:
 It yields, but less cleanly than attempt 2, and at 200 ms it overshoots by 15 to 33%. It is not fair to TCP flows that
 share the bottleneck. When the data fits but its parity does not (600 Mbit/s, 2 to 5% loss), the load is carried, but each
 new trial of parity builds a queue: the batch p99 is 1.3 to 1.6 s. Set `redundancy = false` on such a network.
+
+## One controller for the egress
+
+That controller limited each link, but the bottleneck is usually the replica's own interface. Thirty limits cannot put a vote before another
+link's batch, or a batch before another link's bulk data, and the learner needed the capacity before a queue stands. Each link also needed to
+ramp above 16 MB/s. Steps, in the same harness with 480 Mbit/s of batches offered:
+
+1. **One-way delay, no limit at first, and a cycle of drain and probe,** for the egress and again for each link. The round trip had
+   included the peer's own queue. Goodput rose to the figures below, but each probe overflowed the buffer: the votes' p99 was 167 ms at 50 ms.
+2. **Capacity from dispersion.** The first form sampled the last packet before each ack, usually a vote, and read 35% for a true 94%.
+   Sampling large packets reads 91 to 93%, and 78 to 87% with the jitter of 200 ms. Pacing at that capacity took the p99 from 167 to 57 ms.
+3. **Noise must not limit.** Until a bottleneck is confirmed, the pacer uses an upper bound that two thirds of the links support.
+4. **A quantile of raw delays follows single links,** because their offsets are arbitrary. Fifteen slow peers then slowed the others.
+   The quantile is now of each link's growth since its queue was last empty.
+5. **Real hosts.** A tunnel behind the emulated delay shows no dispersion, and its queue fills within one interval. Overloaded replicas sent
+   up to 155,000 packets a second. So bursts are always paced, and a repeated overflow holds the rate near its recent peak at once.
+   That halved the retransmissions of the first 2 s in the harness. The utilization also counts the link thread's time.
+
+Steady state in Mbit/s, with the earlier controller's goodput from above (500 offered). Headers take 5%.
+
+| Round trip | Bottleneck | Sent | Goodput | Earlier | Votes' p50 / p99 above the path's own, ms |
+|---|---|---|---|---|---|
+| 5 ms | 400 | 403 | 379 | 349 | 8 / 32 |
+| 50 ms | 400 | 405 | 379 | 359 | 17 / 46 |
+| 200 ms | 400 | 413 | 377 | 360 | 16 / 53 |
+
+At 94% of a cap, batches take at most 14 ms above the path's own, and nothing is lost.
+
+Weaknesses:
+
+- A cap that appears below the load causes loss for about half a second at 50 ms, and for over a second at 200 ms.
+- At 200 ms, a probe or a saturating bulk transfer still overflows a 50 ms buffer: 2 to 3% of the packets are sent again.
+- Where the data fits but its parity does not (600 Mbit/s, 200 ms, 2 and 5% loss), the batch p99 is 0.45 and 0.65 s, against 1.3 to 1.6 s before.
+- It is still not fair to TCP.
