@@ -15,6 +15,8 @@ const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
 const LAG_FACTOR: f64 = 24.0;
 /// The send interval as a multiple of the poll interval.
 const SEND_TO_POLL_RATIO: Micros = 4;
+/// Under load small messages wait for a packet anyway, so frequent polls gain little.
+const POLLS_PER_SHORT_PACKET: Micros = 10;
 /// A polling thread wakes before packets at this rate can fill its receive buffer.
 const PEAK_BYTES_PER_US: usize = 1_000;
 /// Wake-ups that a quiet thread may have in a row.
@@ -25,6 +27,7 @@ pub struct CoalescingPolicy {
     max_poll_interval: Micros,
     max_send_interval: Micros,
     mean_lag_us: f64,
+    short_packet_interval: Micros,
     next_wake_up_at: Micros,
 }
 
@@ -35,8 +38,13 @@ impl CoalescingPolicy {
             max_poll_interval: (socket_buffer_bytes / PEAK_BYTES_PER_US) as Micros,
             max_send_interval: options.max_coalescing_us,
             mean_lag_us: 0.0,
+            short_packet_interval: 0,
             next_wake_up_at: 0,
         }
+    }
+
+    pub fn set_short_packet_interval(&mut self, interval: Micros) {
+        self.short_packet_interval = interval;
     }
 
     /// Records a wake-up, and how late it is if a timer caused it.
@@ -60,7 +68,8 @@ impl CoalescingPolicy {
     }
 
     pub fn get_poll_interval(&self) -> Micros {
-        let interval = self.get_send_interval() / SEND_TO_POLL_RATIO;
+        let interval = (self.get_send_interval() / SEND_TO_POLL_RATIO)
+            .max(self.short_packet_interval / POLLS_PER_SHORT_PACKET);
         interval.max(self.min_poll_interval).min(self.max_poll_interval)
     }
 }

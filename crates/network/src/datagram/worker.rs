@@ -136,6 +136,7 @@ impl Worker {
         let slots = &mut self.peers.0;
         self.egress.set_min_short_packet_interval(self.coalescing.get_send_interval());
         self.egress.update_rates(now, slots.iter_mut().filter_map(|slot| slot.peer.get_link()));
+        self.coalescing.set_short_packet_interval(self.egress.get_short_packet_interval());
         let mut egress = self.egress.get_statistics();
         egress.packet_counts.total = slots.iter().map(|slot| slot.line.get_packet_count()).sum();
         let links = slots.iter().map(|slot| (slot.index, slot.peer.get_statistics(now)));
