@@ -70,7 +70,9 @@ fn every_key_of_the_example_config_exists() {
     let lines: Vec<_> = lines.map(|line| uncomment_key(line).unwrap_or(line)).collect();
     let config: NodeConfig = toml::from_str(&lines.join("\n")).unwrap();
     assert!(config.storage.retention_bytes.is_some());
-    assert_eq!(config.network, NodeConfig::default().network);
+    let mut network = NodeConfig::default().network;
+    network.select_thread_count(1, 4);
+    assert_eq!(config.network, network);
 }
 
 #[test]
