@@ -14,20 +14,35 @@ use super::EpochProgress;
 use crate::arm::Arm;
 use crate::statistics::select_percentile;
 
-const MIN_WINDOW_US: Micros = 150 * MILLISECOND;
+const MIN_WINDOW_US: Micros = 115 * MILLISECOND;
 const MAX_LANE_SAMPLES: usize = 256;
 /// Scheduling and processing on an idle machine.
 const BASE_SLACK_US: Micros = 15 * MILLISECOND;
 /// What a lane's owner can add by withholding a batch from the leader, besides round trips and syncs.
 const FETCH_SLACK_US: Micros = 50 * MILLISECOND;
-/// A single late lane needs this many windows in a row. f + 1 late lanes need one.
-const LATE_LANE_WINDOWS: u8 = 3;
+/// A single late lane needs this many windows in a row.
+const LATE_LANE_WINDOWS: u8 = 4;
+/// f + 1 late lanes need two windows of this many, and a rotating leader two proposals. Faulty
+/// members can hold a correct leader back once, and so can its host.
+const LATE_HISTORY_LENGTH: u32 = 4;
 /// One stall proves nothing, but this many in twice as many epochs set the tail latency.
 const REPEATED_STALL_COUNT: usize = 3;
 /// How long a complaint counts towards the back-off.
 const COMPLAINT_MEMORY_US: Micros = 30 * SECOND;
 /// The same with rotating leaders, where one disturbance draws complaints about many.
 const ROTATING_COMPLAINT_MEMORY_US: Micros = 2 * SECOND;
+
+/// One bit for each of the latest samples, set if it was late.
+#[derive(Clone, Copy, Default)]
+struct LateHistory(u8);
+
+impl LateHistory {
+    /// Records a sample, and returns whether it is late and not the only late one.
+    fn record_sample(&mut self, is_late: bool) -> bool {
+        self.0 = (self.0 << 1 | u8::from(is_late)) & ((1 << LATE_HISTORY_LENGTH) - 1);
+        is_late && self.0 > 1
+    }
+}
 
 #[derive(Clone, Default)]
 struct StallTimes(VecDeque<Micros>);
@@ -50,6 +65,8 @@ pub(super) struct LeaderWatch {
     initial_round_trip_us: Micros,
     lane_delays: Vec<Vec<Micros>>,
     late_window_counts: Vec<u8>,
+    /// By leader. It outlasts a term, so that short terms hide nothing.
+    late_histories: Vec<LateHistory>,
     /// The ends of the recent windows in which the watched leader stalled more than f lanes.
     stall_times: StallTimes,
     /// The same for each lane alone, whose owner can explain a shorter stall.
@@ -76,6 +93,7 @@ impl LeaderWatch {
             initial_round_trip_us: 0,
             lane_delays: vec![Vec::new(); replica_count],
             late_window_counts: vec![0; replica_count],
+            late_histories: vec![LateHistory::default(); replica_count],
             stall_times: StallTimes::default(),
             lane_stall_times: vec![StallTimes::default(); replica_count],
             newest_proposer: None,
@@ -180,12 +198,15 @@ impl LeaderWatch {
             Some(leader) => {
                 let bound = compute_bound(leader);
                 let fetch_time = 2 * round_trip + 4 * environment.sync_us + FETCH_SLACK_US;
-                let is_slow = self.check_lanes(now, bound, fetch_time, configuration);
+                let is_slow = self.check_lanes(now, leader, bound, fetch_time, configuration);
                 Vec::from_iter(is_slow.then_some(leader))
             }
             None => (0..)
-                .zip(&self.rotation_delays)
-                .filter_map(|(leader, &delay)| (delay > compute_bound(leader)).then_some(leader))
+                .zip(self.rotation_delays.iter().zip(&mut self.late_histories))
+                .filter_map(|(leader, (&delay, history))| {
+                    (delay > 0 && history.record_sample(delay > compute_bound(leader)))
+                        .then_some(leader)
+                })
                 .collect(),
         };
         if !is_same_leader {
@@ -212,6 +233,7 @@ impl LeaderWatch {
     fn check_lanes(
         &mut self,
         now: Micros,
+        leader: ReplicaId,
         bound: Micros,
         fetch_time: Micros,
         configuration: &EpochConfiguration,
@@ -240,9 +262,15 @@ impl LeaderWatch {
                 if delay > bound + fetch_time { late_window_count.saturating_add(1) } else { 0 };
         }
         let fault_bound = get_fault_bound(self.lane_delays.len());
+        // A window with few samples is no sign of a timely leader.
+        let is_sampled =
+            self.lane_delays.iter().filter(|delays| delays.len() > 1).count() > fault_bound;
+        let history = self.late_histories.get_mut(usize::from(leader)).filter(|_| is_sampled);
+        let is_late =
+            history.is_some_and(|history| history.record_sample(late_lane_count > fault_bound));
         self.stall_times.record_window(now, stalled_lane_count > fault_bound, epoch_duration)
             || is_lane_stalling
-            || late_lane_count > fault_bound
+            || is_late
             || self.late_window_counts.iter().any(|&count| count >= LATE_LANE_WINDOWS)
     }
 

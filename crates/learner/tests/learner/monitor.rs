@@ -113,7 +113,7 @@ fn one_lane_must_be_later_than_a_fetch_explains() {
 }
 
 #[test]
-fn stall_jump_and_overload_sample_no_complaint() {
+fn stall_jump_and_overload_cause_no_complaint() {
     let mut watch = Watch::new(ProtocolKind::Prime);
     watch.run_for(1_000, |_| 10);
     watch.run_for(50, |_| 300);
@@ -129,7 +129,7 @@ fn stall_jump_and_overload_sample_no_complaint() {
 }
 
 #[test]
-fn short_stalls_sample_a_complaint_only_if_they_recur() {
+fn short_stalls_cause_a_complaint_only_if_they_recur() {
     for (period_ms, expected) in [(2_000, &NOBODY[..]), (500, &[0])] {
         let mut watch = Watch::new(ProtocolKind::Pbft);
         for _ in 0..4 {
