@@ -16,6 +16,8 @@ pub const WINDOW_LENGTH: u64 = SourceMask::BITS as u64;
 /// The decoder keeps the sources of this many packet numbers, and the equations that lack them.
 const HISTORY_LENGTH: u64 = 4 * WINDOW_LENGTH;
 const MAX_EQUATION_COUNT: usize = 24;
+/// Updating one coefficient takes about as long as multiplying this many bytes.
+const COEFFICIENT_WORK_BYTES: usize = 512;
 
 /// Bit `i` names the packet `i + 1` numbers before the parity packet.
 pub type SourceMask = u32;
@@ -61,6 +63,7 @@ impl Equation {
         }
         self.coefficients.retain(|_, coefficient| *coefficient != 0);
         add_terms(&mut self.sum, [(factor, other.sum.as_slice())].into_iter())
+            + COEFFICIENT_WORK_BYTES * self.coefficients.len().max(other.coefficients.len())
     }
 }
 
@@ -87,6 +90,10 @@ impl Decoder {
     }
 
     pub fn insert_parity(&mut self, number: u64, mask: SourceMask, symbol: &[u8]) {
+        self.advance_history(number);
+        if self.highest_number - number > HISTORY_LENGTH - WINDOW_LENGTH {
+            return;
+        }
         let numbers = (1..=WINDOW_LENGTH.min(number))
             .filter(|distance| mask >> (distance - 1) & 1 == 1)
             .map(|distance| (number - distance, get_coefficient(distance)));
@@ -124,6 +131,11 @@ impl Decoder {
         let (stored_number, stored) = &mut self.sources[(number % HISTORY_LENGTH) as usize];
         *stored_number = Some(number);
         symbol.clone_into(stored);
+        self.advance_history(number);
+    }
+
+    /// Drops old equations, which bounds the unknowns of the others.
+    fn advance_history(&mut self, number: u64) {
         self.highest_number = self.highest_number.max(number);
         let first_number = self.highest_number.saturating_sub(HISTORY_LENGTH);
         self.equations

@@ -49,7 +49,7 @@ const FAILURE_TIMEOUT: Micros = 3 * SECOND;
 const MAX_DELIVERIES_PER_S: f64 = 8_000.0;
 const DELIVERY_BURST: f64 = WINDOW_MESSAGES as f64;
 /// Decoding is charged to the receive rate limit, at this many bytes of work for one received byte.
-const DECODING_COST_DIVISOR: usize = 8;
+const DECODING_COST_DIVISOR: usize = 4;
 /// A link packet of this length fits in the 1,200 bytes that QUIC requires every path to carry.
 const MIN_PACKET_CAPACITY: usize = 1_154;
 /// Approximate IP, UDP and encryption bytes of a packet.
