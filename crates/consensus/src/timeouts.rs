@@ -154,7 +154,7 @@ impl Timeouts {
 
     /// Returns how long after a quorum a lane may be ready for a round. A leader would add as much.
     pub fn get_round_allowance(&self) -> Micros {
-        self.round_trip / 2 + 2 * self.sync_duration + self.block_interval + PROCESSING_MARGIN
+        (self.round_trip / 2).max(PROCESSING_MARGIN) + 2 * self.sync_duration + self.block_interval
     }
 
     /// Returns for how long rounds may exceed their allowance before a leader is requested.

@@ -132,6 +132,9 @@ impl Learner {
         let has_new_reports = new_reporters.len() > get_fault_bound(self.reports.reports.len());
         self.capacity.record_epoch(&self.configuration, input, &self.reports, has_new_reports);
         let is_saturated = self.capacity.is_saturated();
+        let is_repeated_fallback = is_leaderless
+            && input.last_proposer.is_some()
+            && self.lanes.is_leaderless_suspended(input);
         reasons.extend(self.lanes.record_failures(&self.configuration, input, is_saturated));
         let has_failures = has_failures || !reasons.is_empty();
         let active_lanes = self.lanes.list_active_lanes(input);
@@ -148,7 +151,11 @@ impl Learner {
         };
         let current_leader = self.find_current_leader(input);
         let mut random = Random::new(&self.cluster_id, Stream::Leaders, input.epoch);
-        let leader = ranking.choose_leader(current_leader, &mut random);
+        // A leader that serves only the end of each epoch is never watched long enough for a complaint.
+        let leader = match is_repeated_fallback {
+            true => ranking.sample_successor(current_leader, &mut random),
+            false => ranking.choose_leader(current_leader, &mut random),
+        };
         if leader != self.configuration.leader_order[0] {
             reasons.push(Reason::LeaderReplaced { successor: leader });
         }

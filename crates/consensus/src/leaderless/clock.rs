@@ -64,7 +64,11 @@ impl RoundClock {
 
     /// Returns how many peers have sealed the next round or a later one.
     pub fn count_members_ahead(&self) -> usize {
-        self.samples.iter().filter(|(round, _)| *round >= self.next_round).count()
+        self.count_members_at(self.next_round)
+    }
+
+    fn count_members_at(&self, min_round: Slot) -> usize {
+        self.samples.iter().filter(|(round, _)| *round >= min_round).count()
     }
 
     pub fn is_round_due(&self, now: Micros) -> bool {
@@ -81,10 +85,17 @@ impl RoundClock {
         self.is_paused = true;
     }
 
-    /// Records that the next round was sealed `now`, and schedules the one after it.
-    pub fn advance_round(&mut self, now: Micros) {
+    /// Records that the next round was sealed `now`, and schedules the one after it. `delay` is the
+    /// one-way delay to a quorum.
+    pub fn advance_round(&mut self, now: Micros, delay: Micros) {
         if std::mem::take(&mut self.is_paused) {
             (self.due_at, self.resumed_round) = (now, self.next_round);
+        }
+        // Overdue rounds are made up only as far as f + 1 peers can have sealed them. The others
+        // would be empty blocks, whose cost can make the next epoch's rounds overdue again.
+        let expected_round = self.next_round.saturating_sub(delay / self.interval);
+        if self.count_members_at(expected_round) <= self.fault_bound {
+            self.due_at = self.due_at.max(now.saturating_sub(self.interval / 2));
         }
         self.next_round += 1;
         let own_time = self.due_at.min(now) + self.interval;
@@ -99,5 +110,24 @@ impl RoundClock {
         // of a round trip estimate that lags behind a change.
         self.due_at = (own_time.midpoint(midpoint))
             .clamp(own_time - self.interval / 2, own_time + self.interval);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overdue_rounds_are_made_up_only_as_far_as_the_peers_can_be() {
+        let (interval, delay, now) = (10, 30, 1_000);
+        for (peer_round, expected_count) in [(0, 4), (20, 24)] {
+            let mut clock = RoundClock::new(4, interval, 0);
+            clock.record_sample(1, 300, now);
+            (2..4).for_each(|member| clock.record_sample(member, peer_round, now - delay));
+            while clock.is_round_due(now) {
+                clock.advance_round(now, delay);
+            }
+            assert_eq!(clock.get_next_round() - 1, expected_count);
+        }
     }
 }

@@ -125,7 +125,7 @@ impl Rounds {
             self.clock.pause_rounds();
             return None;
         }
-        self.clock.advance_round(now);
+        self.clock.advance_round(now, context.timeouts.get_round_trip() / 2);
         let input = host.seal_round();
         self.closing_round_count += u64::from(input.is_closing);
         let content = RoundContent {

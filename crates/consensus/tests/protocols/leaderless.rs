@@ -86,7 +86,7 @@ fn stopped_lane_causes_a_fallback_that_accuses_no_leader() {
 
 #[test]
 fn lane_that_is_always_late_causes_a_fallback_only_if_a_leader_is_faster() {
-    for (lag, expected_view) in [(40 * MILLISECOND, 0), (150 * MILLISECOND, 1)] {
+    for (lag, expected_view) in [(30 * MILLISECOND, 0), (60 * MILLISECOND, 1)] {
         let mut cluster = Cluster::with_defaults(Leaderless, 4);
         cluster.make_scripted(3);
         cluster.run_for(cluster.delay + lag);

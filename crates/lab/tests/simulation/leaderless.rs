@@ -74,3 +74,18 @@ fn faulty_lane_is_dropped_within_three_epochs_and_no_leader_is_barred() {
         assert!(!reasons.any(|reason| matches!(reason, wulan_types::Reason::LeaderFailed { .. })));
     }
 }
+
+#[test]
+fn lane_whose_links_are_slow_is_dropped_and_still_ordered() {
+    let mut plan = create_wide_area_plan(7, Policy::Fixed(Leaderless), 6 * SECOND);
+    plan.scenario.sites = toml::from_str("near = [0, 1, 2, 3, 4, 5]\nfar = [6]").unwrap();
+    let link = toml::from_str("between = ['near', 'far']\nrtt_ms = 260").unwrap();
+    plan.scenario.phases[0].links.push(link);
+    let outcome = run_checked(&plan);
+    let mut blocks =
+        outcome.chain.iter().filter(|block| block.get_ordering_protocol() == Leaderless);
+    assert!(blocks.any(|block| {
+        outcome.summary.epochs[block.header.epoch as usize].inactive_lanes == [6]
+            && block.batches.iter().any(|id| id.lane == 6)
+    }));
+}
