@@ -65,6 +65,11 @@ impl Outputs {
                     replies.push(Reply::Receipts { block, recipients });
                 }
                 Action::Certified(certified) => {
+                    if let Some(record) = certified.block.decision.get_record() {
+                        self.verifier
+                            .pacing
+                            .set_batch_interval(record.decision.configuration.batch_interval_us);
+                    }
                     self.recorder.record_block(certified.block.clone(), get_unix_time());
                 }
                 Action::SetAdmission(state) => self.gateway.set_admission(state),
@@ -120,6 +125,7 @@ impl CoreLoop {
             if duration > SLOW_ITERATION {
                 tracing::debug!(duration_us = duration, "an iteration of the core thread was slow");
             }
+            self.outputs.verifier.pacing.pause_thread();
         }
         self.outputs.peers.network.shut_down();
         self.outputs.log.shut_down();

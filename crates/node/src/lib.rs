@@ -21,6 +21,7 @@ mod inbox;
 mod logging;
 mod offenders;
 mod operator;
+mod pacing;
 mod peers;
 mod process;
 mod run;

@@ -101,11 +101,6 @@ impl Node {
         storage: Arc<Storage>,
         limits: ConnectionLimits,
     ) -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads((home.config.get_thread_count() / 2).clamp(2, 6))
-            .thread_name("client")
-            .enable_all()
-            .build()?;
         let clock = Clock::new();
         let committee = keyring.committee.clone();
         let cluster_id = committee.cluster_id;
@@ -113,6 +108,13 @@ impl Node {
         let activity = Activity::new(home.replica_id);
         activity.open_switch_log(home.data_directory.join("switches.json"));
         let verifier = Verifier::new(committee, inbox.clone(), activity.clone(), clock);
+        let pacing = verifier.pacing.clone();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads((home.config.get_thread_count() / 2).clamp(2, 6))
+            .thread_name("client")
+            .on_thread_park(move || pacing.pause_thread())
+            .enable_all()
+            .build()?;
         let gateway =
             Gateway::new(limits.client, cluster_id, verifier.clone(), activity.clone(), clock);
         let status = Arc::new(StatusSource {

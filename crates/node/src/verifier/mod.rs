@@ -9,6 +9,7 @@ mod pool;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use wulan_replica::Event;
 use wulan_types::{ClientMessage, Committee, Digest, Refusal, ReplicaId, SignatureCheck};
@@ -19,6 +20,7 @@ use crate::activity::Activity;
 use crate::clock::{Clock, get_unix_time};
 use crate::inbox::{Inbox, MESSAGE_OVERHEAD_BYTES};
 use crate::offenders::Offenders;
+use crate::pacing::Pacing;
 use crate::process::spawn_thread;
 use crate::terminals::Session;
 use crate::trace::Milestone;
@@ -97,6 +99,7 @@ pub(crate) struct Verifier {
     new_pool: Pool,
     suspect_pool: Pool,
     pub offenders: Arc<Offenders>,
+    pub pacing: Arc<Pacing>,
     committee: Arc<Committee>,
     inbox: Arc<Inbox>,
     activity: Arc<Activity>,
@@ -114,6 +117,7 @@ impl Verifier {
             trusted_pool: Pool::default(),
             new_pool: Pool::default(),
             suspect_pool: Pool::default(),
+            pacing: Arc::default(),
             offenders: Arc::new(Offenders::new(committee.get_size())),
             committee,
             inbox,
@@ -177,9 +181,12 @@ impl Verifier {
 
     fn run_worker(&self, pool: &Pool) {
         let mut group = Vec::new();
+        let mut partial_group_at = None;
         pool.register_worker();
         loop {
-            pool.take_group(&mut group);
+            pool.take_group(&mut group, partial_group_at);
+            let delay = self.pacing.get_group_delay();
+            partial_group_at = (!delay.is_zero()).then(|| Instant::now() + delay);
             self.process_group(&mut group);
         }
     }

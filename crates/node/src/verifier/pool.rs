@@ -4,6 +4,7 @@
 //! all that has queued during its previous group, and another wakes only for a full group.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -22,8 +23,20 @@ struct State {
     terminal_works: VecDeque<Work>,
     signature_count: usize,
     terminal_bytes: usize,
-    /// Workers that are verifying a group.
+    /// Workers that are verifying a group, or waiting for it to fill.
     active_count: usize,
+    waits_for_full_groups: bool,
+}
+
+impl State {
+    /// Returns how many queued signatures need a further worker.
+    fn get_wakeup_count(&self) -> usize {
+        match (self.active_count, self.waits_for_full_groups) {
+            (0, _) => 1,
+            (_, false) => GROUP_SIZE,
+            (_, true) => MAX_GROUP_SIZE,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -61,24 +74,32 @@ impl Pool {
     }
 
     fn wake_worker(&self, state: MutexGuard<'_, State>) {
-        let min_count = if state.active_count == 0 { 1 } else { GROUP_SIZE };
-        let needs_worker = state.signature_count >= min_count;
+        let needs_worker = state.signature_count >= state.get_wakeup_count();
         drop(state);
         if needs_worker {
             self.wakeup.notify_one();
         }
     }
 
-    /// Blocks until there is work, and moves up to one group of it into `group`.
-    pub fn take_group(&self, group: &mut Vec<Work>) {
+    /// Blocks until there is work, and moves up to one group of it into `group`. Before
+    /// `partial_group_at`, only a group of the largest size ends the wait.
+    pub fn take_group(&self, group: &mut Vec<Work>, partial_group_at: Option<Instant>) {
         let mut state = self.state.lock();
+        state.waits_for_full_groups = partial_group_at.is_some();
+        if let Some(deadline) = partial_group_at
+            && state.active_count == 1
+            && state.signature_count < MAX_GROUP_SIZE
+        {
+            self.wakeup.wait_until(&mut state, deadline);
+        }
         state.active_count -= 1;
         // A partial group is left to an active worker, which takes it when it has finished.
-        while state.signature_count < if state.active_count == 0 { 1 } else { GROUP_SIZE / 2 } {
+        while state.signature_count < state.get_wakeup_count().div_ceil(2) {
             self.wakeup.wait(&mut state);
         }
         state.active_count += 1;
-        let group_size = (state.signature_count / 2).clamp(GROUP_SIZE, MAX_GROUP_SIZE);
+        let group_size =
+            (state.signature_count / 2).clamp(state.get_wakeup_count(), MAX_GROUP_SIZE);
         let mut signature_count = 0;
         while signature_count < group_size
             && let Some(work) =
