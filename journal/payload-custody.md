@@ -51,6 +51,8 @@ fragments need a commitment of their own, since a faulty owner's would prove not
   at that rate too, and covered 15 blocks a second. A round is now half a second of the current rate.
 - **Yielding to the latest sample.** A rebuild's own burst looked like load, so it ran at an eighth of its rate in an idle cluster,
   and had not ended after 60 s. With half of the last 16 samples it ended after 35 s.
+- **The history fill was fast enough.** It stored one block in each job. A sweep with jobs of 100 ms showed a wiped member
+  still faulty after 60 s. One job now stores every complete block.
 - **Replaced members as substitutes.** Ten members that restart together would copy each other's shares seconds before all
   are reinstated. A replaced member now postpones that duty.
 

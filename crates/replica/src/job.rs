@@ -15,7 +15,7 @@ use crate::executor::Executor;
 use crate::queries::{IncompleteReceipts, Read};
 use crate::snapshots::{LoadError, SnapshotDraft, load_snapshot};
 use crate::transfer::{
-    DownloadedBlock, find_missing_heights, link_chunks, read_response, store_block,
+    DownloadedBlock, FillResult, find_missing_heights, link_chunks, read_response, store_blocks,
 };
 use crate::{ConnectionId, TransferRequest, TransferResponse};
 
@@ -46,7 +46,7 @@ pub(crate) enum Task {
     LinkChunks(Arc<SnapshotCertificate>),
     /// Holds the heights to skip.
     FindMissingHeights(Option<RangeInclusive<Height>>),
-    FillHistory(Box<DownloadedBlock>),
+    FillHistory(Vec<DownloadedBlock>),
     Custody(Box<CustodyTask>, Keyring),
 }
 
@@ -59,7 +59,7 @@ pub(crate) enum TaskResult {
     SnapshotInstalled(Arc<SnapshotCertificate>, Result<Box<Executor>, LoadError>),
     ChunksLinked { height: Height, missing: BTreeSet<u32> },
     MissingHeights(Option<RangeInclusive<Height>>),
-    HistoryFilled { peer: ReplicaId, height: Height, is_valid: bool },
+    HistoryFilled(FillResult),
     IncompleteRead(Box<IncompleteReceipts>),
     Custody(Box<CustodyResult>),
 }
@@ -117,11 +117,7 @@ impl Job {
             Task::FindMissingHeights(skipped) => {
                 TaskResult::MissingHeights(find_missing_heights(store, skipped))
             }
-            Task::FillHistory(block) => TaskResult::HistoryFilled {
-                peer: block.source,
-                height: block.outline.certificate.header.height,
-                is_valid: store_block(store, *block)?,
-            },
+            Task::FillHistory(blocks) => TaskResult::HistoryFilled(store_blocks(store, blocks)?),
         }))
     }
 }

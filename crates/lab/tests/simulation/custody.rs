@@ -206,3 +206,14 @@ fn ten_crashes_under_load_cause_less_repair_than_one_second_of_batches() {
     assert!((1..batch_bytes).contains(&repair_bytes), "{repair_bytes} of {batch_bytes}");
     assert_replicated_within(&statuses, 8);
 }
+
+#[test]
+fn slow_jobs_do_not_limit_a_rebuild_to_one_block_each() {
+    let mut plan = create_partial_plan(20 * SECOND);
+    (plan.noise.mean_job_us, plan.parameters.snapshot_interval_us) = (SECOND / 10, SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(100.0);
+    add_disruption(&mut plan, 6 * SECOND..7 * SECOND, create_fault(FaultKind::Wipe, &[1]));
+    let statuses = record_statuses(&plan, 9, |_| {});
+    assert!(statuses[6].certified_height > 200);
+    assert_eq!(statuses[19].member_health[1], MemberHealth::Healthy);
+}

@@ -330,9 +330,11 @@ impl Replica {
             TaskResult::MissingHeights(heights) => {
                 self.history_fill.handle_missing_heights(context.now, heights)
             }
-            TaskResult::HistoryFilled { peer, height, is_valid } => {
-                self.custody.add_filled_heights(&self.executor.state.custody, height..=height);
-                self.history_fill.handle_filled(context, peer, is_valid)
+            TaskResult::HistoryFilled(result) => {
+                for &height in &result.stored_heights {
+                    self.custody.add_filled_heights(&self.executor.state.custody, height..=height);
+                }
+                self.history_fill.handle_filled(context, &result)
             }
         }
     }

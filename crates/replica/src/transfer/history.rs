@@ -64,11 +64,14 @@ impl HistoryFill {
             return context.run_task(Task::FindMissingHeights(self.skipped.clone()));
         }
         let Some(heights) = self.heights.clone() else { return };
-        if self.downloader.get_block_mut(*heights.end()).is_some_and(|block| block.is_complete())
-            && let Some(block) = self.downloader.take_block(*heights.end())
-        {
+        let take_complete = |height| {
+            self.downloader.get_block_mut(height).filter(|block| block.is_complete())?;
+            self.downloader.take_block(height)
+        };
+        let blocks: Vec<_> = heights.clone().rev().map_while(take_complete).collect();
+        if !blocks.is_empty() {
             self.is_job_running = true;
-            context.run_task(Task::FillHistory(Box::new(block)));
+            context.run_task(Task::FillHistory(blocks));
         } else if self.bytes.has_capacity(context.now) {
             self.downloader
                 .send_requests(context, heights.clone(), |peer| peer.progress.certified_height);
@@ -116,19 +119,18 @@ impl HistoryFill {
         }
     }
 
-    pub fn handle_filled(&mut self, context: &Context, peer: ReplicaId, is_valid: bool) {
+    pub fn handle_filled(&mut self, context: &Context, result: &FillResult) {
+        let stored_count = result.stored_heights.len() as u64;
         self.is_job_running = false;
-        match self.heights.take() {
-            Some(heights) if is_valid && heights.start() < heights.end() => {
-                self.heights = Some(*heights.start()..=heights.end() - 1);
-                self.search_at = context.now + STALL_TIMEOUT;
-            }
-            _ => self.search_at = context.now,
-        }
-        if is_valid {
-            self.window_length = (self.window_length + 1).min(MAX_ITEM_COUNT as u64);
+        self.heights = (self.heights.take())
+            .map(|heights| *heights.start()..=heights.end() - stored_count)
+            .filter(|heights| !heights.is_empty() && result.invalid_source.is_none());
+        self.search_at = context.now + if self.heights.is_some() { STALL_TIMEOUT } else { 0 };
+        if stored_count > 0 {
+            self.window_length = (self.window_length + stored_count).min(MAX_ITEM_COUNT as u64);
             self.skip_length = 1;
-        } else {
+        }
+        if let Some(peer) = result.invalid_source {
             self.downloader.penalize_peer(context, peer);
         }
     }
@@ -146,10 +148,28 @@ pub(crate) fn find_missing_heights(
     }
 }
 
-/// Stores a downloaded block. Returns false if its results do not match its header.
-pub(crate) fn store_block(store: &dyn Store, downloaded: DownloadedBlock) -> io::Result<bool> {
-    let Some((block, certificate, batches)) = rebuild_block(downloaded) else { return Ok(false) };
-    store.fill_history(Arc::new(block), certificate, batches).map(|()| true)
+#[derive(Default)]
+pub(crate) struct FillResult {
+    pub stored_heights: Vec<Height>,
+    /// The peer whose results did not match the next block's header.
+    invalid_source: Option<ReplicaId>,
+}
+
+/// Stores `blocks`, up to the first invalid one.
+pub(crate) fn store_blocks(
+    store: &dyn Store,
+    blocks: Vec<DownloadedBlock>,
+) -> io::Result<FillResult> {
+    let mut result = FillResult::default();
+    for downloaded in blocks {
+        let source = downloaded.source;
+        let Some((block, certificate, batches)) = rebuild_block(downloaded) else {
+            return Ok(FillResult { invalid_source: Some(source), ..result });
+        };
+        result.stored_heights.push(block.header.height);
+        store.fill_history(Arc::new(block), certificate, batches)?;
+    }
+    Ok(result)
 }
 
 /// Rebuilds a block's entries from its batches and its outline's results, and verifies them.

@@ -11,7 +11,9 @@ mod server;
 mod snapshot;
 
 pub(crate) use download::{DownloadedBlock, Downloader};
-pub(crate) use history::{HistoryFill, find_missing_heights, rebuild_block, store_block};
+pub(crate) use history::{
+    FillResult, HistoryFill, find_missing_heights, rebuild_block, store_blocks,
+};
 pub(crate) use payloads::{
     FetchPolicy, FetchedPayload, FinishedFetch, MissingPayload, PayloadFetcher,
 };
