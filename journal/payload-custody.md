@@ -53,6 +53,8 @@ fragments need a commitment of their own, since a faulty owner's would prove not
   and had not ended after 60 s. With half of the last 16 samples it ended after 35 s.
 - **The history fill was fast enough.** It stored one block in each job. A sweep with jobs of 100 ms showed a wiped member
   still faulty after 60 s. One job now stores every complete block.
+- **The own ack in the snapshot describes this disk.** A wiped member restarts from a fetched snapshot that predates the wipe. One
+  seed in 77,000 then acknowledged a share that it had not finished fetching. An ack that the log later lowers is now checked again.
 - **Replaced members as substitutes.** Ten members that restart together would copy each other's shares seconds before all
   are reinstated. A replaced member now postpones that duty.
 

@@ -28,6 +28,8 @@ pub(super) struct CustodyCheck {
     holders: Vec<Holder>,
     /// Partially replicated batches that a member has logged in full, with valid signatures.
     valid_batches: BTreeSet<BatchId>,
+    /// The logged batches that carry an ack.
+    ack_batches: BTreeSet<BatchId>,
     /// Each payload up to this height has been found since the faulty members last changed.
     checked_height: Height,
     faulty_members: Vec<bool>,
@@ -39,6 +41,7 @@ impl CustodyCheck {
         Self {
             holders: vec![Holder::default(); replica_count],
             valid_batches: BTreeSet::new(),
+            ack_batches: BTreeSet::new(),
             checked_height: 0,
             faulty_members: Vec::new(),
             has_exceeded_fault_bound: false,
@@ -77,10 +80,13 @@ impl World<'_> {
         }
         let machine = &self.machines[index];
         let disk = machine.disk.lock_contents();
-        // After a loss of its disk a member fetches its former batches, whose acks are void.
+        // After a loss of its disk a member logs its former batches again, whose acks are void.
+        let has_ack =
+            batch.controls.iter().any(|control| matches!(control, Control::CustodyAck(_)));
+        let is_new = has_ack && self.custody.ack_batches.insert(batch.id);
         let is_exempt =
             machine.is_byzantine || machine.has_state_loss || disk.has_discarded_payloads;
-        if machine.id != batch.id.lane || is_exempt {
+        if !is_new || machine.id != batch.id.lane || is_exempt {
             return Ok(());
         }
         for control in &batch.controls {

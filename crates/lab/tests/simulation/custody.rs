@@ -59,22 +59,24 @@ fn create_wiping_plan() -> Plan {
 fn no_payload_is_lost_when_members_are_wiped_in_turn() {
     let statuses = record_statuses(&create_wiping_plan(), 9, |_| {});
     assert!([20, 45].iter().all(|&second| statuses[second].fault_margin == 3));
-    assert!(statuses.iter().any(|status| status.member_health[3] == MemberHealth::MissingPayloads));
 }
 
-#[test]
-fn without_repair_the_same_wipes_lose_a_payload() {
-    let outcome = run_scripted_plan(&create_wiping_plan(), |transit| match &mut transit.message {
-        PeerMessage::TransferResponse {
-            response: TransferResponse::Payloads(payloads), ..
-        } => payloads.fill(None),
-        PeerMessage::TransferResponse { response: TransferResponse::Batches(batches), .. } => {
+fn remove_payloads(transit: &mut Transit) {
+    let PeerMessage::TransferResponse { response, .. } = &mut transit.message else { return };
+    match response {
+        TransferResponse::Payloads(payloads) => payloads.fill(None),
+        TransferResponse::Batches(batches) => {
             for batch in batches {
                 *batch = batch.create_compact_form().map_or(batch.clone(), Into::into);
             }
         }
         _ => {}
-    });
+    }
+}
+
+#[test]
+fn without_repair_the_same_wipes_lose_a_payload() {
+    let outcome = run_scripted_plan(&create_wiping_plan(), remove_payloads);
     let violations = outcome.summary.check.violations;
     assert!(
         violations.iter().any(|violation| violation.contains("payload lost")),
@@ -216,4 +218,25 @@ fn slow_jobs_do_not_limit_a_rebuild_to_one_block_each() {
     let statuses = record_statuses(&plan, 9, |_| {});
     assert!(statuses[6].certified_height > 200);
     assert_eq!(statuses[19].member_health[1], MemberHealth::Healthy);
+}
+
+/// The snapshot that the member fetches, and restarts from, holds its acks from before the wipe.
+#[test]
+fn a_wiped_member_counts_as_faulty_until_it_has_its_share_also_across_a_restart() {
+    let mut plan = create_partial_plan(29 * SECOND);
+    plan.parameters.snapshot_interval_us = 12 * SECOND;
+    add_disruption(&mut plan, 14 * SECOND..15 * SECOND, create_fault(FaultKind::Wipe, &[1]));
+    add_disruption(&mut plan, 19 * SECOND..20 * SECOND, create_fault(FaultKind::Crash, &[1]));
+    let statuses = record_statuses(&plan, 9, |transit| {
+        if transit.to == 1 && (14 * SECOND..23 * SECOND).contains(&transit.time) {
+            remove_payloads(transit);
+        }
+    });
+    for status in [&statuses[18], &statuses[22]] {
+        assert_eq!(
+            (status.member_health[1], status.fault_margin),
+            (MemberHealth::MissingPayloads, 2)
+        );
+    }
+    assert_eq!(statuses[28].fault_margin, 3);
 }

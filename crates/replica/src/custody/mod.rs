@@ -61,6 +61,8 @@ pub(crate) struct Custody {
     oldest_height: Option<Height>,
     /// The replacements whose heights have been queued.
     replacements: Replacements,
+    /// Up to these heights, only the own acks from before this start show that a duty is met.
+    unchecked_heights: [(Duty, Height); 2],
     recent_blocks: RecentBlocks,
     submitted_requests: SubmittedRequests,
     fetcher: PayloadFetcher<Purpose>,
@@ -80,11 +82,13 @@ fn run_task(context: &mut Context, task: CustodyTask) {
 }
 
 impl Custody {
-    /// Starts from the snapshot's state `chain`. The own acks in it are this disk's.
+    /// Starts from the snapshot's state `chain`.
     pub fn new(keyring: &Keyring, nonce: &Digest, chain: &ChainState) -> Self {
         // Peers learn the nonce, but not this signature.
         let seed = keyring.signer.sign_digest(&hash_value("spot-check-seed", nonce));
+        let last_height = chain.custody.get_partial_heights().map_or(0, |heights| *heights.end());
         let mut custody = Self {
+            unchecked_heights: [Duty::LostShare, Duty::Substitute].map(|duty| (duty, last_height)),
             queues: Default::default(),
             absent_heights: RangeInclusiveSet::new(),
             oldest_height: None,
@@ -100,13 +104,7 @@ impl Custody {
             submitted_ack: None,
             scrubbed_at: None,
         };
-        if let Some(heights) = chain.custody.get_partial_heights() {
-            let ack = chain.custody.get_ack(keyring.own_id);
-            custody.get_queue(Duty::LostShare).add_heights(ack.named_height + 1..=*heights.end());
-            custody
-                .get_queue(Duty::Substitute)
-                .add_heights(ack.substitute_height + 1..=*heights.end());
-        }
+        custody.follow_state(keyring.own_id, &chain.custody);
         custody
     }
 
@@ -137,7 +135,7 @@ impl Custody {
         batches: Vec<Arc<Batch>>,
     ) {
         let (height, own_id) = (block.header.height, context.keyring.own_id);
-        self.follow_replacements(state);
+        self.follow_state(own_id, state);
         let submitted_requests = self.submitted_requests.take_requests(block, own_id);
         let list_compact = || batches.iter().filter(|batch| !batch.is_full());
         let get_substitutes =
@@ -160,8 +158,13 @@ impl Custody {
     }
 
     /// Notes `heights` that a snapshot with `state` has skipped.
-    pub fn skip_heights(&mut self, state: &CustodyState, heights: RangeInclusive<Height>) {
-        self.follow_replacements(state);
+    pub fn skip_heights(
+        &mut self,
+        own_id: ReplicaId,
+        state: &CustodyState,
+        heights: RangeInclusive<Height>,
+    ) {
+        self.follow_state(own_id, state);
         self.absent_heights.insert(heights);
     }
 
@@ -178,7 +181,14 @@ impl Custody {
         }
     }
 
-    fn follow_replacements(&mut self, state: &CustodyState) {
+    /// Queues the heights whose own acks have become void, and those of new replacements.
+    fn follow_state(&mut self, own_id: ReplicaId, state: &CustodyState) {
+        let ack = state.get_ack(own_id);
+        let acked_heights = [ack.named_height, ack.substitute_height];
+        for ((duty, height), acked_height) in self.unchecked_heights.iter_mut().zip(acked_heights) {
+            self.queues[*duty as usize].add_heights(acked_height + 1..=*height);
+            *height = acked_height.min(*height);
+        }
         if self.replacements == *state.get_replacements() {
             return;
         }

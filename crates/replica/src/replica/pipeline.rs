@@ -303,7 +303,11 @@ impl Replica {
         self.epochs.skip_to_boundary(now, &executor.state);
         self.mempool.set_configuration(&executor.state.configuration);
         let skipped_heights = self.certifier.certified_height + 1..=executor.state.height;
-        self.custody.skip_heights(&executor.state.custody, skipped_heights);
+        self.custody.skip_heights(
+            self.context.keyring.own_id,
+            &executor.state.custody,
+            skipped_heights,
+        );
         self.certifier = Certifier::new(executor.state.height, now);
         self.executor = executor;
         self.follow_state();
