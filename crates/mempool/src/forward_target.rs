@@ -30,6 +30,8 @@ pub struct ForwardTarget {
     /// lanes alike, such as a stall or a longer round trip, does not change it.
     lag: Micros,
     load: RateMeter,
+    /// The part of `load` that this replica has forwarded.
+    own_load: RateMeter<{ 100 * MILLISECOND }>,
     /// The cost of the forwards that `load` counts, and that no batch has matched yet.
     unmatched_cost: Nanos,
     outstanding_weight: usize,
@@ -60,6 +62,10 @@ impl ForwardTarget {
         self.load.get_rate(now)
     }
 
+    pub fn get_own_load(&self, now: Micros) -> u64 {
+        self.own_load.get_rate(now)
+    }
+
     /// Returns the expected extra delay, plus a term that spreads the load. The lowest score wins.
     /// `random` changes the load by up to an eighth, so that the senders do not all choose the same lane.
     pub fn compute_score(&self, context: &Context, median_load: u64, random: u8) -> Micros {
@@ -80,6 +86,7 @@ impl ForwardTarget {
 
     pub fn record_forward(&mut self, now: Micros, cost: Nanos, weight: usize) {
         self.load.add_amount(now, cost);
+        self.own_load.add_amount(now, cost);
         self.unanswered_since.get_or_insert(now);
         self.unmatched_cost += cost;
         self.outstanding_weight += weight;

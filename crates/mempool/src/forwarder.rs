@@ -19,6 +19,8 @@ use crate::{LaneStatus, Message};
 const FORWARD_WEIGHT: usize = 64 * 1024;
 /// The least time between two forwards that are not full.
 const COALESCING_INTERVAL: Micros = MILLISECOND;
+/// The lag that is as bad as sending a target one more even share of the own forwards.
+const UNEVEN_SHARE_LAG: Micros = 120 * MILLISECOND;
 const HEDGE_MARGIN: Micros = 30 * MILLISECOND;
 const QUEUEING_HEDGE_MARGIN: Micros = 800 * MILLISECOND;
 /// After this many targets have failed, the own lane is preferred to a further one.
@@ -116,6 +118,24 @@ impl Forwarder {
         })
     }
 
+    /// Senders see each other's forwards only a round trip later, so all would fill the best lane at
+    /// once. Each therefore also spreads its own forwards.
+    fn choose_target(&self, context: &Context, sequence_number: u64) -> Option<ReplicaId> {
+        let (total_load, count) = (self.list_candidates(context))
+            .fold((0, 0), |(load, count), (_, target)| {
+                (load + target.get_own_load(context.now), count + 1)
+            });
+        let mean_load = total_load.checked_div(count)?.max(1);
+        let best = self.list_candidates(context).min_by_key(|(peer, target)| {
+            let random =
+                FixedHasher::new().hash_one((context.keyring.own_id, peer, sequence_number));
+            let excess = target.get_own_load(context.now).saturating_sub(mean_load + mean_load / 8);
+            target.compute_score(context, self.median_load, random as u8)
+                + excess * UNEVEN_SHARE_LAG / mean_load
+        });
+        best.map(|(peer, _)| peer)
+    }
+
     /// Returns whether [`Self::push_request`] may be called.
     pub fn has_capacity(&self, context: &Context) -> bool {
         context.config.is_forwarding_enabled
@@ -148,12 +168,7 @@ impl Forwarder {
             self.closed_at = context.now;
         }
         while let Some(&sequence_number) = self.waiting.front() {
-            let best = self.list_candidates(context).min_by_key(|(peer, target)| {
-                let random =
-                    FixedHasher::new().hash_one((context.keyring.own_id, peer, sequence_number));
-                target.compute_score(context, self.median_load, random as u8)
-            });
-            let peer = best.map(|(peer, _)| peer);
+            let peer = self.choose_target(context, sequence_number);
             if peer.is_none() && !has_own_capacity {
                 return None;
             }

@@ -1,7 +1,7 @@
 //! Latency, capacity, forwarding and flow control among correct replicas.
 
 use wulan_mempool::MempoolConfig;
-use wulan_types::{MILLISECOND, Micros, SECOND, TipMode};
+use wulan_types::{MILLISECOND, Micros, Replication, SECOND, TipMode};
 
 use crate::cluster::{Cluster, Results};
 
@@ -152,4 +152,22 @@ fn bank_somewhat_above_the_mean_forwards_only_its_excess() {
     assert!(cluster.replicas[1..].iter().all(|replica| replica.counters.forwarded_requests == 0));
     assert_eq!((cluster.results.refused_count, cluster.results.duplicate_count), (0, 0));
     assert!(cluster.results.compute_percentile(99) < 150 * MILLISECOND);
+}
+
+#[test]
+fn senders_of_forwards_do_not_overload_one_lane_together() {
+    let config = MempoolConfig { min_egress_bytes_per_s: 5_000_000, ..MempoolConfig::default() };
+    let mut cluster = Cluster::new(31, 100 * MILLISECOND, config);
+    (cluster.replication, cluster.jitter) = (Replication::Partial, 30 * MILLISECOND);
+    cluster.run_for(300 * MILLISECOND);
+    // A Zipf distribution with a total of 20,000.
+    (1..).zip(&mut cluster.replicas).for_each(|(rank, replica)| replica.rate = 5_000 / rank);
+    cluster.run_for(1_250 * MILLISECOND);
+    let peak_percentages = [(); 3].map(|()| {
+        cluster.replicas.iter_mut().for_each(|replica| replica.counters.sealed_requests = 0);
+        cluster.run_for(SECOND / 4);
+        let counts = cluster.replicas.iter().map(|replica| replica.counters.sealed_requests);
+        counts.clone().max().unwrap() * 31 * 100 / counts.sum::<usize>()
+    });
+    assert!(peak_percentages.iter().all(|&percentage| percentage < 170), "{peak_percentages:?}");
 }
