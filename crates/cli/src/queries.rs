@@ -156,10 +156,18 @@ async fn print_pages(
     let default_limit =
         if arguments.all || arguments.follow { MAX_PAGE_ROWS } else { DEFAULT_PAGE_ROWS };
     let row_limit = arguments.limit.unwrap_or(default_limit);
+    let (mut oldest_position, mut has_oldest_risen) = (None, false);
     loop {
         let page = match terminal.client.repeat_query(create_query(start, row_limit)).await {
             Ok(QueryAnswer::Page(page)) => page,
             Ok(_) => bail!("the replica's answer is not a page"),
+            // The replica has pruned further since it named its oldest block.
+            Err(ClientError::Refused(Refusal::TooOld))
+                if has_oldest_risen && oldest_position == Some(start) =>
+            {
+                start = EntryPosition::OLDEST_RETAINED;
+                continue;
+            }
             Err(error) => {
                 let advice = match error {
                     ClientError::Refused(Refusal::TooOld) => format!(
@@ -175,6 +183,8 @@ async fn print_pages(
         };
         if start == EntryPosition::OLDEST_RETAINED && page.next != start {
             start = page.next;
+            has_oldest_risen = oldest_position < Some(start);
+            oldest_position = Some(start);
             printer
                 .print_note(&format!("Starting at block {}, the oldest retained.", start.height));
             continue;
