@@ -29,7 +29,7 @@ pub fn create_testnet(path: &Path) {
     }
 }
 
-fn edit_config(path: &Path, bank: usize, edit: impl FnOnce(&mut toml::Table)) {
+pub fn edit_config(path: &Path, bank: usize, edit: impl FnOnce(&mut toml::Table)) {
     let config_path = path.join(format!("bank-{bank}/config.toml"));
     let mut config = fs::read_to_string(&config_path).unwrap().parse().unwrap();
     edit(&mut config);

@@ -6,6 +6,7 @@ mod custody;
 mod deployment;
 mod harness;
 mod history;
+mod idle;
 mod operator;
 mod payments;
 mod process;
