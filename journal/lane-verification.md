@@ -1,6 +1,6 @@
 # Who verifies a batch, and how acks travel
 
-All figures come from the mempool's test harness: virtual time, an idealized consensus, 5 ms batches, 10 ms blocks, and
+[Partial replication](partial-replication.md) has replaced these policies. All figures come from the mempool's test harness: virtual time, an idealized consensus, 5 ms batches, 10 ms blocks, and
 1 ms each for a sync and a verification.
 
 ## Problem

@@ -74,10 +74,16 @@ impl Context {
         self.now = self.now.max(now);
     }
 
+    /// Returns whether the links hold batches for so long that their receivers fetch them.
+    pub fn is_egress_queueing(&self) -> bool {
+        self.environment.egress_queue_us > self.timing.get_fetch_delay()
+    }
+
     /// Returns the leader, if it saves a message delay by receiving every batch in full.
     pub fn get_verifying_leader(&self) -> Option<ReplicaId> {
         let is_delay_long = self.timing.base_round_trip >= self.config.holding_leader_round_trip_us;
-        let has_capacity = self.mean_egress_permille <= MAX_EGRESS_PERMILLE;
+        let has_capacity =
+            self.mean_egress_permille <= MAX_EGRESS_PERMILLE && !self.is_egress_queueing();
         self.leader.filter(|_| self.has_optimistic_leader && is_delay_long && has_capacity)
     }
 

@@ -76,8 +76,10 @@ impl SendWindow {
     /// Returns whether batches take so much longer than acks that the peer fetches queued ones.
     fn is_late(&self, context: &Context) -> bool {
         let round_trip = context.environment.get_round_trip(self.peer);
-        self.get_oldest_age(context.now).saturating_sub(round_trip)
-            > context.timing.get_delivery_margin()
+        // A queue that all paths share is part of the measured round trip.
+        context.is_egress_queueing()
+            || self.get_oldest_age(context.now).saturating_sub(round_trip)
+                > context.timing.get_delivery_margin()
     }
 
     /// Returns whether [`Self::try_reserve_redundant`] fails for every batch.

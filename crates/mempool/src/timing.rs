@@ -41,7 +41,7 @@ impl Timing {
     pub fn set_environment(&mut self, environment: &Environment) {
         self.round_trip = environment.get_quorum_round_trip().min(MAX_MEASURED_DELAY);
         self.base_round_trip =
-            ((3 * self.base_round_trip + self.round_trip) / 4).min(self.round_trip);
+            ((15 * self.base_round_trip + self.round_trip) / 16).min(self.round_trip);
         let round_trips = environment.links.iter().map(|link| link.round_trip_us);
         let nearest = round_trips.filter(|&round_trip| round_trip > 0).min().unwrap_or(0);
         self.near_round_trip = nearest.min(MAX_MEASURED_DELAY) * 3 / 2 + NEAR_MARGIN;
