@@ -11,7 +11,7 @@ Each was found by printing, in the trace of a failed seed, which timer or sample
 
 | Seeds | Cause | Change |
 |---|---|---|
-| 17 of the 32; six traced | Each needless fetch delayed a lane's next ones, by up to 80 ms. A Byzantine owner raised that delay at the leader, beyond what a complaint allows for a fetch. | The fetch delay is fixed |
+| 17 of the 32, judged from six traces | Each needless fetch delayed a lane's next ones, by up to 80 ms. A Byzantine owner raised that delay at the leader, beyond what a complaint allows for a fetch. | The fetch delay is fixed |
 | 4 | After an outage every member had a failure on record. Each leader was then replaced after one epoch, and no term was long enough to detect a slow one. | A leader stays until it fails in its present term |
 | 3 | Prime counted the view change, or the wait for an epoch's first proposal, as turnaround time | It starts at the view's first proposal |
 | Later sweeps | A leader committed the whole next epoch, and only then withheld the closing cut. It lost that view after the decision block, so no decision saw the failure. | `DecisionInput::deposed_leader` |
