@@ -19,6 +19,7 @@ Each was found by printing, in the trace of a failed seed, which timer or sample
 | | Under `hotstuff2` the proposer of the decision block was blamed for its successor's closing cut | That rule holds for stable leaders only |
 | | A batch that a Byzantine leader had proposed long ago was in its longest fetch back-off when a correct leader received and proposed it | A new ack ends the back-off |
 | | Byzantine members held a correct leader back once, for 100 to 300 ms | A complaint needs two late windows out of four. Windows are 115 ms, not 150, so a slow leader is still accused within 350 ms. |
+| | A leader that was held back in the old epoch proposed late in the next, whose timer had run all the while | The timers of view 0 restart at its first proposal |
 
 ## Wrong guess
 

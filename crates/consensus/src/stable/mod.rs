@@ -167,6 +167,10 @@ impl StableLeader {
             if let Some(active_view) = &mut self.active_view
                 && let Some(proposal) = state.get_proposal(&self.context, view)
             {
+                // Nothing synchronizes view 0, so a correct leader may have entered it late.
+                if view == 0 && active_view.proposed_slot == 0 {
+                    self.pacemaker.suspend_timers(host.get_time());
+                }
                 active_view.note_proposal(slot, &proposal.cut);
             }
             let plan = self.active_view.as_ref().map(|active_view| &active_view.plan);
