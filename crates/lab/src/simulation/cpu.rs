@@ -13,8 +13,6 @@ const READING_INTERVAL: Micros = 200 * MILLISECOND;
 // These costs add up to the 27 to 30 µs for each request in `docs/performance.md`.
 pub(super) const POLL_COST: Micros = 10;
 pub(super) const EVENT_COST: Micros = 2;
-/// Executing, logging and answering one request.
-const ENTRY_COST: Micros = 7;
 pub(super) const PACKET_COST: Micros = 5;
 pub(super) const JOB_COST: Micros = 200;
 const SIGNATURE_COST: Micros = 12;
@@ -43,7 +41,7 @@ impl Cpu {
 
     /// Charges the execution of a block to the core thread.
     pub fn charge_execution(&mut self, now: Micros, entry_count: usize) {
-        self.charge_core(now, self.compute_request_cost(entry_count, ENTRY_COST));
+        self.charge_core(now, self.compute_request_cost(entry_count, self.hardware.entry_cost_us));
     }
 
     pub fn set_share(&mut self, share: Option<CpuShare>) {

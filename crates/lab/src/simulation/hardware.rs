@@ -18,6 +18,8 @@ const STANDARD_PACKET_BYTES: usize = 1_450;
 pub struct Hardware {
     /// One core runs the replica's state machine, and the others verify signatures.
     pub core_count: u64,
+    /// The core thread's time to execute, log and answer one request.
+    pub entry_cost_us: Micros,
     pub packet_bytes: usize,
     /// The 1,450-byte packets that a machine can send and receive together.
     pub packets_per_s: Option<u32>,
@@ -35,6 +37,7 @@ impl Default for Hardware {
     fn default() -> Self {
         Self {
             core_count: 4,
+            entry_cost_us: 7,
             packet_bytes: STANDARD_PACKET_BYTES,
             packets_per_s: None,
             packet_cost_bytes: 0,
