@@ -25,6 +25,8 @@ const SURGE_PERCENT: u64 = 150;
 const MIN_SURGE_DURATION_US: Micros = 150_000;
 /// Below this predicted utilisation, a surge can wait for the next regular decision.
 const MIN_SURGE_PERMILLE: u64 = 400;
+/// From this work on, full replication is not assumed to carry a load far above the measured one.
+const MAX_UNMEASURED_WORK: u64 = 25_000_000;
 /// No supported machine needs more CPU for its work, so any further use is that of other tenants.
 const MIN_WORK_PER_CPU_PERMILLE: u64 = 20_000;
 /// A mode is also judged at this multiple of the load, since a burst outruns any switch.
@@ -166,6 +168,10 @@ impl Capacity {
         (100 * work / self.measured_work.max(1)).min(MAX_WORK_PERCENT)
     }
 
+    fn is_unmeasured(&self, work: u64) -> bool {
+        work >= MAX_UNMEASURED_WORK && self.compute_work_percent(work) == MAX_WORK_PERCENT
+    }
+
     /// Returns whether the requests of `input`, ordered in `duration_us`, are a surge that could
     /// saturate a resource under full replication.
     pub fn is_surge(&self, input: &DecisionInput, duration_us: Micros) -> bool {
@@ -178,7 +184,7 @@ impl Capacity {
         duration_us >= MIN_SURGE_DURATION_US
             && input.request_count >= MIN_SURGE_REQUEST_COUNT
             && 100 * bytes_per_s >= SURGE_PERCENT * self.get_work(Replication::Full)
-            && (is_loaded(&self.links) || is_loaded(&self.cpu))
+            && (self.is_unmeasured(bytes_per_s) || is_loaded(&self.links) || is_loaded(&self.cpu))
     }
 
     /// Returns the bytes that a replica would receive each second under `mode`.
@@ -212,6 +218,9 @@ impl Capacity {
 
     /// Returns how much more delay a burst would add under `mode` than under partial replication.
     pub fn predict_burst_risk(&self, mode: Replication) -> u64 {
+        if mode == Replication::Full && self.is_unmeasured(self.get_work(mode)) {
+            return SECOND;
+        }
         let predict_increase =
             |mode| self.predict_delay(mode, BURST_FACTOR) - self.predict_delay(mode, 1);
         predict_increase(mode).saturating_sub(predict_increase(Replication::Partial))

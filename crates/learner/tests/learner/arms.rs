@@ -175,3 +175,12 @@ fn step_of_the_load_leads_to_partial_before_any_report_shows_it() {
     }
     assert!(is_partial(&fixture.decide_with(|input| input.reports.clear()).decision.configuration));
 }
+
+#[test]
+fn step_from_idle_links_to_a_high_load_leads_to_partial_at_once() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    fixture.requests_per_s = 110_000;
+    let input = DecisionInput { reports: Vec::new(), ..fixture.create_input(|_, _| {}) };
+    assert!(fixture.learner.needs_early_decision(&input, input.duration_us));
+    assert!(is_partial(&fixture.learner.decide(&input).configuration));
+}
