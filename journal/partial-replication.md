@@ -82,3 +82,13 @@ own share, the busiest lane of a quarter second fell from 205-322% of the mean t
   the lane's owner, and a replica needs the whole digest to fetch.
 - **Erasure-coded payloads.** A request's signature covers the hash of all its bytes, so f + 1 members need them all anyway.
   A request version that signs the hash of its remittance would lift that bound.
+
+## Equal digests did not imply equal requests
+
+A holder checked that the compact digest covers the encoding of the requests that it had verified. That assumes that the encoding
+decodes to the same requests. It did not for a version 1 request whose `created_at` starts with the byte 0x80, which an encoded id
+reads as the nonce flag. The stream then shifted by eight bytes, and one valid request decoded as two unsigned ones, or not at all.
+One faulty owner could so make the other members execute different input than the holders. The simulator passes batches without
+encoding them, so only a review found it.
+
+A partial batch with such a request is now malformed, and a correct owner replicates that batch fully.

@@ -112,6 +112,12 @@ fn append_compact_requests(bytes: &mut Vec<u8>, requests: &[CompactRequest]) {
     requests.iter().for_each(|request| encode_into(bytes, request));
 }
 
+/// Returns whether the compact form of `requests` decodes to the same requests. Otherwise members
+/// would execute what no holder has verified.
+fn has_compact_form(requests: &[CompactRequest]) -> bool {
+    !requests.is_empty() && requests.iter().all(|request| request.id.has_unambiguous_encoding())
+}
+
 fn hash_compact_body(body: &[u8]) -> Digest {
     hash_bytes("compact-payload", body)
 }
@@ -172,6 +178,11 @@ fn parse_full_requests(
     if hash_payload(controls, requests.iter().zip(encodings)) != header.payload_digest {
         return Err(DecodeError("batch payload does not match payload_digest".into()));
     }
+    if header.partial.is_some() && !has_compact_form(&requests) {
+        return Err(DecodeError(
+            "a partially replicated batch has a request whose created_at has the nonce flag".into(),
+        ));
+    }
     if header.partial.is_some_and(|partial| {
         partial != describe_partial_replication(partial.holders, controls, &requests, request_bytes)
     }) {
@@ -219,8 +230,8 @@ impl Batch {
         Self::sign_with_holders(keyring, parent, timestamp, controls, requests, None)
     }
 
-    /// Like [`Self::sign`], but partially replicated if it has `holders` and requests. Returns the
-    /// full form.
+    /// Like [`Self::sign`], but partially replicated if it has `holders` and its requests have a
+    /// compact form. Returns the full form.
     pub fn sign_with_holders(
         keyring: &Keyring,
         parent: Tip,
@@ -238,7 +249,7 @@ impl Batch {
             parent: parent.digest,
             timestamp,
             payload_digest: hash_payload(&controls, requests.iter().zip(encodings)),
-            partial: holders.filter(|_| !requests.is_empty()).map(|holders| {
+            partial: holders.filter(|_| has_compact_form(&requests)).map(|holders| {
                 describe_partial_replication(holders, &controls, &requests, request_bytes)
             }),
         });

@@ -30,6 +30,10 @@ pub struct RequestId {
     pub nonce: u64,
 }
 
+fn has_nonce_flag(time: u64) -> bool {
+    (NONCE_FLAG..NONCE_FLAG + TIME_LIMIT).contains(&time)
+}
+
 fn is_zero(nonce: &u64) -> bool {
     *nonce == 0
 }
@@ -49,6 +53,15 @@ impl RequestId {
     pub fn new(terminal: PublicKey, created_at: Micros) -> Self {
         Self { terminal, created_at, nonce: 0 }
     }
+
+    /// Returns whether its binary form decodes to this id. It does not for a version 1 request whose
+    /// `created_at` starts with the nonce flag.
+    pub(crate) fn has_unambiguous_encoding(&self) -> bool {
+        match self.nonce {
+            0 => !has_nonce_flag(self.created_at),
+            _ => self.created_at < TIME_LIMIT,
+        }
+    }
 }
 
 impl BorshSerialize for RequestId {
@@ -64,7 +77,7 @@ impl BorshSerialize for RequestId {
 impl BorshDeserialize for RequestId {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (terminal, time) = <(PublicKey, u64)>::deserialize_reader(reader)?;
-        if !(NONCE_FLAG..NONCE_FLAG + TIME_LIMIT).contains(&time) {
+        if !has_nonce_flag(time) {
             return Ok(Self::new(terminal, time));
         }
         match u64::deserialize_reader(reader)? {

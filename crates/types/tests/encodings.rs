@@ -140,6 +140,54 @@ fn full_form_that_disagrees_with_its_signed_compact_form_does_not_decode() {
     }
 }
 
+/// Returns a version 1 request whose compact encoding decodes as two other requests, because the
+/// top byte of its `created_at` equals the nonce flag.
+fn sign_ambiguous_request(cluster: &TestCluster) -> Option<Request> {
+    let (signer, account) =
+        (cluster.create_signer("terminal", 0, 0), AccountId { bank: 0, number: 1 });
+    let sign_candidate = |index: u32| {
+        let (reference, remittance) = (("é".repeat(25) + "a").parse().ok(), index.to_le_bytes());
+        let operation = Operation::create_transfer(account, account, 1, reference, &remittance);
+        Request::sign(&*signer, &cluster.committee.cluster_id, 7 | 1 << 63, operation, &remittance)
+    };
+    (0..100_000)
+        .flat_map(sign_candidate)
+        .find(|request| decode::<[CompactRequest; 2]>(&encode(&**request)).is_ok())
+}
+
+#[test]
+fn partial_batch_with_an_ambiguous_request_id_does_not_decode() {
+    let cluster = TestCluster::new(7);
+    let keyring = cluster.create_keyring(2);
+    for (request, is_decodable) in [
+        (sign_transfer(&cluster, 7, b"").unwrap(), true),
+        (sign_ambiguous_request(&cluster).unwrap(), false),
+    ] {
+        let compact_body = encode(&(Vec::<Control>::new(), &*request));
+        let partial = Some(PartialReplication {
+            holders: (0..5).collect(),
+            compact_digest: hash_bytes("compact-payload", &compact_body),
+            request_bytes: encode(&request).len() as u32,
+        });
+        let batch = Batch::sign(&keyring, Tip::default(), 11, Vec::new(), vec![request.clone()]);
+        let header = keyring.sign_value(BatchHeader { partial, ..batch.header.value });
+        let bytes = encode(&(header, BatchForm::Full, batch.controls, request));
+        assert_eq!(Batch::decode(bytes.into()).is_ok(), is_decodable);
+    }
+}
+
+#[test]
+fn owner_replicates_an_ambiguous_request_id_fully() {
+    let cluster = TestCluster::new(7);
+    let (keyring, requests) =
+        (cluster.create_keyring(2), vec![sign_ambiguous_request(&cluster).unwrap()]);
+    let holders = assign_holders(0..5);
+    let batch =
+        Batch::sign_with_holders(&keyring, Tip::default(), 11, Vec::new(), requests, holders);
+    assert_eq!(batch.create_compact_form(), None);
+    assert_eq!(Batch::decode(batch.get_bytes().clone()), Ok(batch));
+}
+
 #[test]
 fn holders_must_be_f_plus_3_members_that_include_the_owner() {
     let cluster = TestCluster::new(7);
