@@ -8,6 +8,8 @@ use wulan_types::{MILLISECOND, Micros, Policy, SECOND};
 use crate::support::{add_disruption, create_fault, create_plan, run_checked};
 
 const DELAY_MS: f64 = 50.0;
+/// Covers one interval, the jitter and the syncs.
+const MARGIN_MS: f64 = 20.0;
 
 fn create_wide_area_plan(replica_count: usize, policy: Policy, duration: Micros) -> Plan {
     let mut plan = create_plan(replica_count, policy, duration);
@@ -32,6 +34,7 @@ fn requests_save_one_delay_across_epochs_whatever_the_clocks_show() {
     }
     let outcome = run_checked(&plan);
     let p99_ms = find_worst_p99(&outcome, 2..8);
+    assert!(p99_ms < 3.0 * DELAY_MS + MARGIN_MS, "{p99_ms}");
     plan.parameters.policy = Policy::Fixed(Zyzzyva);
     let control_ms = find_worst_p99(&run_checked(&plan), [5]);
     assert!(

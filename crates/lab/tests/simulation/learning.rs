@@ -71,7 +71,7 @@ fn no_strategy_of_f_colluders_steers_the_learner() {
             let outcome = run_with_false_reports(policy, &[1, 5], strategy);
             let p99_ms = get_settled_p99_ms(&outcome);
             assert!(p99_ms < 1.05 * honest_ms, "{policy}, {strategy}: {p99_ms} > {honest_ms} ms");
-            assert!(count_switches(&outcome) <= count_switches(&honest), "{policy}, {strategy}");
+            assert_eq!(count_switches(&outcome), count_switches(&honest), "{policy}, {strategy}");
         }
     }
 }

@@ -47,10 +47,15 @@ fn leader_stays_until_it_fails_and_then_goes_to_the_back() {
         let mut fixture = Fixture::new(PBFT, Network::Sites);
         assert!(fixture.run_epochs(5).iter().all(|epoch| epoch.leader_order[0] == 2));
         let order = fixture.get_configuration().leader_order.clone();
-        let next = fixture.decide_with(|input| fail_leader(input, &order)).decision.configuration;
+        let record = fixture.decide_with(|input| fail_leader(input, &order));
+        let next = record.decision.configuration;
         assert_eq!((next.leader_order[30], next.trusted_count), (2, 23));
         let epochs = fixture.run_epochs(100);
         // A successor that was chosen without reports may be moved once.
+        let mut leaders: Vec<_> =
+            [&next].into_iter().chain(&epochs).map(|epoch| epoch.leader_order[0]).collect();
+        leaders.dedup();
+        assert!(leaders.len() <= 1 + usize::from(record.input.reports.is_empty()), "{leaders:?}");
         assert!(epochs[4..].iter().all(|epoch| epoch.leader_order[0] == fixture.get_leader()));
         assert_eq!(
             (get_site(fixture.get_leader().into()), fixture.get_leader() == 2),
