@@ -21,6 +21,15 @@ fn get_preference_rank(protocol: ProtocolKind) -> u8 {
     }
 }
 
+/// Returns whether waiting for the fast path of `protocol` is an arm of its own.
+fn has_waiting_variant(protocol: ProtocolKind) -> bool {
+    use ProtocolKind::*;
+    match protocol {
+        Zyzzyva => true,
+        Pbft | Sbft | CheapBft | Prime | HotStuff2 | Leaderless => false,
+    }
+}
+
 /// One arm of the bandit: a configuration without its leader, its active lanes and its timers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Arm {
@@ -51,7 +60,7 @@ impl Arm {
             protocol: configuration.protocol,
             tip_mode: configuration.tip_mode,
             replication: configuration.replication,
-            waits_for_fast_path: configuration.protocol == ProtocolKind::Zyzzyva
+            waits_for_fast_path: has_waiting_variant(configuration.protocol)
                 && configuration.fast_path_wait_us > 0,
         }
     }
@@ -86,7 +95,7 @@ impl Arm {
             if arm.tip_mode == TipMode::Optimistic && !arm.is_leaderless() {
                 arms.push(Self { tip_mode: TipMode::Certified, ..arm });
             }
-            if arm.protocol == ProtocolKind::Zyzzyva {
+            if has_waiting_variant(arm.protocol) {
                 let waiting_arm = Self { waits_for_fast_path: true, ..arm };
                 arms.extend([waiting_arm, Self { tip_mode: TipMode::Certified, ..waiting_arm }]);
             }
@@ -107,6 +116,15 @@ impl Arm {
     /// Returns whether a leader stays until it loses its view.
     pub fn has_stable_leader(self) -> bool {
         self.protocol.get_leadership() != Leadership::Rotating
+    }
+
+    /// Returns whether the members after the first quorum of the leader order normally do not vote.
+    pub fn has_passive_members(self) -> bool {
+        use ProtocolKind::*;
+        match self.protocol {
+            CheapBft => true,
+            Pbft | Zyzzyva | Sbft | Prime | HotStuff2 | Leaderless => false,
+        }
     }
 
     pub fn is_leaderless(self) -> bool {

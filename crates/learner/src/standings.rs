@@ -2,8 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Alarm, DecisionInput, Epoch, EpochConfiguration, LeaderFailure, ProtocolKind, Reason,
-    ReplicaId, get_quorum,
+    Alarm, DecisionInput, Epoch, EpochConfiguration, LeaderFailure, Reason, ReplicaId, get_quorum,
 };
 
 use crate::arm::Arm;
@@ -136,7 +135,8 @@ impl Standings {
                     lag => lag.saturating_sub(explained_lag),
                 }
             }));
-            let is_passive = configuration.protocol == ProtocolKind::CheapBft && index >= quorum;
+            let is_passive =
+                Arm::from_configuration(configuration).has_passive_members() && index >= quorum;
             if !is_passive || delay < MAX_DELAY_US {
                 self.voter_delays_us[voter] = delay;
             }

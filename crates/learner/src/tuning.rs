@@ -125,8 +125,8 @@ impl Tuning {
             stretched_duration.clamp(self.min_epoch_duration_us, 4 * self.min_epoch_duration_us);
         let overlap = (3 * latency).max(MIN_OVERLAP_US).div_ceil(interval);
         let is_fast_path_in_reach = self.last_vote_lag_us < self.get_fast_path_limit();
-        let waits_for_fast_path = arm.waits_for_fast_path
-            || (arm.protocol == ProtocolKind::Sbft && is_fast_path_in_reach);
+        let waits_for_fast_path =
+            arm.waits_for_fast_path || (arm.needs_all_votes() && is_fast_path_in_reach);
         EpochConfiguration {
             epoch,
             rules_version: BASE_RULES_VERSION,

@@ -43,7 +43,8 @@ impl Pacer {
     ) {
         self.trailing_cut_count = match protocol.get_leadership() {
             Leadership::Rotating if cut.tips.iter().any(|tip| tip.position > 0) => CHAIN_LENGTH,
-            _ => self.trailing_cut_count.saturating_sub(1),
+            Leadership::Rotating => self.trailing_cut_count.saturating_sub(1),
+            Leadership::Stable | Leadership::Fallback => 0,
         };
         self.proposed_at = Some(now);
         self.missing_successor_count = match protocol.get_leadership() {

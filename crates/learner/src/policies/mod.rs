@@ -20,7 +20,7 @@ use forest::ForestPolicy;
 use learned::LearnedPolicy;
 
 /// A de Bruijn sequence of indexes into [`ProtocolKind::ALL`]: each ordered pair is adjacent once.
-const ROTATION: [usize; 49] = [
+const ROTATION: [usize; ProtocolKind::ALL.len().pow(2)] = [
     0, 1, 2, 3, 4, 5, 6, 0, 2, 4, 6, 1, 3, 5, 0, 3, 6, 2, 5, 1, 4, 0, 4, 1, 5, 2, 6, 3, 0, 5, 3, 1,
     6, 4, 2, 0, 6, 6, 5, 5, 4, 4, 3, 3, 2, 2, 1, 1, 0,
 ];
