@@ -50,3 +50,19 @@ the leader stays and p99 is 83 ms (in a run of the last three phases only); the 
 
 The second rule is not an alarm because a faulty lane can make any leader look late for that lane. A switch at an epoch's end costs
 nothing, whereas an alarm voids the slots in flight.
+
+## What real processes showed, and the simulator did not
+
+One run of `liars.toml` on real processes had p50 rise from 162 to 254 ms under false reports, against 0% in the simulator. There both
+ends of a link measured the same round trip. With a mean error of 0.7 ms for each end (`round_trip_noise_us`), it shows two faults.
+
+| Simulator, five sites | p50 / p99 under attack; 134 / 229 ms with true reports |
+|---|---|
+| Before | 107 / 276. The leader is moved to site a. The dispute rule had no slack: one noisy link between correct members could drop a framed member's claims, or restore those of all ten colluders. |
+| A limit of 1.5 f disputes without a cascade, and the least of four measurements | 195 / 236. Colluders agree on long links among themselves, which makes site d look 25 ms better for their own banks. This resembles the real run. |
+| Also, a leader is judged by its own links only (chosen) | 173 / 224, as with true reports on that code, which ran `leaderless` |
+
+On one dedicated machine, three runs of 38 s each: the old code was steered in one run, for 1.4 s, so the 57% did not recur there. The
+new code moved no leader, and p50 and p99 stayed within 2% above those with true reports.
+
+The search now runs five decisions deep, on a thread of its own. On the core thread it would make each colluder a slow lane too.
