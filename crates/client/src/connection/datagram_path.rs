@@ -98,8 +98,10 @@ impl DatagramPath {
     /// Returns the message of `datagram`, unless it is the echo of a probe or invalid.
     pub fn open_datagram(&mut self, datagram: &mut [u8]) -> Option<ServerMessage> {
         let message = self.cipher.open_datagram(datagram)?;
-        (self.usable_until, self.probe_interval) = (Micros::MAX, 0);
+        self.usable_until = Micros::MAX;
         let message: ServerMessage = decode(message).ok()?;
+        // An echo does not reset the back-off, or a stalled replica would get a probe every second.
+        self.probe_interval = 0;
         self.unanswered_count =
             self.unanswered_count.saturating_sub(message.is_final_reply().into());
         Some(message)

@@ -22,6 +22,8 @@ const GROUPED_FILE_COUNT: usize = 2;
 /// Keeps a thread below half a core, so that its queue adds no latency. More threads would each
 /// wake up for fewer requests, which costs up to 40% more CPU.
 const MAX_RATE_PER_THREAD: f64 = 6_000.0;
+/// Beside replicas that saturate the machine, a thread gets only about a quarter of a core.
+const MAX_RATE_PER_THREAD_BESIDE_REPLICAS: f64 = 3_000.0;
 
 /// What the timeline tells the load processes.
 #[derive(Debug, Clone, Copy, Default)]
@@ -51,27 +53,34 @@ pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
     let ungrouped_file_count = GROUPED_FILE_COUNT + get_fault_bound(replica_count);
     let count_processes =
         |file_count: usize| terminals.len().div_ceil((file_limit / file_count).max(1));
+    let has_replicas = !plan.placement.list_local_replicas().is_empty();
     // Each process verifies every block's signatures, which would take CPU from local replicas.
-    let is_grouped = count_processes(ungrouped_file_count) > 1
-        && !plan.placement.list_local_replicas().is_empty();
+    let is_grouped = has_replicas && count_processes(ungrouped_file_count) > 1;
+    let connection_group_size = if is_grouped { replica_count * 5 / 4 } else { 1 };
     let process_count =
         count_processes(if is_grouped { GROUPED_FILE_COUNT } else { ungrouped_file_count });
     let rates = plan.scenario.phases.iter().flat_map(|phase| phase.rate.get_bounds());
     let rate_share = terminals.len() as f64 / f64::from(plan.scenario.terminals);
     let peak_rate = rates.fold(0.0, f64::max) * rate_share;
-    let thread_count = ((peak_rate / MAX_RATE_PER_THREAD).ceil() as usize).clamp(1, count_cores());
-    let processes = terminals.chunks(terminals.len().div_ceil(process_count)).enumerate();
-    let plans = processes.map(|(index, terminals)| {
-        let threads =
-            terminals.chunks(terminals.len().div_ceil(thread_count.div_ceil(process_count)));
+    let thread_rate =
+        if has_replicas { MAX_RATE_PER_THREAD_BESIDE_REPLICAS } else { MAX_RATE_PER_THREAD };
+    let thread_count = ((peak_rate / thread_rate).ceil() as usize).clamp(1, count_cores());
+    let threads_per_process = thread_count.div_ceil(process_count);
+    // Every thread gets a share of each large bank, so one replica's failover saturates none.
+    let mut threads = vec![Vec::new(); process_count * threads_per_process];
+    for (group, index) in terminals.chunks(connection_group_size).zip((0..threads.len()).cycle()) {
+        threads[index].extend(group);
+    }
+    threads.retain(|terminals| !terminals.is_empty());
+    let plans = threads.chunks(threads_per_process).enumerate().map(|(index, threads)| {
         // The time keeps a resumed run from appending to a file with a torn tail.
         let file_name = format!("load-{index}-{}.{RECORD_EXTENSION}", get_unix_time());
         LoadPlan {
             scenario: plan.scenario.clone(),
             genesis_file: plan.get_genesis_file(),
             record_file: plan.get_host_directory().join(file_name),
-            terminals: threads.map(Vec::from).collect(),
-            connection_group_size: if is_grouped { replica_count * 5 / 4 } else { 1 },
+            terminals: threads.to_vec(),
+            connection_group_size,
             emulates_links: !plan.arguments.process_options.no_emulation,
             is_resumed: plan.is_resumed(),
             drain_deadline: plan.get_drain_deadline(),
