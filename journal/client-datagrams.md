@@ -29,3 +29,8 @@ The first version had only a rate limit, and read its socket in an ordinary task
 that task, the socket dropped 149,000 receipts, and their hedges kept the host saturated after the load had ended. TCP had
 recovered from the same overload in 2 s. The reader now drains its socket, and a connection has at most 8 unanswered datagrams, so a
 lossy path returns to TCP.
+
+The second version left every loss to the hedge. With ten replicas killed at 150,000/s, large blocks made bursts of receipts that
+overflowed the largest bank's interface queue, and reported delays suppressed the hedges: p99 was 3.3 s, with the slowest 1% spending
+3.9 s between reply and terminal. Replies are now paced, and a gap in the replica's numbers repeats the pending requests over TCP.
+This last change has a directed test, and has not been measured on the hosts.

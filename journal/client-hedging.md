@@ -60,3 +60,27 @@ These were measured together, on virtual time. With queues of 0 to 2 s that diff
 
 The price: a terminal cannot tell ten faulty replicas that report a delay from a real one. They can hold it for 24 s instead of 5,
 if they are its first ten. `Busy` from the home replica and the standby also ends a request, if the terminal has had a receipt in the last 30 s.
+
+## After the fix
+
+The same hosts, 50 ms, one run each.
+
+| Run | Result |
+|---|---|
+| Leader killed at 150,000/s (near a314851) | All saved. p99 766 ms, and 860 ms for the leader's bank. |
+| Ten killed at 150,000/s (0ece6be) | Their banks' p99 was 1,679 ms. The others' was 3,818 ms, from [lost receipts](client-datagrams.md#what-failed), and 66 requests were unanswered 4 s after the end. |
+| 300,000/s, then 1,000,000/s offered (0ece6be) | 189,000/s, then 168,000/s saved. Not recovered 10 s later, since the load hosts were 16 s behind. |
+
+## The load generator
+
+Its profile is flat: signing is about 15%, and the rest is mostly cache misses on thousands of idle terminals, and wakeups. Datagrams,
+one timer and no join handle for each request, and a thread for each 6,000/s instead of 2,000/s were measured together, with 31
+replicas at 30,000/s on one 32-core machine without AVX-512: 95, 94 and 131 µs a request at e0bf45b, and 71, 69 and 81 µs at 00f3774.
+Sleeping 0.5 ms before each park gained about 5% more and was left out.
+
+Fewer threads went too far there. At 70,000/s the replicas took 28 cores, each load thread got 0.27, and the send lag reached 8.5 s.
+`recovery.toml` at `--rate-scale 0.25` saved every request, but lagged by 7 s in one phase, probably because one thread held the largest bank.
+So a thread beside replicas takes 3,000/s, and every thread has a share of each bank. Neither change has been measured on that machine.
+
+Twelve six-core hosts offer 300,000/s with a send lag of 18 ms at p99, and do not reach 1,000,000/s. The throttle acts only after
+`Busy`, which came seconds late, so most requests were still sent.

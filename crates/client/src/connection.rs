@@ -94,6 +94,7 @@ impl Connection {
             cluster: shared.cluster.clone(),
             routes: Mutex::default(),
             datagram_path: Mutex::default(),
+            commands: commands.downgrade(),
         });
         let connection = Self { task: Arc::downgrade(&task), commands };
         tokio::spawn(task.run_connection(receiver));
@@ -124,12 +125,24 @@ struct Task {
     cluster: Arc<Cluster>,
     routes: Mutex<RouteTable>,
     datagram_path: Mutex<Option<DatagramPath>>,
+    commands: mpsc::WeakUnboundedSender<QueuedCommand>,
 }
 
 impl DatagramHandler for Task {
     fn handle_datagram(self: Arc<Self>, datagram: &mut [u8]) {
-        let message =
-            self.datagram_path.lock().as_mut().and_then(|path| path.open_datagram(datagram));
+        let (message, retransmissions) = match &mut *self.datagram_path.lock() {
+            Some(path) => (path.open_datagram(datagram), path.take_retransmissions()),
+            None => return,
+        };
+        for (request, hedge_age) in retransmissions {
+            // The route of the first transmission still exists.
+            let command = Command::Send {
+                message: ClientMessage::Request(request),
+                hedge_age,
+                sender: Weak::new(),
+            };
+            self.commands.upgrade().map(|commands| commands.send((command, None)).is_ok());
+        }
         let Some(message) = message else { return };
         let Some(release_at) = self.link.get_release_time() else {
             return self.deliver_message(message);
@@ -317,6 +330,11 @@ impl Task {
             };
             let Ok(message) = message else { return ConnectionFailure::Malformed };
             let message = message.expand_receipt(&mut last_certificate);
+            if let Some(path) =
+                self.datagram_path.lock().as_mut().filter(|_| message.is_final_reply())
+            {
+                path.record_reply(message.get_digest());
+            }
             match self.link.get_release_time().or(next_release) {
                 Some(release_at) => delayed.push_back((release_at, message)),
                 None => self.deliver_message(message),

@@ -28,6 +28,8 @@ enum Behaviour {
     Close,
     /// Answers this many requests in datagrams, and then ignores all datagrams.
     AnswerDatagrams(usize),
+    /// Loses the reply to each request in a datagram, and then reports a delay.
+    LoseDatagrams,
 }
 use Behaviour::*;
 
@@ -57,6 +59,23 @@ async fn serve_datagrams(
     }
 }
 
+static LOST_REPLY_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+async fn lose_replies(socket: UdpSocket, mut cipher: DatagramCipher) {
+    let mut buffer = [0; 2_000];
+    while let Ok((length, source)) = socket.recv_from(&mut buffer).await {
+        let mut reply = cipher.open_datagram(&mut buffer[..length]).unwrap().to_vec();
+        if let Ok(ClientMessage::Request(request)) = decode(&reply) {
+            LOST_REPLY_COUNT.fetch_add(1, Relaxed);
+            cipher.seal_message(|_| {});
+            reply =
+                encode(&ServerMessage::Notice { digest: request.digest, notice: Notice::Delayed });
+        }
+        let datagram = cipher.seal_message(|buffer| buffer.extend(reply)).unwrap();
+        socket.send_to(&datagram, source).await.unwrap();
+    }
+}
+
 async fn serve_terminals(
     keys: TestCluster,
     listener: TcpListener,
@@ -65,16 +84,21 @@ async fn serve_terminals(
 ) {
     let seed = derive_seed("transport", id, u32::from(behaviour == UseWrongKey));
     let mut config = tls::create_server_config(&seed).unwrap();
-    config
-        .alpn_protocols
-        .extend(matches!(behaviour, AnswerDatagrams(_)).then(|| CLIENT_PROTOCOL.to_vec()));
+    config.alpn_protocols.extend(
+        matches!(behaviour, AnswerDatagrams(_) | LoseDatagrams).then(|| CLIENT_PROTOCOL.to_vec()),
+    );
     let acceptor = TlsAcceptor::from(Arc::new(config));
     while let Ok((stream, _)) = listener.accept().await {
         let Ok(mut stream) = acceptor.accept(stream).await else { continue };
-        if let AnswerDatagrams(answer_count) = behaviour {
+        if let AnswerDatagrams(_) | LoseDatagrams = behaviour {
             let socket = UdpSocket::bind(listener.local_addr().unwrap()).await.unwrap();
             let cipher = DatagramCipher::from_session(stream.get_ref().1, rustls::Side::Server);
-            tokio::spawn(serve_datagrams(keys.clone(), socket, cipher.unwrap(), answer_count));
+            match behaviour {
+                AnswerDatagrams(count) => {
+                    tokio::spawn(serve_datagrams(keys.clone(), socket, cipher.unwrap(), count))
+                }
+                _ => tokio::spawn(lose_replies(socket, cipher.unwrap())),
+            };
         }
         while let Ok(length) = stream.read_u32_le().await {
             let mut frame = vec![0; length as usize];
@@ -211,4 +235,19 @@ async fn requests_use_datagrams_and_return_to_the_stream_when_those_are_lost() {
     save_request(client).await;
     // The lost request, and at most one repetition within the path's timeout.
     assert!((4..=5).contains(&DATAGRAM_REQUEST_COUNT.load(Relaxed)));
+}
+
+/// After a reported delay, the terminal itself would repeat the request only after the timeout.
+#[tokio::test]
+async fn request_whose_reply_is_lost_is_repeated_on_the_stream() {
+    let options = ClientOptions { timeout: Some(Duration::from_secs(4)), ..Default::default() };
+    let (client, _sockets) = start_servers([LoseDatagrams, Ignore, Ignore, Ignore], options);
+    for request_index in 0.. {
+        assert!(request_index < 600, "the client sends no datagrams");
+        save_request(client.clone()).await;
+        if LOST_REPLY_COUNT.load(Relaxed) >= 3 {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }

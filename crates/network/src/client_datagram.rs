@@ -126,6 +126,11 @@ impl DatagramCipher {
         Some(datagram)
     }
 
+    /// Returns how many numbers the received datagrams have skipped since the last call.
+    pub fn take_skipped_count(&mut self) -> u32 {
+        std::mem::take(&mut self.replay_window.skipped_count)
+    }
+
     /// Decrypts `datagram` in place. Returns its message if it is authentic and no replay.
     pub fn open_datagram<'a>(&mut self, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
         let (header, body) = datagram.split_first_chunk_mut::<HEADER_BYTES>()?;
@@ -143,6 +148,7 @@ struct ReplayWindow {
     highest_number: u32,
     /// Bit `i` is set if `highest_number - i` has arrived.
     received_bits: u64,
+    skipped_count: u32,
 }
 
 impl ReplayWindow {
@@ -151,6 +157,7 @@ impl ReplayWindow {
         let advance = number.saturating_sub(self.highest_number);
         self.received_bits = self.received_bits.unbounded_shl(advance);
         self.highest_number += advance;
+        self.skipped_count = self.skipped_count.saturating_add(advance.saturating_sub(1));
         let bit = 1u64.unbounded_shl(self.highest_number - number);
         let is_new = bit & !self.received_bits != 0;
         self.received_bits |= bit;

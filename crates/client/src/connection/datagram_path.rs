@@ -1,12 +1,16 @@
 //! Sends the requests of one connection as datagrams, while the replica's datagrams arrive.
 //!
-//! Nothing is retransmitted: a lost datagram makes a late request, which the terminal hedges.
+//! A gap in the replica's numbers repeats the pending requests on the stream. Any other loss makes
+//! a late request, which the terminal hedges.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
 use wulan_network::client_datagram::{DatagramCipher, PATH_PROBE};
-use wulan_types::{ClientMessage, Micros, SECOND, ServerMessage, decode, encode_client_message};
+use wulan_types::{
+    ClientMessage, Digest, Micros, Request, SECOND, ServerMessage, decode, encode_client_message,
+};
 
 use super::datagram_socket::{DatagramHandler, DatagramSocket};
 
@@ -28,6 +32,8 @@ pub(super) struct DatagramPath {
     probe_interval: Micros,
     unanswered_count: u32,
     next_loss_at: Micros,
+    /// The last requests without a reply, with their ages as hedges.
+    pending: VecDeque<(Request, Option<Micros>)>,
 }
 
 impl DatagramPath {
@@ -48,6 +54,7 @@ impl DatagramPath {
             probe_interval: 0,
             unanswered_count: 0,
             next_loss_at: 0,
+            pending: VecDeque::new(),
         }
     }
 
@@ -72,9 +79,8 @@ impl DatagramPath {
             self.unanswered_count -= 1;
             self.next_loss_at = now + LOSS_INTERVAL;
         }
-        if self.unanswered_count == MAX_UNANSWERED_COUNT
-            || !matches!(message, ClientMessage::Request(_))
-        {
+        let ClientMessage::Request(request) = message else { return false };
+        if self.unanswered_count == MAX_UNANSWERED_COUNT {
             return false;
         }
         if now >= self.usable_until {
@@ -85,9 +91,24 @@ impl DatagramPath {
             self.send_datagram(|buffer| encode_client_message(buffer, message, hedge_age));
         if is_sent {
             self.unanswered_count += 1;
+            if self.pending.len() == MAX_UNANSWERED_COUNT as usize {
+                self.pending.pop_front();
+            }
+            self.pending.push_back((request.clone(), hedge_age));
             self.usable_until = self.usable_until.min(now + REPLY_TIMEOUT);
         }
         is_sent
+    }
+
+    /// Records a final reply, from a datagram or the stream.
+    pub fn record_reply(&mut self, digest: Digest) {
+        self.pending.retain(|(request, _)| request.digest != digest);
+    }
+
+    /// Returns the requests whose replies may have been lost since the last call.
+    pub fn take_retransmissions(&mut self) -> VecDeque<(Request, Option<Micros>)> {
+        let lost_count = self.cipher.take_skipped_count();
+        if lost_count == 0 { VecDeque::new() } else { std::mem::take(&mut self.pending) }
     }
 
     fn send_datagram(&mut self, append_message: impl FnOnce(&mut Vec<u8>)) -> bool {
@@ -102,6 +123,9 @@ impl DatagramPath {
         let message: ServerMessage = decode(message).ok()?;
         // An echo does not reset the back-off, or a stalled replica would get a probe every second.
         self.probe_interval = 0;
+        if message.is_final_reply() {
+            self.record_reply(message.get_digest());
+        }
         self.unanswered_count =
             self.unanswered_count.saturating_sub(message.is_final_reply().into());
         Some(message)

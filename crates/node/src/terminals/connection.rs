@@ -69,7 +69,7 @@ pub(crate) async fn serve_client_port(
     config: ClientPortConfig,
 ) {
     let datagram_port = config.accepts_datagrams.then(|| {
-    let result = listener.local_addr().and_then(DatagramPort::bind_address);
+    let result = listener.local_addr().and_then(|address| DatagramPort::bind_address(address, config.max_packets_per_s));
     result.inspect_err(|error| tracing::warn!(%error, "cannot listen for UDP on client_listen_address; terminals use TCP")).ok()
 });
     let port = Arc::new(ClientPort::new(gateway, datagram_port.flatten(), &config));

@@ -38,10 +38,10 @@ impl Drop for PathRegistration<'_> {
 }
 
 impl DatagramPort {
-    pub fn bind_address(address: SocketAddr) -> io::Result<Self> {
+    pub fn bind_address(address: SocketAddr, max_packets_per_s: u32) -> io::Result<Self> {
         let socket = Arc::new(bind_socket(address, SOCKET_BUFFER_BYTES)?);
         let (replies, receiver) = mpsc::channel(REPLY_QUEUE_LENGTH);
-        tokio::spawn(send_replies(socket.clone(), receiver));
+        tokio::spawn(send_replies(socket.clone(), receiver, max_packets_per_s));
         Ok(Self { socket, sessions: RwLock::default(), replies })
     }
 
