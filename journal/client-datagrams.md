@@ -33,4 +33,5 @@ lossy path returns to TCP.
 The second version left every loss to the hedge. With ten replicas killed at 150,000/s, large blocks made bursts of receipts that
 overflowed the largest bank's interface queue, and reported delays suppressed the hedges: p99 was 3.3 s, with the slowest 1% spending
 3.9 s between reply and terminal. Replies are now paced, and a gap in the replica's numbers repeats the pending requests over TCP.
-This last change has a directed test, and has not been measured on the hosts.
+That host dropped up to 36,000 packets a second, and its bank alone exceeded 1.9 s, so `max_packets_per_s` also fell from 64,000 to
+48,000. The repetition has a directed test. None of the three changes has been measured on the hosts.

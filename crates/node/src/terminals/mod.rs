@@ -37,7 +37,7 @@ impl Default for ClientPortConfig {
         Self {
             max_connections: 18_000,
             io_timeout_ms: 10_000,
-            max_packets_per_s: 64_000,
+            max_packets_per_s: 48_000,
             accepts_datagrams: true,
         }
     }
