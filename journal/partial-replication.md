@@ -33,6 +33,10 @@ or the timestamp would not do: a faulty member can reach any value of either.
 The compact form is plain Borsh, 101 bytes. Varints would save 14 of them and an index for the key 29, which is 2% and 4%
 of the traffic. An index would also make decoding depend on the ledger's state.
 
+The first version compared the forms only by the digest of the compact *encoding*. A review found that a version 1 request
+whose creation time has the nonce flag encodes to bytes that decode as other requests, so a faulty owner could have made
+holders and the others execute differently. Equal digests prove equal forms only if the encoding is injective.
+
 ## Must the leader hold every lane?
 
 The plan said yes, to save a message delay. Stage means, with `holding_leader_round_trip_us` at its default and at 0:
@@ -75,6 +79,18 @@ the sender refuses. Behind a queue of 80 or 300 ms a replica receives under 8% o
 cfdaeca is slower than d208921 at 150,000/s. In every second one lane, a different one each time, sent two to three times
 the mean. Senders see each other's forwards a round trip late, and all chose the same lane. With a term for each sender's
 own share, the busiest lane of a quarter second fell from 205-322% of the mean to 130-170% in the mempool's harness.
+
+On the hosts, with `fixed:zyzzyva` at 30f4602, every request was saved in each of these phases:
+
+| Mode, load, packet bytes, round trip | p50 / p99 |
+|---|---|
+| `full`, 60,000/s, 1,450, 5 and 50 ms | 319 / 963 and 385 / 913 |
+| `partial`, 150,000/s, 8,900, 50 ms | 346 / 729 |
+| The same with ten members down | 549 / 872 |
+| `partial`, 200,000/s, 8,900, 50 ms | 487 / 2,589 |
+
+At 200,000/s the busiest lane still sends 1.6 to 1.9 times the mean. The slowest 1% of requests lose 1.7 s before their
+entry replica handles the proposal, while the median is 37 ms: that replica lags behind the cluster.
 
 ## Not built
 
