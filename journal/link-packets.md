@@ -22,7 +22,7 @@ Delay and loss were emulated. Delays are in ms above the link's fastest vote. Ho
 | 8,900 | 40,000 | 37,300 (332 MB/s) | 11,100 |
 
 The tunnel's thread is then full. The links carried 90 MB/s with 1,450 bytes and 240 MB/s with 8,900 on the median host, which is 78 and 91% of
-the rates without backlog, but the slowest hosts fell behind. An intake of 300 MB/s is at the limit of a good host.
+the rates without backlog, but the slowest hosts fell behind. In those two runs one host ran another load by mistake. An intake of 300 MB/s is at the limit of a good host.
 
 ## What a replica sends
 
@@ -46,7 +46,35 @@ The first row's 38 MB/s would fill 25,900 packets, so the links are 19% above th
 | A second thread, at 33 MB/s with 5% loss: the batches' p99, and cores | 44; 0.72 | 20; 0.91 |
 
 A token bucket for short packets replaced the fixed 3 ms. The poll interval now applies only after 64 wake-ups in quick succession, and
-the thread's timers have no slack. Before, the emulator released a packet up to 0.3 ms late; now a busy thread is up to 0.1 ms late.
+the thread's timers have no slack. By the code, the emulator still releases a packet up to one poll interval late: 0.1 ms at low load, 0.5 ms
+at 60,000 requests a second, and 2 ms on a saturated machine.
+
+31 replicas on one dedicated 32-core machine, 5 ms, three alternating runs of 8e654e9 and 4054897. Cores include the benchmark itself.
+
+| Load | Votes' p50, ms | Cores for each replica |
+|---|---|---|
+| Idle | 0.7-0.8 to 0.6-0.7 | 0.10 to 0.03-0.04 |
+| 0.7 MB/s and 14,000 votes/s | 2.2-2.3 to 0.5-0.6 | 0.28-0.31 to 0.54-0.58 |
+| 35 MB/s | 2.2-2.4 to 2.9-3.0 | 0.41-0.45 to 0.48-0.51 |
+| 135 MB/s, 8,900 bytes | 3.0-4.6 to 1.0-1.3 | 0.60-0.69 to 0.76-0.77 |
+
+So prompt votes cost CPU time. The poll interval then became a tenth of the short packets' interval (570cf94). By itself that took the
+third row from 0.54-0.55 to 0.40 cores, on another such machine.
+
+## End to end
+
+31 six-core hosts, 60,000 requests a second, 1,450 bytes, `fixed:zyzzyva:partial`. One run each, with phases of 6 to 10 s whose p99 in ms includes
+the changes of conditions at both ends. Forwarding and the terminals' hedging were rewritten after these runs.
+
+| Commit and settings | 5 ms | 50 ms | 200 ms | 2% loss | 5% loss |
+|---|---|---|---|---|---|
+| a9ef283, one thread | 221 | 475 | 954 | 1,450 | 1,434 |
+| After 090e9ff, one thread | 295 | | 1,262 | 1,876 | 1,352 |
+| The same, two threads and preventive parity | 227 | | 827 | 1,237 | 1,622 |
+| The same, one thread, preventive parity and a budget of 15,000 | 305 | | 1,851 | 1,679 | 1,860 |
+
+One thread was 80% busy under loss, and up to 98% on slow hosts, so large hosts now get two. Preventive parity showed no clear gain, and stays off.
+The median host retransmitted under 40 packets a second. The tail lay mostly in the waits for a proposal and for votes, and its cause was not isolated.
 
 ## Wrong guesses
 
@@ -54,7 +82,8 @@ the thread's timers have no slack. Before, the emulator released a packet up to 
   where the larger budget sends more short packets. The profile is half kernel. No function of ours or of quinn has 3%, apart from parity.
 - **That the packet is the unit of cost.** The burst is. With `control_packets_per_s = 15000`, 3,800 fewer packets a second saved 0.37 cores
   in the tunnel and the link thread together, about 100 µs each. The votes' p50 rose from 3.8 to 6.1 ms. Real replicas gained nothing (p50 112 against 114 ms), so it stays at 30,000.
-- **That wake-ups matter.** A poll interval of 500 instead of 100 µs changed neither CPU time nor delay.
+- **That wake-ups cost the same everywhere.** On the separate hosts, a poll interval of 500 instead of 100 µs changed neither CPU time nor delay.
+  On one machine it saved a quarter.
 - **That QUIC's acks were a second layer worth removing.** Running quinn's timers before the last packet of a burst lets them share it.
 - **That one packet for data and acks is harmless.** After a fall of the MTU a busy sender then sent no packet small enough to arrive, and
   its peer replaced the link. A link now pings while its data draws no ack.
