@@ -80,7 +80,7 @@ Sleeping 0.5 ms before each park gained about 5% more and was left out.
 
 Fewer threads went too far there. At 70,000/s the replicas took 28 cores, each load thread got 0.27, and the send lag reached 8.5 s.
 `recovery.toml` at `--rate-scale 0.25` saved every request, but lagged by 7 s in one phase, probably because one thread held the largest bank.
-So a thread beside replicas takes 3,000/s, and every thread has a share of each bank. Neither change has been measured on that machine.
+So a thread beside replicas takes 2,000/s again, which gives up part of that gain there, and every thread has a share of each bank.
 
 Twelve six-core hosts offer 300,000/s with a send lag of 18 ms at p99, and do not reach 1,000,000/s. The throttle acts only after
 `Busy`, which came seconds late, so most requests were still sent.

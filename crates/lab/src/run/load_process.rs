@@ -23,7 +23,7 @@ const GROUPED_FILE_COUNT: usize = 2;
 /// wake up for fewer requests, which costs up to 40% more CPU.
 const MAX_RATE_PER_THREAD: f64 = 6_000.0;
 /// Beside replicas that saturate the machine, a thread gets only about a quarter of a core.
-const MAX_RATE_PER_THREAD_BESIDE_REPLICAS: f64 = 3_000.0;
+const MAX_RATE_PER_THREAD_BESIDE_REPLICAS: f64 = 2_000.0;
 
 /// What the timeline tells the load processes.
 #[derive(Debug, Clone, Copy, Default)]
