@@ -87,3 +87,7 @@ The median host retransmitted under 40 packets a second. The tail lay mostly in 
 - **That QUIC's acks were a second layer worth removing.** Running quinn's timers before the last packet of a burst lets them share it.
 - **That one packet for data and acks is harmless.** After a fall of the MTU a busy sender then sent no packet small enough to arrive, and
   its peer replaced the link. A link now pings while its data draws no ack.
+
+At b8e1939, with those rewrites, the default policy and default settings, one run saved every request. Its p50 / p99 was 573 / 741 ms at 200 ms,
+655 / 1,098 with 2% loss including its first second, and 684 / 872 with 5% after that. The jump from 50 to 200 ms had 627 / 918.
+Under loss the links' hops were hardly slower (to the leader, p50 112 against 109 ms). The median rose in the wait for a proposal, from 17 to 124 ms.
