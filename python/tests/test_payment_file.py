@@ -130,14 +130,18 @@ def test_concurrent_runs_pay_each_row_once(network, path):
     assert network.read_credit("1-3") == 2_000
 
 
-@pytest.mark.parametrize(("number", "stop_signal"), [(4, signal.SIGKILL), (5, signal.SIGINT)])
-def test_a_rerun_after_a_signal_pays_each_row_once(network, path, number, stop_signal):
-    row_count, options = 4_000, ["--batch-id", stop_signal.name]
+@pytest.mark.parametrize(
+    ("number", "stop_signal", "delay_s"),
+    [(4, signal.SIGKILL, 0), (40, signal.SIGKILL, VALIDITY_S + 2), (5, signal.SIGINT, 0)],
+)
+def test_a_rerun_after_a_signal_pays_each_row_once(network, path, number, stop_signal, delay_s):
+    row_count, options = 4_000, ["--batch-id", f"signal-{number}"]
     path.write_text(HEADER + f"0-{number},1-{number},1,\n" * row_count)
     command = network.create_command("transfer", "--file", path, *options)
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         wait_until(lambda: network.read_credit(f"1-{number}") > 0)
         process.send_signal(stop_signal)
+    time.sleep(delay_s)
     assert pay_file(network, path, 0, *options)["rows"]["settled"] == row_count
     assert len({row["wulan_request_id"] for row in read_results(path)}) == row_count
     assert network.read_credit(f"1-{number}") == row_count
