@@ -121,6 +121,10 @@ impl Choices {
         Some(Arc::new(derive_cut(configuration, &contents?)))
     }
 
+    pub fn find_cut(&self, epoch: Epoch, digest: &Digest) -> Option<&Cut> {
+        self.epochs.get(&epoch)?.cuts.get(digest).map(Arc::as_ref)
+    }
+
     pub fn find_chosen_cut(&self, epoch: Epoch, slot: Slot) -> Option<&Cut> {
         let votes = self.epochs.get(&epoch)?;
         Some(votes.cuts.get(votes.choices.get(&slot)?)?)

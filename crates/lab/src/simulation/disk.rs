@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, BlockInventory, Chunk, Digest, EntryPosition, Height,
-    Micros, Page, PageScope, Payload, Record, ReplicaId, Request, RequestId, RequestSearch,
+    Batch, BatchId, Block, BlockCertificate, BlockInventory, Chunk, Cut, Digest, EntryPosition,
+    Height, Micros, Page, PageScope, Payload, Record, ReplicaId, Request, RequestId, RequestSearch,
     SnapshotCertificate, SnapshotLeases, Store,
 };
 
@@ -125,6 +125,17 @@ impl DiskContents {
     /// Returns whether a record that satisfies `predicate` could still be lost.
     pub fn has_unsynced_record(&self, predicate: impl Fn(&Record) -> bool) -> bool {
         self.unsynced_records.iter().any(predicate)
+    }
+
+    /// Returns whether a tip of `cut` is in the log, but would be lost in a crash.
+    pub fn has_unsynced_tip(&self, cut: &Cut) -> bool {
+        self.has_unsynced_record(|record| {
+            let Record::Batch(batch) = record else { return false };
+            let is_same_batch =
+                |record: &Record| matches!(record, Record::Batch(synced) if synced.id == batch.id);
+            cut.tips.get(usize::from(batch.id.lane)) == Some(&batch.id.get_tip())
+                && !self.synced_records.iter().rev().any(is_same_batch)
+        })
     }
 
     pub fn has_synced_compact_form(&self, id: &BatchId) -> bool {

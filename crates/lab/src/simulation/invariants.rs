@@ -325,6 +325,16 @@ impl Invariants {
                 certificate.map_or(Ok(()), |certificate| {
                     self.choices.add_certificate(*epoch, certificate)
                 })?;
+                // A leader proposes certified tips without their batches, and casts no prepare vote.
+                if let Message::Vote(vote) = message
+                    && vote.value.kind == VoteKind::Prepare
+                    && let Some(cut) = self.choices.find_cut(*epoch, &vote.value.digest)
+                {
+                    require!(
+                        !disk.has_unsynced_tip(cut),
+                        "sent {vote:?} before the sync of its batches"
+                    );
+                }
                 let votes = match message {
                     Message::Proposal(proposal) => std::slice::from_ref(&proposal.vote),
                     Message::Block(block) => std::slice::from_ref(&block.vote),
