@@ -16,7 +16,7 @@ use crate::request_index::{FixedHasher, compute_fingerprint};
 /// The queueing delay of an overloaded bank. It bridges the time that new requests take to be verified.
 const OVERLOAD_QUEUEING_DELAY: Micros = 150 * MILLISECOND;
 /// An overload ends after this long without a refusal.
-const OVERLOAD_TIMEOUT: Micros = SECOND;
+const OVERLOAD_TIMEOUT: Micros = 3 * SECOND;
 
 /// What the driver applies to terminals' messages before it verifies them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -69,6 +69,10 @@ impl Forwarder {
         self.weight
     }
 
+    pub fn get_target(&self, lane: ReplicaId) -> &ForwardTarget {
+        &self.targets[usize::from(lane)]
+    }
+
     pub fn get_target_mut(&mut self, lane: ReplicaId) -> &mut ForwardTarget {
         &mut self.targets[usize::from(lane)]
     }

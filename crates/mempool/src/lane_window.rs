@@ -8,7 +8,7 @@ use wulan_types::{MILLISECOND, Micros, SECOND};
 use crate::config::MIN_QUEUE_WEIGHT;
 use crate::context::Context;
 use crate::lane::Lane;
-use crate::rate::{NANOS_PER_MICRO, RateMeter, Throttle, compute_median, update_average};
+use crate::rate::{NANOS_PER_MICRO, Nanos, RateMeter, Throttle, compute_median, update_average};
 
 /// The processing delay that the window permits, beyond two round trips.
 const TARGET_QUEUEING_DELAY: Micros = 300 * MILLISECOND;
@@ -55,7 +55,9 @@ pub struct LaneWindow {
     base_round_trip: Option<Micros>,
     /// The time in which a full window is expected to execute, or zero if the window is not reduced.
     latency: Micros,
-    pacer: Throttle,
+    own_pacer: Throttle,
+    total_pacer: Throttle,
+    forwarded_weight: RateMeter<{ 500 * MILLISECOND }>,
     /// The latest progress time at which the delay showed no queue.
     unqueued_at: Micros,
     above_target_since: Option<Micros>,
@@ -70,26 +72,46 @@ impl LaneWindow {
             ordering_delay: 0,
             base_round_trip: None,
             latency: 0,
-            pacer: Throttle::new(PACING_BURST),
+            own_pacer: Throttle::new(PACING_BURST),
+            total_pacer: Throttle::new(3 * PACING_BURST),
+            forwarded_weight: RateMeter::default(),
             unqueued_at: 0,
             above_target_since: None,
             updated_at: 0,
         }
     }
 
-    /// Returns when the lane may take its next request.
+    /// Returns when the lane may take the next request of its own terminals.
     pub fn get_ready_at(&self) -> Micros {
-        self.pacer.get_ready_at()
+        self.own_pacer.get_ready_at()
+    }
+
+    /// Returns the window for the own terminals. Forwards do not count, so they only fill what is left.
+    pub fn get_own_window(&self, context: &Context) -> usize {
+        let forwarded_weight = self.forwarded_weight.get_rate(context.now) * self.latency / SECOND;
+        context.lane_window + forwarded_weight as usize
     }
 
     /// Paces the lane at 1.25 windows for each latency. If all lanes refilled their windows at once,
     /// one block would take everything, and links and executors would be idle in turn.
-    pub fn charge_weight(&mut self, context: &Context, weight: usize) {
-        let duration = self.latency * NANOS_PER_MICRO / 5 * 4;
-        self.pacer.charge_cost(
-            context.now,
-            duration.saturating_mul(weight as u64) / context.lane_window as u64,
-        );
+    fn compute_pacing_cost(&self, context: &Context, weight: usize) -> Nanos {
+        (self.latency * NANOS_PER_MICRO / 5 * 4).saturating_mul(weight as u64)
+            / context.lane_window as u64
+    }
+
+    pub fn charge_own_request(&mut self, context: &Context, weight: usize) {
+        let cost = self.compute_pacing_cost(context, weight);
+        self.own_pacer.charge_cost(context.now, cost);
+        self.total_pacer.charge_cost(context.now, cost);
+    }
+
+    pub fn can_take_forward(&self, now: Micros) -> bool {
+        self.total_pacer.is_ready(now)
+    }
+
+    pub fn charge_forward(&mut self, context: &Context, weight: usize) {
+        self.total_pacer.charge_cost(context.now, self.compute_pacing_cost(context, weight));
+        self.forwarded_weight.add_amount(context.now, weight as u64);
     }
 
     /// Returns whether all recent own batches have queued on their way to the peers.
@@ -117,6 +139,10 @@ impl LaneWindow {
                 batch.committed_at.get_or_insert(now);
             }
         }
+    }
+
+    pub fn is_reduced(&self) -> bool {
+        self.latency > 0
     }
 
     /// Records that execution waits for a batch. That time is no queueing of the own lane.
@@ -149,7 +175,7 @@ impl LaneWindow {
     }
 
     fn update_round_trip(&mut self, context: &Context, elapsed: Micros) -> Micros {
-        let (measured, is_reduced) = (context.timing.round_trip, self.latency > 0);
+        let (measured, is_reduced) = (context.timing.round_trip, self.is_reduced());
         let rise = elapsed / ROUND_TRIP_RISE_DIVISOR / if is_reduced { 16 } else { 1 };
         let round_trip = self.base_round_trip.map_or(measured, |base| measured.min(base + rise));
         self.base_round_trip = (round_trip > 0).then_some(round_trip);

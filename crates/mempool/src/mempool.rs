@@ -258,7 +258,7 @@ impl Mempool {
     fn run_maintenance(&mut self) {
         let now = self.context.now;
         self.maintenance_at = now + MAINTENANCE_INTERVAL;
-        self.router.update_share(&self.context);
+        self.router.update_share(&mut self.context);
         self.select_holders();
         self.fetcher.evict_expired(now);
     }

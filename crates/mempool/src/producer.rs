@@ -109,18 +109,18 @@ impl Producer {
         cost / NANOS_PER_MICRO < context.timing.batch_interval + MAX_QUEUE_DELAY / divisor
     }
 
-    /// Returns whether the lane can take a request of one of its own terminals.
-    pub fn has_room(&self, context: &Context, lane: &Lane) -> bool {
+    /// Returns whether the lane is open, and holds less than `window`. `divisor` shortens the
+    /// limit of its queue.
+    pub fn has_capacity(
+        &self,
+        context: &Context,
+        lane: &Lane,
+        window: usize,
+        divisor: u64,
+    ) -> bool {
         self.is_open(context, lane)
-            && lane.pending_weight + self.queued_weight < context.lane_window
-            && self.is_queue_short(context, 1)
-    }
-
-    /// Returns whether the lane can take forwarded requests, and still has room for its own.
-    pub fn has_spare_room(&self, context: &Context, lane: &Lane) -> bool {
-        self.is_open(context, lane)
-            && lane.pending_weight + self.queued_weight < context.lane_window / 4 * 3
-            && self.is_queue_short(context, 8)
+            && lane.pending_weight + self.queued_weight < window
+            && self.is_queue_short(context, divisor)
     }
 
     pub fn push_request(&mut self, request: Request) {

@@ -86,7 +86,7 @@ impl<const TIME_CONSTANT: Micros> RateMeter<TIME_CONSTANT> {
 #[derive(Default)]
 pub struct ProgressClock {
     time: Micros,
-    executed_at: Micros,
+    progressed_at: Micros,
 }
 
 impl ProgressClock {
@@ -97,8 +97,9 @@ impl ProgressClock {
         self.time
     }
 
-    pub fn record_block(&mut self, now: Micros) {
-        self.time += (now - std::mem::replace(&mut self.executed_at, now)).min(Self::MAX_BLOCK_GAP);
+    pub fn record_progress(&mut self, now: Micros) {
+        self.time +=
+            (now - std::mem::replace(&mut self.progressed_at, now)).min(Self::MAX_BLOCK_GAP);
     }
 }
 

@@ -27,6 +27,8 @@ pub struct Router {
     forwarder: Forwarder,
     forward_quotas: Vec<Throttle>,
     is_own_lane_inactive: bool,
+    /// Whether own terminals' requests wait for a lane. They go before other replicas' forwards.
+    has_backlog: bool,
     /// What the current block has executed in the own lane, and in all lanes.
     own_block_weight: usize,
     total_block_weight: usize,
@@ -42,6 +44,7 @@ impl Router {
             forwarder: Forwarder::new(replica_count),
             forward_quotas: vec![Throttle::new(QUOTA_BURST); replica_count],
             is_own_lane_inactive: false,
+            has_backlog: false,
             own_block_weight: 0,
             total_block_weight: 0,
         }
@@ -78,10 +81,17 @@ impl Router {
     pub fn get_lane_status(&self, context: &Context, has_capacity: bool) -> LaneStatus {
         LaneStatus {
             accepts_forwards: has_capacity
-                && self.entry_queue.get_weight() == 0
+                && self.can_take_forward(context.now)
                 && self.share.has_spare_egress(),
             is_queueing: self.window.is_queueing(context),
         }
+    }
+
+    /// Returns whether the batches of `lane`, or those of most lanes, queue on their way.
+    pub fn is_lane_queueing(&self, context: &Context, lane: ReplicaId) -> bool {
+        self.forwarder.is_cluster_queueing()
+            || self.forwarder.get_target(lane).get_status().is_queueing
+            || (lane == context.keyring.own_id && self.window.is_queueing(context))
     }
 
     pub fn set_configuration(&mut self, context: &Context, configuration: &EpochConfiguration) {
@@ -100,7 +110,7 @@ impl Router {
         self.forwarder.handle_decline(now, peer, sequence_number);
     }
 
-    /// Charges a received forward to its sender's quota, and returns false if it exceeds it.
+    /// Charges a received forward to its sender's quota, unless it must be declined.
     pub fn admit_forward(
         &mut self,
         context: &Context,
@@ -108,10 +118,23 @@ impl Router {
         requests: &[Request],
     ) -> bool {
         let cost = context.limits.compute_requests_cost(requests).saturating_mul(QUOTA_DIVISOR);
-        self.forward_quotas[usize::from(from)].admit_cost(context.now, cost)
+        let is_admitted = self.can_take_forward(context.now)
+            && self.forward_quotas[usize::from(from)].admit_cost(context.now, cost);
+        if is_admitted {
+            self.window.charge_forward(context, requests.iter().map(compute_request_weight).sum());
+        }
+        is_admitted
     }
 
-    pub fn update_share(&mut self, context: &Context) {
+    fn can_take_forward(&self, now: Micros) -> bool {
+        !self.has_backlog && self.window.can_take_forward(now)
+    }
+
+    pub fn update_share(&mut self, context: &mut Context) {
+        // Behind standing queues, a long gap between blocks is part of the overload.
+        if self.window.is_reduced() && self.forwarder.is_cluster_queueing() {
+            context.progress.record_progress(context.now);
+        }
         let mean_load = self.forwarder.update_targets(context);
         let is_alone = self.forwarder.count_queueing_lanes() < context.get_replica_count() / 4;
         let state = match self.window.is_queueing(context) {
@@ -139,7 +162,8 @@ impl Router {
         }
         loop {
             let has_own_capacity =
-                producer.has_room(context, own_lane) && self.window.get_ready_at() <= context.now;
+                producer.has_capacity(context, own_lane, self.window.get_own_window(context), 1)
+                    && self.window.get_ready_at() <= context.now;
             if let Some(requests) = self.forwarder.send_forwards(context, has_own_capacity) {
                 requests
                     .into_iter()
@@ -147,7 +171,9 @@ impl Router {
                 continue;
             }
             let can_forward = self.forwarder.has_capacity(context);
-            if !has_own_capacity && !can_forward {
+            let is_full = !has_own_capacity && !can_forward;
+            self.has_backlog = is_full && self.entry_queue.get_weight() > 0;
+            if is_full {
                 return;
             }
             let Some(request) = self.entry_queue.pop_request(context) else { return };
@@ -161,8 +187,8 @@ impl Router {
         }
     }
 
-    pub fn push_to_lane(&mut self, context: &Context, producer: &mut Producer, request: Request) {
-        self.window.charge_weight(context, compute_request_weight(&request));
+    fn push_to_lane(&mut self, context: &Context, producer: &mut Producer, request: Request) {
+        self.window.charge_own_request(context, compute_request_weight(&request));
         producer.push_request(request);
     }
 
@@ -194,7 +220,7 @@ impl Router {
 
     /// Ends a block that `own_lane` has passed.
     pub fn finish_block(&mut self, context: &mut Context, own_lane: &Lane) {
-        context.progress.record_block(context.now);
+        context.progress.record_progress(context.now);
         let own_weight = std::mem::take(&mut self.own_block_weight);
         let mean_weight =
             std::mem::take(&mut self.total_block_weight) / self.forwarder.count_live_lanes(context);

@@ -1,8 +1,9 @@
-//! More load than the links carry.
+//! More load than the cluster carries, and disturbances that are no overload.
 
 use wulan_lab::scenario::Scenario;
-use wulan_lab::simulation::{Plan, run_plan};
-use wulan_types::Policy;
+use wulan_lab::simulation::{Hardware, Plan, run_plan};
+use wulan_lab::summary::PhaseSummary;
+use wulan_types::{MILLISECOND, Policy, ProtocolKind};
 
 /// Seven links of 5 MB/s carry at most 710 requests of 8 KiB a second.
 const SCENARIO: &str = r#"
@@ -27,4 +28,98 @@ fn fetches_do_not_crowd_out_batches_on_saturated_links() {
     assert!(summary.check.passed, "{:?}", summary.check.violations);
     let saved_per_s = summary.phases[1].saved_per_s;
     assert!(saved_per_s > 400.0, "saved_per_s is {saved_per_s}");
+}
+
+/// Runs 7 replicas through `phases`, each a name, seconds, a rate and further keys. Each simulated
+/// request stands for `hardware.request_weight` real ones.
+fn run_phases(hardware: Hardware, phases: &[(&str, u32, u32, &str)]) -> Vec<PhaseSummary> {
+    let phases: String = (phases.iter())
+        .map(|(name, duration_s, rate, keys)| {
+            format!("{{ name = '{name}', duration_s = {duration_s}, rate = {rate}, {keys} }},")
+        })
+        .collect();
+    let text = format!(
+        "name = 'overload'\nseed = 1\nreplicas = 7\nterminals = 350\naccounts = 1000\n\
+         request_bytes = 1024\nworkload = {{ bank_zipf = 1.0, retry_fraction = 0.01 }}\nphase = [{phases}]"
+    );
+    let policy = Policy::Fixed(ProtocolKind::Zyzzyva);
+    let mut plan = Plan::from_scenario(Scenario::parse_toml(&text).unwrap(), policy, 0);
+    plan.noise.tick_us = MILLISECOND;
+    plan.set_hardware(hardware);
+    let summary = run_plan(&plan, false).summary;
+    assert!(summary.check.passed, "{:?}", summary.check.violations);
+    summary.phases
+}
+
+fn create_hardware() -> Hardware {
+    Hardware { request_weight: 50.0, ..Hardware::default() }
+}
+
+/// `capacity` is what the limit in `hardware` or `keys` sustains without refusals.
+fn check_overload(hardware: Hardware, keys: &str, capacity: u32, factors: &[u32]) {
+    for &factor in factors {
+        let phases = run_phases(
+            hardware,
+            &[
+                ("warm_up", 3, capacity / 2, keys),
+                ("normal", 2, capacity / 2, keys),
+                ("onset", 4, factor * capacity, keys),
+                ("overload", 6, factor * capacity, keys),
+                ("drain", 5, capacity / 2, keys),
+                ("after", 2, capacity / 2, keys),
+            ],
+        );
+        let [_, normal, _, overload, _, after] = &phases[..] else { unreachable!() };
+        assert!(
+            overload.saved_per_s >= 0.9 * f64::from(capacity),
+            "{factor} times: {}/s",
+            overload.saved_per_s
+        );
+        assert_eq!((overload.unanswered, after.saved), (0, after.offered), "{factor} times");
+        let [normal_ms, after_ms] = [normal, after].map(|phase| phase.p99_ms.unwrap());
+        assert!(after_ms <= 1.25 * normal_ms, "{factor} times: {after_ms} ms, {normal_ms} before");
+    }
+}
+
+#[test]
+fn overloaded_links_keep_their_throughput_and_recover() {
+    check_overload(create_hardware(), "rtt_ms = 30, bandwidth_mbit = 800", 1_950, &[2, 5]);
+}
+
+#[test]
+fn overloaded_interfaces_keep_their_throughput_and_recover() {
+    let hardware = Hardware { packets_per_s: Some(145_000), ..create_hardware() };
+    // Five times the capacity misses the limit of 90%. See `journal/admission.md`.
+    check_overload(hardware, "rtt_ms = 30", 1_400, &[2]);
+}
+
+#[test]
+fn overloaded_executors_keep_their_throughput_and_recover() {
+    // One core executes 50 entries of 7 µs for each request.
+    check_overload(create_hardware(), "rtt_ms = 30", 2_800, &[2, 5]);
+}
+
+#[test]
+fn nothing_is_refused_below_capacity() {
+    let crash = |replicas| {
+        format!(
+            "rtt_ms = 50, fault = [{{ kind = 'crash', replicas = {replicas}, at_s = 1, for_s = 3 }}]"
+        )
+    };
+    let phases = run_phases(
+        create_hardware(),
+        &[
+            ("idle", 3, 2, "rtt_ms = 5"),
+            ("step", 3, 2_000, "rtt_ms = 5"),
+            ("long_links", 3, 2_000, "rtt_ms = 200"),
+            ("loss", 3, 2_000, "rtt_ms = 200, loss_percent = 5"),
+            ("short_links", 4, 2_000, "rtt_ms = 50"),
+            ("leader_crash", 12, 2_000, &crash("'leader'")),
+            ("two_down", 4, 2_000, &crash("[1, 4]")),
+        ],
+    );
+    for phase in phases {
+        assert_eq!(phase.saved, phase.offered, "{}", phase.name);
+        assert!(phase.p99_ms.unwrap() < 2_000.0, "{}: {:?}", phase.name, phase.p99_ms);
+    }
 }

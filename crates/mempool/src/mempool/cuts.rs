@@ -34,6 +34,10 @@ impl Mempool {
     }
 
     fn find_optimistic_tip(&self, lane: &Lane) -> Option<Tip> {
+        // Voters would wait in the lane's queue, fetch second copies, and time out on the leader.
+        if self.router.is_lane_queueing(&self.context, lane.owner) {
+            return None;
+        }
         let acked = lane.ordering.find_optimistic_tip(self.context.now)?;
         // After an outage, voters would have to download the whole backlog for one vote. Certified
         // tips follow their downloads instead, in blocks of a normal size.

@@ -56,8 +56,12 @@ impl Mempool {
         if requests.is_empty() || weight > MAX_BATCH_BYTES {
             return;
         }
-        if self.producer.has_room(&self.context, self.get_own_lane())
-            && self.router.admit_forward(&self.context, from, &requests)
+        if self.producer.has_capacity(
+            &self.context,
+            self.get_own_lane(),
+            self.context.lane_window,
+            1,
+        ) && self.router.admit_forward(&self.context, from, &requests)
         {
             self.context.outputs.push(Output::VerifyForward { from, requests });
         } else {
@@ -75,14 +79,15 @@ impl Mempool {
         self.context.set_time(now);
         // If the queue has filled during verification, the sender takes the requests back.
         if self.context.is_peer(from) && self.producer.is_queue_short(&self.context, 1) {
-            for request in requests {
-                self.router.push_to_lane(&self.context, &mut self.producer, request);
-            }
+            requests.into_iter().for_each(|request| self.producer.push_request(request));
         }
     }
 
     pub(super) fn get_lane_status(&self) -> LaneStatus {
-        let has_capacity = self.producer.has_spare_room(&self.context, self.get_own_lane());
+        // The margins hold the forwards that are on their way when the status changes.
+        let window = self.context.lane_window / 4 * 3;
+        let has_capacity =
+            self.producer.has_capacity(&self.context, self.get_own_lane(), window, 8);
         self.router.get_lane_status(&self.context, has_capacity)
     }
 

@@ -76,6 +76,8 @@ pub struct Replica {
     pub batch_queue_delay: Micros,
     /// The only sender whose batches get `batch_queue_delay`, if not all do.
     pub queued_sender: Option<ReplicaId>,
+    /// Added to the delay of each forward on its way here.
+    pub forward_delay: Micros,
     executing_until: Micros,
     is_refusing: bool,
 }
@@ -107,6 +109,7 @@ pub struct Cluster {
     pub duplication_probability: f64,
     pub drop_rule: DropRule,
     pub tip_mode: TipMode,
+    pub active_lanes: Vec<ReplicaId>,
     pub is_stalled: bool,
     pub replication: Replication,
     pub executions_per_s: u64,
@@ -143,6 +146,7 @@ impl Cluster {
                 executed_count: 0,
                 batch_queue_delay: 0,
                 queued_sender: None,
+                forward_delay: 0,
                 executing_until: 0,
                 is_refusing: false,
             }
@@ -159,6 +163,7 @@ impl Cluster {
             duplication_probability: 0.0,
             drop_rule: Box::new(|_, _, _| false),
             tip_mode: TipMode::Optimistic,
+            active_lanes: (0..replica_count as ReplicaId).collect(),
             is_stalled: false,
             replication: Replication::Full,
             executions_per_s: u64::MAX,
@@ -205,6 +210,9 @@ impl Cluster {
                 && receiver.queued_sender.is_none_or(|sender| sender == from)
             {
                 delay += receiver.batch_queue_delay;
+            }
+            if matches!(packet, Packet::Message(Message::Forward { .. })) {
+                delay += receiver.forward_delay;
             }
             self.schedule_event(to, delay, Event::Packet(from, packet.clone()));
         }
@@ -261,6 +269,7 @@ impl Cluster {
         let configuration = EpochConfiguration {
             tip_mode: self.tip_mode,
             replication: self.replication,
+            active_lanes: self.active_lanes.clone(),
             ..create_configuration(self.replicas.len())
         };
         let link = LinkMeasurement {

@@ -1,5 +1,6 @@
 //! Tests of one mempool through its interface, and of several on a virtual network.
 
+mod admission;
 mod cluster;
 mod faults;
 mod load;

@@ -221,6 +221,20 @@ async fn a_stalled_core_makes_the_port_answer_busy() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_an_overloaded_bank_is_refused_before_verification() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let mut connection = port.open_connection().await;
+    for (bank, expected) in [(0, Refusal::Busy), (1, Refusal::InvalidSignature)] {
+        let refused_banks = vec![bank].into();
+        port.gateway
+            .set_admission(wulan_replica::AdmissionState { refused_banks, ..Default::default() });
+        let request = port.fixture.forge_request(1);
+        connection.send_requests(std::slice::from_ref(&request)).await;
+        connection.expect_refusal(request.digest, expected).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn in_process_submissions_get_their_replies_in_order() {
     let port = Port::start_port(ClientPortConfig::default());
     let (gateway, valid) = (port.gateway.clone(), port.fixture.sign_request(1, 0));

@@ -1,0 +1,101 @@
+//! Who is refused in an overload, and which lanes get forwards.
+
+use wulan_mempool::{MempoolConfig, Message};
+use wulan_types::{MILLISECOND, SECOND};
+
+use crate::cluster::{Cluster, Counters, Packet, Results};
+use crate::load::create_small_cluster;
+
+fn reset_measurements(cluster: &mut Cluster) {
+    cluster.results = Results::default();
+    cluster.replicas.iter_mut().for_each(|replica| replica.counters = Counters::default());
+}
+
+#[test]
+fn overload_leaves_each_bank_an_equal_share_and_wastes_none() {
+    let mut cluster = create_small_cluster(20 * MILLISECOND);
+    cluster.executions_per_s = 2_100;
+    let rates = [6_000, 3_000, 200, 200, 100, 100, 100];
+    cluster.replicas.iter_mut().zip(rates).for_each(|(replica, rate)| replica.rate = rate);
+    cluster.run_for(8 * SECOND);
+    reset_measurements(&mut cluster);
+    cluster.run_for(5 * SECOND);
+    let admitted_rates: Vec<_> = (cluster.replicas.iter())
+        .map(|replica| replica.rate - replica.counters.refused_requests as u64 / 5)
+        .collect();
+    assert_eq!(admitted_rates[2..], rates[2..]);
+    assert!(admitted_rates[..2].iter().all(|&rate| rate >= 300), "{admitted_rates:?}");
+    assert!(admitted_rates.iter().sum::<u64>() >= 2_037, "{admitted_rates:?}");
+}
+
+#[test]
+fn flood_of_forwards_does_not_displace_a_lanes_own_terminals() {
+    let mut cluster = create_small_cluster(20 * MILLISECOND);
+    cluster.replicas[5..].iter_mut().for_each(|replica| replica.is_up = false);
+    cluster.executions_per_s = 2_000;
+    cluster.set_load(1_000, 20);
+    for sequence_number in 0..1_000 {
+        if sequence_number == 600 {
+            reset_measurements(&mut cluster);
+        }
+        let requests = (0..10).map(|_| cluster.create_request()).collect();
+        let packet = Packet::Message(Message::Forward { sequence_number, requests });
+        for from in [5, 6] {
+            (0..5).for_each(|to| cluster.send_packet(from, to, &packet));
+        }
+        cluster.run_for(10 * MILLISECOND);
+    }
+    assert_eq!(cluster.results.refused_count, 0);
+    let latency = cluster.results.compute_percentile(99);
+    assert!(latency < SECOND, "{latency}");
+}
+
+#[test]
+fn forwards_avoid_a_slow_lane_and_return_to_it() {
+    let mut cluster = create_small_cluster(50 * MILLISECOND);
+    cluster.set_load(3_500, 60);
+    let measure = |cluster: &mut Cluster, forward_delay, settling_time| {
+        cluster.replicas[3].forward_delay = forward_delay;
+        cluster.run_for(settling_time);
+        reset_measurements(cluster);
+        cluster.run_for(4 * SECOND);
+        (cluster.results.compute_percentile(99), cluster.replicas[3].counters.sealed_requests)
+    };
+    let (normal_latency, normal_count) = measure(&mut cluster, 0, SECOND);
+    let (latency, _) = measure(&mut cluster, 60 * MILLISECOND, SECOND / 2);
+    assert!(latency <= normal_latency * 105 / 100, "{latency}, normally {normal_latency}");
+    let (_, count) = measure(&mut cluster, 0, 12 * SECOND);
+    assert!(count >= normal_count * 9 / 10, "{count}, normally {normal_count}");
+}
+
+#[test]
+fn default_limits_allow_300_000_requests_a_second() {
+    let default = MempoolConfig::default();
+    // Seven lanes with the limits of 31 carry their part of that load.
+    let config = MempoolConfig {
+        cluster_bytes_per_s: default.cluster_bytes_per_s * 7 / 31,
+        cluster_requests_per_s: default.cluster_requests_per_s * 7 / 31,
+        cluster_window_bytes: default.cluster_window_bytes * 7 / 31,
+        ..default
+    };
+    let mut cluster = Cluster::new(7, 50 * MILLISECOND, config);
+    cluster.run_for(300 * MILLISECOND);
+    cluster.set_load(300_000 * 7 / 31, 25);
+    cluster.run_for(2 * SECOND);
+    cluster.assert_drains_within(300 * MILLISECOND);
+    assert_eq!((cluster.results.refused_count, cluster.results.duplicate_count), (0, 0));
+}
+
+#[test]
+fn inactive_lanes_get_no_forwards_and_forward_their_own_load() {
+    let mut cluster = create_small_cluster(200 * MILLISECOND);
+    cluster.active_lanes = (0..5).collect();
+    cluster.set_load(2_400, 50);
+    cluster.run_for(2 * SECOND);
+    reset_measurements(&mut cluster);
+    cluster.run_for(2 * SECOND);
+    for replica in &cluster.replicas[5..] {
+        // Of its bank's 400 requests, the lane keeps a sixteenth of a fair share.
+        assert!(replica.counters.sealed_requests < 150, "{}", replica.counters.sealed_requests);
+    }
+}
