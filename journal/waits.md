@@ -81,5 +81,14 @@ the queue forms in the load generator instead, and the verifiers keep working on
 So the pauses returned as shares of the batch interval above 20 ms. That interval is one continuous function of the median
 member's utilisation, so there is one controller, and a host that loses CPU time to other tenants no longer slows itself further.
 
+Against the thresholds, on another such machine and with other commits between, p99 was then 897, 737 and 5,767 ms against 893,
+885 and 6,783. In the last pair, other tenants took CPU time.
+
 On that processor, signatures take 12.7 cores at 48,000/s, the links 6.3, the core threads 4.0, the load 3.1 and the client ports 1.9.
 70,000/s would need about 43 cores.
+
+## Open
+
+At 150,000/s every local step grows (a sync to 5 to 18 ms, a poll with execution to 3 to 13 ms), although the core thread uses only
+0.6 cores. Waiting for a CPU would explain that, and lower priorities for the other threads might help. Neither was measured, and
+no cause of the recurring spikes was isolated.
