@@ -49,7 +49,7 @@ On separate machines no thread is near a full core. The tail comes from packets 
 
 The fault runs and the 8-core bursts predate the last fixes to overload and catch-up, and were not repeated.
 
-| Runs in `docs/performance.md` | Commit |
+| Runs in [the figures of 0.1.0](release-0.1.0-figures.md) | Commit |
 |---|---|
 | `latency` with 8,900 bytes | d3e1d36 |
 | `latency` with 1,450 bytes, `recovery`, the 6-core bursts, 4 and 31 replicas, the shared single machine | 4bf5cf5 |

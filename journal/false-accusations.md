@@ -37,3 +37,18 @@ loses its view and is barred. That costs one more view change.
 | A longer takeover timeout | Ten silent leaders in a row must cost under 3 s |
 | A longer timeout for a leader that reports a low height | Each Byzantine leader would report one |
 | No bar for a first lost view | Silent leaders would stay at the front of the order, and the check would only see less |
+
+## Seeds that still fail
+
+At a45576a, 13 of 51,772. Only the last row is traced. Each is `--replicas` and the seed.
+
+| Failure | Seeds |
+|---|---|
+| A correct member is barred after a view change | 4: 76960, 77385, 79137. 7: 51237, 56200, 61644, 69643 |
+| A correct member is barred after complaints | 7: 54023 |
+| A request does not settle within its bound | 4: 63540, 64030. Two earlier ones each had a member with `wrong_replies`, while blocks kept executing, so we suspect the terminal's failover. |
+| A bank's latency stays high | 7: 57088 |
+| "Sent a batch before its sync", an error of the checker: a wiped member relays its own old batch, which it has just fetched by catch-up | 4: 57437, 75160 |
+
+Not explained, from earlier commits: with `flood`, seed 28337 at n = 7 and 16a7324 stalls for 4 s. So does seed 2652 at n = 7 and 03b5f60
+under `leaderless`, where link suspensions seem to outlast a member's repair.

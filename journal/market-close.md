@@ -1,0 +1,36 @@
+# The first complete runs of the redesigned data path
+
+Partial replication, the send windows, the admission controller, the packed links and the terminals' datagrams each have their own
+entry. This one has their joint effect: one run each on 31 untuned six-core machines, under `learned`. The two commits ran on different machines.
+
+| p50 / p99, ms | e0bf45b | a45576a |
+|---|---|---|
+| 60,000/s, 1,450 bytes, 5 ms | 260 / 1,139 | 109 / 178 |
+| 60,000/s, 8,900 bytes, 50 ms | 238 / 877 | 197 / 264 |
+| 150,000/s, 8,900 bytes, 50 ms | 18% refused | 338 / 553 |
+
+## Where the time still goes
+
+Mean of each stage in ms, at 60,000/s with 1,450-byte packets. `learned` ran `zyzzyva` with `partial` throughout.
+
+| Round trip | Terminal and entry | Forward | Seal and sync | To the leader | Proposal | To the voter, vote | Commit | Execution to certificate | Total |
+|---|---|---|---|---|---|---|---|---|---|
+| 5 | 13 | 8 | 8 | 8 | 28 | 12 | 24 | 11 | 111 |
+| 50 | 12 | 19 | 9 | 30 | 51 | 34 | 51 | 34 | 238 |
+| 200 | 12 | 55 | 12 | 106 | 18 | 122 | 130 | 109 | 563 |
+
+- Below 120 ms the leader waits for the holders' acks, which is most of the proposal stage. With the leader as a holder of every lane, that wait moved to the vote.
+- The commit takes two one-way delays or more at 5 and 50 ms, so the fast path, which needs all 31 votes, rarely wins there.
+- At 50 ms, p99 is 287 to 336 ms in 19 of the 20 seconds. In the last it is 651 ms, because its requests meet the step to 200 ms.
+- At 5 ms and 1,450 bytes neither of the two largest stages is a hardware limit.
+
+## The cost of the liveness and history fixes
+
+`steady.toml` at half load on one 32-core machine without AVX-512, alternating, before the redesign. All requests were saved.
+
+| Commit | p99, ms |
+|---|---|
+| a0f2eea | 5,243, 367, 336 |
+| e0bf45b | 901, 430, 385 |
+
+The median rose by 17%. We did not separate the causes, which include `quic` as the default and overflow checks.
