@@ -22,7 +22,7 @@ Mean of each stage in ms, at 60,000/s with 1,450-byte packets. `learned` ran `zy
 - Below 120 ms the leader waits for the holders' acks, which is most of the proposal stage. With the leader as a holder of every lane, that wait moved to the vote.
 - The commit takes two one-way delays or more at 5 and 50 ms, so the fast path, which needs all 31 votes, rarely wins there.
 - At 50 ms, p99 is 287 to 336 ms in 19 of the 20 seconds. In the last it is 651 ms, because its requests meet the step to 200 ms.
-- At 5 ms and 1,450 bytes neither of the two largest stages is a hardware limit.
+- We have not traced the two largest stages at 5 ms to a hardware limit.
 
 ## The cost of the liveness and history fixes
 

@@ -50,7 +50,7 @@ log. The threshold is a quorum, since waiting for all would give one member a ve
 No real version 3 exists, so `rehearses_next_rules` adds one that doubles epochs.
 
 `scripts/rehearse_activation.py` ran four times with 31 processes at 30,000/s, on 32 cores that other work overloaded
-(load average 24 to 93). No run on an idle machine exists yet, so the latencies say nothing about the activation.
+(load average 24 to 93). So these latencies say nothing about the activation.
 
 | Saved of 479,579 | Longest gap, ms | p99, ms | Activated at, s |
 |---|---|---|---|
@@ -58,6 +58,9 @@ No real version 3 exists, so `rehearses_next_rules` adds one that doubles epochs
 | 435,031 | 25 | infinite | 32.1, after the load; it was overloaded from the warm-up on |
 | All | 62 | 4,489 | 18.2 |
 | All | 94 | 1,229 | 15.4 |
+
+At 7fea206, on the same machine when idle, three runs saved all 481,245 requests. The longest gaps were 52, 36 and 92 ms, and p99 was
+332, 373 and 371 ms.
 
 Once, 31 replicas of 0.1.0 were killed at 3,000/s. All were ready 3.8 s after the start of a debug build of version 2.
 

@@ -19,9 +19,7 @@ use crate::scenario::{
 
 /// The share of runs with the adversary.
 const ADVERSARY_FRACTION: f64 = 0.4;
-/// Zero while Byzantine members can still get a correct leader barred, in about 1 run of 700, so
-/// only `--adversary` checks a stable network. Then set it to a third, and check every run that has
-/// the adversary. See `journal/adversary.md`.
+/// The share of the other runs that check the bounds of a stable network.
 const STABLE_FRACTION: f64 = 1.0 / 3.0;
 
 const BYZANTINE_FAULTS: [FaultKind; 17] = [
