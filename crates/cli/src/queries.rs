@@ -42,7 +42,7 @@ struct PageArguments {
     /// The most rows in one page [default: 100, or 1000 with --all or --follow]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_PAGE_ROWS)))]
     limit: Option<u32>,
-    /// Print pages up to the newest block
+    /// Print pages up to the latest block
     #[arg(long)]
     all: bool,
     /// Keep printing pages as new rows appear
@@ -73,7 +73,7 @@ pub struct FeedArguments {
 
 #[derive(Args)]
 pub struct NetPositionsArguments {
-    /// The block after which to read [default: the newest]
+    /// The block after which to read [default: the latest]
     #[arg(long)]
     height: Option<Height>,
     #[command(flatten)]

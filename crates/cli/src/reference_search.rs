@@ -28,10 +28,10 @@ pub struct FindPaymentArguments {
     /// The first day to search, in UTC [default: that of the first block]
     #[arg(long, value_name = "YYYY-MM-DD")]
     since: Option<Date>,
-    /// The last day to search, in UTC [default: that of the newest block]
+    /// The last day to search, in UTC [default: that of the latest block]
     #[arg(long, value_name = "YYYY-MM-DD")]
     until: Option<Date>,
-    /// Write the receipt of the newest match to this new file
+    /// Write the receipt of the latest match to this new file
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
     #[command(flatten)]
@@ -82,8 +82,8 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
         let (start, end, count) = (first.start(), first.end(), missing_heights.len());
         message += &format!("; blocks {start} to {end} are not readable (gap 1 of {count})");
     }
-    if let (Some(path), Some(newest)) = (receipt, receipts.last()) {
-        write_json_file(&path, newest)?;
+    if let (Some(path), Some(latest)) = (receipt, receipts.last()) {
+        write_json_file(&path, latest)?;
     }
     if !printer.is_json {
         for receipt in &receipts {

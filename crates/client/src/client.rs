@@ -132,7 +132,7 @@ fn convert_duration(duration: Duration) -> Micros {
     duration.as_micros().try_into().unwrap_or(Micros::MAX)
 }
 
-/// Draws a nonce from the operating system, because a generator in this process would give the
+/// Reads a nonce from the operating system, because a generator in this process would give the
 /// children of a fork equal values.
 ///
 /// # Panics

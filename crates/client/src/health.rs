@@ -11,7 +11,7 @@ use self::budget::HedgeBudget;
 use self::latency::LatencyEstimate;
 pub(crate) use self::overload::BusyEvidence;
 use self::overload::Overload;
-pub(crate) use self::replica::Lateness;
+pub(crate) use self::replica::DelayCause;
 use self::replica::ReplicaHealth;
 
 pub(crate) struct Health {

@@ -25,7 +25,7 @@ const BAN_PERIOD: Micros = 5 * SECOND;
 struct Peer {
     /// A correct replica never sends an invalid signature, so one is enough to ignore the peer.
     is_banned: bool,
-    newest_vote: Option<Signed<Vote>>,
+    latest_vote: Option<Signed<Vote>>,
     request_budget: Budget,
     /// Separate, because the fault that causes a view change also makes correct peers send requests.
     report_budget: Budget,
@@ -98,9 +98,9 @@ impl Context {
         get_certified_slot(self.checkpoint.as_deref())
     }
 
-    /// Returns entry `turn` of a rotation through the first `length` entries of `leader_order`.
-    pub fn get_rotation_member(&self, turn: u64, length: usize) -> ReplicaId {
-        let index = (turn % length.max(1) as u64) as usize;
+    /// Returns entry `rotation_index` of a rotation through the first `length` entries of `leader_order`.
+    pub fn get_rotation_member(&self, rotation_index: u64, length: usize) -> ReplicaId {
+        let index = (rotation_index % length.max(1) as u64) as usize;
         self.configuration.leader_order.get(index).copied().unwrap_or(0)
     }
 
@@ -230,17 +230,17 @@ impl Context {
         peer.is_some_and(|peer| peer.report_budget.spend_cost(now, LARGE_COST))
     }
 
-    pub fn note_vote(&mut self, vote: &Signed<Vote>) {
+    pub fn record_vote(&mut self, vote: &Signed<Vote>) {
         let get_rank = |vote: &Signed<Vote>| (vote.value.view, vote.value.slot, vote.value.kind);
         if let Some(peer) = self.peers.get_mut(usize::from(vote.signer))
-            && peer.newest_vote.as_ref().map(get_rank) < Some(get_rank(vote))
+            && peer.latest_vote.as_ref().map(get_rank) < Some(get_rank(vote))
         {
-            peer.newest_vote = Some(vote.clone());
+            peer.latest_vote = Some(vote.clone());
         }
     }
 
-    pub fn get_newest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
-        self.peers.get(usize::from(signer))?.newest_vote.clone()
+    pub fn get_latest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
+        self.peers.get(usize::from(signer))?.latest_vote.clone()
     }
 
     pub fn is_offender(&self, member: ReplicaId) -> bool {

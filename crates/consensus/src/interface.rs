@@ -41,7 +41,7 @@ pub enum Output {
 #[derive(Debug, Clone, Copy)]
 pub struct CutStatus {
     /// A correct replica has voted for it, so its batches are valid.
-    pub is_vouched: bool,
+    pub is_weakly_certified: bool,
     /// No slot can commit before it.
     pub is_next: bool,
 }
@@ -60,7 +60,7 @@ pub struct RoundInput {
 pub trait Host {
     /// Returns the driver's monotonic time.
     fn get_time(&self) -> Micros;
-    /// Returns the newest link and disk measurements.
+    /// Returns the latest link and disk measurements.
     fn get_environment(&self) -> &Environment;
     /// Returns the time since any message from `peer`. A live peer sends at least every 50 ms.
     fn get_silence(&self, peer: ReplicaId) -> Micros;
@@ -101,7 +101,7 @@ pub trait Protocol: Send {
     fn handle_message(&mut self, host: &mut dyn Host, from: ReplicaId, message: Message);
     /// Starts a retransmission, because messages to and from `peer` may have been lost.
     fn handle_connected(&mut self, host: &mut dyn Host, peer: ReplicaId);
-    /// Ends a turn.
+    /// Ends an iteration.
     fn poll(&mut self, host: &mut dyn Host);
     /// Returns the time of the next timer. After a poll it is in the future.
     fn get_deadline(&self) -> Option<Micros>;
@@ -114,8 +114,8 @@ pub trait Protocol: Send {
     fn get_leader(&self) -> ReplicaId;
     /// Returns the current view.
     fn get_view(&self) -> View;
-    /// Returns the newest vote received from `signer`, not necessarily verified.
-    fn get_newest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>>;
+    /// Returns the latest vote received from `signer`, not necessarily verified.
+    fn get_latest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>>;
     /// Returns whether the records of this instance contain or supersede this own vote.
     fn has_signed(&self, vote: &Vote) -> bool;
     /// Returns the back-off level, for the next epoch's [`Setup`].
@@ -136,7 +136,7 @@ pub struct Setup {
     pub first_round_at: Option<Micros>,
     /// After a restart, all `Persist` payloads of this epoch, in order.
     pub records: Vec<Vec<u8>>,
-    /// The newest block certificate in this epoch.
+    /// The latest block certificate in this epoch.
     pub checkpoint: Option<BlockCertificate>,
     /// Blocks up to this slot are executed here. The instance still helps other replicas to
     /// commit those above the checkpoint.

@@ -178,7 +178,7 @@ pub struct Turnaround {
     pub acceptable_us: Micros,
     /// The sender's time.
     pub sent_at: Micros,
-    /// The newest `sent_at` of each member.
+    /// The latest `sent_at` of each member.
     pub echoes: Vec<Micros>,
 }
 
@@ -209,7 +209,7 @@ pub fn compute_block_digest(view: View, parent: Option<&Certificate>, cut: &Cut)
 pub struct ChainStatus {
     pub requested_view: View,
     pub highest_certificate: Option<Certificate>,
-    /// The sender's two newest votes, so that any replica can replace a failed collector.
+    /// The sender's two latest votes, so that any replica can replace a failed collector.
     pub votes: Vec<Signed<Vote>>,
     pub committed_slot: Slot,
     /// Whether the receiver should answer with its own state.

@@ -129,11 +129,11 @@ impl Pacemaker {
         self.view = view;
         self.add_request(context.get_own_id(), view);
         self.suspend_timers(now);
-        self.note_progress(now);
+        self.record_progress(now);
     }
 
     /// Restarts the progress and retransmission timers.
-    pub fn note_progress(&mut self, now: Micros) {
+    pub fn record_progress(&mut self, now: Micros) {
         self.progress_at = now;
         self.resent_at = now;
         self.resend_back_off = 0;

@@ -48,9 +48,9 @@ impl WindowMaximum {
 }
 
 pub struct Prime {
-    /// Each member's newest report, and when it arrived.
+    /// Each member's latest report, and when it arrived.
     reports: Vec<Option<(Turnaround, Micros)>>,
-    /// For each member, the newest own `sent_at` that it has echoed.
+    /// For each member, the latest own `sent_at` that it has echoed.
     echoed_times: Vec<Micros>,
     round_trips: WindowMaximum,
     turnarounds: WindowMaximum,

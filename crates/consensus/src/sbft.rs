@@ -22,8 +22,8 @@ pub struct Sbft {
 }
 
 fn get_collector(context: &Context, ballot: &Ballot) -> ReplicaId {
-    let turn = ballot.slot.wrapping_add(ballot.view);
-    context.get_rotation_member(turn, get_trusted_count(&context.configuration))
+    let rotation_index = ballot.slot.wrapping_add(ballot.view);
+    context.get_rotation_member(rotation_index, get_trusted_count(&context.configuration))
 }
 
 impl Rules for Sbft {

@@ -21,7 +21,7 @@ struct Entry {
 pub struct Tally {
     entries: Vec<Option<Entry>>,
     counts: Vec<(Ballot, usize)>,
-    /// The newest ballot that reached a quorum, and when.
+    /// The latest ballot that reached a quorum, and when.
     quorum: Option<(Ballot, Micros)>,
 }
 
@@ -147,8 +147,8 @@ impl Tally {
             let mut candidates = self.list_signatures(ballot, false);
             candidates.truncate(threshold - signatures.len());
             let checks = context.create_vote_checks(kind, &ballot, &candidates)?;
-            let verdicts = context.get_committee().scheme.verify_each(&checks);
-            for ((voter, _), is_valid) in candidates.into_iter().zip(verdicts) {
+            let results = context.get_committee().scheme.verify_each(&checks);
+            for ((voter, _), is_valid) in candidates.into_iter().zip(results) {
                 if !is_valid {
                     self.remove_entry(voter);
                     context.ban_peer(voter);

@@ -44,7 +44,7 @@ impl Timeouts {
         Self { level: level.min(free_level + MAX_LEVEL), free_level, ..Self::default() }
     }
 
-    /// Takes the host's newest measurements.
+    /// Takes the host's latest measurements.
     pub fn update(
         &mut self,
         host: &dyn Host,
@@ -103,7 +103,7 @@ impl Timeouts {
     }
 
     /// Records a commit for which this replica waited `delay`.
-    pub fn note_commit(&mut self, delay: Micros) {
+    pub fn record_commit(&mut self, delay: Micros) {
         self.timely_commit_count =
             if delay <= self.progress_timeout { self.timely_commit_count + 1 } else { 0 };
         if self.timely_commit_count >= RECOVERY_COMMIT_COUNT {

@@ -16,7 +16,7 @@ pub enum LabCommand {
     Run(Box<RunArguments>),
     /// Merge the host summaries of a run, and check them against each other
     Report(ReportArguments),
-    /// Run a scenario, or randomly drawn ones, in the deterministic simulator
+    /// Run a scenario, or randomly sampled ones, in the deterministic simulator
     Simulate(Box<SimulateArguments>),
     /// Compare policies and fixed protocols on one scenario
     Compare(Box<CompareArguments>),

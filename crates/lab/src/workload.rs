@@ -167,29 +167,29 @@ impl Workload {
         }
     }
 
-    fn draw_account(&self, rng: &mut ChaCha8Rng, bank: ReplicaId) -> AccountId {
+    fn sample_account(&self, rng: &mut ChaCha8Rng, bank: ReplicaId) -> AccountId {
         let rank = rng.sample(self.banks[usize::from(bank)].account_distribution);
         AccountId { bank, number: rank as u32 - 1 }
     }
 
-    fn draw_operation(&self, rng: &mut ChaCha8Rng, bank: ReplicaId) -> Operation {
+    fn sample_operation(&self, rng: &mut ChaCha8Rng, bank: ReplicaId) -> Operation {
         let mix = &self.scenario.workload;
-        let from = self.draw_account(rng, bank);
+        let from = self.sample_account(rng, bank);
         let selector: f64 = rng.random();
         if selector < mix.read_fraction {
             return Operation::Balance { account: from };
         }
         let credited_bank = rng.sample(self.bank_distribution) as ReplicaId - 1;
-        let mut to = self.draw_account(rng, credited_bank);
+        let mut to = self.sample_account(rng, credited_bank);
         if to == from {
-            to = self.draw_account(rng, (bank + 1) % self.banks.len() as ReplicaId);
+            to = self.sample_account(rng, (bank + 1) % self.banks.len() as ReplicaId);
         }
         let is_overdraft = selector < mix.read_fraction + mix.overdraft_fraction;
         let excess = if is_overdraft { 2 * self.balance } else { 0 };
         Operation::Transfer { from, to, amount: excess + rng.random_range(1..=MAX_AMOUNT) }
     }
 
-    fn draw_retry(&self, rng: &mut ChaCha8Rng, bank: ReplicaId) -> Option<Retry> {
+    fn sample_retry(&self, rng: &mut ChaCha8Rng, bank: ReplicaId) -> Option<Retry> {
         let bank_count = self.banks.len() as ReplicaId;
         rng.random_bool(self.scenario.workload.retry_fraction).then(|| Retry {
             replica: (bank + rng.random_range(1..bank_count)) % bank_count,
@@ -213,8 +213,8 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    // Thinning: draw at the phase's peak rate, and keep each draw in proportion to the current rate.
-    fn draw_due_time(&mut self) -> Option<Micros> {
+    // Thinning: sample at the phase's peak rate, and keep each sample in proportion to the current rate.
+    fn sample_due_time(&mut self) -> Option<Micros> {
         loop {
             let phase = self.workload.scenario.phases.get(self.phase_index)?;
             let [start_rate, end_rate] = phase.rate.get_bounds();
@@ -239,12 +239,12 @@ impl Iterator for Arrivals {
     type Item = Arrival;
 
     fn next(&mut self) -> Option<Arrival> {
-        let due = self.draw_due_time()?;
+        let due = self.sample_due_time()?;
         let terminal = self.terminals[self.rng.random_range(0..self.terminals.len())];
         let bank = self.workload.get_bank(terminal);
-        let operation = self.workload.draw_operation(&mut self.rng, bank);
-        let retry = self.workload.draw_retry(&mut self.rng, bank);
-        let (replacement, remittance) = self.references.draw_replacement(&operation).unzip();
+        let operation = self.workload.sample_operation(&mut self.rng, bank);
+        let retry = self.workload.sample_retry(&mut self.rng, bank);
+        let (replacement, remittance) = self.references.sample_replacement(&operation).unzip();
         let operation = replacement.unwrap_or(operation);
         Some(Arrival { due, terminal, operation, remittance, retry })
     }

@@ -10,7 +10,7 @@ use crate::scenario::WorkloadMix;
 
 /// Few enough that a reuse often races the first request.
 const RECENT_PAYMENT_COUNT: usize = 16;
-/// The encoded size of a drawn reference and of the remittance's digest.
+/// The encoded size of a sampled reference and of the remittance's digest.
 const REFERENCE_OVERHEAD_BYTES: usize = 4 + 32 + 32;
 
 #[derive(Debug, Clone)]
@@ -38,18 +38,18 @@ impl ReferenceSource {
     }
 
     /// Returns the operation and the remittance that replace `operation`, if it gets a reference.
-    pub fn draw_replacement(&mut self, operation: &Operation) -> Option<(Operation, Vec<u8>)> {
+    pub fn sample_replacement(&mut self, operation: &Operation) -> Option<(Operation, Vec<u8>)> {
         let transfer = operation.get_transfer()?;
         if !self.rng.random_bool(self.mix.reference_fraction) {
             return None;
         }
         let Payment { transfer: (from, to, amount), reference, remittance } =
-            self.draw_reuse(transfer.0.bank).unwrap_or_else(|| self.draw_payment(transfer));
+            self.sample_reuse(transfer.0.bank).unwrap_or_else(|| self.sample_payment(transfer));
         let operation = Operation::create_transfer(from, to, amount, Some(reference), &remittance);
         Some((operation, remittance))
     }
 
-    fn draw_payment(&mut self, transfer: (AccountId, AccountId, u64)) -> Payment {
+    fn sample_payment(&mut self, transfer: (AccountId, AccountId, u64)) -> Payment {
         let text = format!("{:032x}", self.rng.random::<u128>());
         let mut remittance = vec![0; self.remittance_length];
         self.rng.fill_bytes(&mut remittance);
@@ -65,7 +65,7 @@ impl ReferenceSource {
     }
 
     /// Half of the reuses are the same payment. The others differ in the amount or the remittance.
-    fn draw_reuse(&mut self, bank: ReplicaId) -> Option<Payment> {
+    fn sample_reuse(&mut self, bank: ReplicaId) -> Option<Payment> {
         let recent_payments = self.recent_payments.get(&bank)?;
         if !self.rng.random_bool(self.mix.reference_reuse_fraction) {
             return None;

@@ -232,7 +232,7 @@ fn passes_restarts_and_snapshot_gaps() {
     let repeated_blocks = history.replicas[0][8..].to_vec();
     history.replicas[0].extend(repeated_blocks);
     assert_eq!(fixture.check_on_one_host(&history).check.violations, [""; 0]);
-    // No single host has every entry, so nobody can vouch for the later outcomes.
+    // No single host has every entry, so nobody can confirm the later outcomes.
     assert_violation(&fixture.check_on_six_hosts(&history, 0), "IncompleteHistory");
 }
 

@@ -94,14 +94,14 @@ fn overrides_scale_rates_and_drop_missing_replicas() {
 fn partitioned_arrivals_have_the_scenario_rate_and_mix() {
     let workload = Workload::new(&Scenario::parse_toml(SCENARIO).unwrap());
     workload.create_genesis(&HashScheme, Policy::Rotate).validate_contents().unwrap();
-    let draw_arrivals = || -> Vec<_> {
+    let sample_arrivals = || -> Vec<_> {
         [0..100, 100..700, 0..0]
             .into_iter()
             .flat_map(|terminals| workload.create_arrivals(terminals.collect()))
             .collect()
     };
-    let arrivals = draw_arrivals();
-    assert_eq!(arrivals, draw_arrivals());
+    let arrivals = sample_arrivals();
+    assert_eq!(arrivals, sample_arrivals());
     let assert_count = |expected: f64, filter: &dyn Fn(&wulan_lab::workload::Arrival) -> bool| {
         let count = arrivals.iter().filter(|arrival| filter(arrival)).count() as f64;
         assert!((count - expected).abs() < 4.0 * expected.sqrt(), "{count}, expected {expected}");

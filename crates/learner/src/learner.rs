@@ -2,9 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    BlockHeader, Decision, DecisionInput, Digest, EpochConfiguration, Genesis, Micros,
-    NEWEST_RULES_VERSION, ProtocolRules, Reason, ReplicaId, Replication, Report, Signable, Tip,
-    get_fault_bound, version_1,
+    BlockHeader, Decision, DecisionInput, Digest, EpochConfiguration, Genesis,
+    LATEST_RULES_VERSION, Micros, ProtocolRules, Reason, ReplicaId, Replication, Report, Signable,
+    Tip, get_fault_bound, version_1,
 };
 
 use crate::arm::Arm;
@@ -198,7 +198,7 @@ impl Learner {
             reasons.push(Reason::RulesActivated(input.rules_version));
         }
         // The one rule of the version with which a test cluster rehearses an activation.
-        if rules_version > NEWEST_RULES_VERSION {
+        if rules_version > LATEST_RULES_VERSION {
             self.configuration.max_duration_us *= 2;
             self.configuration.block_count *= 2;
         }

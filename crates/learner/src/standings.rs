@@ -189,25 +189,25 @@ pub(crate) struct Ranking<'a> {
 }
 
 impl Ranking<'_> {
-    /// Keeps `incumbent` until it fails in this term. After an outage every member has an earlier
+    /// Keeps `current_leader` until it fails in this term. After an outage every member has an earlier
     /// failure, and terms of one epoch would be too short to detect a slow leader.
-    pub fn choose_leader(&self, incumbent: ReplicaId, random: &mut Random) -> ReplicaId {
-        match self.standings[usize::from(incumbent)] {
-            Standing::Good | Standing::Remote | Standing::FailedLeader { .. } => incumbent,
-            _ => self.sample_successor(incumbent, random),
+    pub fn choose_leader(&self, current_leader: ReplicaId, random: &mut Random) -> ReplicaId {
+        match self.standings[usize::from(current_leader)] {
+            Standing::Good | Standing::Remote | Standing::FailedLeader { .. } => current_leader,
+            _ => self.sample_successor(current_leader, random),
         }
     }
 
     /// Samples one of the central members with the fewest failures. Taking the nearest would favour
     /// faulty members, which can make themselves look slightly nearer than they are.
-    pub fn sample_successor(&self, incumbent: ReplicaId, random: &mut Random) -> ReplicaId {
+    pub fn sample_successor(&self, current_leader: ReplicaId, random: &mut Random) -> ReplicaId {
         let get_rank = |&id: &ReplicaId| {
             let member = usize::from(id);
             let is_contradicted =
                 self.conditions.is_some_and(|conditions| conditions.links.is_contradicted[member]);
             (
                 self.standings[member] >= Standing::Deposed,
-                id == incumbent,
+                id == current_leader,
                 self.standings[member],
                 self.records.get_failure_count(member),
                 is_contradicted,

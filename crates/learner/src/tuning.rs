@@ -27,7 +27,7 @@ const MIN_VIEW_TIMEOUT_US: Micros = 200 * MILLISECOND;
 pub(crate) struct Tuning {
     replica_count: u64,
     min_epoch_duration_us: Micros,
-    /// The lower bound sets the interval and the epoch length, so that liars cannot stretch them.
+    /// The lower bound sets the interval and the epoch length, so that Byzantine replicas cannot stretch them.
     round_trip_us: Micros,
     least_round_trip_us: Micros,
     /// The factor by which CPU pressure lengthens the interval.

@@ -47,7 +47,7 @@ type ExecutionKey = (u32, Micros, u64);
 struct Page {
     executions: Vec<Execution>,
     /// An upper bound on `created_at`.
-    newest_created_at: Micros,
+    latest_created_at: Micros,
 }
 
 /// The replicated part of the table, in execution order. It may still hold expired ids.
@@ -82,9 +82,9 @@ impl ExecutionLog {
         if self.last_page.len() == PAGE_LENGTH {
             let executions =
                 std::mem::replace(&mut self.last_page, Vec::with_capacity(PAGE_LENGTH));
-            let newest_created_at =
+            let latest_created_at =
                 executions.iter().map(|execution| execution.created_at).max().unwrap_or(0);
-            self.full_pages.push_back(Arc::new(Page { executions, newest_created_at }));
+            self.full_pages.push_back(Arc::new(Page { executions, latest_created_at }));
         }
         self.last_page.push(execution);
     }
@@ -139,7 +139,7 @@ impl DuplicateTable {
     pub fn prune_executions(&mut self, horizon: Micros, inserted_count: usize) {
         let record_limit = MIN_PRUNED_RECORDS + 2 * inserted_count;
         for _ in 0..record_limit / PAGE_LENGTH {
-            if self.log.full_pages.pop_front_if(|page| page.newest_created_at < horizon).is_none() {
+            if self.log.full_pages.pop_front_if(|page| page.latest_created_at < horizon).is_none() {
                 break;
             }
             self.log.first_row = self.log.first_row.wrapping_add(PAGE_LENGTH as u32);

@@ -27,7 +27,7 @@ pub struct BlockExecution {
     pub net_positions: Vec<i128>,
     /// The rules after this block.
     pub protocol_rules: ProtocolRules,
-    /// The rules version that the newest proposal names, or zero.
+    /// The rules version that the latest proposal names, or zero.
     pub approved_rules_version: RulesVersion,
     pub pinned_replication: Option<wulan_types::Replication>,
 }
@@ -259,7 +259,7 @@ impl Ledger {
         self.state.accounts.find_account(account).is_some()
     }
 
-    /// Returns the rules version that the newest proposal names, or zero.
+    /// Returns the rules version that the latest proposal names, or zero.
     pub fn get_approved_rules_version(&self) -> RulesVersion {
         self.state.totals.approved_rules_version
     }

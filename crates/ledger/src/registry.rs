@@ -70,7 +70,7 @@ impl<K: Copy + Default + Eq + Hash, V: Copy + Default> Registry<K, V> {
         change
     }
 
-    /// Reverts the newest change that is not yet reverted.
+    /// Reverts the latest change that is not yet reverted.
     pub fn revert_change(&mut self, change: Change<V>) {
         let (key, _) = self.rows.array.get_element(change.row as usize);
         match change.previous_value {

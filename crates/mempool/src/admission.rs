@@ -8,7 +8,7 @@ use wulan_types::{
     Request, SECOND,
 };
 
-use crate::config::{MIN_QUEUE_WEIGHT, compute_request_weight};
+use crate::config::{MIN_QUEUE_MEMORY, compute_request_memory};
 use crate::context::Context;
 use crate::rate::RateMeter;
 use crate::request_index::{FixedHasher, compute_fingerprint};
@@ -46,8 +46,8 @@ impl AdmissionState {
 struct BankQueue {
     /// The requests with their arrival times.
     requests: VecDeque<(Micros, Request)>,
-    weight: usize,
-    dequeued_weight: RateMeter,
+    memory_bytes: usize,
+    dequeued_memory: RateMeter,
     overloaded_until: Micros,
 }
 
@@ -59,7 +59,7 @@ pub struct EntryQueue {
     served_count: usize,
     /// The queued requests that have not executed through another replica meanwhile.
     unexecuted: HashSet<u64, FixedHasher>,
-    weight: usize,
+    memory_bytes: usize,
 }
 
 impl EntryQueue {
@@ -69,12 +69,12 @@ impl EntryQueue {
             schedule: VecDeque::new(),
             served_count: 0,
             unexecuted: HashSet::default(),
-            weight: 0,
+            memory_bytes: 0,
         }
     }
 
-    pub fn get_weight(&self) -> usize {
-        self.weight
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
     }
 
     pub fn get_request_count(&self) -> usize {
@@ -83,7 +83,7 @@ impl EntryQueue {
 
     /// A bank may use as much memory as remains free, so it cannot exclude the others.
     fn is_full(&self, context: &Context, queue: &BankQueue) -> bool {
-        queue.weight + self.weight >= context.limits.entry_queue_weight
+        queue.memory_bytes + self.memory_bytes >= context.limits.entry_queue_memory
     }
 
     pub fn push_request(
@@ -99,8 +99,8 @@ impl EntryQueue {
         if queue.requests.is_empty() {
             self.schedule.push_back(bank);
         }
-        queue.weight += compute_request_weight(&request);
-        self.weight += compute_request_weight(&request);
+        queue.memory_bytes += compute_request_memory(&request);
+        self.memory_bytes += compute_request_memory(&request);
         self.unexecuted.insert(compute_fingerprint(&request));
         queue.requests.push_back((context.progress.get_time(), request));
         Ok(())
@@ -136,16 +136,16 @@ impl EntryQueue {
             self.schedule.rotate_left(1);
         }
         let request = self.remove_oldest(bank)?;
-        let weight = compute_request_weight(&request) as u64;
-        self.banks[usize::from(bank)].dequeued_weight.add_amount(context.now, weight);
+        let memory_bytes = compute_request_memory(&request) as u64;
+        self.banks[usize::from(bank)].dequeued_memory.add_amount(context.now, memory_bytes);
         Some(request)
     }
 
     fn remove_oldest(&mut self, bank: ReplicaId) -> Option<Request> {
         let queue = &mut self.banks[usize::from(bank)];
         let (_, request) = queue.requests.pop_front()?;
-        queue.weight -= compute_request_weight(&request);
-        self.weight -= compute_request_weight(&request);
+        queue.memory_bytes -= compute_request_memory(&request);
+        self.memory_bytes -= compute_request_memory(&request);
         if queue.requests.is_empty() {
             self.schedule.retain(|&scheduled| scheduled != bank);
         }
@@ -163,7 +163,7 @@ impl EntryQueue {
         let (mut refused_banks, mut expired) = (ReplicaSet::default(), Vec::new());
         for bank in self.schedule.iter().copied().collect::<ReplicaSet>().list_members() {
             let index = usize::from(bank);
-            while self.weight > MIN_QUEUE_WEIGHT
+            while self.memory_bytes > MIN_QUEUE_MEMORY
                 && is_expired(&self.banks[index])
                 && let Some(request) = self.remove_oldest(bank)
             {
@@ -174,8 +174,8 @@ impl EntryQueue {
             }
             let queue = &mut self.banks[index];
             let limit =
-                queue.dequeued_weight.get_rate(context.now) * OVERLOAD_QUEUEING_DELAY / SECOND;
-            if time < queue.overloaded_until && queue.weight > limit as usize {
+                queue.dequeued_memory.get_rate(context.now) * OVERLOAD_QUEUEING_DELAY / SECOND;
+            if time < queue.overloaded_until && queue.memory_bytes > limit as usize {
                 queue.overloaded_until = time + OVERLOAD_TIMEOUT;
                 refused_banks.insert(bank);
             } else if self.is_full(context, &self.banks[index]) {

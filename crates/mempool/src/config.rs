@@ -10,10 +10,10 @@ use wulan_types::{
 use crate::rate::{Nanos, compute_cost};
 
 const MEBIBYTE: usize = 1024 * 1024;
-/// The response to one fetch range ends with the batch that crosses this weight.
-pub(crate) const MAX_RESPONSE_WEIGHT: usize = 2 * MEBIBYTE;
-/// The weight that a lane's window and the entry queue may hold at any delay.
-pub(crate) const MIN_QUEUE_WEIGHT: usize = 64 * 1024;
+/// The response to one fetch range ends with the batch that crosses this memory size.
+pub(crate) const MAX_RESPONSE_MEMORY: usize = 2 * MEBIBYTE;
+/// The memory size that a lane's window and the entry queue may hold at any delay.
+pub(crate) const MIN_QUEUE_MEMORY: usize = 64 * 1024;
 /// The memory charged for a batch beside its payload. It also bounds the count of empty batches.
 const BATCH_OVERHEAD_BYTES: usize = 1024;
 
@@ -37,7 +37,7 @@ pub struct MempoolConfig {
     pub max_queueing_delay_us: Micros,
     /// From this round trip on, an optimistic leader holds every partially replicated batch. That
     /// saves one message delay, but gives the leader 2.2 times the ingress of the others. Below it,
-    /// the leader proposes vouched tips. See `journal/partial-replication.md`.
+    /// the leader proposes weakly certified tips. See `journal/partial-replication.md`.
     pub holding_leader_round_trip_us: Micros,
     pub is_forwarding_enabled: bool,
     /// A replica forwards once its egress exceeds this share of the mean over all live lanes.
@@ -73,20 +73,20 @@ impl Default for MempoolConfig {
     }
 }
 
-/// The limits of one lane. A *weight* is an estimate of memory in bytes. A *cost* is the time that
+/// The limits of one lane. A *memory size* is an estimate of memory in bytes. A *cost* is the time that
 /// a lane running at its rate limits needs for some traffic.
 pub(crate) struct Limits {
     pub batch_bytes: usize,
-    /// The pending weight up to which an owner seals requests.
+    /// The pending memory size up to which an owner seals requests.
     pub send_window: usize,
-    /// The pending weight up to which a receiver stores whatever the owner sends.
+    /// The pending memory size up to which a receiver stores whatever the owner sends.
     pub receive_window: usize,
-    /// The pending weight up to which a receiver stores proposed and vouched batches.
+    /// The pending memory size up to which a receiver stores proposed and weakly certified batches.
     pub fetch_window: usize,
     /// The bytes in flight to one peer: half a second at the lane's rate limit.
     pub peer_window: usize,
-    /// The weight of the requests that wait for a lane. Outstanding forwards may have as much again.
-    pub entry_queue_weight: usize,
+    /// The memory size of the requests that wait for a lane. Outstanding forwards may have as much again.
+    pub entry_queue_memory: usize,
     bytes_per_s: u64,
     requests_per_s: u64,
     min_batch_cost: Nanos,
@@ -102,9 +102,9 @@ impl Limits {
             send_window,
             receive_window: send_window.saturating_mul(3) / 2,
             fetch_window: send_window.saturating_mul(3),
-            peer_window: (bytes_per_s as usize / 2).max(MAX_RESPONSE_WEIGHT),
+            peer_window: (bytes_per_s as usize / 2).max(MAX_RESPONSE_MEMORY),
             bytes_per_s,
-            entry_queue_weight: (config.cluster_window_bytes / 4).max(MAX_BATCH_BYTES),
+            entry_queue_memory: (config.cluster_window_bytes / 4).max(MAX_BATCH_BYTES),
             requests_per_s: config.cluster_requests_per_s / lane_count as u64,
             min_batch_cost: compute_cost(1, config.lane_batches_per_s),
         }
@@ -131,16 +131,16 @@ fn count_signatures(requests: &[impl Borrow<CompactRequest>]) -> usize {
     requests.iter().map(|request| request.borrow().count_signatures()).sum()
 }
 
-pub(crate) fn compute_request_weight(request: &Request) -> usize {
+pub(crate) fn compute_request_memory(request: &Request) -> usize {
     request.get_bytes().len() + size_of::<Request>()
 }
 
-/// Both forms have the weight of the full one, which may replace the compact one at any time.
-pub(crate) fn compute_batch_weight(batch: &Batch) -> usize {
+/// Both forms have the memory size of the full one, which may replace the compact one at any time.
+pub(crate) fn compute_batch_memory(batch: &Batch) -> usize {
     batch.get_full_length() + batch.requests.len() * size_of::<Request>() + BATCH_OVERHEAD_BYTES
 }
 
 /// Returns the memory of this form of `batch`.
-pub(crate) fn compute_form_weight(batch: &Batch) -> usize {
-    compute_batch_weight(batch) - (batch.get_full_length() - batch.get_bytes().len())
+pub(crate) fn compute_form_memory(batch: &Batch) -> usize {
+    compute_batch_memory(batch) - (batch.get_full_length() - batch.get_bytes().len())
 }

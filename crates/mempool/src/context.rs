@@ -17,7 +17,7 @@ use crate::{MempoolConfig, Message, Output};
 const MAX_EGRESS_PERMILLE: u64 = 625;
 
 pub struct Context {
-    /// The newest time that the driver has passed in.
+    /// The latest time that the driver has passed in.
     pub now: Micros,
     pub keyring: Keyring,
     pub quorum: usize,
@@ -35,12 +35,12 @@ pub struct Context {
     /// Whether that member stays the leader, and proposes uncertified tips.
     pub has_optimistic_leader: bool,
     pub progress: ProgressClock,
-    /// The pending weight that the cluster's capacity currently allows for one lane.
+    /// The pending memory size that the cluster's capacity currently allows for one lane.
     pub lane_window: usize,
     /// The mean of [`Environment::egress_permille`] over about 0.4 s.
     pub mean_egress_permille: u64,
-    /// Held batches that have become vouched since the previous poll.
-    pub vouched_batches: Vec<Arc<Batch>>,
+    /// Held batches that have become weakly certified since the previous poll.
+    pub weakly_certified_batches: Vec<Arc<Batch>>,
     pub outputs: Vec<Output>,
 }
 
@@ -63,7 +63,7 @@ impl Context {
             leader: None,
             mean_egress_permille: 0,
             has_optimistic_leader: false,
-            vouched_batches: Vec::new(),
+            weakly_certified_batches: Vec::new(),
             outputs: Vec::new(),
             keyring,
             config,

@@ -7,7 +7,7 @@ use wulan_types::{
     Batch, BatchId, MILLISECOND, Micros, Observation, ReplicaId, ReplicaSet, SECOND, Tip,
 };
 
-use crate::config::MAX_RESPONSE_WEIGHT;
+use crate::config::MAX_RESPONSE_MEMORY;
 use crate::context::Context;
 use crate::lane::{Lane, Need, Response};
 use crate::rate::{Throttle, compute_cost};
@@ -17,7 +17,7 @@ use crate::{FetchRange, Message, Output};
 pub const MAX_RANGES_PER_MESSAGE: usize = 256;
 /// How far a requester may run ahead of `fetch_bytes_per_s`.
 pub const FETCH_BURST: Micros = SECOND;
-const STAGING_WEIGHT: usize = 2 * MAX_RESPONSE_WEIGHT;
+const STAGING_MEMORY: usize = 2 * MAX_RESPONSE_MEMORY;
 const STAGING_DURATION: Micros = 5 * SECOND;
 /// The attempts after which a batch that only a proposal names is forgotten.
 const MAX_UNREFERENCED_ATTEMPTS: u32 = 3;
@@ -66,7 +66,7 @@ impl Fetcher {
             reliability: 0,
             request_number: 0,
             throttle: Throttle::new(FETCH_BURST / 2),
-            staged: RecentBatches::new(STAGING_WEIGHT),
+            staged: RecentBatches::new(STAGING_MEMORY),
         });
         Self {
             sources: sources.collect(),
@@ -76,8 +76,8 @@ impl Fetcher {
         }
     }
 
-    pub fn get_staged_weight(&self) -> usize {
-        self.sources.iter().map(|source| source.staged.get_weight()).sum()
+    pub fn get_staged_memory(&self) -> usize {
+        self.sources.iter().map(|source| source.staged.get_memory_bytes()).sum()
     }
 
     pub fn stage_batch(&mut self, now: Micros, from: ReplicaId, batch: Arc<Batch>) {
@@ -110,7 +110,7 @@ impl Fetcher {
     pub fn request_missing(&mut self, context: &Context, lane: &mut Lane, min_need: Need) {
         for tip in lane.list_due_tips(context.now) {
             let Some(need) = lane.get_need(tip) else { continue };
-            let is_allowed = need >= min_need && lane.has_room(context, tip, Some(need));
+            let is_allowed = need >= min_need && lane.has_capacity(context, tip, Some(need));
             let range = is_allowed.then(|| FetchRange {
                 tip: lane.get_batch_id(tip),
                 above_position: lane.find_fetch_floor(tip, need),
@@ -123,22 +123,23 @@ impl Fetcher {
             lane.missing.values().map(|entry| entry.fetch.due_at).fold(full_form_at, Micros::min);
     }
 
-    /// Fetches the full forms of the compact ones that have stayed unvouched. Returns when the next
+    /// Fetches the full forms of the compact ones that have stayed not weakly certified. Returns when the next
     /// is due.
     fn request_full_forms(&mut self, context: &Context, lane: &mut Lane) -> Micros {
         let mut next_due_at = Micros::MAX;
-        for held in lane.batches.values_mut().filter(|held| held.is_unverifiable()) {
-            let (id, fetch) = (held.batch.id, &mut held.full_form_fetch);
+        for pending in lane.batches.values_mut().filter(|pending| pending.is_unverifiable()) {
+            let (id, fetch) = (pending.batch.id, &mut pending.full_form_fetch);
             if fetch.due_at <= context.now {
-                let holders = held.batch.header.value.partial.map(|partial| partial.holders);
+                let holders = pending.batch.header.value.partial.map(|partial| partial.holders);
                 let holders = holders.unwrap_or_default();
                 // All others wait one attempt for the acks of these, or every delay of a holder
                 // would cost a full broadcast.
-                let missing_ack_count = context.weak_quorum.saturating_sub(held.acks.get_count());
+                let missing_ack_count =
+                    context.weak_quorum.saturating_sub(pending.acks.get_count());
                 let is_selected = fetch.attempt_count > 0
                     || compute_standby_rank(context, id.lane, holders) <= missing_ack_count;
                 let sources = match is_selected {
-                    true => self.choose_sources(context, id.lane, held.acks, fetch),
+                    true => self.choose_sources(context, id.lane, pending.acks, fetch),
                     false => Vec::new(),
                 };
                 let range =
@@ -169,7 +170,7 @@ impl Fetcher {
             return;
         };
         // Only a batch that certainly exists can count against a source.
-        if missing.fetch.attempt_count > 0 && missing.need >= Some(Need::Vouched) {
+        if missing.fetch.attempt_count > 0 && missing.need >= Some(Need::WeaklyCertified) {
             for &peer in &missing.fetch.sources {
                 let source = &mut self.sources[usize::from(peer)];
                 source.reliability = (source.reliability.min(0) - 1).max(MIN_RELIABILITY);
@@ -180,7 +181,7 @@ impl Fetcher {
         } else {
             self.choose_sources(context, lane.owner, missing.acks, &missing.fetch)
         };
-        missing.response = Response { above_position: range.above_position, weight: 0 };
+        missing.response = Response { above_position: range.above_position, memory_bytes: 0 };
         self.start_attempt(context, &mut missing.fetch, sources, range);
     }
 

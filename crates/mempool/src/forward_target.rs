@@ -34,8 +34,8 @@ pub struct ForwardTarget {
     own_load: RateMeter<{ 100 * MILLISECOND }>,
     /// The cost of the forwards that `load` counts, and that no batch has matched yet.
     unmatched_cost: Nanos,
-    outstanding_weight: usize,
-    /// Limits `outstanding_weight` from the first failure on.
+    outstanding_memory: usize,
+    /// Limits `outstanding_memory` from the first failure on.
     window: Option<usize>,
 }
 
@@ -43,7 +43,7 @@ impl ForwardTarget {
     pub fn has_capacity(&self, now: Micros) -> bool {
         self.status.accepts_forwards
             && self.unanswered_since.is_none_or(|time| now < time + STATUS_TIMEOUT)
-            && self.window.is_none_or(|window| self.outstanding_weight <= window)
+            && self.window.is_none_or(|window| self.outstanding_memory <= window)
     }
 
     pub fn get_status(&self) -> LaneStatus {
@@ -84,20 +84,20 @@ impl ForwardTarget {
         self.unmatched_cost = self.unmatched_cost.saturating_sub(cost);
     }
 
-    pub fn record_forward(&mut self, now: Micros, cost: Nanos, weight: usize) {
+    pub fn record_forward(&mut self, now: Micros, cost: Nanos, memory_bytes: usize) {
         self.load.add_amount(now, cost);
         self.own_load.add_amount(now, cost);
         self.unanswered_since.get_or_insert(now);
         self.unmatched_cost += cost;
-        self.outstanding_weight += weight;
+        self.outstanding_memory += memory_bytes;
     }
 
     /// The estimate rises faster than it falls, so it lies near the upper tail.
-    pub fn record_execution(&mut self, weight: usize, lag: Micros) {
+    pub fn record_execution(&mut self, memory_bytes: usize, lag: Micros) {
         let divisor = if lag > self.lag { 4 } else { 16 };
         self.lag = ((divisor - 1) * self.lag + lag.min(MAX_LAG)) / divisor;
-        self.outstanding_weight -= weight;
-        self.window = self.window.map(|window| window.saturating_add(weight / 2));
+        self.outstanding_memory -= memory_bytes;
+        self.window = self.window.map(|window| window.saturating_add(memory_bytes / 2));
     }
 
     /// Records the lag so far of a forward that is still outstanding.
@@ -107,11 +107,11 @@ impl ForwardTarget {
 
     /// Records a declined or hedged forward that has lost `delay`. The losses add up, so that a
     /// target cannot keep a low lag by failing quickly.
-    pub fn record_failure(&mut self, weight: usize, delay: Micros) {
+    pub fn record_failure(&mut self, memory_bytes: usize, delay: Micros) {
         self.lag = (self.lag + delay / 4).min(MAX_LAG);
         self.unmatched_cost = 0;
-        self.outstanding_weight -= weight;
-        self.window = Some(self.outstanding_weight);
+        self.outstanding_memory -= memory_bytes;
+        self.window = Some(self.outstanding_memory);
     }
 
     pub fn decay_lag(&mut self, elapsed: Micros) {

@@ -8,15 +8,15 @@ use std::hash::BuildHasher;
 
 use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, Request};
 
-use crate::config::compute_request_weight;
+use crate::config::compute_request_memory;
 use crate::context::Context;
 use crate::forward_target::ForwardTarget;
 use crate::rate::compute_median;
 use crate::request_index::{FixedHasher, compute_fingerprint};
 use crate::{LaneStatus, Message};
 
-/// A forward is sent once it has this weight.
-const FORWARD_WEIGHT: usize = 64 * 1024;
+/// A forward is sent once it has this memory size.
+const FORWARD_MEMORY: usize = 64 * 1024;
 /// The least time between two forwards that are not full.
 const COALESCING_INTERVAL: Micros = MILLISECOND;
 /// The lag that is as bad as sending a target one more even share of the own forwards.
@@ -29,7 +29,7 @@ const MAX_ATTEMPT_COUNT: u32 = 2;
 #[derive(Default)]
 struct Forward {
     requests: Vec<Request>,
-    weight: usize,
+    memory_bytes: usize,
     unexecuted_count: usize,
     /// `None` while the forward waits for a lane.
     target: Option<ReplicaId>,
@@ -49,7 +49,7 @@ pub struct Forwarder {
     waiting: VecDeque<u64>,
     /// The sequence number of each unexecuted request's forward, by fingerprint.
     unexecuted: HashMap<u64, u64, FixedHasher>,
-    weight: usize,
+    memory_bytes: usize,
     /// When the latest executed forward was sent, and the latest executed own batch was sealed.
     executed_sent_at: Micros,
     executed_sealed_at: Micros,
@@ -65,8 +65,8 @@ impl Forwarder {
         Self { targets: vec![ForwardTarget::default(); replica_count], ..Self::default() }
     }
 
-    pub fn get_weight(&self) -> usize {
-        self.weight
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
     }
 
     pub fn get_target(&self, lane: ReplicaId) -> &ForwardTarget {
@@ -143,16 +143,16 @@ impl Forwarder {
     /// Returns whether [`Self::push_request`] may be called.
     pub fn has_capacity(&self, context: &Context) -> bool {
         context.config.is_forwarding_enabled
-            && self.open.weight < FORWARD_WEIGHT
-            && self.weight < context.limits.entry_queue_weight
+            && self.open.memory_bytes < FORWARD_MEMORY
+            && self.memory_bytes < context.limits.entry_queue_memory
             && self.list_candidates(context).next().is_some()
     }
 
     /// Adds `request` to the open forward, unless it is being forwarded already.
     pub fn push_request(&mut self, request: Request) {
         self.unexecuted.entry(compute_fingerprint(&request)).or_insert_with(|| {
-            self.weight += compute_request_weight(&request);
-            self.open.weight += compute_request_weight(&request);
+            self.memory_bytes += compute_request_memory(&request);
+            self.open.memory_bytes += compute_request_memory(&request);
             self.open.requests.push(request);
             self.next_sequence_number
         });
@@ -191,7 +191,7 @@ impl Forwarder {
             forward.unexecuted_count = requests.len();
             forward.attempt_count += 1;
             let cost = context.limits.compute_requests_cost(&requests);
-            self.targets[usize::from(peer)].record_forward(context.now, cost, forward.weight);
+            self.targets[usize::from(peer)].record_forward(context.now, cost, forward.memory_bytes);
             context.send_message(peer, Message::Forward { sequence_number, requests });
         }
         None
@@ -199,7 +199,7 @@ impl Forwarder {
 
     fn remove_forward(&mut self, sequence_number: u64) -> Option<Forward> {
         let forward = self.forwards.remove(&sequence_number)?;
-        self.weight -= forward.weight;
+        self.memory_bytes -= forward.memory_bytes;
         if forward.target.is_none() {
             for request in &forward.requests {
                 self.unexecuted.remove(&compute_fingerprint(request));
@@ -214,7 +214,7 @@ impl Forwarder {
             && forward.target.take_if(|target| *target == peer).is_some()
         {
             self.targets[usize::from(peer)]
-                .record_failure(forward.weight, failed_at - forward.sent_at);
+                .record_failure(forward.memory_bytes, failed_at - forward.sent_at);
             self.waiting.push_back(sequence_number);
         }
     }
@@ -232,14 +232,16 @@ impl Forwarder {
         for fingerprint in batch.requests.iter().map(compute_fingerprint) {
             let Some(sequence_number) = self.unexecuted.remove(&fingerprint) else { continue };
             let Some(forward) = self.forwards.get_mut(&sequence_number) else { continue };
-            let Forward { target: Some(peer), sent_at, weight, .. } = *forward else { continue };
+            let Forward { target: Some(peer), sent_at, memory_bytes, .. } = *forward else {
+                continue;
+            };
             forward.unexecuted_count -= 1;
             if forward.unexecuted_count == 0 {
                 if peer == batch.id.lane && forward.attempt_count == 1 {
                     self.executed_sent_at = self.executed_sent_at.max(sent_at);
                 }
                 let lag = self.due_sent_at.saturating_sub(sent_at);
-                self.get_target_mut(peer).record_execution(weight, lag);
+                self.get_target_mut(peer).record_execution(memory_bytes, lag);
                 self.remove_forward(sequence_number);
             }
         }
@@ -275,9 +277,9 @@ impl Forwarder {
 
     /// Returns when the open forward is due.
     pub fn get_deadline(&self) -> Micros {
-        match self.open.weight {
+        match self.open.memory_bytes {
             0 => Micros::MAX,
-            FORWARD_WEIGHT.. => 0,
+            FORWARD_MEMORY.. => 0,
             _ => self.closed_at + COALESCING_INTERVAL,
         }
     }

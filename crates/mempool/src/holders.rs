@@ -42,7 +42,7 @@ impl HolderSelector {
         &self.ranking
     }
 
-    /// Notes that `peers` are late. `has_delayed_lane` means that a batch stayed unvouched.
+    /// Notes that `peers` are late. `has_delayed_lane` means that a batch stayed not weakly certified.
     pub fn record_timeout(&mut self, now: Micros, peers: ReplicaSet, has_delayed_lane: bool) {
         for peer in peers.list_members() {
             let history = &mut self.histories[usize::from(peer)];

@@ -1,6 +1,6 @@
 //! One lane's pending batches and the acks for them.
 //!
-//! A batch is *vouched* once a correct replica is known to have acked it, and *certified* once a
+//! A batch is *weakly certified* once a correct replica is known to have acked it, and *certified* once a
 //! quorum has. A lying owner can fork its lane, so batches are keyed by position and digest.
 
 mod missing;
@@ -19,7 +19,7 @@ use wulan_types::{
 pub use self::missing::{MissingBatch, Need, Response};
 pub use self::ordering::OrderingState;
 pub use self::pipeline::{Durability, Validity};
-use crate::config::compute_batch_weight;
+use crate::config::compute_batch_memory;
 use crate::context::Context;
 use crate::fetcher::FetchAttempts;
 use crate::rate::Throttle;
@@ -35,14 +35,14 @@ const RECEIVE_BURST: Micros = SECOND;
 const EVIDENCE_INTERVAL: Micros = 2 * SECOND;
 
 /// A pending batch in memory.
-pub struct HeldBatch {
+pub struct PendingBatch {
     pub batch: Arc<Batch>,
     /// A copy from the header, which saves each ack a cache miss.
     parent_digest: Digest,
     pub acks: ReplicaSet,
     pub durability: Durability,
     pub validity: Validity,
-    pub is_vouched: bool,
+    pub is_weakly_certified: bool,
     /// It and its pending ancestors are valid and have log records, which may not be synced.
     pub is_logged: bool,
     pub is_acked: bool,
@@ -50,7 +50,7 @@ pub struct HeldBatch {
     is_admitted: bool,
     /// Whether a vote waits for it.
     is_awaited: bool,
-    /// The fetch of the full form, which starts if the compact one stays unvouched.
+    /// The fetch of the full form, which starts if the compact one stays not weakly certified.
     pub full_form_fetch: FetchAttempts,
     acked_at: Option<Micros>,
 }
@@ -59,21 +59,21 @@ pub struct Lane {
     pub owner: ReplicaId,
     pub executed: Tip,
     pub is_closed: bool,
-    pub batches: BTreeMap<Tip, HeldBatch>,
+    pub batches: BTreeMap<Tip, PendingBatch>,
     pub missing: BTreeMap<Tip, MissingBatch>,
     pub ordering: OrderingState,
-    pub pending_weight: usize,
+    pub pending_memory: usize,
     pub pending_request_count: usize,
-    pub newest_header: Option<Signed<BatchHeader>>,
+    pub latest_header: Option<Signed<BatchHeader>>,
     /// When [`Self::process_batches`] has work.
     pub process_at: Micros,
     /// When a missing batch or full form is next due to be fetched.
     pub fetch_at: Micros,
-    admitted_weight: usize,
-    /// Beyond this admitted weight, batches wait unacked unless a vote needs them.
-    weight_limit: Option<usize>,
+    admitted_memory: usize,
+    /// Beyond this admitted memory size, batches wait unacked unless a vote needs them.
+    memory_limit: Option<usize>,
     unacked: BTreeSet<Tip>,
-    /// Each peer's newest acks for missing batches. Their number bounds `missing`.
+    /// Each peer's latest acks for missing batches. Their number bounds `missing`.
     unresolved_acks: Vec<VecDeque<Tip>>,
     throttle: Throttle,
     evidence_at: Micros,
@@ -108,13 +108,13 @@ impl Lane {
             batches: BTreeMap::new(),
             missing: BTreeMap::new(),
             ordering: OrderingState::new(progress.executed.position),
-            pending_weight: 0,
+            pending_memory: 0,
             pending_request_count: 0,
-            newest_header: None,
+            latest_header: None,
             process_at: Micros::MAX,
             fetch_at: Micros::MAX,
-            admitted_weight: 0,
-            weight_limit: None,
+            admitted_memory: 0,
+            memory_limit: None,
             unacked: BTreeSet::new(),
             unresolved_acks: vec![VecDeque::new(); replica_count],
             throttle: Throttle::new(RECEIVE_BURST),
@@ -133,15 +133,15 @@ impl Lane {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.pending_weight + self.missing.len() * size_of::<(Tip, MissingBatch)>()
+        self.pending_memory + self.missing.len() * size_of::<(Tip, MissingBatch)>()
     }
 
-    pub fn has_weight_limit(&self) -> bool {
-        self.weight_limit.is_some()
+    pub fn has_memory_limit(&self) -> bool {
+        self.memory_limit.is_some()
     }
 
-    pub fn set_weight_limit(&mut self, limit: Option<usize>) {
-        if std::mem::replace(&mut self.weight_limit, limit) != limit {
+    pub fn set_memory_limit(&mut self, limit: Option<usize>) {
+        if std::mem::replace(&mut self.memory_limit, limit) != limit {
             self.process_at = 0;
         }
     }
@@ -151,22 +151,22 @@ impl Lane {
     }
 
     /// Lists the held batches at `position`.
-    pub fn list_forks(&self, position: u64) -> impl Iterator<Item = &HeldBatch> {
-        self.batches.range(get_tip_range(position, position)).map(|(_, held)| held)
+    pub fn list_forks(&self, position: u64) -> impl Iterator<Item = &PendingBatch> {
+        self.batches.range(get_tip_range(position, position)).map(|(_, pending)| pending)
     }
 
     /// Returns whether the limits allow storing the pending batch `tip`.
-    pub fn has_room(&self, context: &Context, tip: Tip, need: Option<Need>) -> bool {
+    pub fn has_capacity(&self, context: &Context, tip: Tip, need: Option<Need>) -> bool {
         let distance = tip.position.saturating_sub(self.executed.position);
         match need {
             Some(Need::Blocking) => true,
             // Whatever else fills the window, the lane must be able to advance.
-            Some(Need::Vouched) if distance == 1 => true,
-            Some(Need::Vouched | Need::Proposed) => {
-                self.pending_weight < context.limits.fetch_window
+            Some(Need::WeaklyCertified) if distance == 1 => true,
+            Some(Need::WeaklyCertified | Need::Proposed) => {
+                self.pending_memory < context.limits.fetch_window
             }
             Some(Need::Announced) | None => {
-                self.pending_weight < context.limits.receive_window
+                self.pending_memory < context.limits.receive_window
                     && distance <= MAX_POSITION_DISTANCE
                     && self.list_forks(tip.position).count() < MAX_UNSOLICITED_FORKS
             }
@@ -178,7 +178,7 @@ impl Lane {
         &mut self,
         context: &mut Context,
         batch: Arc<Batch>,
-    ) -> Option<&mut HeldBatch> {
+    ) -> Option<&mut PendingBatch> {
         let tip = batch.id.get_tip();
         if self.is_pending(tip) && !self.batches.contains_key(&tip) {
             self.store_batch(batch.clone());
@@ -189,18 +189,18 @@ impl Lane {
 
     fn store_batch(&mut self, batch: Arc<Batch>) {
         let tip = batch.id.get_tip();
-        self.pending_weight += compute_batch_weight(&batch);
+        self.pending_memory += compute_batch_memory(&batch);
         self.pending_request_count += batch.requests.len();
-        if self.newest_header.as_ref().is_none_or(|header| header.value.position < tip.position) {
-            self.newest_header = Some(batch.header.clone());
+        if self.latest_header.as_ref().is_none_or(|header| header.value.position < tip.position) {
+            self.latest_header = Some(batch.header.clone());
         }
-        let held = HeldBatch {
+        let pending = PendingBatch {
             parent_digest: batch.header.value.parent,
             batch,
             acks: ReplicaSet::default(),
             durability: Durability::default(),
             validity: Validity::Unknown,
-            is_vouched: false,
+            is_weakly_certified: false,
             is_logged: false,
             is_acked: false,
             is_admitted: false,
@@ -208,7 +208,7 @@ impl Lane {
             full_form_fetch: FetchAttempts::default(),
             acked_at: None,
         };
-        self.batches.insert(tip, held);
+        self.batches.insert(tip, pending);
         self.unacked.insert(tip);
         self.process_at = 0;
     }
@@ -224,7 +224,7 @@ impl Lane {
         if now < self.evidence_at || get_incarnation(batch.id.position) != self.get_incarnation() {
             return Vec::new();
         }
-        let forks = self.list_forks(batch.id.position).map(|held| &held.batch);
+        let forks = self.list_forks(batch.id.position).map(|pending| &pending.batch);
         let headers = forks.chain(executed_batch).map(|fork| &fork.header);
         headers.filter(|header| header.value != batch.header.value).cloned().collect()
     }
@@ -248,16 +248,16 @@ impl Lane {
     /// batch that already has this ack, so it takes one step for each batch and acker.
     pub fn record_ack(&mut self, context: &mut Context, acker: ReplicaId, mut tip: Tip) {
         while self.is_pending(tip) {
-            let Some(held) = self.batches.get_mut(&tip) else {
+            let Some(pending) = self.batches.get_mut(&tip) else {
                 return self.record_missing_ack(context, acker, tip);
             };
-            if !held.acks.insert(acker) {
+            if !pending.acks.insert(acker) {
                 return;
             }
-            let ack_count = held.acks.get_count();
-            let parent = Tip { position: tip.position - 1, digest: held.parent_digest };
+            let ack_count = pending.acks.get_count();
+            let parent = Tip { position: tip.position - 1, digest: pending.parent_digest };
             if ack_count == context.weak_quorum {
-                self.mark_vouched(context, tip);
+                self.mark_weakly_certified(context, tip);
             }
             if ack_count == context.quorum {
                 self.ordering.record_certified(context.now, tip);
@@ -269,29 +269,29 @@ impl Lane {
     /// Drops every ack of `acker`, which may have lost the batches. What its acks proved valid stays
     /// so, but a tip that loses its quorum is no longer due.
     pub fn retract_acks(&mut self, context: &Context, acker: ReplicaId) {
-        self.batches.values_mut().for_each(|held| held.acks.remove(acker));
+        self.batches.values_mut().for_each(|pending| pending.acks.remove(acker));
         self.retract_missing_acks(context, acker);
         self.ordering.retain_certified(|tip| {
-            let acks = self.batches.get(&tip).map(|held| held.acks);
+            let acks = self.batches.get(&tip).map(|pending| pending.acks);
             acks.or_else(|| Some(self.missing.get(&tip)?.acks))
                 .is_some_and(|acks| acks.get_count() >= context.quorum)
         });
     }
 
     /// Records that `tip` and its ancestors need no verification, and fetches the missing ones.
-    pub fn mark_vouched(&mut self, context: &mut Context, mut tip: Tip) {
+    pub fn mark_weakly_certified(&mut self, context: &mut Context, mut tip: Tip) {
         while self.is_pending(tip) {
-            let Some(held) = self.batches.get_mut(&tip) else {
-                return self.require_batch(context, tip, Need::Vouched);
+            let Some(pending) = self.batches.get_mut(&tip) else {
+                return self.require_batch(context, tip, Need::WeaklyCertified);
             };
-            if std::mem::replace(&mut held.is_vouched, true) {
+            if std::mem::replace(&mut pending.is_weakly_certified, true) {
                 return;
             }
-            if !held.is_acked {
+            if !pending.is_acked {
                 self.process_at = 0;
             }
-            context.vouched_batches.push(held.batch.clone());
-            tip = get_parent_tip(&held.batch);
+            context.weakly_certified_batches.push(pending.batch.clone());
+            tip = get_parent_tip(&pending.batch);
         }
     }
 
@@ -299,15 +299,20 @@ impl Lane {
     pub fn get_uncertified_age(&self, now: Micros) -> Micros {
         let position = self.ordering.get_certified_position().max(self.executed.position);
         let forks = self.list_forks(position.saturating_add(1));
-        forks.filter_map(|held| held.acked_at).min().map_or(0, |time| now.saturating_sub(time))
+        forks
+            .filter_map(|pending| pending.acked_at)
+            .min()
+            .map_or(0, |time| now.saturating_sub(time))
     }
 
     /// Returns the highest batch, up to the acked `tip`, for which no peer needs a further ack.
     pub fn find_votable_ancestor(&self, mut tip: Tip) -> Tip {
         let mut next = tip;
-        while let Some(held) = self.batches.get(&next).filter(|held| !held.is_vouched) {
-            next = get_parent_tip(&held.batch);
-            if held.batch.header.value.partial.is_some() {
+        while let Some(pending) =
+            self.batches.get(&next).filter(|pending| !pending.is_weakly_certified)
+        {
+            next = get_parent_tip(&pending.batch);
+            if pending.batch.header.value.partial.is_some() {
                 tip = next;
             }
         }
@@ -319,15 +324,17 @@ impl Lane {
         match self.batches.get(&tip) {
             _ if !self.is_pending(tip) => Availability::Stored,
             // A vote leaves after its own record's sync, which covers all earlier records.
-            Some(held) if held.is_logged => Availability::Stored,
-            Some(held) if held.is_vouched => Availability::Vouched,
-            None if self.get_need(tip) >= Some(Need::Vouched) => Availability::Vouched,
+            Some(pending) if pending.is_logged => Availability::Stored,
+            Some(pending) if pending.is_weakly_certified => Availability::WeaklyCertified,
+            None if self.get_need(tip) >= Some(Need::WeaklyCertified) => {
+                Availability::WeaklyCertified
+            }
             _ => Availability::Unknown,
         }
     }
 
-    /// Fetches the chain of `tip` beyond all limits. Requires that it is vouched.
-    pub fn require_vouched_chain(&mut self, context: &Context, tip: Tip) {
+    /// Fetches the chain of `tip` beyond all limits. Requires that it is weakly certified.
+    pub fn require_weakly_certified_chain(&mut self, context: &Context, tip: Tip) {
         if let Err(missing) = self.collect_chain(tip, self.executed.position, &mut Vec::new()) {
             self.require_batch(context, missing, Need::Blocking);
         }
@@ -342,16 +349,16 @@ impl Lane {
     ) -> Result<(), Tip> {
         let start = chain.len();
         while tip.position > above_position {
-            let held = self.batches.get(&tip).ok_or(tip)?;
-            chain.push(held.batch.clone());
-            tip = get_parent_tip(&held.batch);
+            let pending = self.batches.get(&tip).ok_or(tip)?;
+            chain.push(pending.batch.clone());
+            tip = get_parent_tip(&pending.batch);
         }
         chain[start..].reverse();
         Ok(())
     }
 
     /// Moves the executed prefix, and returns the batches that are no longer pending.
-    pub fn advance_prefix(&mut self, progress: LaneProgress) -> Vec<HeldBatch> {
+    pub fn advance_prefix(&mut self, progress: LaneProgress) -> Vec<PendingBatch> {
         let position = progress.executed.position;
         if position < self.executed.position
             || (progress.executed == self.executed && progress.is_closed == self.is_closed)
@@ -366,26 +373,26 @@ impl Lane {
         self.missing.extract_if(range.clone(), |_, _| true).for_each(drop);
         self.unacked.extract_if(range.clone(), |_| true).for_each(drop);
         let removed: Vec<_> =
-            self.batches.extract_if(range, |_, _| true).map(|(_, held)| held).collect();
-        for held in &removed {
-            let weight = compute_batch_weight(&held.batch);
-            self.pending_weight -= weight;
-            if held.is_admitted {
-                self.admitted_weight -= weight;
+            self.batches.extract_if(range, |_, _| true).map(|(_, pending)| pending).collect();
+        for pending in &removed {
+            let memory_bytes = compute_batch_memory(&pending.batch);
+            self.pending_memory -= memory_bytes;
+            if pending.is_admitted {
+                self.admitted_memory -= memory_bytes;
             }
-            self.pending_request_count -= held.batch.requests.len();
+            self.pending_request_count -= pending.batch.requests.len();
         }
         self.delay_orphan_acks();
         removed
     }
 
     /// Makes each batch whose parent has just lost to another fork wait for that block's sync.
-    /// Its ack would otherwise vouch for the unverified parent if a crash undid the block.
+    /// Its ack would otherwise cover the unverified parent if a crash undid the block.
     fn delay_orphan_acks(&mut self) {
         let position = self.executed.position.saturating_add(1);
-        for (_, held) in self.batches.range_mut(get_tip_range(position, position)) {
-            if !held.is_acked && held.parent_digest != self.executed.digest {
-                held.durability.require_rewrite();
+        for (_, pending) in self.batches.range_mut(get_tip_range(position, position)) {
+            if !pending.is_acked && pending.parent_digest != self.executed.digest {
+                pending.durability.require_rewrite();
             }
         }
     }
@@ -393,11 +400,11 @@ impl Lane {
     /// Notes a proposal of `tip`. If it is the first to cover some requests or controls, returns how
     /// long ago the oldest of them was certified.
     pub fn record_proposal(&mut self, now: Micros, tip: Tip) -> Option<Micros> {
-        let is_known =
-            self.get_availability(tip) >= Availability::Vouched || self.batches.contains_key(&tip);
+        let is_known = self.get_availability(tip) >= Availability::WeaklyCertified
+            || self.batches.contains_key(&tip);
         let above_position = self.ordering.record_proposal(now, tip, is_known)?;
         let mut covered = self.batches.range(get_tip_range(above_position + 1, tip.position));
-        let (oldest, _) = covered.find(|(_, held)| has_payload(&held.batch))?;
+        let (oldest, _) = covered.find(|(_, pending)| has_payload(&pending.batch))?;
         Some(self.ordering.compute_certified_age(now, oldest.position))
     }
 
@@ -406,7 +413,9 @@ impl Lane {
         let mut next = tip;
         while next.position > above_position {
             match self.batches.get(&next) {
-                Some(held) if !has_payload(&held.batch) => next = get_parent_tip(&held.batch),
+                Some(pending) if !has_payload(&pending.batch) => {
+                    next = get_parent_tip(&pending.batch)
+                }
                 _ => return true,
             }
         }

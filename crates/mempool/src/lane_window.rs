@@ -1,11 +1,11 @@
-//! Limits the own lane's pending weight, so that an excess of load waits in the entry queue and not
+//! Limits the own lane's pending memory size, so that an excess of load waits in the entry queue and not
 //! in links, disks and verifiers, where it would delay votes and could not be refused.
 
 use std::collections::VecDeque;
 
 use wulan_types::{MILLISECOND, Micros, SECOND};
 
-use crate::config::MIN_QUEUE_WEIGHT;
+use crate::config::MIN_QUEUE_MEMORY;
 use crate::context::Context;
 use crate::lane::Lane;
 use crate::rate::{NANOS_PER_MICRO, Nanos, RateMeter, Throttle, compute_median, update_average};
@@ -49,7 +49,7 @@ impl PendingBatch {
 
 pub struct LaneWindow {
     batches: VecDeque<PendingBatch>,
-    executed_weight: RateMeter<{ 500 * MILLISECOND }>,
+    executed_memory: RateMeter<{ 500 * MILLISECOND }>,
     ordering_delay: Micros,
     /// The round trip without queueing.
     base_round_trip: Option<Micros>,
@@ -57,7 +57,7 @@ pub struct LaneWindow {
     latency: Micros,
     own_pacer: Throttle,
     total_pacer: Throttle,
-    forwarded_weight: RateMeter<{ 500 * MILLISECOND }>,
+    forwarded_memory: RateMeter<{ 500 * MILLISECOND }>,
     /// The latest progress time at which the delay showed no queue.
     unqueued_at: Micros,
     above_target_since: Option<Micros>,
@@ -68,13 +68,13 @@ impl LaneWindow {
     pub fn new() -> Self {
         Self {
             batches: VecDeque::new(),
-            executed_weight: RateMeter::default(),
+            executed_memory: RateMeter::default(),
             ordering_delay: 0,
             base_round_trip: None,
             latency: 0,
             own_pacer: Throttle::new(PACING_BURST),
             total_pacer: Throttle::new(3 * PACING_BURST),
-            forwarded_weight: RateMeter::default(),
+            forwarded_memory: RateMeter::default(),
             unqueued_at: 0,
             above_target_since: None,
             updated_at: 0,
@@ -88,19 +88,19 @@ impl LaneWindow {
 
     /// Returns the window for the own terminals. Forwards do not count, so they only fill what is left.
     pub fn get_own_window(&self, context: &Context) -> usize {
-        let forwarded_weight = self.forwarded_weight.get_rate(context.now) * self.latency / SECOND;
-        context.lane_window + forwarded_weight as usize
+        let forwarded_memory = self.forwarded_memory.get_rate(context.now) * self.latency / SECOND;
+        context.lane_window + forwarded_memory as usize
     }
 
     /// Paces the lane at 1.25 windows for each latency. If all lanes refilled their windows at once,
     /// one block would take everything, and links and executors would be idle in turn.
-    fn compute_pacing_cost(&self, context: &Context, weight: usize) -> Nanos {
-        (self.latency * NANOS_PER_MICRO / 5 * 4).saturating_mul(weight as u64)
+    fn compute_pacing_cost(&self, context: &Context, memory_bytes: usize) -> Nanos {
+        (self.latency * NANOS_PER_MICRO / 5 * 4).saturating_mul(memory_bytes as u64)
             / context.lane_window as u64
     }
 
-    pub fn charge_own_request(&mut self, context: &Context, weight: usize) {
-        let cost = self.compute_pacing_cost(context, weight);
+    pub fn charge_own_request(&mut self, context: &Context, memory_bytes: usize) {
+        let cost = self.compute_pacing_cost(context, memory_bytes);
         self.own_pacer.charge_cost(context.now, cost);
         self.total_pacer.charge_cost(context.now, cost);
     }
@@ -109,9 +109,9 @@ impl LaneWindow {
         self.total_pacer.is_ready(now)
     }
 
-    pub fn charge_forward(&mut self, context: &Context, weight: usize) {
-        self.total_pacer.charge_cost(context.now, self.compute_pacing_cost(context, weight));
-        self.forwarded_weight.add_amount(context.now, weight as u64);
+    pub fn charge_forward(&mut self, context: &Context, memory_bytes: usize) {
+        self.total_pacer.charge_cost(context.now, self.compute_pacing_cost(context, memory_bytes));
+        self.forwarded_memory.add_amount(context.now, memory_bytes as u64);
     }
 
     /// Returns whether all recent own batches have queued on their way to the peers.
@@ -150,15 +150,15 @@ impl LaneWindow {
         self.batches.iter_mut().for_each(|batch| batch.committed_at = None);
     }
 
-    /// Records a block that has executed `weight`, and returns when its last own batch was sealed.
+    /// Records a block that has executed `memory_bytes`, and returns when its last own batch was sealed.
     pub fn record_block(
         &mut self,
         context: &mut Context,
         lane: &Lane,
-        weight: usize,
+        memory_bytes: usize,
     ) -> Option<Micros> {
         let now = context.now;
-        self.executed_weight.add_amount(now, weight as u64);
+        self.executed_memory.add_amount(now, memory_bytes as u64);
         let queued_delay = (2 * context.timing.round_trip + MIN_QUEUEING_DELAY)
             .min(self.base_round_trip.map_or(Micros::MAX, |base| 2 * base + TARGET_QUEUEING_DELAY));
         if (self.batches.front())
@@ -170,7 +170,7 @@ impl LaneWindow {
         // Loss and pauses delay some batches. Only a standing queue also delays the fastest.
         let fastest = self.batches.drain(..count).next_back()?;
         update_average(&mut self.ordering_delay, fastest.get_ordering_delay(now));
-        self.update_window(context, lane.pending_weight, &fastest);
+        self.update_window(context, lane.pending_memory, &fastest);
         Some(fastest.sealed_at)
     }
 
@@ -185,7 +185,7 @@ impl LaneWindow {
     fn update_window(
         &mut self,
         context: &mut Context,
-        pending_weight: usize,
+        pending_memory: usize,
         batch: &PendingBatch,
     ) {
         let (now, time) = (context.now, context.progress.get_time());
@@ -196,8 +196,8 @@ impl LaneWindow {
         let ordering_delay = self.ordering_delay.min(3 * round_trip + MAX_ORDERING_MARGIN);
         let latency = context.timing.batch_interval + target + ordering_delay;
         let previous = context.lane_window as u64;
-        let (pending_weight, rate) = (pending_weight as u64, self.executed_weight.get_rate(now));
-        let has_backlog = pending_weight
+        let (pending_memory, rate) = (pending_memory as u64, self.executed_memory.get_rate(now));
+        let has_backlog = pending_memory
             >= (previous / 2).min(rate.saturating_mul(latency + MIN_BACKLOG_DURATION) / SECOND);
         let adjusted = if delay < target {
             self.above_target_since = None;
@@ -208,27 +208,27 @@ impl LaneWindow {
         {
             previous
         } else {
-            previous.min(pending_weight.saturating_mul(target) / delay)
+            previous.min(pending_memory.saturating_mul(target) / delay)
         };
         // By Little's law this sustains the current throughput with a processing delay of `target`.
         let sustaining = rate.saturating_mul(latency) / SECOND;
         let max_window = context.limits.send_window;
         context.lane_window =
-            (adjusted.max(sustaining) as usize).clamp(MIN_QUEUE_WEIGHT, max_window);
+            (adjusted.max(sustaining) as usize).clamp(MIN_QUEUE_MEMORY, max_window);
         self.latency = if context.lane_window < max_window { latency } else { 0 };
     }
 }
 
-/// Limits each lane that exceeds 1.5 times `context.lane_window` to half the median weight, until
+/// Limits each lane that exceeds 1.5 times `context.lane_window` to half the median memory size, until
 /// its backlog is gone. It would otherwise take the capacity that the correct lanes give up.
 pub fn enforce_window(context: &Context, lanes: &mut [Lane]) {
-    let median = compute_median(lanes.iter().map(|lane| lane.pending_weight));
+    let median = compute_median(lanes.iter().map(|lane| lane.pending_memory));
     let min_backlog = (median / 2 * 3).max(context.limits.send_window / FLOOD_WINDOW_DIVISOR);
     for lane in lanes.iter_mut().filter(|lane| lane.owner != context.keyring.own_id) {
         let has_exceeded =
-            lane.has_weight_limit() || lane.pending_weight > context.lane_window / 2 * 3;
-        lane.set_weight_limit(
-            (has_exceeded && lane.pending_weight > min_backlog).then_some(1 + median / 2),
+            lane.has_memory_limit() || lane.pending_memory > context.lane_window / 2 * 3;
+        lane.set_memory_limit(
+            (has_exceeded && lane.pending_memory > min_backlog).then_some(1 + median / 2),
         );
     }
 }

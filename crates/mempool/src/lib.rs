@@ -2,7 +2,7 @@
 //! only the chains' tips. `docs/lanes.md` describes the rules.
 //!
 //! [`Mempool`] does no I/O. Its driver feeds it events, calls [`Mempool::poll`] at the end of each
-//! turn, and carries out the [`Output`]s.
+//! iteration, and carries out the [`Output`]s.
 
 mod ack_queue;
 mod admission;
@@ -44,7 +44,7 @@ pub struct LaneProgress {
 
 /// What the mempool asks of its driver.
 #[derive(Debug, Clone)]
-#[expect(clippy::large_enum_variant, reason = "outputs live for one turn")]
+#[expect(clippy::large_enum_variant, reason = "outputs live for one iteration")]
 pub enum Output {
     /// Everything that the message promises is already synced.
     Send {

@@ -35,7 +35,7 @@ const MAX_ACKS_PER_LANE: usize = 64;
 struct PeerQuotas {
     acks: Throttle,
     fetches: Throttle,
-    /// Covers unvouched batches of other lanes, whose headers are verified on the core thread.
+    /// Covers relayed batches without weak certification: the core thread verifies their headers.
     relays: Throttle,
     forks: Throttle,
 }
@@ -102,9 +102,9 @@ impl Mempool {
             if let Some((&highest, _)) = self.get_own_lane().batches.last_key_value() {
                 self.producer.raise_tip(highest);
             }
-            let pending = self.lanes[self.get_own_index()].batches.values();
-            for held in pending.filter(|held| held.durability.is_synced()) {
-                self.sender.add_own_batch(&self.context, held.batch.clone(), held.acks);
+            let batches = self.lanes[self.get_own_index()].batches.values();
+            for pending in batches.filter(|pending| pending.durability.is_synced()) {
+                self.sender.add_own_batch(&self.context, pending.batch.clone(), pending.acks);
             }
         }
     }
@@ -114,7 +114,7 @@ impl Mempool {
         self.producer.set_idle(is_idle);
     }
 
-    /// Seals a batch soon, unless the newest own batch is younger than `min_age`.
+    /// Seals a batch soon, unless the latest own batch is younger than `min_age`.
     pub fn request_heartbeat(&mut self, now: Micros, min_age: Micros) {
         self.producer.request_heartbeat(now, min_age);
     }
@@ -124,25 +124,25 @@ impl Mempool {
         self.producer.get_queued_count() + self.router.get_queued_count() > 0
     }
 
-    /// Returns the newest own batch that was sealed or restored here, or the executed tip if that
+    /// Returns the latest own batch that was sealed or restored here, or the executed tip if that
     /// is higher. Own batches that peers supply do not count, so they cannot hide an old disk.
     pub fn get_own_tip(&self) -> Tip {
         self.producer.get_tip()
     }
 
     /// Returns the highest header of `lane` that has been held here. It may be unverified.
-    pub fn get_newest_header(&self, lane: ReplicaId) -> Option<Signed<BatchHeader>> {
-        self.lanes.get(usize::from(lane))?.newest_header.clone()
+    pub fn get_latest_header(&self, lane: ReplicaId) -> Option<Signed<BatchHeader>> {
+        self.lanes.get(usize::from(lane))?.latest_header.clone()
     }
 
-    /// Takes the driver's newest measurements.
+    /// Takes the driver's latest measurements.
     pub fn set_environment(&mut self, environment: &Environment) {
         self.context.environment.clone_from(environment);
         self.context.timing.set_environment(environment);
         update_average(&mut self.context.mean_egress_permille, environment.egress_permille.into());
     }
 
-    /// Takes the batch interval, the modes and the delayed lanes of the newest epoch.
+    /// Takes the batch interval, the modes and the delayed lanes of the latest epoch.
     pub fn set_configuration(&mut self, configuration: &EpochConfiguration) {
         self.context.timing.batch_interval = configuration.batch_interval_us.min(SECOND);
         self.context.timing.is_optimistic = configuration.tip_mode == TipMode::Optimistic;
@@ -235,7 +235,7 @@ impl Mempool {
         self.sender.reset_window(&self.lanes[self.get_own_index()], peer);
     }
 
-    /// Ends a turn: runs timers, seals batches, and sends coalesced acks, fetches and forwards.
+    /// Ends an iteration: runs timers, seals batches, and sends coalesced acks, fetches and forwards.
     pub fn poll(&mut self, now: Micros) {
         self.context.set_time(now);
         let now = self.context.now;
@@ -330,7 +330,7 @@ impl Mempool {
         }
     }
 
-    /// Returns when [`Self::poll`] next has work. It is later than the newest time passed in.
+    /// Returns when [`Self::poll`] next has work. It is later than the latest time passed in.
     pub fn get_deadline(&self) -> Option<Micros> {
         let context = &self.context;
         let lane_deadlines = self.lanes.iter().map(|lane| lane.process_at.min(lane.fetch_at));
@@ -340,7 +340,7 @@ impl Mempool {
             self.producer.get_deadline(context, self.get_own_lane()),
             self.router.get_deadline(context.now),
         ];
-        // A leader gets a turn when it can propose its next own batch.
+        // A leader gets an iteration when it can propose its next own batch.
         let is_leading = context.leader == Some(context.keyring.own_id);
         let proposal_at =
             is_leading.then(|| self.producer.find_disseminated_tip(context).1).flatten();
@@ -357,10 +357,10 @@ impl Mempool {
     /// Estimates the memory of all held batches and requests, in bytes.
     pub fn get_memory_bytes(&self) -> usize {
         self.lanes.iter().map(Lane::get_memory_bytes).sum::<usize>()
-            + self.executed_batches.get_weight()
-            + self.fetcher.get_staged_weight()
-            + self.producer.get_queued_weight()
-            + self.router.get_weight()
+            + self.executed_batches.get_memory_bytes()
+            + self.fetcher.get_staged_memory()
+            + self.producer.get_queued_memory()
+            + self.router.get_memory_bytes()
     }
 
     /// Removes and returns the outputs, in the order in which they must be carried out.

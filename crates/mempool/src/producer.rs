@@ -6,7 +6,7 @@ use std::sync::Arc;
 use wulan_types::{Batch, Control, MAX_BATCH_CONTROLS, MILLISECOND, Micros, Request, SECOND, Tip};
 
 use crate::Output;
-use crate::config::compute_request_weight;
+use crate::config::compute_request_memory;
 use crate::context::Context;
 use crate::lane::{Lane, Validity};
 use crate::rate::{NANOS_PER_MICRO, Throttle};
@@ -27,10 +27,10 @@ const IDLE_HEARTBEAT_INTERVAL: Micros = 30 * SECOND;
 
 pub struct Producer {
     pub is_producing: bool,
-    /// The newest batch that this replica has sealed, restored or executed in its own lane.
+    /// The latest batch that this replica has sealed, restored or executed in its own lane.
     tip: Tip,
     requests: VecDeque<Request>,
-    queued_weight: usize,
+    queued_memory: usize,
     queued_bytes: usize,
     controls: VecDeque<Control>,
     /// The tip and sealing time of each pending batch.
@@ -50,7 +50,7 @@ impl Producer {
             is_producing: false,
             tip,
             requests: VecDeque::new(),
-            queued_weight: 0,
+            queued_memory: 0,
             queued_bytes: 0,
             controls: VecDeque::new(),
             seal_times: VecDeque::new(),
@@ -95,8 +95,8 @@ impl Producer {
         self.requests.len()
     }
 
-    pub fn get_queued_weight(&self) -> usize {
-        self.queued_weight
+    pub fn get_queued_memory(&self) -> usize {
+        self.queued_memory
     }
 
     pub fn is_open(&self, context: &Context, lane: &Lane) -> bool {
@@ -119,12 +119,12 @@ impl Producer {
         divisor: u64,
     ) -> bool {
         self.is_open(context, lane)
-            && lane.pending_weight + self.queued_weight < window
+            && lane.pending_memory + self.queued_memory < window
             && self.is_queue_short(context, divisor)
     }
 
     pub fn push_request(&mut self, request: Request) {
-        self.queued_weight += compute_request_weight(&request);
+        self.queued_memory += compute_request_memory(&request);
         self.queued_bytes += request.get_bytes().len();
         self.requests.push_back(request);
     }
@@ -144,14 +144,14 @@ impl Producer {
         }
     }
 
-    /// Returns the newest batch that the peers should have processed by now, and when the next one follows.
+    /// Returns the latest batch that the peers should have processed by now, and when the next one follows.
     pub fn find_disseminated_tip(&self, context: &Context) -> (Option<Tip>, Option<Micros>) {
         let delay = context.timing.get_dissemination_delay();
         let count =
             self.seal_times.partition_point(|&(_, sealed_at)| sealed_at + delay <= context.now);
-        let newest = count.checked_sub(1).and_then(|index| self.seal_times.get(index));
+        let latest = count.checked_sub(1).and_then(|index| self.seal_times.get(index));
         (
-            newest.map(|&(tip, _)| tip),
+            latest.map(|&(tip, _)| tip),
             self.seal_times.get(count).map(|&(_, sealed_at)| sealed_at + delay),
         )
     }
@@ -161,14 +161,14 @@ impl Producer {
     }
 
     fn can_seal_requests(&self, context: &Context, lane: &Lane) -> bool {
-        !self.requests.is_empty() && lane.pending_weight < context.limits.send_window
+        !self.requests.is_empty() && lane.pending_memory < context.limits.send_window
     }
 
     /// Returns when the next batch is due, if nothing else happens.
     pub fn get_deadline(&self, context: &Context, lane: &Lane) -> Micros {
         // Controls and heartbeats have a reserve above the window.
         let send_window = context.limits.send_window;
-        if !self.is_open(context, lane) || lane.pending_weight >= send_window + send_window / 4 {
+        if !self.is_open(context, lane) || lane.pending_memory >= send_window + send_window / 4 {
             return Micros::MAX;
         }
         let can_seal_requests = self.can_seal_requests(context, lane);
@@ -222,9 +222,9 @@ impl Producer {
         self.heartbeat_at = now + self.compute_heartbeat_delay(context, timestamp);
         self.throttle.charge_cost(now, context.limits.compute_batch_cost(&batch));
         context.outputs.push(Output::Sealed(batch.clone()));
-        if let Some(held) = lane.insert_batch(context, batch) {
-            held.validity = Validity::Valid;
-            held.start_write(context);
+        if let Some(pending) = lane.insert_batch(context, batch) {
+            pending.validity = Validity::Valid;
+            pending.start_write(context);
         }
     }
 
@@ -235,7 +235,7 @@ impl Producer {
             && let Some(request) = self.requests.pop_front()
         {
             byte_count += request.get_bytes().len();
-            self.queued_weight -= compute_request_weight(&request);
+            self.queued_memory -= compute_request_memory(&request);
             requests.push(request);
         }
         self.queued_bytes -= byte_count;

@@ -6,32 +6,32 @@ use std::sync::Arc;
 
 use wulan_types::{Batch, BatchId, Digest, Micros};
 
-use crate::config::compute_form_weight;
+use crate::config::compute_form_memory;
 
 pub struct RecentBatches {
     batches: BTreeMap<BatchId, Arc<Batch>>,
     insertions: VecDeque<(Micros, u64, BatchId)>,
-    /// Each insertion belongs to a generation. No limit evicts from the newest `pinned_count` ones.
+    /// Each insertion belongs to a generation. No limit evicts from the latest `pinned_count` ones.
     generation: u64,
     pinned_count: u64,
-    weight: usize,
-    max_weight: usize,
+    memory_bytes: usize,
+    max_memory: usize,
 }
 
 impl RecentBatches {
-    pub fn new(max_weight: usize) -> Self {
+    pub fn new(max_memory: usize) -> Self {
         Self {
             batches: BTreeMap::new(),
             insertions: VecDeque::new(),
             generation: 0,
             pinned_count: 0,
-            weight: 0,
-            max_weight,
+            memory_bytes: 0,
+            max_memory,
         }
     }
 
-    pub fn get_weight(&self) -> usize {
-        self.weight
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
     }
 
     pub fn get_batch(&self, id: &BatchId) -> Option<&Arc<Batch>> {
@@ -54,13 +54,13 @@ impl RecentBatches {
     }
 
     pub fn insert_batch(&mut self, now: Micros, batch: Arc<Batch>) {
-        let (id, weight) = (batch.id, compute_form_weight(&batch));
+        let (id, memory_bytes) = (batch.id, compute_form_memory(&batch));
         if let Entry::Vacant(entry) = self.batches.entry(id) {
             entry.insert(batch);
             self.insertions.push_back((now, self.generation, id));
-            self.weight += weight;
+            self.memory_bytes += memory_bytes;
         }
-        while self.weight > self.max_weight && self.evict_oldest() {}
+        while self.memory_bytes > self.max_memory && self.evict_oldest() {}
     }
 
     /// Evicts the batches that were inserted more than `max_age` ago.
@@ -76,6 +76,6 @@ impl RecentBatches {
             .insertions
             .pop_front_if(|(_, generation, _)| self.generation - *generation >= self.pinned_count);
         let evicted = oldest.and_then(|(.., id)| self.batches.remove(&id));
-        evicted.map(|batch| self.weight -= compute_form_weight(&batch)).is_some()
+        evicted.map(|batch| self.memory_bytes -= compute_form_memory(&batch)).is_some()
     }
 }

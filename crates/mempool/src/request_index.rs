@@ -46,10 +46,11 @@ impl RequestIndex {
             let new_batches =
                 lane.batches.range(get_tip_range(indexed_position.saturating_add(1), u64::MAX));
             // A lying owner could show a batch to this replica alone, to make it swallow retries.
-            let spreading = new_batches
-                .take_while(|(_, held)| held.is_acked && (held.is_vouched || lane.owner == own_id));
-            for (tip, held) in spreading {
-                let fingerprints = held.batch.requests.iter().map(compute_fingerprint);
+            let spreading = new_batches.take_while(|(_, pending)| {
+                pending.is_acked && (pending.is_weakly_certified || lane.owner == own_id)
+            });
+            for (tip, pending) in spreading {
+                let fingerprints = pending.batch.requests.iter().map(compute_fingerprint);
                 self.locations.extend(fingerprints.map(|key| (key, (lane.owner, tip.position))));
                 *indexed_position = tip.position;
             }

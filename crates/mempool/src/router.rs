@@ -6,10 +6,10 @@ use wulan_types::{
 
 use crate::LaneStatus;
 use crate::admission::{AdmissionState, EntryQueue};
-use crate::config::{compute_batch_weight, compute_request_weight};
+use crate::config::{compute_batch_memory, compute_request_memory};
 use crate::context::Context;
 use crate::forwarder::Forwarder;
-use crate::lane::{HeldBatch, Lane, get_parent_tip};
+use crate::lane::{Lane, PendingBatch, get_parent_tip};
 use crate::lane_share::{LaneShare, LaneState};
 use crate::lane_window::LaneWindow;
 use crate::producer::Producer;
@@ -30,8 +30,8 @@ pub struct Router {
     /// Whether own terminals' requests wait for a lane. They go before other replicas' forwards.
     has_backlog: bool,
     /// What the current block has executed in the own lane, and in all lanes.
-    own_block_weight: usize,
-    total_block_weight: usize,
+    own_block_memory: usize,
+    total_block_memory: usize,
 }
 
 impl Router {
@@ -45,8 +45,8 @@ impl Router {
             forward_quotas: vec![Throttle::new(QUOTA_BURST); replica_count],
             is_own_lane_inactive: false,
             has_backlog: false,
-            own_block_weight: 0,
-            total_block_weight: 0,
+            own_block_memory: 0,
+            total_block_memory: 0,
         }
     }
 
@@ -69,8 +69,8 @@ impl Router {
         self.entry_queue.get_request_count()
     }
 
-    pub fn get_weight(&self) -> usize {
-        self.entry_queue.get_weight() + self.forwarder.get_weight()
+    pub fn get_memory_bytes(&self) -> usize {
+        self.entry_queue.get_memory_bytes() + self.forwarder.get_memory_bytes()
     }
 
     pub fn get_deadline(&self, now: Micros) -> Micros {
@@ -121,7 +121,7 @@ impl Router {
         let is_admitted = self.can_take_forward(context.now)
             && self.forward_quotas[usize::from(from)].admit_cost(context.now, cost);
         if is_admitted {
-            self.window.charge_forward(context, requests.iter().map(compute_request_weight).sum());
+            self.window.charge_forward(context, requests.iter().map(compute_request_memory).sum());
         }
         is_admitted
     }
@@ -155,7 +155,7 @@ impl Router {
         producer: &mut Producer,
         own_lane: &Lane,
     ) {
-        for batch in context.vouched_batches.drain(..) {
+        for batch in context.weakly_certified_batches.drain(..) {
             let cost =
                 context.limits.compute_payload_cost(batch.get_full_length(), batch.requests.len());
             self.forwarder.get_target_mut(batch.id.lane).record_batch(context.now, cost);
@@ -172,7 +172,7 @@ impl Router {
             }
             let can_forward = self.forwarder.has_capacity(context);
             let is_full = !has_own_capacity && !can_forward;
-            self.has_backlog = is_full && self.entry_queue.get_weight() > 0;
+            self.has_backlog = is_full && self.entry_queue.get_memory_bytes() > 0;
             if is_full {
                 return;
             }
@@ -188,7 +188,7 @@ impl Router {
     }
 
     fn push_to_lane(&mut self, context: &Context, producer: &mut Producer, request: Request) {
-        self.window.charge_own_request(context, compute_request_weight(&request));
+        self.window.charge_own_request(context, compute_request_memory(&request));
         producer.push_request(request);
     }
 
@@ -203,16 +203,16 @@ impl Router {
 
     /// Records what a block has executed in `lane`. `removed` also lists the forks that lost, and
     /// is ordered by position.
-    pub fn record_execution(&mut self, context: &Context, lane: &Lane, removed: &[HeldBatch]) {
+    pub fn record_execution(&mut self, context: &Context, lane: &Lane, removed: &[PendingBatch]) {
         let mut executed = lane.executed;
         for batch in removed.iter().rev().map(|stored| &stored.batch) {
             if batch.id.get_tip() == executed {
                 executed = get_parent_tip(batch);
                 self.forwarder.record_execution(batch);
                 self.entry_queue.record_execution(batch);
-                self.total_block_weight += compute_batch_weight(batch);
+                self.total_block_memory += compute_batch_memory(batch);
                 if lane.owner == context.keyring.own_id {
-                    self.own_block_weight += compute_batch_weight(batch);
+                    self.own_block_memory += compute_batch_memory(batch);
                 }
             }
         }
@@ -221,12 +221,12 @@ impl Router {
     /// Ends a block that `own_lane` has passed.
     pub fn finish_block(&mut self, context: &mut Context, own_lane: &Lane) {
         context.progress.record_progress(context.now);
-        let own_weight = std::mem::take(&mut self.own_block_weight);
-        let mean_weight =
-            std::mem::take(&mut self.total_block_weight) / self.forwarder.count_live_lanes(context);
+        let own_memory = std::mem::take(&mut self.own_block_memory);
+        let mean_memory =
+            std::mem::take(&mut self.total_block_memory) / self.forwarder.count_live_lanes(context);
         // Lanes that share a bottleneck converge to equal windows, because each moves to the mean.
         let own_sealed_at =
-            self.window.record_block(context, own_lane, own_weight.midpoint(mean_weight));
+            self.window.record_block(context, own_lane, own_memory.midpoint(mean_memory));
         self.forwarder.hedge_forwards(context, own_sealed_at);
     }
 }

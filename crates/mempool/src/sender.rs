@@ -160,7 +160,7 @@ impl Sender {
     pub fn reset_window(&mut self, own_lane: &Lane, peer: ReplicaId) {
         self.windows[usize::from(peer)] = SendWindow::new(peer);
         for (tip, own) in &mut self.own_batches {
-            if own_lane.batches.get(tip).is_some_and(|held| !held.acks.contains(peer)) {
+            if own_lane.batches.get(tip).is_some_and(|pending| !pending.acks.contains(peer)) {
                 own.unsent.insert(peer);
                 self.waiting_peers.insert(peer);
             }
@@ -219,7 +219,7 @@ impl Sender {
                 // A peer that has acked the batch has fetched it.
                 own.unsent = own
                     .unsent
-                    .subtract(own_lane.batches.get(tip).map_or(own.unsent, |held| held.acks));
+                    .subtract(own_lane.batches.get(tip).map_or(own.unsent, |pending| pending.acks));
                 own.send_copies(context, &mut self.windows, ready_peers);
                 self.waiting_peers = self.waiting_peers.unite(own.unsent);
             }
@@ -230,7 +230,7 @@ impl Sender {
     }
 
     /// Runs the hedge timers. A late holder is avoided for the next batches. It is replaced for an
-    /// unvouched batch at once if it has crashed, and otherwise after a longer timeout.
+    /// not weakly certified batch at once if it has crashed, and otherwise after a longer timeout.
     fn check_holders(&mut self, context: &mut Context, own_lane: &Lane) {
         let now = context.now;
         let (mut late_holders, mut failed_holders) = (ReplicaSet::default(), ReplicaSet::default());
@@ -238,9 +238,9 @@ impl Sender {
         for (tip, own) in
             self.own_batches.iter_mut().filter(|(_, own)| own.timer != HedgeTimer::Stopped)
         {
-            let Some(held) = own_lane.batches.get(tip) else { continue };
-            let awaited = own.full_recipients.subtract(held.acks);
-            let missing_ack_count = context.quorum.saturating_sub(held.acks.get_count());
+            let Some(pending) = own_lane.batches.get(tip) else { continue };
+            let awaited = own.full_recipients.subtract(pending.acks);
+            let missing_ack_count = context.quorum.saturating_sub(pending.acks.get_count());
             if own.timer == HedgeTimer::Suspended
                 && awaited.list_members().filter(|&peer| context.is_connected(peer)).count()
                     < context.weak_quorum
@@ -264,19 +264,20 @@ impl Sender {
                     let crashed = awaited.list_members().filter(|&peer| {
                         self.windows[usize::from(peer)].get_report_age(now) > silence_timeout
                     });
-                    if !held.is_vouched {
+                    if !pending.is_weakly_certified {
                         failed_holders = failed_holders.unite(crashed.collect());
                     }
                 }
                 HedgeTimer::AwaitingCertification { .. } if now >= own.get_deadline() => {
-                    // If it is vouched, faulty holders have acked only to this replica.
-                    let copy_count = if held.is_vouched { missing_ack_count } else { 0 };
+                    // If it is weakly certified, faulty holders have acked only to this replica.
+                    let copy_count =
+                        if pending.is_weakly_certified { missing_ack_count } else { 0 };
                     failed_holders = failed_holders.unite(awaited);
                     own.send_hedges(
                         context,
                         &mut self.windows,
                         &self.selector,
-                        held.acks,
+                        pending.acks,
                         copy_count,
                     );
                     self.check_at = 0;
@@ -292,7 +293,7 @@ impl Sender {
         }
     }
 
-    /// Hedges each batch that cannot become vouched without `failed_holders`.
+    /// Hedges each batch that cannot become weakly certified without `failed_holders`.
     fn replace_holders(
         &mut self,
         context: &mut Context,
@@ -302,14 +303,22 @@ impl Sender {
         for (tip, own) in
             self.own_batches.iter_mut().filter(|(_, own)| own.timer != HedgeTimer::Stopped)
         {
-            let Some(held) = own_lane.batches.get(tip).filter(|held| !held.is_vouched) else {
+            let Some(pending) =
+                own_lane.batches.get(tip).filter(|pending| !pending.is_weakly_certified)
+            else {
                 continue;
             };
             let expected_ack_count =
-                own.full_recipients.subtract(failed_holders).unite(held.acks).get_count();
+                own.full_recipients.subtract(failed_holders).unite(pending.acks).get_count();
             if expected_ack_count < context.weak_quorum {
                 let copy_count = context.keyring.committee.get_holder_count() - expected_ack_count;
-                own.send_hedges(context, &mut self.windows, &self.selector, held.acks, copy_count);
+                own.send_hedges(
+                    context,
+                    &mut self.windows,
+                    &self.selector,
+                    pending.acks,
+                    copy_count,
+                );
                 self.selector.record_timeout(context.now, failed_holders, true);
                 self.check_at = 0;
             }

@@ -85,8 +85,8 @@ impl Timing {
         self.get_ack_delay() + DEFERRED_ACK_DELAY
     }
 
-    /// Returns how long a vote waits for the acks that vouch for a compact form.
-    pub fn get_vouching_timeout(&self) -> Micros {
+    /// Returns how long a vote waits for the acks that weakly certify a compact form.
+    pub fn get_weak_certification_timeout(&self) -> Micros {
         self.round_trip / 4 + 2 * self.get_fetch_delay()
     }
 

@@ -28,7 +28,7 @@ pub(crate) type Label = [(&'static str, String); 1];
 /// Totals since the start of the process.
 #[derive(Default)]
 pub(crate) struct Counters {
-    pub core_turns: Counter,
+    pub core_iterations: Counter,
     pub core_events: Counter,
     pub core_busy_us: Counter,
     pub verified_signatures: Counter,
@@ -60,7 +60,7 @@ struct Sample {
     /// From a request's creation time to its receipt, for this replica's terminals.
     p50_us: Option<Micros>,
     p99_us: Option<Micros>,
-    /// That of its newest block.
+    /// That of its latest block.
     protocol: Option<ProtocolKind>,
     #[serde(skip)]
     started_at: Micros,

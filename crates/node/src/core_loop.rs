@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crossbeam_channel::Sender;
 use tokio::sync::mpsc;
-use wulan_replica::{Action, Core, Event, PeerMessage, Urgency};
+use wulan_replica::{Action, Core, Event, PeerMessage, Priority};
 use wulan_storage::Log;
 use wulan_types::{Micros, Recipients};
 
@@ -47,7 +47,9 @@ impl Outputs {
         let mut messages = Vec::new();
         for action in actions {
             match action {
-                Action::Send { to, message } if matches!(message.get_urgency(), Urgency::Bulk) => {
+                Action::Send { to, message }
+                    if matches!(message.get_priority(), Priority::Bulk) =>
+                {
                     self.count_drop(self.encoder.try_send((to, message)).is_err());
                 }
                 Action::Send { to, message } => {
@@ -119,7 +121,7 @@ impl CoreLoop {
             let started_at = self.clock.get_time();
             self.run_iteration(&mut backlog, TERMINAL_TIME_SLICE.max(duration / 2));
             deadline = self.core.get_deadline();
-            self.outputs.counters.core_turns.inc();
+            self.outputs.counters.core_iterations.inc();
             duration = self.clock.get_time() - started_at;
             self.outputs.counters.core_busy_us.inc_by(duration);
             if duration > SLOW_ITERATION {

@@ -49,7 +49,7 @@ pub fn read_history<P: AsRef<Path>>(
 struct RecordReader {
     file: BufReader<File>,
     file_length: u64,
-    /// The end of the newest complete record.
+    /// The end of the latest complete record.
     offset: u64,
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use wulan_network::{Network, NetworkConfig, Outgoing, Peer, Priority, Receiver};
-use wulan_replica::{Event, PeerMessage, Urgency};
+use wulan_replica::{Event, PeerMessage};
 use wulan_types::{Keyring, LinkMeasurement, Member, Recipients, ReplicaId, encode, encode_into};
 
 use crate::Home;
@@ -82,10 +82,10 @@ impl Peers {
 
     /// Encodes `message` once for all its recipients.
     pub fn encode_message(&self, recipients: &Recipients, message: &PeerMessage) -> Outgoing {
-        let (priority, bytes) = match message.get_urgency() {
-            Urgency::Control => (Priority::Control, encode(message)),
-            Urgency::Batch => (Priority::Batch, encode_exactly(message)),
-            Urgency::Bulk => (Priority::Bulk, encode_exactly(message)),
+        let (priority, bytes) = match message.get_priority() {
+            wulan_replica::Priority::Control => (Priority::Control, encode(message)),
+            wulan_replica::Priority::Batch => (Priority::Batch, encode_exactly(message)),
+            wulan_replica::Priority::Bulk => (Priority::Bulk, encode_exactly(message)),
         };
         let recipients = recipients.list_ids(&self.keyring);
         if let Some(&recipient) = recipients.first() {

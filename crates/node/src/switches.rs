@@ -1,4 +1,4 @@
-//! The newest changes of the protocol and the tip mode. A file keeps them across restarts.
+//! The latest changes of the protocol and the tip mode. A file keeps them across restarts.
 
 use std::collections::VecDeque;
 use std::fs::{self, OpenOptions};

@@ -57,7 +57,7 @@ pub(crate) struct ChainState {
     pub clocks: LaneClocks,
     /// The epoch of the next block.
     pub configuration: Arc<EpochConfiguration>,
-    /// The newest executed slot of that epoch.
+    /// The latest executed slot of that epoch.
     pub slot: Slot,
     pub decision_slot: Option<Slot>,
     pub members: Vec<MemberState>,
@@ -104,7 +104,7 @@ impl ChainState {
         &self.members[usize::from(id)]
     }
 
-    pub fn get_newest_epoch(&self) -> Epoch {
+    pub fn get_latest_epoch(&self) -> Epoch {
         self.learner.get_configuration().epoch
     }
 

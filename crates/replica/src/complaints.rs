@@ -12,7 +12,7 @@ use wulan_types::{Epoch, Micros, ReplicaId};
 struct LeaderComplaints {
     /// Complaints about earlier epochs belong to an alarm that is already raised.
     first_open_epoch: Epoch,
-    /// The ledger time at which each complainant's newest complaint expires.
+    /// The ledger time at which each complainant's latest complaint expires.
     expiry_times: BTreeMap<ReplicaId, Micros>,
 }
 
@@ -40,12 +40,12 @@ impl Complaints {
         &mut self,
         complaint: Complaint,
         ledger_time: Micros,
-        newest_epoch: Epoch,
+        latest_epoch: Epoch,
     ) -> bool {
         let majority = self.leaders.len() / 2 + 1;
         let leader = self.leaders.get_mut(usize::from(complaint.leader));
         let Some(leader) = leader
-            .filter(|leader| (leader.first_open_epoch..=newest_epoch).contains(&complaint.epoch))
+            .filter(|leader| (leader.first_open_epoch..=latest_epoch).contains(&complaint.epoch))
         else {
             return false;
         };
@@ -53,7 +53,7 @@ impl Complaints {
         leader.expiry_times.insert(complaint.complainant, complaint.expires_at);
         let is_majority = leader.expiry_times.len() >= majority;
         if is_majority {
-            *leader = LeaderComplaints { first_open_epoch: newest_epoch + 1, ..Default::default() };
+            *leader = LeaderComplaints { first_open_epoch: latest_epoch + 1, ..Default::default() };
         }
         is_majority
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use wulan_mempool::MempoolConfig;
-use wulan_types::{Micros, NEWEST_RULES_VERSION, ReplicaId, RulesVersion, SECOND};
+use wulan_types::{LATEST_RULES_VERSION, Micros, ReplicaId, RulesVersion, SECOND};
 
 /// The `[replica]` table of a replica's configuration.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -26,7 +26,7 @@ pub struct ReplicaConfig {
     /// Members whose logs the upgrade from rules version 1 does not wait for. It is empty because
     /// each one counts as a fault. Set it when the upgrade asks for it. See `journal/upgrades.md`.
     pub upgrade_absent_members: BTreeSet<ReplicaId>,
-    /// Also supports the version after the newest, which only doubles the length of epochs, so that
+    /// Also supports the version after the latest, which only doubles the length of epochs, so that
     /// a test cluster can rehearse an activation. It is off because a later release gives that
     /// number other rules. See `journal/upgrades.md`.
     pub rehearses_next_rules: bool,
@@ -38,9 +38,9 @@ pub struct ReplicaConfig {
 }
 
 impl ReplicaConfig {
-    /// Returns the newest rules version that the replica executes.
+    /// Returns the latest rules version that the replica executes.
     pub fn get_supported_rules_version(&self) -> RulesVersion {
-        NEWEST_RULES_VERSION + RulesVersion::from(self.rehearses_next_rules)
+        LATEST_RULES_VERSION + RulesVersion::from(self.rehearses_next_rules)
     }
 }
 

@@ -31,7 +31,7 @@ pub(crate) struct Context {
     appended_count: u64,
     synced_count: u64,
     /// Messages with the record count that must be durable before they leave.
-    held_messages: Vec<(u64, Recipients, PeerMessage)>,
+    deferred_messages: Vec<(u64, Recipients, PeerMessage)>,
     next_request_id: u64,
 }
 
@@ -53,7 +53,7 @@ impl Context {
             load_samples: 0,
             appended_count: 0,
             synced_count: 0,
-            held_messages: Vec::new(),
+            deferred_messages: Vec::new(),
             next_request_id: 0,
         }
     }
@@ -104,7 +104,7 @@ impl Context {
     pub fn handle_synced(&mut self, record_count: u64) {
         self.synced_count = self.synced_count.max(record_count);
         let released = self
-            .held_messages
+            .deferred_messages
             .extract_if(.., |(required_count, ..)| *required_count <= record_count);
         self.actions.extend(released.map(|(_, to, message)| Action::Send { to, message }));
     }
@@ -133,7 +133,7 @@ impl Context {
         if self.is_synced(record_count) {
             self.send_message(to, message);
         } else {
-            self.held_messages.push((record_count, to, message));
+            self.deferred_messages.push((record_count, to, message));
         }
     }
 

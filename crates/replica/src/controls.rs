@@ -67,11 +67,11 @@ impl ChainState {
     }
 
     fn apply_report(&mut self, committee: &Committee, report: &Signed<Report>) {
-        let newest_epoch = self.get_newest_epoch();
+        let latest_epoch = self.get_latest_epoch();
         let max_report_bytes = 1_024 + 64 * self.members.len();
         let member = &mut self.members[usize::from(report.signer)];
         if member.report_count >= MAX_REPORTS_PER_DECISION
-            || !(newest_epoch.saturating_sub(MAX_REPORT_AGE_EPOCHS)..=newest_epoch)
+            || !(latest_epoch.saturating_sub(MAX_REPORT_AGE_EPOCHS)..=latest_epoch)
                 .contains(&report.value.epoch)
             || !borsh::object_length(report).is_ok_and(|length| length <= max_report_bytes)
         {
@@ -92,7 +92,7 @@ impl ChainState {
         let lifetime = COMPLAINT_LIFETIME + 2 * self.configuration.max_duration_us;
         let expires_at = self.ledger_time.saturating_add(lifetime);
         let complaint = Complaint { complainant, leader, epoch, expires_at };
-        if self.complaints.add_complaint(complaint, self.ledger_time, self.get_newest_epoch()) {
+        if self.complaints.add_complaint(complaint, self.ledger_time, self.get_latest_epoch()) {
             self.input.alarms.push(Alarm::SlowLeader(leader));
         }
     }
@@ -117,10 +117,10 @@ impl ChainState {
 
     fn apply_evidence(&mut self, parameters: &Parameters, evidence: &Evidence) {
         let offender = evidence.get_offender();
-        let newest = self.learner.get_configuration();
+        let latest = self.learner.get_configuration();
         // Without this test, members that never lead could end epochs at will.
         let is_leader = self.input.proposal_counts[usize::from(offender)] > 0
-            || newest.leader_order.first() == Some(&offender);
+            || latest.leader_order.first() == Some(&offender);
         let member = &mut self.members[usize::from(offender)];
         member.offence_count = member.offence_count.saturating_add(1);
         member.barred_until = self.ledger_time.saturating_add(parameters.lane_closure_us);
@@ -130,7 +130,7 @@ impl ChainState {
                 member.start_incarnation();
             }
             Evidence::Votes(first, _) => {
-                member.first_unpunished_epoch = newest.epoch + 1;
+                member.first_unpunished_epoch = latest.epoch + 1;
                 if is_leader && first.value.kind == VoteKind::Proposal {
                     self.input.alarms.push(Alarm::Equivocation(offender));
                 }
@@ -141,16 +141,16 @@ impl ChainState {
     fn is_rejoin_new(&self, rejoin: &Signed<Rejoin>) -> bool {
         self.members.get(usize::from(rejoin.signer)).is_some_and(|member| {
             rejoin.value.incarnation == get_incarnation(member.executed.position)
-                && member.first_voting_epoch <= self.get_newest_epoch()
+                && member.first_voting_epoch <= self.get_latest_epoch()
         })
     }
 
     fn apply_rejoin(&mut self, rejoin: &Signed<Rejoin>) {
-        let newest_epoch = self.get_newest_epoch();
+        let latest_epoch = self.get_latest_epoch();
         let member = &mut self.members[usize::from(rejoin.signer)];
         member.start_incarnation();
         // No epoch decided after a fresh nonce was ordered can hold a forgotten vote.
-        member.first_voting_epoch = newest_epoch + 1;
+        member.first_voting_epoch = latest_epoch + 1;
         member.rejoin_nonce = rejoin.value.nonce;
         self.custody.apply_rejoin(rejoin.signer);
     }

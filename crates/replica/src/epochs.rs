@@ -82,7 +82,7 @@ pub(crate) struct Epochs {
     pub observations: Vec<Observation>,
     pub evidence: Vec<Evidence>,
     instances: BTreeMap<Epoch, Instance>,
-    newest_epoch: Epoch,
+    latest_epoch: Epoch,
     timeout_level: u32,
     /// When proposals last became void.
     voided_at: Micros,
@@ -101,7 +101,7 @@ impl Epochs {
             observations: Vec::new(),
             evidence: Vec::new(),
             instances: BTreeMap::new(),
-            newest_epoch: 0,
+            latest_epoch: 0,
             timeout_level: 0,
             voided_at: 0,
             requests_executed_at: None,
@@ -119,7 +119,7 @@ impl Epochs {
     }
 
     fn add_instance(&mut self, now: Micros, configuration: &EpochConfiguration) -> &mut Instance {
-        self.newest_epoch = configuration.epoch;
+        self.latest_epoch = configuration.epoch;
         self.instances.entry(configuration.epoch).or_insert_with(|| Instance {
             configuration: Arc::new(configuration.clone()),
             protocol: None,
@@ -146,15 +146,15 @@ impl Epochs {
     pub fn has_signed(&self, context: &Context, vote: &Vote) -> bool {
         match self.instances.get(&vote.epoch) {
             Some(instance) => instance.create_protocol(context, 0).has_signed(vote),
-            None => vote.epoch < self.newest_epoch,
+            None => vote.epoch < self.latest_epoch,
         }
     }
 
-    pub fn get_newest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
+    pub fn get_latest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
         self.instances
             .values()
             .rev()
-            .find_map(|instance| instance.protocol.as_ref()?.get_newest_vote(signer))
+            .find_map(|instance| instance.protocol.as_ref()?.get_latest_vote(signer))
     }
 
     /// Starts a protocol for each epoch from `first_voting_epoch` on that has none.
@@ -195,9 +195,9 @@ impl Epochs {
         self.instances.values().all(|instance| instance.protocol.is_some())
     }
 
-    /// Returns the newest epoch's view, leader, start time and executed slot.
-    pub fn get_newest_progress(&self) -> (View, ReplicaId, Micros, Slot) {
-        let instance = &self.instances[&self.newest_epoch];
+    /// Returns the latest epoch's view, leader, start time and executed slot.
+    pub fn get_latest_progress(&self) -> (View, ReplicaId, Micros, Slot) {
+        let instance = &self.instances[&self.latest_epoch];
         (
             instance.get_view(),
             instance.get_leader(),
@@ -206,9 +206,9 @@ impl Epochs {
         )
     }
 
-    /// Returns the newest epoch's leader or, in a view without one, the leader of a fall-back.
+    /// Returns the latest epoch's leader or, in a view without one, the leader of a fall-back.
     pub fn get_designated_leader(&self) -> ReplicaId {
-        let instance = &self.instances[&self.newest_epoch];
+        let instance = &self.instances[&self.latest_epoch];
         match instance.get_leader() {
             NO_LEADER => instance.configuration.leader_order[0],
             leader => leader,
@@ -252,7 +252,7 @@ impl Epochs {
             self.call_protocol(context, mempool, epoch, |protocol, host| {
                 protocol.handle_message(host, from, message)
             });
-        } else if epoch >= self.newest_epoch {
+        } else if epoch >= self.latest_epoch {
             let early = self.early_messages.entry(from).or_default();
             let byte_count = borsh::object_length(&message).unwrap_or(0) + EARLY_MESSAGE_OVERHEAD;
             early.messages.push_back((epoch, message, byte_count));
@@ -286,7 +286,7 @@ impl Epochs {
     }
 
     fn get_live_epochs(&self) -> std::ops::RangeInclusive<Epoch> {
-        self.instances.keys().next().copied().unwrap_or(self.newest_epoch)..=self.newest_epoch
+        self.instances.keys().next().copied().unwrap_or(self.latest_epoch)..=self.latest_epoch
     }
 
     /// Follows an executed block. `state` is the state after it.
@@ -320,7 +320,7 @@ impl Epochs {
         if header.ends_epoch {
             self.forget_void_cuts(now, mempool);
         }
-        self.note_proposals(now, mempool);
+        self.record_proposals(now, mempool);
     }
 
     pub fn handle_certified(
@@ -352,12 +352,12 @@ impl Epochs {
 
     /// A leader that stays must close the old epoch before its proposals in the next one count.
     /// One that took over after the decision, or has rotated out, is not to blame for the wait.
-    fn note_proposals(&mut self, now: Micros, mempool: &mut Mempool) {
+    fn record_proposals(&mut self, now: Micros, mempool: &mut Mempool) {
         let mut blocking_leader = None;
         for instance in self.instances.values_mut() {
             let leader = Some(instance.get_leader());
             if leader != blocking_leader {
-                let is_closed = instance.slots.note_proposals(now, mempool);
+                let is_closed = instance.slots.record_proposals(now, mempool);
                 let has_led_decision = instance.decision_view == Some(instance.get_view())
                     && instance.configuration.protocol.get_leadership() != Leadership::Rotating;
                 blocking_leader = leader.filter(|_| has_led_decision && !is_closed);
@@ -390,7 +390,7 @@ impl Epochs {
         else {
             return;
         };
-        let is_closing = epoch < self.newest_epoch;
+        let is_closing = epoch < self.latest_epoch;
         let mut host = InstanceHost {
             context,
             mempool,
@@ -449,7 +449,7 @@ impl Epochs {
                     mempool.has_unproposed_payload(&cut.tips),
                 );
                 instance.slots.add_proposal(slot, cut);
-                self.note_proposals(context.now, mempool);
+                self.record_proposals(context.now, mempool);
             }
             Output::Speculate { slot, cut } if instance.slots.is_open(slot) => {
                 instance.slots.add_speculation(slot, cut);
@@ -458,9 +458,9 @@ impl Epochs {
                 if cut.closes_epoch {
                     instance.closing_since = None;
                 }
-                mempool.note_committed(&cut);
+                mempool.record_committed(&cut);
                 instance.slots.add_commit(slot, cut, instance.record_count);
-                self.note_proposals(context.now, mempool);
+                self.record_proposals(context.now, mempool);
             }
             // The slot is executed or void.
             Output::Proposed { .. } | Output::Speculate { .. } | Output::Committed { .. } => {}
@@ -475,7 +475,7 @@ impl Epochs {
                 if let Observation::ViewChange { .. } | Observation::Fallback { .. } = observation {
                     instance.slots.drop_proposals();
                     self.forget_void_cuts(context.now, mempool);
-                    self.note_proposals(context.now, mempool);
+                    self.record_proposals(context.now, mempool);
                 }
                 self.observations.push(observation);
             }

@@ -24,9 +24,9 @@ const ROUND_IDLE_TIMEOUT: Micros = 500 * MILLISECOND;
 #[derive(Default)]
 pub(crate) struct Pacer {
     proposed_at: Option<Micros>,
-    /// Proposals that a chained protocol still needs to commit its newest payload.
+    /// Proposals that a chained protocol still needs to commit its latest payload.
     missing_successor_count: u32,
-    /// The same for its newest pending tip, which may be a heartbeat.
+    /// The same for its latest pending tip, which may be a heartbeat.
     trailing_cut_count: u32,
     /// When an idle interval last ended with nothing to propose.
     skipped_at: Micros,
@@ -200,8 +200,8 @@ impl Host for InstanceHost<'_> {
 
     fn check_batches(&mut self, cut: &Cut, status: CutStatus) -> Availability {
         let now = self.context.now;
-        if status.is_vouched {
-            self.mempool.vouch_for_cut(now, cut);
+        if status.is_weakly_certified {
+            self.mempool.mark_cut_weakly_certified(now, cut);
         }
         let availability = self.mempool.check_cut(now, cut);
         if status.is_next && availability != Availability::Stored {

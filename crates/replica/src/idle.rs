@@ -53,10 +53,10 @@ pub(crate) struct IdleDetector {
     clock_offset_us: i64,
     /// The current second, and the requests that were certified in it.
     request_count: (Micros, usize),
-    /// The ledger time of the newest certified block, and when it last rose.
+    /// The ledger time of the latest certified block, and when it last rose.
     certified_time: Micros,
     advanced_at: Micros,
-    /// The newest valid reading of each peer that no own batch has carried.
+    /// The latest valid reading of each peer that no own batch has carried.
     readings: Vec<(Option<Signed<ClockReading>>, IntervalLimit)>,
     send_limit: IntervalLimit,
     submit_limit: IntervalLimit,
@@ -123,12 +123,12 @@ impl IdleDetector {
         from: ReplicaId,
         reading: Signed<ClockReading>,
     ) {
-        if let Some((newest, limit)) = self.readings.get_mut(usize::from(from))
+        if let Some((latest, limit)) = self.readings.get_mut(usize::from(from))
             && reading.signer == from
             && limit.try_pass(context.now, READING_INTERVAL / 2)
             && context.get_committee().verify_signed(&reading)
         {
-            *newest = Some(reading);
+            *latest = Some(reading);
         }
     }
 
@@ -143,7 +143,7 @@ impl IdleDetector {
             && context.now > self.advanced_at + READING_INTERVAL
             && self.submit_limit.try_pass(context.now, READING_INTERVAL)
         {
-            let readings = self.readings.iter_mut().filter_map(|(newest, _)| newest.take());
+            let readings = self.readings.iter_mut().filter_map(|(latest, _)| latest.take());
             let readings: Vec<_> =
                 readings.filter(|reading| state.clocks.is_new(reading)).collect();
             if !readings.is_empty() {

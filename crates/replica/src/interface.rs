@@ -82,7 +82,7 @@ pub enum Action {
         block: Arc<CertifiedBlock>,
         recipients: Vec<(ConnectionId, u32)>,
     },
-    /// Every block in order of height. A fetched snapshot leaves a gap, and the newest blocks
+    /// Every block in order of height. A fetched snapshot leaves a gap, and the latest blocks
     /// repeat after a restart.
     Certified(Arc<CertifiedBlock>),
     /// Work for a background thread.
@@ -95,7 +95,7 @@ pub enum Action {
 pub trait Core: Send {
     fn handle_event(&mut self, now: Micros, event: Event);
 
-    /// Ends a turn. Due after any number of events, and at the deadline.
+    /// Ends an iteration. Due after any number of events, and at the deadline.
     fn poll(&mut self, now: Micros) -> Vec<Action>;
 
     /// Returns when to poll if no event arrives.

@@ -48,14 +48,14 @@ impl From<Micros> for BlockTime {
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 struct LaneClock {
-    /// The timestamp of the newest executed batch or reading.
+    /// The timestamp of the latest executed batch or reading.
     timestamp: Micros,
     batch_timestamp: Micros,
     /// After a forged reading, the lane's readings are not verified before this ledger time.
     ignored_until: Micros,
-    /// The first timestamp after the newest step of more than `MAX_CLOCK_STEP`.
+    /// The first timestamp after the latest step of more than `MAX_CLOCK_STEP`.
     stepped_to: Micros,
-    /// The newest [`Control::TerminalTime`] that the lane carried.
+    /// The latest [`Control::TerminalTime`] that the lane carried.
     terminal_time: Micros,
 }
 
@@ -93,7 +93,7 @@ impl LaneClock {
 pub(crate) struct LaneClocks(Vec<LaneClock>);
 
 impl LaneClocks {
-    /// Takes the timestamp of each lane's newest executed batch, or zero if it has none.
+    /// Takes the timestamp of each lane's latest executed batch, or zero if it has none.
     pub fn new(timestamps: impl Iterator<Item = Micros>) -> Self {
         let create_clock = |timestamp| LaneClock {
             timestamp,
@@ -174,11 +174,11 @@ impl LaneClocks {
         let trusted: Vec<_> = (self.0.iter())
             .map(|lane| if self.is_trusted(lane, previous) { lane.timestamp } else { 0 })
             .collect();
-        let median_time = self.get_median().min(select_vouched(trusted.clone()));
+        let median_time = self.get_median().min(select_weakly_certified(trusted.clone()));
         // After a stall, the lanes that were down hold the median in the past, and would back-date
         // the block. The heartbeats of the other lanes prove how much time has passed.
         let elapsed_times = trusted.iter().zip(elapsed);
-        let stall_end = select_vouched(
+        let stall_end = select_weakly_certified(
             elapsed_times
                 .map(|(&time, elapsed)| time.min(previous.saturating_add(elapsed)))
                 .collect(),
@@ -217,7 +217,7 @@ impl LaneClocks {
 }
 
 /// Returns the highest of `times` that f + 1 lanes have reached, of which one is correct.
-fn select_vouched(mut times: Vec<Micros>) -> Micros {
+fn select_weakly_certified(mut times: Vec<Micros>) -> Micros {
     let index = times.len() - 1 - get_fault_bound(times.len());
     *times.select_nth_unstable(index).1
 }

@@ -9,7 +9,7 @@ use crate::ledger_time::LaneClocks;
 
 const START_TIME: Micros = 1_800_000_000 * SECOND;
 const DAY: Micros = 86_400 * SECOND;
-const LIAR_COUNT: u16 = 10;
+const BYZANTINE_COUNT: u16 = 10;
 
 struct Lanes {
     cluster: TestCluster,
@@ -45,7 +45,7 @@ impl Lanes {
                 .create_keyring(lane)
                 .sign_value(self.clocks.create_reading(lane, timestamp))
         };
-        (LIAR_COUNT..31).map(sign_reading).collect()
+        (BYZANTINE_COUNT..31).map(sign_reading).collect()
     }
 
     /// Returns by how much a batch of `lane` with `readings` advances ledger time.
@@ -80,13 +80,16 @@ fn jump_needs_its_hold_and_a_terminal_that_agrees() {
 }
 
 #[test]
-fn liars_cannot_shorten_the_hold_of_a_jump() {
+fn byzantine_replicas_cannot_shorten_the_hold_of_a_jump() {
     let jumped_time = START_TIME + 3_600 * SECOND;
     let mut lanes = Lanes::new();
-    // The liars reach the new time in small steps, and supply the terminal's time too.
+    // The Byzantine replicas reach the new time in small steps, and supply the terminal's time too.
     for minute in 1..=60 {
-        let liar_time = START_TIME + minute * 60 * SECOND;
-        lanes.run_block(|lane| if lane < LIAR_COUNT { liar_time } else { START_TIME }, None);
+        let byzantine_time = START_TIME + minute * 60 * SECOND;
+        lanes.run_block(
+            |lane| if lane < BYZANTINE_COUNT { byzantine_time } else { START_TIME },
+            None,
+        );
     }
     for second in 0..5 {
         lanes.run_block(|_| jumped_time + second * SECOND, Some(jumped_time));
@@ -95,13 +98,13 @@ fn liars_cannot_shorten_the_hold_of_a_jump() {
 }
 
 #[test]
-fn liars_and_five_wrong_clocks_neither_move_nor_stop_ledger_time() {
-    for liar_time in [0, START_TIME + 59 * SECOND, START_TIME + DAY, Micros::MAX] {
+fn byzantine_replicas_and_five_wrong_clocks_neither_move_nor_stop_ledger_time() {
+    for byzantine_time in [0, START_TIME + 59 * SECOND, START_TIME + DAY, Micros::MAX] {
         let mut lanes = Lanes::new();
         for time in (1..20).map(|second| START_TIME + second * SECOND) {
             let get_timestamp = |lane| match lane {
-                ..LIAR_COUNT => liar_time,
-                LIAR_COUNT..15 => time + DAY,
+                ..BYZANTINE_COUNT => byzantine_time,
+                BYZANTINE_COUNT..15 => time + DAY,
                 _ => time,
             };
             lanes.run_block(get_timestamp, Some(time + DAY));
@@ -111,7 +114,7 @@ fn liars_and_five_wrong_clocks_neither_move_nor_stop_ledger_time() {
 }
 
 #[test]
-fn only_valid_readings_of_the_newest_batches_advance_ledger_time() {
+fn only_valid_readings_of_the_latest_batches_advance_ledger_time() {
     let mut lanes = Lanes::new();
     let readings = lanes.sign_readings(START_TIME + 20 * SECOND);
     let later_readings = lanes.sign_readings(START_TIME + 50 * SECOND);

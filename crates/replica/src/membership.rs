@@ -1,7 +1,7 @@
 //! The start-up handshake, and rejoining after the loss of a disk.
 //!
 //! A replica that forgets what it signed would equivocate. So at every start it asks its peers for
-//! its newest statements. If they prove one that its disk lacks, it signs no batch and no vote until
+//! its latest statements. If they prove one that its disk lacks, it signs no batch and no vote until
 //! a `Rejoin` record with a fresh nonce has been ordered.
 
 use std::collections::BTreeSet;
@@ -28,7 +28,7 @@ pub(crate) struct Membership {
     is_rejoining: bool,
     /// The record count that makes the end of a rejoin durable.
     rejoin_record_count: u64,
-    /// The newest position that this replica knows it has signed.
+    /// The latest position that this replica knows it has signed.
     pub signed_position: u64,
     send_at: Micros,
     attempt_count: usize,
@@ -110,7 +110,7 @@ impl Membership {
                 && committee.verify_signed(batch)
         });
         let has_lost_vote = answer.vote.as_ref().is_some_and(|vote| {
-            // The replica casts no vote in the epochs before its newest rejoin.
+            // The replica casts no vote in the epochs before its latest rejoin.
             vote.signer == own_id
                 && vote.value.epoch >= state.get_member(own_id).first_voting_epoch
                 && committee.verify_signed(vote)

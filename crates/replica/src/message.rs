@@ -26,7 +26,7 @@ pub enum PeerMessage {
     SnapshotSignature(HeightSignature),
     /// Sent at least every 50 ms. It also answers traffic of finished epochs.
     Progress(Progress),
-    /// A starting replica asks for the newest statements that it has signed.
+    /// A starting replica asks for the latest statements that it has signed.
     HandshakeRequest {
         nonce: Digest,
     },
@@ -49,7 +49,7 @@ pub enum PeerMessage {
 
 /// The order in which a link sends messages.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Urgency {
+pub enum Priority {
     Control,
     Batch,
     Bulk,
@@ -81,17 +81,17 @@ impl PeerMessage {
     }
 
     /// Returns the message's priority on a link.
-    pub fn get_urgency(&self) -> Urgency {
+    pub fn get_priority(&self) -> Priority {
         match self {
-            Self::Batch(_) => Urgency::Batch,
-            Self::Mempool(message) if message.is_bulky() => Urgency::Batch,
+            Self::Batch(_) => Priority::Batch,
+            Self::Mempool(message) if message.is_bulky() => Priority::Batch,
             // It must not wait behind the chunks on a slow link.
             Self::TransferResponse { response: TransferResponse::SnapshotLease, .. } => {
-                Urgency::Control
+                Priority::Control
             }
             Self::TransferRequest { request: TransferRequest::Payloads(_), .. }
-            | Self::TransferResponse { .. } => Urgency::Bulk,
-            _ => Urgency::Control,
+            | Self::TransferResponse { .. } => Priority::Bulk,
+            _ => Priority::Control,
         }
     }
 }
@@ -116,7 +116,7 @@ pub struct Progress {
     pub unix_time: Micros,
 }
 
-/// The newest statements of the asking replica that the sender holds.
+/// The latest statements of the asking replica that the sender holds.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct HandshakeAnswer {
     pub nonce: Digest,
@@ -146,7 +146,7 @@ impl UpgradeStatus {
 /// The end of a log of rules version 1.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Version1Log {
-    /// The newest certificate, and the headers of all later blocks.
+    /// The latest certificate, and the headers of all later blocks.
     pub certificate: Option<BlockCertificate>,
     pub uncertified: Vec<BlockHeader>,
 }
@@ -154,7 +154,7 @@ pub struct Version1Log {
 /// A request for stored data. It gets exactly one response.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum TransferRequest {
-    Outlines {
+    Metadata {
         first_height: Height,
         count: u32,
         with_results: bool,
@@ -192,7 +192,7 @@ pub struct PayloadKey {
 /// Stored data. A list may be only a prefix of what was requested.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum TransferResponse {
-    Outlines(Vec<BlockOutline>),
+    Metadata(Vec<BlockMetadata>),
     Batches(Vec<Arc<Batch>>),
     Payloads(Vec<Option<Payload>>),
     /// Consecutive blocks, oldest first.
@@ -205,7 +205,7 @@ pub enum TransferResponse {
 
 /// A certified block without its entries and payloads, which may exceed any message size.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct BlockOutline {
+pub struct BlockMetadata {
     pub certificate: BlockCertificate,
     pub cut: Cut,
     pub batches: Vec<BatchId>,

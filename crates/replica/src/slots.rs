@@ -19,7 +19,7 @@ struct SlotCuts {
 }
 
 impl SlotCuts {
-    fn get_newest_cut(&self) -> Option<&Arc<Cut>> {
+    fn get_latest_cut(&self) -> Option<&Arc<Cut>> {
         self.committed.as_ref().map(|(cut, _)| cut).or(self.proposed.as_ref())
     }
 }
@@ -91,7 +91,7 @@ impl Slots {
 
     pub fn list_noted_cuts(&self) -> impl Iterator<Item = &Cut> {
         let noted = self.cuts.values().filter(|cuts| cuts.is_noted);
-        noted.filter_map(|cuts| cuts.get_newest_cut().map(Arc::as_ref))
+        noted.filter_map(|cuts| cuts.get_latest_cut().map(Arc::as_ref))
     }
 
     pub fn list_committed_cuts(&self) -> impl Iterator<Item = &Cut> {
@@ -101,15 +101,15 @@ impl Slots {
     /// Passes the new proposals to the mempool, up to the first slot without one. A cut behind a gap
     /// cannot execute, so it must not make its leader look timely. Returns whether they include
     /// the last slot or a closing cut.
-    pub fn note_proposals(&mut self, now: Micros, mempool: &mut Mempool) -> bool {
+    pub fn record_proposals(&mut self, now: Micros, mempool: &mut Mempool) -> bool {
         let (mut previous_slot, mut has_closing_cut) = (self.executed_slot, false);
         for (&slot, cuts) in &mut self.cuts {
-            let Some(cut) = cuts.get_newest_cut().filter(|_| slot == previous_slot + 1) else {
+            let Some(cut) = cuts.get_latest_cut().filter(|_| slot == previous_slot + 1) else {
                 break;
             };
             has_closing_cut |= cut.closes_epoch;
             if !cuts.is_noted {
-                mempool.note_proposed(now, cut);
+                mempool.record_proposed(now, cut);
             }
             (cuts.is_noted, previous_slot) = (true, slot);
         }

@@ -103,8 +103,8 @@ pub(crate) struct Snapshots {
     /// The snapshot from which recovery starts.
     pub committed: Option<Arc<SnapshotCertificate>>,
     pending: Option<PendingSnapshot>,
-    /// Each peer's newest signature, which may precede the own snapshot.
-    newest_signatures: BTreeMap<ReplicaId, HeightSignature>,
+    /// Each peer's latest signature, which may precede the own snapshot.
+    latest_signatures: BTreeMap<ReplicaId, HeightSignature>,
     /// One job at a time bounds memory, and keeps a commit from deleting chunks in use.
     is_job_running: bool,
 }
@@ -122,7 +122,7 @@ impl Snapshots {
         let height = executor.state.height;
         let mut collector = SignatureCollector::default();
         for (&signer, &signature) in
-            self.newest_signatures.iter().filter(|(_, signature)| signature.height == height)
+            self.latest_signatures.iter().filter(|(_, signature)| signature.height == height)
         {
             collector.add_signature(signer, signature);
         }
@@ -177,7 +177,7 @@ impl Snapshots {
         signer: ReplicaId,
         signature: HeightSignature,
     ) {
-        self.newest_signatures.insert(signer, signature);
+        self.latest_signatures.insert(signer, signature);
         if let Some(pending) =
             self.pending.as_mut().filter(|pending| pending.height == signature.height)
         {
@@ -195,9 +195,9 @@ impl Snapshots {
         }
     }
 
-    /// Sends the newest own signature again, to a peer that may have missed it.
+    /// Sends the latest own signature again, to a peer that may have missed it.
     pub fn resend_signature(&self, context: &mut Context, peer: ReplicaId) {
-        if let Some(&signature) = self.newest_signatures.get(&context.keyring.own_id) {
+        if let Some(&signature) = self.latest_signatures.get(&context.keyring.own_id) {
             context.send_to_peer(peer, PeerMessage::SnapshotSignature(signature));
         }
     }

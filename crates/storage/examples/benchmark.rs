@@ -27,9 +27,9 @@ use wulan_types::{
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
 const BANK_COUNT: u16 = 31;
-const TURN_INTERVAL: Duration = Duration::from_millis(1);
-const TURNS_PER_BLOCK: u64 = 10;
-const BATCHES_PER_TURN: u64 = 3;
+const ITERATION_INTERVAL: Duration = Duration::from_millis(1);
+const ITERATIONS_PER_BLOCK: u64 = 10;
+const BATCHES_PER_ITERATION: u64 = 3;
 const SNAPSHOT_HEIGHTS: u64 = 300;
 
 #[derive(Parser)]
@@ -57,7 +57,7 @@ fn create_request_id(serial: u64) -> RequestId {
 }
 
 /// Low account numbers are much more frequent than high ones.
-fn draw_account(random: &mut impl RngExt) -> AccountId {
+fn sample_account(random: &mut impl RngExt) -> AccountId {
     AccountId {
         bank: random.random_range(0..BANK_COUNT),
         number: 300_000f64.powf(random.random()) as u32,
@@ -70,8 +70,8 @@ fn create_entries(height: Height, entry_count: u64) -> Vec<Entry> {
         id: create_request_id(height * entry_count + index),
         request_digest: Digest::default(),
         operation: Operation::Transfer {
-            from: draw_account(random),
-            to: draw_account(random),
+            from: sample_account(random),
+            to: sample_account(random),
             amount: 1,
         },
         outcome: Outcome::Settled,
@@ -91,16 +91,16 @@ fn create_batches(request_count: u64) -> Result<Vec<Arc<Batch>>> {
             (Tip { position, ..Tip::default() }, vec![request.clone(); request_count as usize]);
         Arc::new(Batch::sign(&keyring, parent, 0, Vec::new(), requests))
     };
-    Ok((0..TURNS_PER_BLOCK * BATCHES_PER_TURN).map(create_batch).collect())
+    Ok((0..ITERATIONS_PER_BLOCK * BATCHES_PER_ITERATION).map(create_batch).collect())
 }
 
-/// Returns the record count after each turn, with the time when the turn was due.
+/// Returns the record count after each iteration, with the time when the iteration was due.
 fn append_records(
     arguments: &Arguments,
     log: &Log,
     store: &Storage,
 ) -> Result<Vec<(u64, Instant)>> {
-    let batches = create_batches(arguments.rate / 1000 / BATCHES_PER_TURN)?;
+    let batches = create_batches(arguments.rate / 1000 / BATCHES_PER_ITERATION)?;
     let (block_sender, blocks) = crossbeam_channel::bounded(16);
     let (snapshot_sender, snapshot_heights) = crossbeam_channel::unbounded();
     thread::scope(|scope| {
@@ -128,24 +128,26 @@ fn append_records(
                 }
                 std::io::Result::Ok(())
             })?;
-        let (mut turns, mut record_count, mut due_at) =
+        let (mut iterations, mut record_count, mut due_at) =
             (Vec::new(), 0, Instant::now() + Duration::from_millis(100));
         for block in blocks {
             let height = block.block.header.height;
-            for (turn, batches) in block.batches.chunks(BATCHES_PER_TURN as usize).enumerate() {
+            for (iteration, batches) in
+                block.batches.chunks(BATCHES_PER_ITERATION as usize).enumerate()
+            {
                 let mut records: Vec<_> = batches.iter().cloned().map(Record::Batch).collect();
-                if turn % 3 == 1 {
+                if iteration % 3 == 1 {
                     records.push(Record::Consensus { epoch: height - 1, payload: vec![0; 1500] });
-                } else if turn as u64 == TURNS_PER_BLOCK - 1 {
+                } else if iteration as u64 == ITERATIONS_PER_BLOCK - 1 {
                     records.extend([
                         Record::Block(block.block.clone()),
                         Record::Certificate(block.certificate.clone()),
                     ]);
                 }
-                due_at += TURN_INTERVAL;
+                due_at += ITERATION_INTERVAL;
                 thread::sleep(due_at.saturating_duration_since(Instant::now()));
                 record_count += records.len() as u64;
-                turns.push((record_count, due_at));
+                iterations.push((record_count, due_at));
                 log.append(records);
             }
             if height.is_multiple_of(SNAPSHOT_HEIGHTS) {
@@ -154,7 +156,7 @@ fn append_records(
         }
         drop(snapshot_sender);
         snapshot_writer.join().map_err(|_| "the snapshot writer panicked")??;
-        Ok(turns)
+        Ok(iterations)
     })
 }
 

@@ -87,7 +87,7 @@ impl Archive {
         }
         let buckets = list_archived_buckets(&self.directory)?.into_iter();
         let mut archived: RangeInclusiveSet<_> = buckets.map(get_bucket_heights).collect();
-        // A file that lacked heights may have been replaced, and the newest may have been written
+        // A file that lacked heights may have been replaced, and the latest may have been written
         // after the manifest.
         let mut doubtful_heights = self.manifest.get_manifest().archive_gaps;
         doubtful_heights.extend(archived.last().map(|run| *run.end()..=*run.end()));
@@ -196,7 +196,7 @@ impl Archive {
 
     fn find_outdated_bucket(&self, coverage: &Coverage, is_copying: bool) -> Option<BucketId> {
         let state = self.state.lock();
-        // Blocks are fetched newest first, so a lower bucket means that the higher one is done.
+        // Blocks are fetched latest first, so a lower bucket means that the higher one is done.
         let fetched_bucket = state.fetched.keys().next_back().map(|&height| get_bucket(height));
         let is_due = |&bucket: &BucketId| {
             state.fetched.keys().next().is_some_and(|&height| get_bucket(height) < bucket)
@@ -206,14 +206,14 @@ impl Archive {
         // A bucket is copied as soon as it is complete. Damage is then found while peers, which
         // may prune as early as this replica, can still repair it.
         let find_complete_bucket = || {
-            let heights = coverage.oldest_height..=coverage.newest_height;
+            let heights = coverage.oldest_height..=coverage.latest_height;
             let archived = state.archived.as_ref().filter(|_| is_copying && !heights.is_empty())?;
             let runs = archived
                 .gaps(&heights)
                 .flat_map(|gap| coverage.missing.gaps(&gap).collect::<Vec<_>>());
             runs.flat_map(|run| list_buckets(&run)).find(|&bucket| {
                 let heights = get_bucket_heights(bucket);
-                *heights.end() <= coverage.newest_height && !coverage.missing.overlaps(&heights)
+                *heights.end() <= coverage.latest_height && !coverage.missing.overlaps(&heights)
             })
         };
         fetched_bucket

@@ -98,7 +98,7 @@ pub(crate) struct CertifiedHeight {
 #[derive(Clone)]
 pub(crate) struct Coverage {
     pub oldest_height: Height,
-    pub newest_height: Height,
+    pub latest_height: Height,
     pub missing: RangeInclusiveSet<Height>,
     /// The missing heights that were stored once. Parts of their blocks may still be on the disk.
     pub damaged: RangeInclusiveSet<Height>,
@@ -106,7 +106,7 @@ pub(crate) struct Coverage {
 
 impl Coverage {
     pub fn contains_height(&self, height: Height) -> bool {
-        (self.oldest_height..=self.newest_height).contains(&height)
+        (self.oldest_height..=self.latest_height).contains(&height)
             && !self.missing.contains(&height)
     }
 
@@ -114,13 +114,13 @@ impl Coverage {
     pub fn find_next_stored(&self, height: Height) -> Option<Height> {
         let height = height.max(self.oldest_height);
         let stored = self.missing.get(&height).map_or(height, |gap| gap.end().saturating_add(1));
-        (stored <= self.newest_height).then_some(stored)
+        (stored <= self.latest_height).then_some(stored)
     }
 
     /// Returns the last height of the unbroken run that holds the stored `height`.
     pub fn find_run_end(&self, height: Height) -> Height {
-        let later = height..=self.newest_height;
-        self.missing.overlapping(&later).next().map_or(self.newest_height, |gap| gap.start() - 1)
+        let later = height..=self.latest_height;
+        self.missing.overlapping(&later).next().map_or(self.latest_height, |gap| gap.start() - 1)
     }
 
     fn remove_missing(&mut self, heights: RangeInclusive<Height>) {
@@ -129,9 +129,9 @@ impl Coverage {
     }
 
     fn extend_to(&mut self, height: Height) {
-        if height > self.newest_height {
-            self.missing.insert(self.newest_height + 1..=height);
-            self.newest_height = height;
+        if height > self.latest_height {
+            self.missing.insert(self.latest_height + 1..=height);
+            self.latest_height = height;
         }
     }
 }
@@ -156,7 +156,7 @@ impl Catalog {
     pub fn new(layout: Layout, manifest: &Manifest) -> Self {
         let mut coverage = Coverage {
             oldest_height: manifest.oldest_height,
-            newest_height: manifest.durable_height,
+            latest_height: manifest.durable_height,
             missing: manifest.missing_heights.iter().cloned().collect(),
             damaged: manifest.damaged_heights.iter().cloned().collect(),
         };
@@ -179,12 +179,12 @@ impl Catalog {
         self.state.lock().coverage.clone()
     }
 
-    pub fn note_appended(&self, height: Height) {
+    pub fn record_appended(&self, height: Height) {
         let mut state = self.state.lock();
         state.appended_height = state.appended_height.max(height);
     }
 
-    pub fn note_log_stopped(&self) {
+    pub fn record_log_stopped(&self) {
         self.state.lock().is_log_stopped = true;
         self.height_published.notify_all();
     }
@@ -198,7 +198,7 @@ impl Catalog {
         let mut state = self.state.lock();
         let height = height.min(state.appended_height);
         self.height_published.wait_while(&mut state, |state| {
-            state.coverage.newest_height < height && !state.is_log_stopped
+            state.coverage.latest_height < height && !state.is_log_stopped
         });
     }
 

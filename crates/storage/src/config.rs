@@ -13,7 +13,7 @@ const MEBIBYTE: u64 = 1024 * 1024;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
-    /// Prunes the oldest history beyond this size, but never what follows the newest snapshot.
+    /// Prunes the oldest history beyond this size, but never what follows the latest snapshot.
     /// It bounds disk use and lets the log reuse its segments, which makes syncs faster
     /// (`journal/storage-write-path.md`). It is off because deleting history is the operator's choice.
     pub retention_bytes: Option<u64>,

@@ -134,7 +134,7 @@ impl HistoryReader {
         self.payloads.read_requests(height)
     }
 
-    /// Returns the newest height that the data directory should hold.
+    /// Returns the latest height that the data directory should hold.
     pub fn get_last_height(&self) -> Height {
         self.last_height
     }
@@ -162,7 +162,7 @@ impl HistoryReader {
         low
     }
 
-    /// Fails if the log after the snapshot has lost synced frames, which may be the newest blocks.
+    /// Fails if the log after the snapshot has lost synced frames, which may be the latest blocks.
     pub fn verify_recent_log(&self) -> io::Result<()> {
         self.damaged_segment.map_or(Ok(()), |segment| {
             Err(create_data_error("a synced frame is invalid"))

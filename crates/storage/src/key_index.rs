@@ -212,7 +212,7 @@ impl KeyIndex {
             let heights = get_bucket_heights(bucket);
             let is_waiting =
                 coverage.missing.overlaps(&heights) && open.updated_at.elapsed() < FILL_TIMEOUT;
-            *heights.end() <= coverage.newest_height && (is_crowded || !is_waiting)
+            *heights.end() <= coverage.latest_height && (is_crowded || !is_waiting)
         });
         closed_buckets.next_back().map(|(&bucket, _)| bucket)
     }

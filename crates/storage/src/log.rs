@@ -67,7 +67,7 @@ impl Log {
     pub fn append(&self, records: Vec<Record>) {
         for record in &records {
             if let Record::Certificate(certificate) = record {
-                self.storage.catalog.note_appended(certificate.header.height);
+                self.storage.catalog.record_appended(certificate.header.height);
             }
         }
         self.storage.log_queue.send_command(Command::Append(records)).ok();
@@ -109,7 +109,7 @@ impl LogWriter {
         let result = self.process_commands(&commands);
         // Dropping the receiver releases the callers that wait for a reply.
         drop(commands);
-        self.storage.catalog.note_log_stopped();
+        self.storage.catalog.record_log_stopped();
         if let Err(error) = result {
             (self.on_synced)(Err(error.into()));
         }
@@ -168,7 +168,7 @@ impl LogWriter {
         Ok(())
     }
 
-    /// Every segment starts with the newest `Standing`, so that none has to be kept for it.
+    /// Every segment starts with the latest `Standing`, so that none has to be kept for it.
     fn repeat_standing(&mut self) -> io::Result<()> {
         let is_rejoining = self.tracker.is_rejoining;
         is_rejoining

@@ -28,13 +28,13 @@ pub(crate) struct Queries<'a> {
 
 impl Queries<'_> {
     /// Returns the lowest stored height whose ledger time satisfies the monotonic `predicate`, or
-    /// the height after the newest. `None` if a slot is unreadable.
+    /// the height after the latest. `None` if a slot is unreadable.
     fn find_first_height(
         &self,
         coverage: &Coverage,
         predicate: impl Fn(Micros) -> bool,
     ) -> Option<Height> {
-        let end = coverage.newest_height + 1;
+        let end = coverage.latest_height + 1;
         let (mut low, mut high) = (coverage.oldest_height, end);
         while low < high {
             let middle = low + (high - low) / 2;
@@ -99,7 +99,7 @@ impl Queries<'_> {
         let mut page = Page {
             rows: Vec::new(),
             next: start,
-            is_complete: start.height > coverage.newest_height,
+            is_complete: start.height > coverage.latest_height,
         };
         if !coverage.contains_height(start.height) {
             return page.is_complete.then_some(page);
@@ -126,7 +126,7 @@ impl Queries<'_> {
             }
             page.next = get_block_start(heights.end() + 1);
         }
-        page.is_complete = page.next.height > coverage.newest_height;
+        page.is_complete = page.next.height > coverage.latest_height;
         Some(page)
     }
 }

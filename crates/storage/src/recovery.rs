@@ -98,7 +98,7 @@ impl Recovery {
         self.storage.clone()
     }
 
-    /// Returns the newest snapshot whose chunks are intact.
+    /// Returns the latest snapshot whose chunks are intact.
     pub fn get_snapshot(&self) -> Option<SnapshotCertificate> {
         self.snapshot.clone()
     }

@@ -31,8 +31,8 @@ const MAX_BATCH_DISTANCE_BYTES: u64 = 8 << 30;
 #[derive(Default)]
 struct SegmentDependents {
     scanned_height: Height,
-    /// By segment, the newest height whose first record lies in it.
-    newest_heights: BTreeMap<SegmentId, Height>,
+    /// By segment, the latest height whose first record lies in it.
+    latest_heights: BTreeMap<SegmentId, Height>,
 }
 
 /// The start of the history after one step.
@@ -157,10 +157,10 @@ impl Pruner {
             slots.take_while(|(_, slot)| slot.block.get_segment() <= Some(last_segment))
         {
             dependents.scanned_height = height;
-            dependents.newest_heights.extend(slot.first_segment.map(|first| (first, height)));
+            dependents.latest_heights.extend(slot.first_segment.map(|first| (first, height)));
         }
-        dependents.newest_heights.retain(|&first, _| first >= segment);
-        let dependent_height = dependents.newest_heights.get(&segment).copied().unwrap_or(0);
+        dependents.latest_heights.retain(|&first, _| first >= segment);
+        let dependent_height = dependents.latest_heights.get(&segment).copied().unwrap_or(0);
         let oldest_height = manifest.oldest_height.max(dependent_height + 1);
         Some(PruningPlan { first_segment: segment + 1, oldest_height })
     }

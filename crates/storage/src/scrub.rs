@@ -56,7 +56,7 @@ impl Scrubber {
         let coverage = self.history.get_coverage();
         // The history may grow faster than the scrub reads, so a pass ends at a fixed height.
         let (started_at, last_height) =
-            *self.pass.get_or_insert((Instant::now(), coverage.newest_height));
+            *self.pass.get_or_insert((Instant::now(), coverage.latest_height));
         let (mut byte_count, mut pause) = (0, Duration::ZERO);
         while byte_count < STEP_BYTES {
             let archive = self.archive.as_deref();

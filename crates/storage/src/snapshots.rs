@@ -55,7 +55,7 @@ impl Snapshots {
         self.leases.lock().renew_lease(peer, height)
     }
 
-    /// Returns the newest snapshot that has valid chunks and whose replay segment is not pruned.
+    /// Returns the latest snapshot that has valid chunks and whose replay segment is not pruned.
     pub fn select_snapshot(&self) -> io::Result<Option<StoredSnapshot>> {
         let manifest = self.parts.manifest.get_manifest();
         let mut selected = None;

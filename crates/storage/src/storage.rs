@@ -171,7 +171,7 @@ impl Storage {
                 self.log_queue.get_queued_bytes()
             },
             oldest_height: coverage.oldest_height,
-            indexed_height: coverage.newest_height,
+            indexed_height: coverage.latest_height,
             history: HistoryHealth {
                 missing_height_count: count_heights(coverage.missing.iter()),
                 damaged_height_count: count_heights(coverage.damaged.iter()),

@@ -1,4 +1,4 @@
-//! Follows the records after the newest snapshot, to link blocks to their batches and to find the
+//! Follows the records after the latest snapshot, to link blocks to their batches and to find the
 //! segment where recovery starts. Replay and the log thread feed it the same sequence.
 
 use std::collections::BTreeMap;

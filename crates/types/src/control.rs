@@ -23,7 +23,7 @@ pub enum Control {
     Rejoin(Signed<Rejoin>),
     /// The creation time of a terminal's request or query, which confirms a jump of the clocks.
     TerminalTime(Micros),
-    /// The newest rules version that the lane's owner can execute.
+    /// The latest rules version that the lane's owner can execute.
     SupportedRules(crate::RulesVersion),
     CustodyAck(crate::CustodyAck),
     /// `holder` has failed the spot checks of the lane's owner.
@@ -39,7 +39,7 @@ pub enum Control {
 /// An idle member's clock. It counts like the timestamp of a batch of its lane.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ClockReading {
-    /// Of the lane's newest executed batch. The next batch ends the reading's validity.
+    /// Of the lane's latest executed batch. The next batch ends the reading's validity.
     pub batch_timestamp: Micros,
     pub timestamp: Micros,
 }

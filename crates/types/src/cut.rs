@@ -66,7 +66,7 @@ impl Cut {
 pub enum Availability {
     Unknown,
     /// A correct replica has found them valid, so they are at most one fetch away.
-    Vouched,
+    WeaklyCertified,
     /// They are valid and synced here, so the replica may vote.
     Stored,
 }

@@ -80,8 +80,8 @@ pub type RulesVersion = u16;
 
 /// The rules version of a new cluster, and the oldest that this program executes.
 pub const BASE_RULES_VERSION: RulesVersion = 2;
-/// The newest rules version that this program executes.
-pub const NEWEST_RULES_VERSION: RulesVersion = 2;
+/// The latest rules version that this program executes.
+pub const LATEST_RULES_VERSION: RulesVersion = 2;
 /// One millisecond.
 pub const MILLISECOND: Micros = 1_000;
 /// One second.

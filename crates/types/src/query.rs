@@ -47,7 +47,7 @@ pub enum QueryKind {
     Statement { account: AccountId, start: EntryPosition, row_limit: u32 },
     /// The debits and credits of all accounts of a bank, from `start` on.
     Feed { bank: ReplicaId, start: EntryPosition, row_limit: u32 },
-    /// The net positions after block `height`, or after the newest block. Only an admin key reads
+    /// The net positions after block `height`, or after the latest block. Only an admin key reads
     /// those of other banks.
     NetPositions { height: Option<Height> },
     /// The receipt of the transfer that holds `reference` in `bank`, or `UnusedReference`.
@@ -127,7 +127,7 @@ pub struct Page {
     pub rows: Vec<StatementRow>,
     /// The `start` of the query that continues after this page.
     pub next: EntryPosition,
-    /// Whether the page reaches the newest indexed block.
+    /// Whether the page reaches the latest indexed block.
     pub is_complete: bool,
 }
 

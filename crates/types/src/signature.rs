@@ -78,7 +78,7 @@ pub trait SignatureScheme: Send + Sync {
         self.verify_all(&[*check])
     }
 
-    /// Returns the verdict on each check. Valid input costs one batch verification.
+    /// Returns the result on each check. Valid input costs one batch verification.
     fn verify_each(&self, checks: &[SignatureCheck]) -> Vec<bool> {
         if self.verify_all(checks) {
             return vec![true; checks.len()];

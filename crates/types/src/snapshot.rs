@@ -18,7 +18,7 @@ pub struct SnapshotManifest {
     pub header_digest: Digest,
     /// The first epoch that the snapshot does not cover.
     pub next_epoch: Epoch,
-    /// Each lane's newest executed position.
+    /// Each lane's latest executed position.
     pub lane_positions: Vec<u64>,
     pub chunk_digests: Vec<Digest>,
 }

@@ -33,7 +33,7 @@ pub enum Record {
 
 impl Record {
     /// Returns whether recovery from `snapshot` needs this record. Of the `Standing` records it
-    /// needs only the newest.
+    /// needs only the latest.
     pub fn is_needed_after(&self, snapshot: &SnapshotManifest) -> bool {
         match self {
             Self::Batch(batch) => snapshot
@@ -149,7 +149,7 @@ pub trait Store: Send + Sync {
     /// pruned or missing block; see [`EntryPosition::OLDEST_RETAINED`].
     fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page>;
 
-    /// Returns the newest run of heights up to `max_height` that should be stored or archived, but
+    /// Returns the latest run of heights up to `max_height` that should be stored or archived, but
     /// are missing or damaged.
     fn find_missing_heights(&self, max_height: Height) -> Option<RangeInclusive<Height>>;
 

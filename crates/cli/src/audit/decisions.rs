@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use wulan_learner::{Auditor, Learner, verify_reports};
 use wulan_types::{
-    Block, BlockDecision, BlockHeader, Committee, Genesis, NEWEST_RULES_VERSION, ProtocolRules,
+    Block, BlockDecision, BlockHeader, Committee, Genesis, LATEST_RULES_VERSION, ProtocolRules,
     RulesVersion, version_1,
 };
 
@@ -64,7 +64,7 @@ impl DecisionAudit {
             self.is_after_version_1 |= record.is_some();
             self.unsupported_version = (record
                 .map(|record| record.decision.configuration.rules_version))
-            .filter(|&version| version > NEWEST_RULES_VERSION);
+            .filter(|&version| version > LATEST_RULES_VERSION);
         }
         Ok(())
     }

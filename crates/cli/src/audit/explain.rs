@@ -10,7 +10,7 @@ use crate::output::{Exit, Printer};
 
 #[derive(Args)]
 pub struct ExplainArguments {
-    /// The epoch whose configuration to explain [default: that of the newest block]
+    /// The epoch whose configuration to explain [default: that of the latest block]
     epoch: Option<Epoch>,
     #[command(flatten)]
     source: AuditArguments,
@@ -19,9 +19,9 @@ pub struct ExplainArguments {
 pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit> {
     let (genesis, committee, mut reader) = arguments.source.open_history()?;
     reader.seek_height(reader.get_last_height());
-    let newest = reader.next().context("the history holds no block yet")??;
-    let newest_epoch = newest.block.header.epoch;
-    let epoch = arguments.epoch.unwrap_or(newest_epoch);
+    let latest = reader.next().context("the history holds no block yet")??;
+    let latest_epoch = latest.block.header.epoch;
+    let epoch = arguments.epoch.unwrap_or(latest_epoch);
     let deciding_epoch = epoch
         .checked_sub(1)
         .context("epoch 0 has no decision: the genesis fixes its configuration")?;
@@ -43,7 +43,7 @@ pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit
     );
     let stored = stored.transpose()?.filter(|stored| stored.block.header.epoch == deciding_epoch);
     let stored = stored.with_context(|| {
-        format!("the decision for epoch {epoch} is pruned or not yet made; the newest stored block is in epoch {newest_epoch}")
+        format!("the decision for epoch {epoch} is pruned or not yet made; the newest stored block is in epoch {latest_epoch}")
     })?;
     if let Err(error) = verify_block(&committee, &stored) {
         printer.print_error(&error);

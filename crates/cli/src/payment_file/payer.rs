@@ -95,11 +95,11 @@ impl<'a> Payer<'a> {
             self.record_completion(completion?)?;
         }
         while self.stop_reason.is_none() {
-            let has_room = self.tasks.len() < self.window;
+            let has_capacity = self.tasks.len() < self.window;
             tokio::select! {
                 biased;
                 () = self.signals.wait_for_signal() => self.stop_reason = Some(StopReason::Signal),
-                () = std::future::ready(()), if has_room => return Ok(true),
+                () = std::future::ready(()), if has_capacity => return Ok(true),
                 Some(completion) = self.tasks.join_next() => self.record_completion(completion?)?,
             }
         }

@@ -234,8 +234,8 @@ fn a_paid_batch_row_that_gives_way_to_a_new_or_equal_one_stops_the_run() {
         let rows = parse_amounts(batch_id, amounts).rows;
         let unpaid =
             rows.iter().filter(|row| paid.iter().all(|paid| paid.reference != row.reference));
-        let verdict = batch_id.parse::<BatchId>().unwrap().check_edits(&rows, unpaid, &previous);
-        assert_eq!(verdict.is_ok(), is_allowed, "{amounts}");
+        let result = batch_id.parse::<BatchId>().unwrap().check_edits(&rows, unpaid, &previous);
+        assert_eq!(result.is_ok(), is_allowed, "{amounts}");
     }
 }
 

@@ -188,7 +188,7 @@ impl Cluster {
         }
     }
 
-    /// Gives each replica one turn, and waits until its records are durable.
+    /// Gives each replica one iteration, and waits until its records are durable.
     fn run_step(&mut self) {
         self.now += STEP;
         let measure_link = |bank| LinkMeasurement {

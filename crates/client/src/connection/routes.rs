@@ -53,7 +53,7 @@ impl RouteTable {
         vec![entry.get_mut().senders.remove(0)]
     }
 
-    /// Lists each terminal that has an unanswered message or sent the newest one.
+    /// Lists each terminal that has an unanswered message or sent the latest one.
     pub(super) fn list_senders(&self) -> Vec<Weak<Shared>> {
         let senders = self.routes.values().flat_map(|route| &route.senders);
         remove_duplicates(senders.chain([&self.last_sender]).cloned().collect())

@@ -15,7 +15,7 @@ const MAX_PENALTY: u32 = 3 * LATE_PENALTY;
 
 /// What a late request says about the replica that got it first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Lateness {
+pub(crate) enum DelayCause {
     Unexplained,
     /// The replica answered one ordinary latency after a hedge, as it would if it ordered nothing.
     AfterHedge,
@@ -95,13 +95,13 @@ impl ReplicaHealth {
     }
 
     /// Records a request that the replica got first, and answered late or not at all.
-    pub fn record_late_request(&mut self, now: Micros, lateness: Lateness) {
+    pub fn record_late_request(&mut self, now: Micros, cause: DelayCause) {
         if self.is_avoided(now) {
             return;
         }
-        let weight = if lateness == Lateness::AfterHedge { 4 } else { 1 };
+        let weight = if cause == DelayCause::AfterHedge { 4 } else { 1 };
         self.penalty = self.penalty.saturating_add(weight * LATE_PENALTY);
-        self.is_outperformed |= lateness == Lateness::Outperformed;
+        self.is_outperformed |= cause == DelayCause::Outperformed;
         if self.is_outperformed && self.penalty >= MAX_PENALTY {
             self.record_failure(now);
         }

@@ -10,7 +10,7 @@ use wulan_types::{MILLISECOND, Micros, Notice, PublicKey, Refusal, ReplicaId, SE
 use super::Output;
 use super::submission::{Attempt, AttemptState, Routing, Submission};
 use crate::Cluster;
-use crate::health::{BusyEvidence, Health, Lateness};
+use crate::health::{BusyEvidence, DelayCause, Health};
 
 const MAX_HEDGE_DELAY: Micros = SECOND;
 /// From this age a submission may search: each round doubles its replicas, up to f + 1.
@@ -370,13 +370,13 @@ impl Router {
             health.get_replica_mut(replica).record_timely_request();
         } else {
             let threshold = health.latency.get_threshold();
-            let lateness = match shared_latency {
+            let cause = match shared_latency {
                 Some(latency) if (threshold / 4..threshold * 3 / 2).contains(&latency) => {
-                    Lateness::AfterHedge
+                    DelayCause::AfterHedge
                 }
-                _ => Lateness::Unexplained,
+                _ => DelayCause::Unexplained,
             };
-            health.get_replica_mut(replica).record_late_request(now, lateness);
+            health.get_replica_mut(replica).record_late_request(now, cause);
         }
         if let Some(latency) = shared_latency {
             health.latency.record_shared_sample(now, latency);
@@ -401,7 +401,7 @@ impl Router {
         if is_waiting && !state.has_answered_after(loser.sent_at) {
             state.record_failure(now);
         } else if !is_excused {
-            state.record_late_request(now, Lateness::Outperformed);
+            state.record_late_request(now, DelayCause::Outperformed);
         }
         if is_waiting {
             health.budget.refund_hedge();

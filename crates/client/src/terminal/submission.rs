@@ -16,7 +16,7 @@ pub(super) enum AttemptState {
     Absent(Box<Signed<Absence>>),
 }
 
-/// The newest transmission to one replica.
+/// The latest transmission to one replica.
 pub(super) struct Attempt {
     pub(super) replica: ReplicaId,
     pub(super) sent_at: Micros,

@@ -32,7 +32,7 @@ impl Chain {
         self.proposals.get(&view)
     }
 
-    pub fn find_newest_proposal(&self, highest_view: View) -> Option<&Arc<ChainBlock>> {
+    pub fn find_latest_proposal(&self, highest_view: View) -> Option<&Arc<ChainBlock>> {
         self.proposals.range(..=highest_view).next_back().map(|(_, block)| block)
     }
 
@@ -125,7 +125,7 @@ impl Chain {
 
         for cut in cuts.into_iter().rev() {
             // Each view has its own timer, so every commit shows that the timeout suffices.
-            context.timeouts.note_commit(0);
+            context.timeouts.record_commit(0);
             context.deliver_cut(host, cut, false);
         }
         committed_view

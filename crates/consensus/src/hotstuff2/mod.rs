@@ -5,7 +5,7 @@
 //! - It is chained: the first round of a block is the second round of its parent.
 //! - A certificate is a list of Ed25519 signatures, not a threshold signature.
 //! - The pacemaker is all-to-all on every failed view, not once in f + 1 views. Its messages carry
-//!   each sender's newest votes, so a failed leader does not cost its predecessor's block.
+//!   each sender's latest votes, so a failed leader does not cost its predecessor's block.
 //! - After a failed view the leader waits for the other replicas' locks, as in the paper, but no
 //!   longer than until every unsuspected member has sent its state.
 //! - While payload waits for a late proposal, replicas broadcast their votes. A leader is blamed
@@ -50,15 +50,15 @@ pub struct HotStuff2 {
     chain: Chain,
     /// Votes for the views above the highest certificate.
     tallies: BTreeMap<View, Tally>,
-    /// The newest own votes, oldest first.
+    /// The latest own votes, oldest first.
     own_votes: VecDeque<Signed<Vote>>,
     /// The highest view of a parent of a block that this replica has voted for.
     locked_view: Option<View>,
-    /// When the newest own vote was cast.
+    /// When the latest own vote was cast.
     voted_at: Micros,
     /// Whether that vote went to the next leader alone.
     is_vote_private: bool,
-    /// The newest view that this replica entered with a certificate that it passed to the leader.
+    /// The latest view that this replica entered with a certificate that it passed to the leader.
     timed_view: Option<View>,
     /// When this leader's wait for its turn to propose ends.
     proposal_deadline: Option<Micros>,
@@ -94,7 +94,7 @@ impl HotStuff2 {
                 instance.chain.raise_certificate(parent);
             }
             instance.pacemaker.enter_view(&instance.context, setup.now, block.vote.value.view);
-            instance.context.note_vote(&block.vote);
+            instance.context.record_vote(&block.vote);
             let vote = instance.record_vote(&block);
             let tally = instance.tallies.entry(vote.value.view).or_default();
             tally.add_vote(&block.vote, true);
@@ -128,7 +128,7 @@ impl HotStuff2 {
         let vote = self.record_vote(block);
         self.count_vote(host, &vote, true);
         (self.voted_at, self.is_vote_private) = (host.get_time(), false);
-        self.pacemaker.note_progress(self.voted_at);
+        self.pacemaker.record_progress(self.voted_at);
         if vote.value.slot <= self.context.last_slot
             && vote.value.slot > self.context.committed_slot
         {
@@ -154,7 +154,7 @@ impl HotStuff2 {
             return;
         }
         let ballot = Ballot::from(&vote.value);
-        self.context.note_vote(vote);
+        self.context.record_vote(vote);
         if self.count_vote(host, vote, false)
             && let Some(block) = self.chain.get_proposal(ballot.view)
             && block.get_ballot() != ballot
@@ -201,7 +201,7 @@ impl HotStuff2 {
             // They can also keep it in the previous epoch for a while.
             let has_started = host.get_time()
                 > self.started_at + self.context.timeouts.get_proposal_timeout()
-                || self.context.get_newest_vote(leader).is_some()
+                || self.context.get_latest_vote(leader).is_some()
                 || certificate.signatures.iter().any(|&(signer, _)| signer == leader);
             self.timed_view = has_started.then_some(view);
         }
@@ -246,7 +246,7 @@ impl HotStuff2 {
         if !self.verify_block(now, &block) {
             return self.context.ban_peer(from);
         }
-        self.context.note_vote(&block.vote);
+        self.context.record_vote(&block.vote);
         if let Some(first_vote) = &first_vote {
             self.context.report_equivocation(host, first_vote, &block.vote);
         }
@@ -269,7 +269,7 @@ impl HotStuff2 {
     /// Votes for the highest proposal of a view that has begun. A vote in a past view is safe,
     /// and lets a block be certified although its successor's leader was skipped.
     fn vote_on_proposal(&mut self, host: &mut dyn Host) {
-        let Some(block) = self.chain.find_newest_proposal(self.get_view()).cloned() else { return };
+        let Some(block) = self.chain.find_latest_proposal(self.get_view()).cloned() else { return };
         let view = block.vote.value.view;
         if Some(view) <= self.get_voted_view().max(self.chain.get_certified_view())
             || self.context.is_leader(view)
@@ -277,7 +277,7 @@ impl HotStuff2 {
         {
             return;
         }
-        let (cut, status) = (&block.cut, CutStatus { is_vouched: false, is_next: true });
+        let (cut, status) = (&block.cut, CutStatus { is_weakly_certified: false, is_next: true });
         let is_acceptable = cut.tips.is_empty()
             || (host.check_batches(cut, status) == Availability::Stored
                 && host.permits_cut(block.vote.value.slot, cut));
@@ -394,7 +394,7 @@ impl Protocol for HotStuff2 {
         self.vote_on_proposal(host);
         self.propose_block(host);
         if let Some(view) = self.chain.deliver_commits(&mut self.context, host) {
-            self.reputation.note_commit(view);
+            self.reputation.record_commit(view);
         }
     }
 
@@ -420,15 +420,15 @@ impl Protocol for HotStuff2 {
         self.pacemaker.get_view()
     }
 
-    fn get_newest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
-        self.context.get_newest_vote(signer)
+    fn get_latest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
+        self.context.get_latest_vote(signer)
     }
 
     fn has_signed(&self, vote: &Vote) -> bool {
         // A vote at or below the checkpoint still matters: its view bounds all later votes.
         self.own_votes
             .back()
-            .is_some_and(|newest| vote.view < newest.value.view || *vote == newest.value)
+            .is_some_and(|latest| vote.view < latest.value.view || *vote == latest.value)
     }
 
     fn get_timeout_level(&self) -> u32 {

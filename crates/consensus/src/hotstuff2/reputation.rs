@@ -14,13 +14,13 @@ pub struct Reputation {
 }
 
 impl Reputation {
-    pub fn note_timeout(&mut self, context: &Context, leader: ReplicaId) {
+    pub fn record_timeout(&mut self, context: &Context, leader: ReplicaId) {
         self.failed_leaders.retain(|&failed_leader| failed_leader != leader);
         self.failed_leaders.push_front(leader);
         self.failed_leaders.truncate(context.get_committee().get_fault_bound());
     }
 
-    pub fn note_commit(&mut self, view: View) {
+    pub fn record_commit(&mut self, view: View) {
         self.committed_view = self.committed_view.max(view);
     }
 

@@ -83,7 +83,7 @@ impl HotStuff2 {
         {
             self.context.timeouts.raise_level();
             self.context.observe_view_change(host, leader);
-            self.reputation.note_timeout(&self.context, leader);
+            self.reputation.record_timeout(&self.context, leader);
         }
         self.pacemaker.enter_view(&self.context, now, view);
         self.tallies = self.tallies.split_off(&view.saturating_sub(VIEW_WINDOW));

@@ -20,7 +20,7 @@ struct RoundArrivals {
 }
 
 /// A lane is *ready* for a round once its header is here, its own tip is stored, and its citations
-/// are vouched. A correct lane needs no faulty member for any of that.
+/// are weakly certified. A correct lane needs no faulty member for any of that.
 pub struct LagMonitor {
     rounds: BTreeMap<Slot, RoundArrivals>,
     /// Each lane's headers that are not ready, by round.
@@ -36,7 +36,7 @@ fn is_ready(host: &dyn Host, header: &RoundHeader) -> bool {
     header.content.tips.iter().all(|id| {
         let is_own = id.lane == header.vote.signer;
         host.get_availability(id)
-            >= if is_own { Availability::Stored } else { Availability::Vouched }
+            >= if is_own { Availability::Stored } else { Availability::WeaklyCertified }
     })
 }
 

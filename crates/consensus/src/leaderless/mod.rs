@@ -173,7 +173,7 @@ impl Rounds {
             let delay = host.get_environment().get_round_trip(lane) / 2;
             self.clock.record_sample(lane, round, host.get_time().saturating_sub(delay));
         }
-        context.note_vote(&header.vote);
+        context.record_vote(&header.vote);
         self.store_header(context, header);
     }
 

@@ -1,7 +1,7 @@
 //! The slot log and the view change of the stable-leader protocols and the leaderless one.
 //!
 //! Message handlers only store what they receive and mark the slot. A poll then advances each
-//! marked slot once, so one turn verifies each certificate in one batch and shares one sync.
+//! marked slot once, so one iteration verifies each certificate in one batch and shares one sync.
 
 mod receiving;
 mod recovery;
@@ -54,7 +54,7 @@ struct ActiveView {
 }
 
 impl ActiveView {
-    fn note_proposal(&mut self, slot: Slot, cut: &Cut) {
+    fn record_proposal(&mut self, slot: Slot, cut: &Cut) {
         self.proposed_slot = self.proposed_slot.max(slot);
         if cut.closes_epoch && slot >= self.plan.get_first_free_slot() {
             self.closing_slot = Some(slot.min(self.closing_slot.unwrap_or(slot)));
@@ -78,7 +78,7 @@ pub struct StableLeader {
     /// Slots that the next poll advances.
     marked_slots: BTreeSet<Slot>,
     fast_path_deadlines: BTreeSet<(Micros, Slot)>,
-    /// The prepare votes of the newest certified slots, to measure the lag of distant voters.
+    /// The prepare votes of the latest certified slots, to measure the lag of distant voters.
     certified_prepares: BTreeMap<Slot, Tally>,
 }
 
@@ -128,7 +128,7 @@ impl StableLeader {
     fn propose_cut(&mut self, host: &mut dyn Host, slot: Slot, cut: Arc<Cut>) {
         let ballot = Ballot { view: self.get_view(), slot, digest: cut.compute_digest() };
         if let Some(active_view) = &mut self.active_view {
-            active_view.note_proposal(slot, &cut);
+            active_view.record_proposal(slot, &cut);
         }
         let (state, context) = self.mark_slot(host.get_time(), slot);
         let proposal = Proposal { vote: context.sign_vote(VoteKind::Prepare, &ballot), cut };
@@ -171,7 +171,7 @@ impl StableLeader {
                 if view == 0 && active_view.proposed_slot == 0 {
                     self.pacemaker.suspend_timers(host.get_time());
                 }
-                active_view.note_proposal(slot, &proposal.cut);
+                active_view.record_proposal(slot, &proposal.cut);
             }
             let plan = self.active_view.as_ref().map(|active_view| &active_view.plan);
             let plan = plan.filter(|plan| slot > plan.base_slot && slot <= self.context.last_slot);
@@ -198,8 +198,8 @@ impl StableLeader {
             let now = host.get_time();
             let tip_age = self.pacemaker.measure_wait(now, host.get_oldest_uncommitted_at());
             let delay = self.pacemaker.get_time_without_progress(now).max(tip_age);
-            self.context.timeouts.note_commit(delay);
-            self.pacemaker.note_progress(now);
+            self.context.timeouts.record_commit(delay);
+            self.pacemaker.record_progress(now);
             self.decided_view = Some(decision.ballot.view);
             self.context.deliver_cut(host, proposal.cut.clone(), decision.is_fast);
         }
@@ -280,7 +280,7 @@ impl Protocol for StableLeader {
             self.rounds.iter_mut().for_each(|rounds| rounds.remove_old_rounds(&self.context));
         }
         if self.context.committed_slot > committed_slot {
-            self.pacemaker.note_progress(host.get_time());
+            self.pacemaker.record_progress(host.get_time());
         }
     }
 
@@ -296,8 +296,8 @@ impl Protocol for StableLeader {
         self.pacemaker.get_view()
     }
 
-    fn get_newest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
-        self.context.get_newest_vote(signer)
+    fn get_latest_vote(&self, signer: ReplicaId) -> Option<Signed<Vote>> {
+        self.context.get_latest_vote(signer)
     }
 
     fn has_signed(&self, vote: &Vote) -> bool {

@@ -61,7 +61,7 @@ impl StableLeader {
         }
         let floods_proposal = self.rules.floods_proposals() && ballot.view >= view;
         let (state, context) = self.mark_slot(now, ballot.slot);
-        context.note_vote(&proposal.vote);
+        context.record_vote(&proposal.vote);
         if let Some(decision) = &mut state.decision
             && decision.ballot.digest == ballot.digest
         {
@@ -110,7 +110,7 @@ impl StableLeader {
         if !self.context.is_vote_of(from, vote) {
             return;
         }
-        self.context.note_vote(vote);
+        self.context.record_vote(vote);
         if !self.is_in_window(ballot.slot) {
             if vote.value.kind == VoteKind::Prepare
                 && let Some(prepares) = self.certified_prepares.get_mut(&ballot.slot)

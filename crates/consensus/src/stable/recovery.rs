@@ -46,13 +46,13 @@ impl StableLeader {
     fn restore_vote(&mut self, now: Micros, proposal: Proposal) {
         let ballot = proposal.get_ballot();
         if let Some(active_view) = &mut self.active_view {
-            active_view.note_proposal(ballot.slot, &proposal.cut);
+            active_view.record_proposal(ballot.slot, &proposal.cut);
         }
         if ballot.slot > self.context.get_checkpoint_slot() {
             let (state, context) = self.mark_slot(now, ballot.slot);
             let vote = context.sign_vote(VoteKind::Prepare, &ballot);
             if proposal.vote.signer != NO_LEADER {
-                context.note_vote(&proposal.vote);
+                context.record_vote(&proposal.vote);
                 state.prepares.add_vote(&proposal.vote, true);
             }
             state.prepares.add_vote(&vote, true);

@@ -140,8 +140,9 @@ impl ReportCollector {
             .map(|(message, _)| message.report.value.checkpoint_slot)
             .collect();
         slots.sort_unstable();
-        let vouched_slot = slots.iter().rev().nth(context.get_committee().get_fault_bound());
-        context.get_checkpoint_slot().max(vouched_slot.copied().unwrap_or(0))
+        let weakly_certified_slot =
+            slots.iter().rev().nth(context.get_committee().get_fault_bound());
+        context.get_checkpoint_slot().max(weakly_certified_slot.copied().unwrap_or(0))
     }
 
     /// Returns a quorum of verified reports for `view`, and bans the senders of invalid ones.

@@ -80,8 +80,8 @@ impl SlotVoter<'_> {
             false => self.check_cut(cut, &ballot, forced_digest.is_some()),
         };
         let is_open = self.slot > self.context.committed_slot;
-        // A lane's owner can cause the fetch of a vouched batch, so it does not make the leader late.
-        if availability >= Availability::Vouched
+        // A lane's owner can cause the fetch of a weakly certified batch, so it does not make the leader late.
+        if availability >= Availability::WeaklyCertified
             && self.state.proposed_view.replace(self.view) != Some(self.view)
             && is_open
         {
@@ -105,7 +105,8 @@ impl SlotVoter<'_> {
             || vote_count >= self.context.get_quorum()
             || self.has_received_certificate(ballot);
         let status = CutStatus {
-            is_vouched: is_binding || vote_count >= self.context.get_committee().get_weak_quorum(),
+            is_weakly_certified: is_binding
+                || vote_count >= self.context.get_committee().get_weak_quorum(),
             is_next: self.slot <= self.context.committed_slot + 1,
         };
         let is_permitted = is_binding

@@ -9,8 +9,8 @@ use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{MILLISECOND, SECOND, SignatureCheck, SignatureScheme, Signer, VoteKind};
 
 use crate::cluster::{Cluster, STABLE_PROTOCOLS, create_configuration};
+use crate::forgery::create_ballot;
 use crate::host::create_cut;
-use crate::liar::create_ballot;
 
 /// Member 0 lets only node 1 commit slot 1, and adds its own header signature to node 1's. It
 /// shows that certificate to every new leader, and serves the block to nobody.

@@ -20,7 +20,7 @@ fn print_cpu_time_per_block() {
             let configuration =
                 EpochConfiguration { fast_path_wait_us, ..create_configuration(protocol, 31) };
             let mut cluster = Cluster::with_keys(keys.clone(), configuration);
-            // Jitter gives each message its own turn.
+            // Jitter gives each message its own iteration.
             cluster.jitter = 2 * MILLISECOND;
             cluster.run_for(2 * SECOND);
             let block_time = cluster.busy_time / 31 / cluster.get_executed_slot() as u32;

@@ -5,8 +5,8 @@ use wulan_types::{Availability, BatchId, Cut, Digest, Environment, Micros, Repli
 
 /// No host ever holds a batch at this position.
 pub const UNAVAILABLE_POSITION: u64 = u64::MAX;
-/// A batch at this position is vouched, but never stored.
-pub const VOUCHED_POSITION: u64 = u64::MAX - 1;
+/// A batch at this position is weakly certified, but never stored.
+pub const WEAKLY_CERTIFIED_POSITION: u64 = u64::MAX - 1;
 
 #[derive(Default)]
 pub struct TestHost {
@@ -89,8 +89,8 @@ impl Host for TestHost {
     fn get_availability(&self, id: &BatchId) -> Availability {
         match id.position {
             UNAVAILABLE_POSITION => Availability::Unknown,
-            VOUCHED_POSITION => Availability::Vouched,
-            _ if self.now < self.batches_arrive_at => Availability::Vouched,
+            WEAKLY_CERTIFIED_POSITION => Availability::WeaklyCertified,
+            _ if self.now < self.batches_arrive_at => Availability::WeaklyCertified,
             _ => Availability::Stored,
         }
     }

@@ -8,8 +8,8 @@ use wulan_types::ProtocolKind::Leaderless;
 use wulan_types::*;
 
 use crate::cluster::{Cluster, create_configuration};
-use crate::host::{UNAVAILABLE_POSITION, VOUCHED_POSITION, create_cut};
-use crate::liar::create_ballot;
+use crate::forgery::create_ballot;
+use crate::host::{UNAVAILABLE_POSITION, WEAKLY_CERTIFIED_POSITION, create_cut};
 
 fn create_cluster(replica_count: usize, active_count: ReplicaId) -> Cluster {
     let active_lanes = (0..active_count).collect();
@@ -116,7 +116,7 @@ fn unavailable_citation_is_the_fault_of_its_signer() {
 fn citation_that_needs_a_long_fetch_causes_a_fallback_without_blame() {
     let mut cluster = create_cluster(4, 3);
     cluster.nodes[2].host.citation =
-        Some(BatchId { lane: 3, position: VOUCHED_POSITION, digest: Digest::default() });
+        Some(BatchId { lane: 3, position: WEAKLY_CERTIFIED_POSITION, digest: Digest::default() });
     cluster.run_for(300 * MILLISECOND);
     assert_eq!((cluster.get_instance(1).get_view(), cluster.fallback_causes.len()), (1, 0));
 }

@@ -4,10 +4,10 @@
 mod attacks;
 mod cluster;
 mod cost;
+mod forgery;
 mod host;
 mod leader_change;
 mod leaderless;
-mod liar;
 mod normal_case;
 mod randomized;
 mod schedules;

@@ -8,7 +8,7 @@ use wulan_types::ProtocolKind::{self, *};
 use wulan_types::{EpochConfiguration, MILLISECOND, Micros, SECOND, VoteKind};
 
 use crate::cluster::{Cluster, STABLE_PROTOCOLS, create_configuration};
-use crate::liar::create_ballot;
+use crate::forgery::create_ballot;
 
 /// Returns the messages about slot 1 at n = 31, and the delays until the last correct replica commits it.
 fn measure_first_slot(

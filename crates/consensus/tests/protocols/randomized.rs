@@ -12,7 +12,7 @@ use wulan_consensus::Message;
 use wulan_types::*;
 
 use crate::cluster::{Cluster, Filter, create_configuration};
-use crate::liar::mutate_message;
+use crate::forgery::mutate_message;
 
 /// Seeds from this one on run 31 replicas.
 const FIRST_LARGE_SEED: u64 = 1_000_000_000;

@@ -7,8 +7,8 @@ use wulan_types::ProtocolKind::{self, *};
 use wulan_types::{Cut, EpochConfiguration, MILLISECOND, ReplicaId, SECOND, Slot, View, VoteKind};
 
 use crate::cluster::{Cluster, STABLE_PROTOCOLS, create_configuration};
+use crate::forgery::create_ballot;
 use crate::host::create_cut;
-use crate::liar::create_ballot;
 
 const DUAL_PATH_PROTOCOLS: [ProtocolKind; 2] = [Zyzzyva, Sbft];
 

@@ -7,8 +7,8 @@ use wulan_types::ProtocolKind::{self, *};
 use wulan_types::{Cut, Digest, MILLISECOND, SECOND, Signature, VoteKind};
 
 use crate::cluster::Cluster;
+use crate::forgery::{create_ballot, mutate_message};
 use crate::host::create_cut;
-use crate::liar::{create_ballot, mutate_message};
 use crate::schedules::create_scripted_cluster;
 
 /// Returns a cluster in which only node 3 runs, and a cut of member 0.

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use wulan_types::{Committee, Micros, ReplicaId};
 
-use crate::scenario::{Fault, FaultKind, LieStrategy, convert_milliseconds};
+use crate::scenario::{FalsificationStrategy, Fault, FaultKind, convert_milliseconds};
 
 /// The active faults of one replica. The default is a correct replica.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -45,7 +45,7 @@ impl FaultSet {
     }
 
     /// Returns the strategy of the active `lie_metrics` fault.
-    pub fn get_strategy(&self) -> Option<LieStrategy> {
+    pub fn get_strategy(&self) -> Option<FalsificationStrategy> {
         self.faults.iter().find_map(|fault| fault.strategy)
     }
 

@@ -162,7 +162,7 @@ impl Flooder {
             9 => PeerMessage::HandshakeRequest { nonce: digest },
             10 => PeerMessage::Resume,
             _ => {
-                let request = TransferRequest::Outlines {
+                let request = TransferRequest::Metadata {
                     first_height: 1 + number % self.height.max(1),
                     count: 64,
                     with_results: true,

@@ -127,7 +127,7 @@ impl ChainChecker {
         let digest = header.compute_digest(&self.cluster_id);
         let headers = &mut self.witness.replica_headers;
         let is_consistent = headers.insert_prefix(header.height, get_digest_prefix(&digest));
-        // The parent link also vouches for the last block that a snapshot skipped.
+        // The parent link also authenticates the last block that a snapshot skipped.
         let parent_height = header.height.saturating_sub(1);
         if !headers.insert_prefix(parent_height, get_digest_prefix(&header.parent))
             || (parent_height == 0 && header.parent != self.cluster_id)

@@ -71,11 +71,11 @@ impl Mirror {
             .collect();
         let paths = entries.iter().rev().map(|(path, ..)| path);
         let segments = paths.filter(|path| has_extension(path, SEGMENT_EXTENSION));
-        let newest_segments: Vec<_> = segments.take(MUTABLE_SEGMENT_COUNT).cloned().collect();
+        let latest_segments: Vec<_> = segments.take(MUTABLE_SEGMENT_COUNT).cloned().collect();
         let mut stale_versions = std::mem::take(&mut self.versions);
         for (path, is_dir, version) in entries {
             let (source, target) = (self.source.join(&path), partial_directory.join(&path));
-            let is_mutable = newest_segments.contains(&path)
+            let is_mutable = latest_segments.contains(&path)
                 || path == Path::new(LOCK_FILE)
                 || MUTABLE_EXTENSIONS.iter().any(|extension| has_extension(&path, extension));
             let old_version = stale_versions.remove(&path).flatten();

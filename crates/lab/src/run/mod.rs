@@ -72,9 +72,9 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<ExitCode> {
     violations.iter().for_each(|violation| println!("VIOLATION {violation}"));
     let path = arguments.output_directory.join(get_host_summary_name(host.host_index));
     println!("wrote {}; `wulan lab report` checks it against the other hosts", path.display());
-    let verdict = if violations.is_empty() { "passed" } else { "failed" };
+    let result = if violations.is_empty() { "passed" } else { "failed" };
     println!(
-        "host={} receipts={} host_check={verdict}",
+        "host={} receipts={} host_check={result}",
         host.host_index, host.witness.receipt_count
     );
     Ok(if violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

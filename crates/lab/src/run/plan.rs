@@ -139,7 +139,7 @@ impl Plan {
     }
 
     /// Returns whether the replica needs the lying wrapper at some time of the run.
-    pub fn may_lie(&self, replica_id: ReplicaId) -> bool {
+    pub fn may_be_byzantine(&self, replica_id: ReplicaId) -> bool {
         let mut faults = self.faults.iter().map(|scheduled| &scheduled.fault);
         faults.any(|fault| fault.kind.is_byzantine() && fault.replicas.may_include(replica_id))
     }
@@ -155,7 +155,7 @@ impl Plan {
         // The smallest banks come first, because their replicas have the least other work.
         ids.sort_by_key(|&id| {
             let fault_count = faults().filter(|fault| fault.replicas.may_include(id)).count();
-            (self.may_lie(id), fault_count, std::cmp::Reverse(id))
+            (self.may_be_byzantine(id), fault_count, std::cmp::Reverse(id))
         });
         ids.iter().take(exporter_count).any(|&id| id == replica_id)
     }

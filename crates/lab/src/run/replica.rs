@@ -164,7 +164,7 @@ impl Supervisor {
             }
         }
         replace_json(&self.plan.get_link_file(self.replica_id), &self.create_link_conditions())?;
-        if self.plan.may_lie(self.replica_id) {
+        if self.plan.may_be_byzantine(self.replica_id) {
             let faults =
                 FaultSet::from_faults(self.list_faults(), self.desired_state.colluders.clone());
             replace_json(&self.get_faults_file(), &faults)?;
@@ -193,7 +193,7 @@ impl Supervisor {
     fn spawn_replica(&self) -> Result<Child> {
         let (home, faults_file) =
             (self.plan.get_home_directory(self.replica_id), self.get_faults_file());
-        let mut arguments = match self.plan.may_lie(self.replica_id) {
+        let mut arguments = match self.plan.may_be_byzantine(self.replica_id) {
             true => vec![
                 "lab".as_ref(),
                 "replica".as_ref(),

@@ -35,7 +35,7 @@ const REMOTE_LINGER: Duration = Duration::from_secs(2);
 /// A member that is silent for this long has ended its run.
 const DEPARTURE_SILENCE: Micros = 3 * SECOND;
 
-/// The newest status of each local replica; `None` while it does not answer.
+/// The latest status of each local replica; `None` while it does not answer.
 pub(super) type Statuses = BTreeMap<ReplicaId, watch::Receiver<Option<NodeStatus>>>;
 
 /// Dropping the timeline stops every process.
@@ -256,7 +256,7 @@ impl Timeline {
         });
         let ids = self.list_honest_replicas();
         if ids.is_empty() {
-            // Liars are not checked, and may be cut off, but the others may need their votes.
+            // Byzantine replicas are not checked, and may be cut off, but the others may need their votes.
             if drain_deadline.is_some() && !self.commands.is_empty() {
                 sleep_until(final_time + DEPARTURE_SILENCE).await;
             }

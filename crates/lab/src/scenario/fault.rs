@@ -18,7 +18,7 @@ pub struct Fault {
     /// Present exactly for the `slow_` kinds other than `slow_host`.
     pub delay_ms: Option<f64>,
     /// Present exactly for `lie_metrics`.
-    pub strategy: Option<LieStrategy>,
+    pub strategy: Option<FalsificationStrategy>,
     /// Present exactly for `slow_host`.
     pub cpu_percent: Option<f64>,
 }
@@ -126,7 +126,7 @@ impl fmt::Display for FaultKind {
 /// What colluding reporters try to achieve.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum LieStrategy {
+pub enum FalsificationStrategy {
     ForceWorst,
     Thrash,
     Freeze,

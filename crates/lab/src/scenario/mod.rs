@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
 
-pub use fault::{CpuShare, Fault, FaultKind, FaultTargets, LieStrategy, ScheduledFault};
+pub use fault::{CpuShare, FalsificationStrategy, Fault, FaultKind, FaultTargets, ScheduledFault};
 pub use options::ScenarioOptions;
 
 /// A parsed scenario file.

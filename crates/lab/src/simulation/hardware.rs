@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use wulan_replica::{PeerMessage, Urgency};
+use wulan_replica::{PeerMessage, Priority};
 use wulan_types::Micros;
 
 /// The part of a batch or a forward that does not grow with its requests.
@@ -77,7 +77,7 @@ impl Hardware {
         let length = borsh::object_length(message).unwrap_or(0);
         let has_requests = match message {
             PeerMessage::Batch(batch) => !batch.requests.is_empty(),
-            _ => message.get_urgency() != Urgency::Control,
+            _ => message.get_priority() != Priority::Control,
         };
         let request_bytes =
             if has_requests { length.saturating_sub(MESSAGE_HEADER_BYTES) } else { 0 };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use wulan_replica::{PeerMessage, Urgency};
+use wulan_replica::{PeerMessage, Priority};
 use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
 
 use super::hardware::Hardware;
@@ -162,7 +162,7 @@ impl Links {
         {
             return None;
         }
-        let is_small = message.get_urgency() == Urgency::Control;
+        let is_small = message.get_priority() == Priority::Control;
         let mut delay =
             (round_trip_us + rng.random_range(0..=jitter_us)) / 2 + self.hardware.hop_delay_us;
         if loss_fraction > 0.0 {

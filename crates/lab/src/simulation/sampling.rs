@@ -14,7 +14,8 @@ use wulan_types::{
 
 use super::plan::{Disruption, DisruptionKind, NEVER, Noise, Plan, Traffic};
 use crate::scenario::{
-    Fault, FaultKind, FaultTargets, LieStrategy, LinkOverride, Phase, Rate, Scenario, WorkloadMix,
+    FalsificationStrategy, Fault, FaultKind, FaultTargets, LinkOverride, Phase, Rate, Scenario,
+    WorkloadMix,
 };
 
 /// The share of runs with the adversary.
@@ -290,7 +291,7 @@ impl PlanSampler {
     }
 
     fn sample_fault(&mut self, kind: FaultKind, replicas: FaultTargets) -> Fault {
-        use LieStrategy::{Extreme, ForceWorst, Freeze, Thrash};
+        use FalsificationStrategy::{Extreme, ForceWorst, Freeze, Thrash};
         Fault {
             delay_ms: kind.has_delay().then(|| self.choose_item(&[5.0, 30.0, 150.0, 600.0])),
             strategy: (kind == FaultKind::LieMetrics)

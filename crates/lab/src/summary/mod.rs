@@ -1,4 +1,4 @@
-//! `summary.json`: the verdict and the figures of a whole run.
+//! `summary.json`: the result and the figures of a whole run.
 
 mod phase;
 mod stages;
@@ -38,7 +38,7 @@ pub struct Summary {
     pub seconds: Vec<SecondSummary>,
 }
 
-/// The checker's verdict.
+/// The checker's result.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct CheckSummary {
     pub passed: bool,

@@ -24,15 +24,20 @@ fn create_ack(id: BatchId) -> PeerMessage {
 /// A leader that a script replaces after its first proposal, together with its accomplices.
 struct Takeover<'a, 'b> {
     transit: &'a mut Transit<'b>,
-    liars: &'a [ReplicaId],
-    /// The proposal that is withheld, and the leader's newest batch.
+    byzantine_ids: &'a [ReplicaId],
+    /// The proposal that is withheld, and the leader's latest batch.
     vote: Vote,
     tip: Tip,
 }
 
 impl Takeover<'_, '_> {
     fn list_correct(&self) -> Vec<ReplicaId> {
-        self.transit.keys.committee.get_ids().filter(|id| !self.liars.contains(id)).collect()
+        self.transit
+            .keys
+            .committee
+            .get_ids()
+            .filter(|id| !self.byzantine_ids.contains(id))
+            .collect()
     }
 
     fn send_message(&mut self, from: ReplicaId, to: &[ReplicaId], message: PeerMessage) {
@@ -51,7 +56,7 @@ impl Takeover<'_, '_> {
         *bytes.last_mut().unwrap() ^= u8::from(!is_valid);
         let requests = vec![Request::decode(bytes.into()).unwrap()];
         Arc::new(Batch::sign(
-            &keys.create_keyring(self.liars[0]),
+            &keys.create_keyring(self.byzantine_ids[0]),
             parent,
             time,
             Vec::new(),
@@ -59,25 +64,25 @@ impl Takeover<'_, '_> {
         ))
     }
 
-    /// Sends `batch` to `receivers`, and every liar's ack to all correct replicas.
+    /// Sends `batch` to `receivers`, and every Byzantine replica's ack to all correct replicas.
     fn send_batch(&mut self, batch: &Arc<Batch>, receivers: &[ReplicaId]) {
-        self.send_message(self.liars[0], receivers, PeerMessage::Batch(batch.clone()));
-        for &liar in self.liars {
-            self.send_message(liar, &self.list_correct(), create_ack(batch.id));
+        self.send_message(self.byzantine_ids[0], receivers, PeerMessage::Batch(batch.clone()));
+        for &byzantine_id in self.byzantine_ids {
+            self.send_message(byzantine_id, &self.list_correct(), create_ack(batch.id));
         }
     }
 
-    /// Proposes `batch` as the only tip, `offset` slots after the withheld one. All liars vote for it.
+    /// Proposes `batch` as the only tip, `offset` slots after the withheld one. All Byzantine replicas vote for it.
     fn propose_batch(&mut self, offset: Slot, batch: &Batch, receivers: &[ReplicaId]) {
-        let (leader, keys) = (self.liars[0], self.transit.keys);
+        let (leader, keys) = (self.byzantine_ids[0], self.transit.keys);
         let mut tips = vec![Tip::default(); keys.committee.get_size()];
         tips[usize::from(leader)] = batch.id.get_tip();
         let cut = Arc::new(Cut { proposer: leader, tips, closes_epoch: false });
         let vote =
             Vote { slot: self.vote.slot + offset, digest: cut.compute_digest(), ..self.vote };
-        for &liar in self.liars {
-            let sign = |kind| keys.create_keyring(liar).sign_value(Vote { kind, ..vote });
-            let first = match liar == leader {
+        for &byzantine_id in self.byzantine_ids {
+            let sign = |kind| keys.create_keyring(byzantine_id).sign_value(Vote { kind, ..vote });
+            let first = match byzantine_id == leader {
                 true => {
                     Message::Proposal(Proposal { vote: sign(VoteKind::Proposal), cut: cut.clone() })
                 }
@@ -85,7 +90,7 @@ impl Takeover<'_, '_> {
             };
             for message in [first, Message::Vote(sign(VoteKind::Commit))] {
                 self.send_message(
-                    liar,
+                    byzantine_id,
                     receivers,
                     PeerMessage::Consensus { epoch: vote.epoch, message },
                 );
@@ -102,7 +107,7 @@ fn create_pbft_plan(replica_count: usize, duration: Micros) -> Plan {
     plan
 }
 
-/// Lets `attack` act for f liars, who then fall silent. `interfere` sees all later messages.
+/// Lets `attack` act for f Byzantine replicas, who then fall silent. `interfere` sees all later messages.
 /// Returns the outcome, and the index in the chain of the withheld proposal's slot.
 fn run_takeover(
     mut plan: Plan,
@@ -111,23 +116,25 @@ fn run_takeover(
 ) -> (RunOutcome, usize) {
     let replica_count = plan.scenario.replicas;
     // The first epoch's order is that of the genesis.
-    let liars: Vec<_> = (0..get_fault_bound(replica_count) as ReplicaId).collect();
-    mark_byzantine(&mut plan, &liars);
+    let byzantine_ids: Vec<_> = (0..get_fault_bound(replica_count) as ReplicaId).collect();
+    mark_byzantine(&mut plan, &byzantine_ids);
     let (mut tip, mut withheld) = (None, None);
     let outcome = run_scripted(&plan, |transit| {
         match (&transit.message, get_vote(&transit.message), tip) {
-            _ if withheld.is_some() || transit.from != liars[0] => {}
-            (PeerMessage::Batch(batch), ..) if batch.id.lane == liars[0] => {
+            _ if withheld.is_some() || transit.from != byzantine_ids[0] => {}
+            (PeerMessage::Batch(batch), ..) if batch.id.lane == byzantine_ids[0] => {
                 tip = Some(batch.id.get_tip())
             }
             (_, Some((vote, Some(_))), Some(tip)) => {
                 withheld = Some((vote.epoch, vote.slot));
-                attack(&mut Takeover { transit, liars: &liars, vote, tip });
+                attack(&mut Takeover { transit, byzantine_ids: &byzantine_ids, vote, tip });
             }
             _ => {}
         }
         if withheld.is_some() {
-            transit.drop_if(liars.contains(&transit.from) || liars.contains(&transit.to));
+            transit.drop_if(
+                byzantine_ids.contains(&transit.from) || byzantine_ids.contains(&transit.to),
+            );
             interfere(transit);
         }
     });
@@ -175,7 +182,7 @@ fn forked_tip_after_an_emptied_slot_commits_only_with_its_whole_chain() {
 }
 
 #[test]
-fn bad_client_signature_that_ten_liars_ack_and_propose_never_executes() {
+fn bad_client_signature_that_ten_byzantine_replicas_ack_and_propose_never_executes() {
     let mut batches = Vec::new();
     let attack = |takeover: &mut Takeover| {
         let valid = takeover.create_batch(takeover.tip, 1, true);

@@ -47,7 +47,7 @@ fn committed_slots_past_the_last_block_are_void_and_their_requests_move_to_the_n
         }
         Some((vote, None)) if vote.kind == VoteKind::Commit => {
             commit_voters.entry((vote.epoch, vote.slot)).or_default().insert(transit.from);
-            // Many slots then commit in one turn.
+            // Many slots then commit in one iteration.
             transit.delay = Some(100 * MILLISECOND - transit.time % (100 * MILLISECOND));
         }
         _ => {}
@@ -94,7 +94,7 @@ fn replicas_with_different_proofs_of_the_last_block_start_the_same_epoch() {
     assert_eq!(outcome.coverage.counts["view_changes"], 0);
 }
 
-/// Only the liar and replica 1 commit the last block. The liar then falls silent, and replica 1,
+/// Only the Byzantine replica and replica 1 commit the last block. The Byzantine replica then falls silent, and replica 1,
 /// which has left the epoch, restarts. The other two are no quorum.
 #[test]
 fn only_holder_of_the_last_certificate_serves_it_after_a_restart() {
@@ -102,7 +102,7 @@ fn only_holder_of_the_last_certificate_serves_it_after_a_restart() {
     mark_byzantine(&mut plan, &[0]);
     let power_loss = DisruptionKind::PowerLoss { replicas: vec![1] };
     add_disruption(&mut plan, 900 * MILLISECOND..SECOND, power_loss);
-    let (mut last_slot, mut outline_sources) = (LastSlot::default(), BTreeSet::new());
+    let (mut last_slot, mut metadata_sources) = (LastSlot::default(), BTreeSet::new());
     run_scripted(&plan, |transit| {
         let Some((last, proposed_at)) = last_slot.observe_message(transit) else { return };
         assert!(proposed_at < 800 * MILLISECOND);
@@ -117,10 +117,10 @@ fn only_holder_of_the_last_certificate_serves_it_after_a_restart() {
         transit.drop_if(transit.from == 0 && transit.time > proposed_at + 60 * MILLISECOND);
         if matches!(transit.message, PeerMessage::TransferResponse { .. }) {
             transit.drop_if(transit.time < SECOND);
-            outline_sources.extend(transit.delay.map(|_| transit.from));
+            metadata_sources.extend(transit.delay.map(|_| transit.from));
         }
     });
-    assert!(outline_sources.contains(&1));
+    assert!(metadata_sources.contains(&1));
 }
 
 #[test]

@@ -9,9 +9,15 @@ use crate::support::{add_disruption, create_fault, create_plan, run_checked, run
 
 const PBFT: Policy = Policy::Fixed(ProtocolKind::Pbft);
 
-fn run_with_liars(policy: Policy, kinds: &[FaultKind], liars: &[ReplicaId]) -> RunOutcome {
+fn run_with_byzantine_replicas(
+    policy: Policy,
+    kinds: &[FaultKind],
+    byzantine_ids: &[ReplicaId],
+) -> RunOutcome {
     let mut plan = create_plan(4, policy, 2 * SECOND);
-    kinds.iter().for_each(|&kind| add_disruption(&mut plan, 0..NEVER, create_fault(kind, liars)));
+    kinds
+        .iter()
+        .for_each(|&kind| add_disruption(&mut plan, 0..NEVER, create_fault(kind, byzantine_ids)));
     run_checked(&plan)
 }
 
@@ -26,7 +32,7 @@ fn get_median_ms(outcome: &RunOutcome) -> f64 {
 }
 
 #[test]
-fn liar_without_faults_is_a_correct_replica() {
+fn byzantine_replica_without_faults_is_a_correct_replica() {
     let mut plan = create_plan(4, Policy::Rotate, SECOND);
     let expected = run_checked(&plan).chain;
     add_disruption(&mut plan, 100 * SECOND..NEVER, create_fault(FaultKind::Mute, &[0, 1, 2, 3]));
@@ -37,7 +43,7 @@ fn liar_without_faults_is_a_correct_replica() {
 fn slow_and_censoring_leaders_are_replaced() {
     let (leader, _) = find_leader_and_backup(PBFT);
     for kind in [FaultKind::SlowLeader, FaultKind::SlowLanes, FaultKind::Censor] {
-        let outcome = run_with_liars(PBFT, &[kind], &[leader]);
+        let outcome = run_with_byzantine_replicas(PBFT, &[kind], &[leader]);
         assert!(outcome.summary.phases[0].p999_ms.unwrap() > 150.0, "{kind} had no effect");
         let later_epochs = &outcome.summary.epochs[2..];
         assert!(
@@ -51,26 +57,27 @@ fn slow_and_censoring_leaders_are_replaced() {
 fn late_votes_cost_the_fast_path_only() {
     let policy = Policy::WaitingZyzzyva;
     let (_, backup) = find_leader_and_backup(policy);
-    let baseline_ms = get_median_ms(&run_with_liars(policy, &[], &[]));
+    let baseline_ms = get_median_ms(&run_with_byzantine_replicas(policy, &[], &[]));
     for kind in [FaultKind::Mute, FaultKind::SlowVotes, FaultKind::SlowFastPath] {
-        let median_ms = get_median_ms(&run_with_liars(policy, &[kind], &[backup]));
+        let median_ms = get_median_ms(&run_with_byzantine_replicas(policy, &[kind], &[backup]));
         assert!(
             (baseline_ms + 3.0..2.0 * baseline_ms).contains(&median_ms),
             "{kind}: {median_ms} ms, {baseline_ms} ms without"
         );
     }
-    let unaffected = run_with_liars(PBFT, &[FaultKind::SlowFastPath], &[backup]);
-    assert_eq!(unaffected.chain[..100], run_with_liars(PBFT, &[], &[]).chain[..100]);
+    let unaffected = run_with_byzantine_replicas(PBFT, &[FaultKind::SlowFastPath], &[backup]);
+    assert_eq!(unaffected.chain[..100], run_with_byzantine_replicas(PBFT, &[], &[]).chain[..100]);
 }
 
 #[test]
 fn equivocation_is_ordered_as_evidence_in_every_protocol() {
     for policy in ProtocolKind::ALL.map(Policy::Fixed) {
-        let (liar, witness) = find_leader_and_backup(policy);
-        let outcome = run_with_liars(policy, &[FaultKind::Equivocate], &[liar]);
+        let (byzantine_id, witness) = find_leader_and_backup(policy);
+        let outcome =
+            run_with_byzantine_replicas(policy, &[FaultKind::Equivocate], &[byzantine_id]);
         let members = &outcome.statuses[usize::from(witness)].members;
         for (id, member) in (0..).zip(members) {
-            assert_eq!(member.offence_count > 0, id == liar, "member {id} under {policy}");
+            assert_eq!(member.offence_count > 0, id == byzantine_id, "member {id} under {policy}");
         }
     }
 }
@@ -78,9 +85,9 @@ fn equivocation_is_ordered_as_evidence_in_every_protocol() {
 #[test]
 fn other_lies_change_the_run_but_lose_no_request() {
     use FaultKind::{Corrupt, Flood, WithholdData, WrongReplies};
-    let baseline = run_with_liars(Policy::Rotate, &[], &[]);
+    let baseline = run_with_byzantine_replicas(Policy::Rotate, &[], &[]);
     for kind in [Corrupt, Flood, WithholdData, WrongReplies] {
-        let outcome = run_with_liars(Policy::Rotate, &[kind], &[1]);
+        let outcome = run_with_byzantine_replicas(Policy::Rotate, &[kind], &[1]);
         assert_ne!(outcome.chain[..50], baseline.chain[..50], "{kind}");
     }
 }
@@ -112,9 +119,9 @@ fn leader_cannot_hide_censorship_in_short_epochs() {
 fn ten_of_31_colluders_get_no_invalid_signature_executed_and_cause_no_fork() {
     let mut plan = create_plan(31, Policy::Rotate, SECOND / 2);
     plan.noise.tick_us *= 2;
-    let liars: Vec<_> = (0..30).step_by(3).collect();
+    let byzantine_ids: Vec<_> = (0..30).step_by(3).collect();
     for kind in [FaultKind::Corrupt, FaultKind::Equivocate, FaultKind::WrongReplies] {
-        add_disruption(&mut plan, 0..SECOND / 2, create_fault(kind, &liars));
+        add_disruption(&mut plan, 0..SECOND / 2, create_fault(kind, &byzantine_ids));
     }
     assert!(run_checked(&plan).coverage.counts["evidence_records"] > 0);
 }

@@ -210,7 +210,7 @@ fn densest_lists_decode_within_the_bound() {
 
 /// The receivers are whole replicas, so this also covers what follows the decoder.
 #[test]
-fn mutated_messages_of_a_liar_cause_no_panic() {
+fn mutated_messages_of_a_byzantine_replica_cause_no_panic() {
     let mut plan = create_plan(4, Policy::Rotate, 3 * SECOND);
     plan.parameters.snapshot_interval_us = 300 * MILLISECOND;
     plan.skips_suspension = true;

@@ -68,8 +68,8 @@ fn requests_after_a_pause_are_as_fast_as_before_and_get_the_current_time() {
             "{protocol}, {rate}/s: {latency_ms} ms after {earlier_ms}"
         );
         for block in &outcome.chain {
-            let newest = block.entries.iter().map(|entry| entry.id.created_at).max().unwrap_or(0);
-            assert!(newest < block.header.ledger_time + 3 * SECOND / 2, "{:?}", block.header);
+            let latest = block.entries.iter().map(|entry| entry.id.created_at).max().unwrap_or(0);
+            assert!(latest < block.header.ledger_time + 3 * SECOND / 2, "{:?}", block.header);
         }
     }
 }

@@ -9,7 +9,7 @@ use wulan_types::*;
 
 use crate::support::*;
 
-const NEXT_VERSION: RulesVersion = NEWEST_RULES_VERSION + 1;
+const NEXT_VERSION: RulesVersion = LATEST_RULES_VERSION + 1;
 const PROPOSAL_TIME: Micros = 500 * MILLISECOND;
 const RESTART_DURATION: Micros = 100 * MILLISECOND;
 
@@ -124,7 +124,7 @@ fn support_that_a_downgrade_withdrew_does_not_count() {
 fn proposal_of_the_active_version_withdraws_a_pending_one() {
     let mut plan = create_mixed_plan(4, Policy::Learned, 2);
     install_next_version(&mut plan, 2, 2 * SECOND..NEVER);
-    let proposals = [(PROPOSAL_TIME, NEXT_VERSION), (SECOND, NEWEST_RULES_VERSION)];
+    let proposals = [(PROPOSAL_TIME, NEXT_VERSION), (SECOND, LATEST_RULES_VERSION)];
     let outcome = run_with_proposals(&plan, &proposals);
     assert_eq!(find_activation_delay(&outcome), None);
     assert_eq!(outcome.statuses[0].pending_rules_version, None);

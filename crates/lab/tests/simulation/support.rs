@@ -53,9 +53,9 @@ pub fn run_scripted(plan: &Plan, script: impl FnMut(&mut Transit)) -> RunOutcome
     check_outcome(plan, run_scripted_plan(plan, script))
 }
 
-/// Exempts `liars` from the demand for progress, so that a script can speak for them.
-pub fn mark_byzantine(plan: &mut Plan, liars: &[ReplicaId]) {
-    add_disruption(plan, 0..1, create_fault(FaultKind::WrongReplies, liars));
+/// Exempts `byzantine_ids` from the demand for progress, so that a script can speak for them.
+pub fn mark_byzantine(plan: &mut Plan, byzantine_ids: &[ReplicaId]) {
+    add_disruption(plan, 0..1, create_fault(FaultKind::WrongReplies, byzantine_ids));
 }
 
 /// Returns the proposal or the vote that `message` carries, with the cut of a proposal.

@@ -24,22 +24,22 @@ enum Boundary {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
-enum Mishap {
+enum BoundaryFault {
     LeaderCrash,
     PowerLoss,
     ViewChange,
     Equivocation,
 }
 
-const VARIANTS: [(Boundary, Mishap); 8] = [
-    (Boundary::DecisionBlock, Mishap::LeaderCrash),
-    (Boundary::DecisionBlock, Mishap::PowerLoss),
-    (Boundary::DecisionBlock, Mishap::ViewChange),
-    (Boundary::DecisionBlock, Mishap::Equivocation),
-    (Boundary::LastBlock, Mishap::LeaderCrash),
-    (Boundary::LastBlock, Mishap::PowerLoss),
-    (Boundary::LastBlock, Mishap::ViewChange),
-    (Boundary::LastBlock, Mishap::Equivocation),
+const VARIANTS: [(Boundary, BoundaryFault); 8] = [
+    (Boundary::DecisionBlock, BoundaryFault::LeaderCrash),
+    (Boundary::DecisionBlock, BoundaryFault::PowerLoss),
+    (Boundary::DecisionBlock, BoundaryFault::ViewChange),
+    (Boundary::DecisionBlock, BoundaryFault::Equivocation),
+    (Boundary::LastBlock, BoundaryFault::LeaderCrash),
+    (Boundary::LastBlock, BoundaryFault::PowerLoss),
+    (Boundary::LastBlock, BoundaryFault::ViewChange),
+    (Boundary::LastBlock, BoundaryFault::Equivocation),
 ];
 
 static BASELINE: LazyLock<RunOutcome> = LazyLock::new(|| run_checked(&create_rotation(6 * SECOND)));
@@ -61,7 +61,7 @@ fn find_switch_epochs(outcome: &RunOutcome) -> BTreeMap<(ProtocolKind, ProtocolK
 fn run_variant(
     pair: (ProtocolKind, ProtocolKind),
     epoch: Epoch,
-    (boundary, mishap): (Boundary, Mishap),
+    (boundary, boundary_fault): (Boundary, BoundaryFault),
 ) {
     let is_boundary = |header: &&BlockHeader| match boundary {
         Boundary::DecisionBlock => header.epoch == epoch && header.decision_digest.is_some(),
@@ -71,29 +71,38 @@ fn run_variant(
     let proposal = BASELINE.proposals[&(epoch, slot)];
     let (leader, everyone) = ([proposal.leader], [0, 1, 2, 3]);
     let sent_at = proposal.sent_at - BASELINE.started_at;
-    let (start, kinds) = match mishap {
-        Mishap::LeaderCrash => (sent_at + 1, vec![create_fault(FaultKind::Crash, &leader)]),
+    let (start, kinds) = match boundary_fault {
+        BoundaryFault::LeaderCrash => (sent_at + 1, vec![create_fault(FaultKind::Crash, &leader)]),
         // About when the first replicas execute the block.
-        Mishap::PowerLoss => {
+        BoundaryFault::PowerLoss => {
             let delay = (10 + epoch % 12) * MILLISECOND;
             (sent_at + delay, vec![DisruptionKind::PowerLoss { replicas: everyone.to_vec() }])
         }
-        Mishap::ViewChange => {
+        BoundaryFault::ViewChange => {
             let votes = [VoteKind::Prepare, VoteKind::Commit].map(Traffic::Votes);
             (sent_at, votes.map(|traffic| create_partition(&everyone, &everyone, traffic)).to_vec())
         }
-        Mishap::Equivocation => (sent_at, vec![create_fault(FaultKind::Equivocate, &leader)]),
+        BoundaryFault::Equivocation => {
+            (sent_at, vec![create_fault(FaultKind::Equivocate, &leader)])
+        }
     };
-    let end =
-        start + if mishap == Mishap::ViewChange { FAULT_DURATION } else { FAULT_DURATION / 4 };
+    let end = start
+        + if boundary_fault == BoundaryFault::ViewChange {
+            FAULT_DURATION
+        } else {
+            FAULT_DURATION / 4
+        };
     let mut plan = create_rotation(end);
     kinds.into_iter().for_each(|kind| add_disruption(&mut plan, start..end, kind));
     let outcome = run_checked(&plan);
-    let name = format!("{pair:?} with {mishap:?} at the {boundary:?}");
+    let name = format!("{pair:?} with {boundary_fault:?} at the {boundary:?}");
     assert_eq!(outcome.proposals[&(epoch, slot)], proposal, "the fault missed its block: {name}");
     let get_protocol = |epoch: Epoch| outcome.summary.epochs[epoch as usize].protocol;
     assert_eq!((get_protocol(epoch), get_protocol(epoch + 1)), pair, "{name}");
-    assert!(mishap != Mishap::ViewChange || outcome.coverage.counts["view_changes"] > 0, "{name}");
+    assert!(
+        boundary_fault != BoundaryFault::ViewChange || outcome.coverage.counts["view_changes"] > 0,
+        "{name}"
+    );
 }
 
 #[test]

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_lab::scenario::{Fault, FaultKind, FaultTargets, Rate};
 use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, Transit};
-use wulan_replica::{PeerMessage, Progress, TransferRequest, TransferResponse, Urgency};
+use wulan_replica::{PeerMessage, Priority, Progress, TransferRequest, TransferResponse};
 use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, SECOND};
 
 use crate::support::*;
 
 const VICTIM: ReplicaId = 6;
 /// The victim asks these first.
-const LIARS: [ReplicaId; 2] = [0, 1];
+const BYZANTINE_IDS: [ReplicaId; 2] = [0, 1];
 const RETURN_TIME: Micros = 3 * SECOND;
 
 /// Plans an outage of the victim, after which the load goes on for `tail`.
@@ -23,19 +23,19 @@ fn plan_outage(kind: FaultKind, snapshot_interval_us: Micros, tail: Micros) -> P
     plan
 }
 
-/// Runs `plan`, and passes the liars' messages for the victim to `lie`. Returns how long after its
+/// Runs `plan`, and passes the Byzantine replicas' messages for the victim to `lie`. Returns how long after its
 /// return the victim is within 20 blocks of the others.
 fn measure_catch_up(plan: &Plan, mut lie: impl FnMut(&mut Transit)) -> (Micros, RunOutcome) {
-    let (mut newest_height, mut caught_up_at) = (0, None);
+    let (mut latest_height, mut caught_up_at) = (0, None);
     let outcome = run_scripted(plan, |transit| {
         if let PeerMessage::Progress(Progress { certified_height, .. }) = transit.message {
-            newest_height = certified_height.max(newest_height);
+            latest_height = certified_height.max(latest_height);
             let is_victim = transit.from == VICTIM && transit.time > RETURN_TIME;
-            if is_victim && certified_height + 20 >= newest_height {
+            if is_victim && certified_height + 20 >= latest_height {
                 caught_up_at.get_or_insert(transit.time);
             }
         }
-        if LIARS.contains(&transit.from) && transit.to == VICTIM {
+        if BYZANTINE_IDS.contains(&transit.from) && transit.to == VICTIM {
             lie(transit);
         }
     });
@@ -57,7 +57,7 @@ fn paused_replica_catches_up_under_load_across_many_snapshots() {
     assert!(outcome.summary.phases[0].longest_gap_ms < 500.0);
 }
 
-/// The liars answer every request with one valid item, just before its timeout.
+/// The Byzantine replicas answer every request with one valid item, just before its timeout.
 #[test]
 fn peers_that_trickle_valid_data_do_not_pace_the_catch_up() {
     let mut plan = plan_outage(FaultKind::Isolate, 1_000 * SECOND, 4 * SECOND);
@@ -65,7 +65,7 @@ fn peers_that_trickle_valid_data_do_not_pace_the_catch_up() {
     let mut response_count = 0;
     let (duration, _) = measure_catch_up(&plan, |transit| {
         match get_response(transit) {
-            Some(TransferResponse::Outlines(outlines)) => outlines.truncate(1),
+            Some(TransferResponse::Metadata(metadata_list)) => metadata_list.truncate(1),
             Some(TransferResponse::Batches(batches)) => batches.truncate(1),
             _ => return,
         }
@@ -76,7 +76,7 @@ fn peers_that_trickle_valid_data_do_not_pace_the_catch_up() {
     assert!(duration < 4 * SECOND, "{duration} us");
 }
 
-/// The liars alternate between a height that does not exist and a low one, and serve nothing.
+/// The Byzantine replicas alternate between a height that does not exist and a low one, and serve nothing.
 #[test]
 fn false_heights_do_not_pin_the_catch_up() {
     for refuses in [true, false] {
@@ -97,7 +97,7 @@ fn false_heights_do_not_pin_the_catch_up() {
     }
 }
 
-/// The liars change one field of each outline, and answer with the batches in another order.
+/// The Byzantine replicas change one field of the metadata of each block, and answer with the batches in another order.
 #[test]
 fn forged_blocks_are_rejected_and_fetched_elsewhere() {
     for field in 0..5 {
@@ -105,17 +105,17 @@ fn forged_blocks_are_rejected_and_fetched_elsewhere() {
         let plan = plan_outage(FaultKind::Isolate, 1_000 * SECOND, SECOND / 2);
         measure_catch_up(&plan, |transit| match get_response(transit) {
             Some(TransferResponse::Batches(batches)) => batches.reverse(),
-            Some(TransferResponse::Outlines(outlines)) => {
-                for outline in outlines {
+            Some(TransferResponse::Metadata(metadata_list)) => {
+                for metadata in metadata_list {
                     forgery_count += 1;
                     match field {
-                        0 => outline.cut.closes_epoch ^= true,
-                        1 => outline.batches.clear(),
-                        2 => outline.certificate.header.ledger_time += 1,
-                        3 => outline.net_positions[0] += 1,
+                        0 => metadata.cut.closes_epoch ^= true,
+                        1 => metadata.batches.clear(),
+                        2 => metadata.certificate.header.ledger_time += 1,
+                        3 => metadata.net_positions[0] += 1,
                         _ => {
-                            outline.certificate.header.ends_epoch ^= true;
-                            outline.certificate.signatures.clear();
+                            metadata.certificate.header.ends_epoch ^= true;
+                            metadata.certificate.signatures.clear();
                         }
                     }
                 }
@@ -126,7 +126,7 @@ fn forged_blocks_are_rejected_and_fetched_elsewhere() {
     }
 }
 
-/// The liars shorten the manifest, and flip one bit of one chunk, which only they serve at first.
+/// The Byzantine replicas shorten the manifest, and flip one bit of one chunk, which only they serve at first.
 /// Chunk 0 holds the leader order, the lanes and the learner, and chunk 1 holds the ledger.
 #[test]
 fn altered_snapshot_is_rejected_and_fetched_elsewhere() {
@@ -134,7 +134,7 @@ fn altered_snapshot_is_rejected_and_fetched_elsewhere() {
     for (altered_index, percent) in [(0, 1), (0, 10), (0, 40), (0, 70), (0, 99), (1, 5), (1, 60)] {
         let (mut chunk_ids, mut forged_id, mut is_replaced) = (BTreeMap::new(), None, false);
         run_scripted(&plan, |transit| {
-            let is_liar = LIARS.contains(&transit.from);
+            let is_byzantine = BYZANTINE_IDS.contains(&transit.from);
             match &mut transit.message {
                 PeerMessage::TransferRequest {
                     id,
@@ -143,11 +143,11 @@ fn altered_snapshot_is_rejected_and_fetched_elsewhere() {
                     chunk_ids.insert(*id, (*height, *index));
                 }
                 PeerMessage::TransferResponse { id, response } => match response {
-                    TransferResponse::SnapshotCertificate(certificate) if is_liar => {
+                    TransferResponse::SnapshotCertificate(certificate) if is_byzantine => {
                         certificate.manifest.chunk_digests.truncate(1);
                     }
                     TransferResponse::Chunk(_) if chunk_ids[id].1 != altered_index => {}
-                    TransferResponse::Chunk(chunk) if is_liar => {
+                    TransferResponse::Chunk(chunk) if is_byzantine => {
                         let offset = chunk.len() * percent / 100;
                         chunk[offset] ^= 1;
                         forged_id = Some(chunk_ids[id]);
@@ -155,7 +155,7 @@ fn altered_snapshot_is_rejected_and_fetched_elsewhere() {
                     TransferResponse::Chunk(_) if forged_id == Some(chunk_ids[id]) => {
                         is_replaced = true
                     }
-                    TransferResponse::Chunk(_) | TransferResponse::Outlines(_)
+                    TransferResponse::Chunk(_) | TransferResponse::Metadata(_)
                         if forged_id.is_none() =>
                     {
                         *response = TransferResponse::Unavailable;
@@ -169,7 +169,7 @@ fn altered_snapshot_is_rejected_and_fetched_elsewhere() {
     }
 }
 
-/// The liars offer a certified snapshot that nobody serves any more. The correct peers serve either
+/// The Byzantine replicas offer a certified snapshot that nobody serves any more. The correct peers serve either
 /// only blocks, or only their newer snapshots, as after pruning.
 #[test]
 fn snapshot_that_nobody_serves_does_not_block_the_catch_up() {
@@ -177,11 +177,11 @@ fn snapshot_that_nobody_serves_does_not_block_the_catch_up() {
         let plan = plan_outage(FaultKind::Wipe, 500 * MILLISECOND, 4 * SECOND);
         let (mut old_certificate, mut caught_up_at) = (None, None);
         run_scripted(&plan, |transit| {
-            let (is_liar, time) = (LIARS.contains(&transit.from), transit.time);
+            let (is_byzantine, time) = (BYZANTINE_IDS.contains(&transit.from), transit.time);
             if let PeerMessage::Progress(progress) = transit.message {
-                // The liars' claims arrive first.
+                // The Byzantine replicas' claims arrive first.
                 transit.drop_if(
-                    !is_liar && transit.to == VICTIM && time < RETURN_TIME + 200 * MILLISECOND,
+                    !is_byzantine && transit.to == VICTIM && time < RETURN_TIME + 200 * MILLISECOND,
                 );
                 if transit.from == VICTIM && progress.certified_height > 200 {
                     caught_up_at.get_or_insert(time);
@@ -196,15 +196,17 @@ fn snapshot_that_nobody_serves_does_not_block_the_catch_up() {
             }
             let Some(response) = get_response(transit) else { return };
             let is_served = match &mut *response {
-                TransferResponse::SnapshotCertificate(certificate) if is_liar => {
+                TransferResponse::SnapshotCertificate(certificate) if is_byzantine => {
                     *certificate = old_certificate.get_or_insert(certificate.clone()).clone();
                     true
                 }
-                _ if is_liar => false,
+                _ if is_byzantine => false,
                 TransferResponse::SnapshotCertificate(_) => !serves_blocks,
-                TransferResponse::Outlines(outlines) => {
+                TransferResponse::Metadata(metadata_list) => {
                     serves_blocks
-                        || outlines.iter().all(|outline| outline.certificate.header.height > 200)
+                        || metadata_list
+                            .iter()
+                            .all(|metadata| metadata.certificate.header.height > 200)
                 }
                 _ => true,
             };
@@ -246,10 +248,10 @@ fn snapshot_arrives_over_slow_links() {
             fetched_heights.insert(*height);
         }
         PeerMessage::TransferResponse { response, .. } if transit.to == VICTIM => {
-            if matches!(response, TransferResponse::Outlines(_)) {
+            if matches!(response, TransferResponse::Metadata(_)) {
                 *response = TransferResponse::Unavailable;
             }
-            if transit.message.get_urgency() == Urgency::Bulk {
+            if transit.message.get_priority() == Priority::Bulk {
                 delay_response(transit);
             }
         }
@@ -298,7 +300,7 @@ fn a_peer_is_asked_even_if_all_are_in_back_off() {
     assert!(longest_gap < 300 * MILLISECOND, "{longest_gap} us");
 }
 
-/// No peer supplies the newest of the heights that the victim's snapshot skipped.
+/// No peer supplies the latest of the heights that the victim's snapshot skipped.
 #[test]
 fn heights_without_a_source_do_not_stop_the_repair_of_older_ones() {
     let mut plan = plan_outage(FaultKind::Wipe, 500 * MILLISECOND, 35 * SECOND);
@@ -312,17 +314,18 @@ fn heights_without_a_source_do_not_stop_the_repair_of_older_ones() {
             lost_height.get_or_insert(certificate.manifest.height);
         }
         PeerMessage::TransferResponse {
-            response: TransferResponse::Outlines(outlines), ..
+            response: TransferResponse::Metadata(metadata_list),
+            ..
         } => {
-            outlines.retain(|outline| {
-                let height = outline.certificate.header.height;
+            metadata_list.retain(|metadata| {
+                let height = metadata.certificate.header.height;
                 lost_height.is_some_and(|lost| {
-                    height > lost || (height < lost && outline.results.is_some())
+                    height > lost || (height < lost && metadata.results.is_some())
                 })
             });
         }
         PeerMessage::TransferRequest {
-            request: TransferRequest::Outlines { first_height, count, with_results: true },
+            request: TransferRequest::Metadata { first_height, count, with_results: true },
             ..
         } => {
             lowest_height = lowest_height.min(*first_height + u64::from(*count) - 1);

@@ -29,7 +29,7 @@ const LATE_HISTORY_LENGTH: u32 = 4;
 const REPEATED_STALL_COUNT: usize = 3;
 /// How long a complaint counts towards the back-off.
 const COMPLAINT_MEMORY_US: Micros = 30 * SECOND;
-/// The same with rotating leaders, where one disturbance draws complaints about many.
+/// The same with rotating leaders, where one disturbance causes complaints about many.
 const ROTATING_COMPLAINT_MEMORY_US: Micros = 2 * SECOND;
 
 /// One bit for each of the latest samples, set if it was late.
@@ -71,8 +71,8 @@ pub(super) struct LeaderWatch {
     stall_times: StallTimes,
     /// The same for each lane alone, whose owner can explain a shorter stall.
     lane_stall_times: Vec<StallTimes>,
-    /// The leader of the newest proposal.
-    newest_proposer: Option<ReplicaId>,
+    /// The leader of the latest proposal.
+    latest_proposer: Option<ReplicaId>,
     /// Whether the window has its first proposal, so that its predecessor's slots may delay it.
     is_taking_over: bool,
     /// For rotating leaders: the longest delay of each one's proposals.
@@ -96,7 +96,7 @@ impl LeaderWatch {
             late_histories: vec![LateHistory::default(); replica_count],
             stall_times: StallTimes::default(),
             lane_stall_times: vec![StallTimes::default(); replica_count],
-            newest_proposer: None,
+            latest_proposer: None,
             is_taking_over: false,
             rotation_delays: vec![0; replica_count],
             replaced_leaders: Vec::new(),
@@ -107,7 +107,7 @@ impl LeaderWatch {
 
     pub fn record_proposal(&mut self, leader: ReplicaId) {
         self.is_taking_over |=
-            self.newest_proposer.replace(leader).is_some_and(|previous| previous != leader);
+            self.latest_proposer.replace(leader).is_some_and(|previous| previous != leader);
     }
 
     pub fn record_rotation_delay(&mut self, leader: ReplicaId, delay_us: Micros) {
@@ -127,7 +127,7 @@ impl LeaderWatch {
     }
 
     pub fn record_lane_delay(&mut self, now: Micros, lane: ReplicaId, delay_us: Micros) {
-        if self.watched_leader == self.newest_proposer
+        if self.watched_leader == self.latest_proposer
             && self.watched_leader.is_some_and(|leader| leader != NO_LEADER)
             && let Some(delays) = self.lane_delays.get_mut(usize::from(lane))
             && delays.len() < MAX_LANE_SAMPLES

@@ -91,7 +91,7 @@ impl Watch {
 }
 
 #[test]
-fn slow_leader_draws_one_complaint_for_each_epoch() {
+fn slow_leader_causes_one_complaint_for_each_epoch() {
     let mut watch = Watch::new(ProtocolKind::Pbft);
     watch.run_for(1_000, |_| 15);
     assert_eq!(watch.list_accused(), NOBODY);

@@ -85,7 +85,7 @@ impl ReferenceTable {
         }
     }
 
-    /// Returns whether `capacity` references are held. They are the newest, as they expire in order.
+    /// Returns whether `capacity` references are held. They are the latest, as they expire in order.
     pub fn is_full(&self, ledger_time: Micros) -> bool {
         let record_count = self.log.count_records();
         record_count.checked_sub(self.limits.capacity as usize).is_some_and(|index| {
@@ -109,7 +109,7 @@ impl ReferenceTable {
         self.log.push_record(Record { key, content, position, expires_at });
     }
 
-    /// Reverts the newest insertion that is not yet reverted.
+    /// Reverts the latest insertion that is not yet reverted.
     pub fn revert_insertion(&mut self) {
         if let Some(record) = self.log.pop_record() {
             let row = self.get_row(self.log.count_records());

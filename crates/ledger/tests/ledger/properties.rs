@@ -16,7 +16,7 @@ use crate::model::Model;
 const AMOUNTS: [u64; 8] =
     [0, 1, 999, 400_000, TestCluster::BALANCE, TestCluster::BALANCE + 1, 1 << 63, u64::MAX];
 
-/// Draws from small ranges, so that keys, accounts, ids and proposals collide.
+/// Samples from small ranges, so that keys, accounts, ids and proposals collide.
 struct Generator<'a> {
     random: ChaCha8Rng,
     fixture: &'a Fixture,
@@ -24,17 +24,17 @@ struct Generator<'a> {
 }
 
 impl Generator<'_> {
-    fn draw_item<T: Clone>(&mut self, items: &[T]) -> T {
+    fn sample_item<T: Clone>(&mut self, items: &[T]) -> T {
         items.choose(&mut self.random).unwrap().clone()
     }
 
-    fn draw_key(&mut self, bank: ReplicaId) -> KeyName {
+    fn sample_key(&mut self, bank: ReplicaId) -> KeyName {
         let (role, index) =
-            self.draw_item(&[("admin", 0), ("terminal", 0), ("terminal", 1), ("terminal", 9)]);
+            self.sample_item(&[("admin", 0), ("terminal", 0), ("terminal", 1), ("terminal", 9)]);
         (role, bank, index)
     }
 
-    fn draw_bank(&mut self, usual_bank: ReplicaId) -> ReplicaId {
+    fn sample_bank(&mut self, usual_bank: ReplicaId) -> ReplicaId {
         if self.random.random_bool(0.8) {
             usual_bank
         } else {
@@ -42,34 +42,34 @@ impl Generator<'_> {
         }
     }
 
-    fn draw_account(&mut self, usual_bank: ReplicaId) -> AccountId {
-        create_account(self.draw_bank(usual_bank), self.draw_item(&[0, 1, 7, 7, 8, u32::MAX]))
+    fn sample_account(&mut self, usual_bank: ReplicaId) -> AccountId {
+        create_account(self.sample_bank(usual_bank), self.sample_item(&[0, 1, 7, 7, 8, u32::MAX]))
     }
 
-    fn draw_operation(&mut self, bank: ReplicaId) -> Operation {
-        let (account, amount) = (self.draw_account(bank), self.draw_item(&AMOUNTS));
-        let key_bank = self.draw_bank(bank);
-        let key = self.draw_key(key_bank);
+    fn sample_operation(&mut self, bank: ReplicaId) -> Operation {
+        let (account, amount) = (self.sample_account(bank), self.sample_item(&AMOUNTS));
+        let key_bank = self.sample_bank(bank);
+        let key = self.sample_key(key_bank);
         let terminal = self.fixture.get_key(key);
         let bank_action = match self.random.random_range(0..22) {
             0 => BankAction::OpenAccount { account },
             1 => BankAction::SetFrozen { account, is_frozen: self.random.random_bool(0.3) },
             2 | 3 if self.random.random_bool(0.1) => BankAction::EnrolTerminal { terminal },
-            2 | 3 => self.fixture.create_enrolment(key, self.draw_bank(bank)),
+            2 | 3 => self.fixture.create_enrolment(key, self.sample_bank(bank)),
             4 => BankAction::RevokeTerminal { terminal },
-            5..8 => return self.draw_consortium_request(account, amount),
+            5..8 => return self.sample_consortium_request(account, amount),
             8 => return Operation::Balance { account },
             9..15 => {
-                let from = (self.draw_bank(bank), 0);
+                let from = (self.sample_bank(bank), 0);
                 let transfer =
-                    create_transfer(from, (0, 1), self.draw_item(&[1, 1, 1, 2, u64::MAX]));
-                return add_reference(transfer, self.draw_item(&["A", "B", "C", "D", "E"]), &[]);
+                    create_transfer(from, (0, 1), self.sample_item(&[1, 1, 1, 2, u64::MAX]));
+                return add_reference(transfer, self.sample_item(&["A", "B", "C", "D", "E"]), &[]);
             }
             _ => {
                 let other_bank = self.random.random_range(0..BANK_COUNT);
                 return Operation::Transfer {
                     from: account,
-                    to: self.draw_account(other_bank),
+                    to: self.sample_account(other_bank),
                     amount,
                 };
             }
@@ -77,18 +77,18 @@ impl Generator<'_> {
         Operation::Bank(Box::new(bank_action))
     }
 
-    fn draw_consortium_request(&mut self, account: AccountId, amount: u64) -> Operation {
-        let version = self.draw_item(&[1, 2, 3]);
+    fn sample_consortium_request(&mut self, account: AccountId, amount: u64) -> Operation {
+        let version = self.sample_item(&[1, 2, 3]);
         let rules = ProtocolRules {
-            pinned: self.draw_item(&[None, Some(ProtocolKind::Pbft)]),
-            barred: vec![self.draw_item(&ProtocolKind::ALL[..2])],
+            pinned: self.sample_item(&[None, Some(ProtocolKind::Pbft)]),
+            barred: vec![self.sample_item(&ProtocolKind::ALL[..2])],
         };
-        let cap = self.draw_item(&[None, Some(amount)]);
+        let cap = self.sample_item(&[None, Some(amount)]);
         let limits = ReferenceLimits {
-            window_us: self.draw_item(&[0, 5, 60]) * SECOND,
-            capacity: self.draw_item(&[0, 2, 10]),
+            window_us: self.sample_item(&[0, 5, 60]) * SECOND,
+            capacity: self.sample_item(&[0, 2, 10]),
         };
-        let action = self.draw_item(&[
+        let action = self.sample_item(&[
             ConsortiumAction::SetReferenceLimits { bank: account.bank, limits },
             ConsortiumAction::Issue { account, amount },
             ConsortiumAction::Withdraw { account, amount },
@@ -99,15 +99,15 @@ impl Generator<'_> {
                 Replication::ALL.get(usize::from(version) % 3).copied(),
             ),
         ]);
-        let expires_at = self.draw_item(&[START_TIME + 60 * SECOND, Micros::MAX]);
+        let expires_at = self.sample_item(&[START_TIME + 60 * SECOND, Micros::MAX]);
         let keys = [0, 1, 2, 3].map(|bank| match self.random.random_bool(0.7) {
             true => ("admin", bank, 0),
-            false => self.draw_key(0),
+            false => self.sample_key(0),
         });
         self.fixture.approve_proposal(ConsortiumProposal { action, nonce: 0, expires_at }, &keys)
     }
 
-    fn draw_request(&mut self, time: Micros) -> Request {
+    fn sample_request(&mut self, time: Micros) -> Request {
         if self.random.random_bool(0.2)
             && let Some(request) = self.earlier_requests.choose(&mut self.random)
         {
@@ -116,7 +116,7 @@ impl Generator<'_> {
         let bank = self.random.random_range(0..BANK_COUNT);
         // Whole seconds meet the edges of the validity window exactly.
         let created_at = time + 12 * SECOND - self.random.random_range(0..50) * SECOND;
-        let (key, operation) = (self.draw_key(bank), self.draw_operation(bank));
+        let (key, operation) = (self.sample_key(bank), self.sample_operation(bank));
         let request = self.fixture.sign_request(key, created_at, operation);
         self.earlier_requests.push(request.clone());
         request
@@ -168,8 +168,8 @@ fn run_history(seed: u64) {
             0..4 => {
                 let parent = uncommitted.back().unwrap_or(&committed);
                 let (height, mut model) = (parent.height + 1, parent.model.clone());
-                let time = parent.time + generator.draw_item(&[0, 1, 1, 2, 5, 20]) * SECOND;
-                let requests: Vec<_> = (0..20).map(|_| generator.draw_request(time)).collect();
+                let time = parent.time + generator.sample_item(&[0, 1, 1, 2, 5, 20]) * SECOND;
+                let requests: Vec<_> = (0..20).map(|_| generator.sample_request(time)).collect();
                 let expected = model.execute_block(height, time, &requests);
                 assert_eq!(ledger.execute_block(height, time, requests.iter()), expected);
                 assert_eq!(expected.net_positions.iter().sum::<i128>(), 0);

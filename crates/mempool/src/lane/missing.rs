@@ -3,7 +3,7 @@
 use wulan_types::{Batch, Micros, ReplicaId, ReplicaSet, Tip};
 
 use super::{Lane, get_parent_tip, get_tip_range};
-use crate::config::{MAX_RESPONSE_WEIGHT, compute_batch_weight};
+use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory};
 use crate::context::Context;
 use crate::fetcher::FetchAttempts;
 
@@ -18,8 +18,8 @@ pub enum Need {
     /// A vote waits for it.
     Proposed,
     /// A correct replica has acked it.
-    Vouched,
-    /// It is vouched, and execution or the next slot's vote waits for it.
+    WeaklyCertified,
+    /// It is weakly certified, and execution or the next slot's vote waits for it.
     Blocking,
 }
 
@@ -27,8 +27,8 @@ pub enum Need {
 #[derive(Clone, Copy, Default)]
 pub struct Response {
     pub above_position: u64,
-    /// The weight of the descendants that it has already delivered.
-    pub weight: usize,
+    /// The memory size of the descendants that it has already delivered.
+    pub memory_bytes: usize,
 }
 
 pub struct MissingBatch {
@@ -108,7 +108,7 @@ impl Lane {
         let (ack_count, due_at) = (missing.acks.get_count(), missing.fetch.due_at);
         self.fetch_at = self.fetch_at.min(due_at);
         if ack_count >= context.weak_quorum {
-            self.require_batch(context, tip, Need::Vouched);
+            self.require_batch(context, tip, Need::WeaklyCertified);
         } else if acker == self.owner {
             self.require_batch(context, tip, Need::Announced);
         }
@@ -131,7 +131,7 @@ impl Lane {
             missing.acks.remove(acker);
             if had_ack
                 && !missing.has_child
-                && missing.need == Some(Need::Vouched)
+                && missing.need == Some(Need::WeaklyCertified)
                 && missing.acks.get_count() < context.weak_quorum
             {
                 // No correct replica need hold it any more, but an owner that has acked it still may.
@@ -171,8 +171,8 @@ impl Lane {
         if need == Need::Proposed {
             self.await_tip(context, tip);
         }
-        if need >= Need::Vouched {
-            self.mark_vouched(context, tip);
+        if need >= Need::WeaklyCertified {
+            self.mark_weakly_certified(context, tip);
         }
         for acker in resolved.iter().flat_map(|missing| missing.acks.list_members()) {
             self.record_ack(context, acker, tip);
@@ -187,11 +187,13 @@ impl Lane {
         if fetched.fetch.sources.is_empty() || !parent.fetch.sources.is_empty() {
             return;
         }
-        let weight = fetched.response.weight + compute_batch_weight(batch);
-        if weight < MAX_RESPONSE_WEIGHT && parent_tip.position > fetched.response.above_position {
+        let memory_bytes = fetched.response.memory_bytes + compute_batch_memory(batch);
+        if memory_bytes < MAX_RESPONSE_MEMORY
+            && parent_tip.position > fetched.response.above_position
+        {
             parent.fetch.due_at = parent.fetch.due_at.max(fetched.fetch.due_at);
             parent.fetch.sources.clone_from(&fetched.fetch.sources);
-            parent.response = Response { weight, ..fetched.response };
+            parent.response = Response { memory_bytes, ..fetched.response };
         } else {
             parent.fetch.due_at = now;
             self.fetch_at = now;
@@ -206,10 +208,10 @@ impl Lane {
             return executed;
         }
         let below = get_tip_range(0, tip.position - 1);
-        let held = self.batches.range(below.clone()).next_back().map(|(tip, _)| tip.position);
+        let pending = self.batches.range(below.clone()).next_back().map(|(tip, _)| tip.position);
         let mut missing = self.missing.range(below).rev();
         let fetched_separately =
-            missing.find(|(_, entry)| entry.need >= Some(need.min(Need::Vouched)));
-        held.max(fetched_separately.map(|(tip, _)| tip.position)).unwrap_or(executed)
+            missing.find(|(_, entry)| entry.need >= Some(need.min(Need::WeaklyCertified)));
+        pending.max(fetched_separately.map(|(tip, _)| tip.position)).unwrap_or(executed)
     }
 }

@@ -28,7 +28,7 @@ pub struct OrderingState {
     /// Proposed tips that may not exist. They count as proposed once they are certified, so that a
     /// lying leader cannot cover a lane by inventing a position.
     unconfirmed_proposals: VecDeque<Tip>,
-    newest_proposal: Tip,
+    latest_proposal: Tip,
     /// The position and time of the oldest proposal that is not certified yet.
     optimistic_proposal: Option<(u64, Micros)>,
     optimism_penalty: Penalty,
@@ -45,8 +45,8 @@ impl OrderingState {
         self.certified.back().map_or(0, |entry| entry.tip.position)
     }
 
-    pub fn get_newest_proposal(&self) -> Tip {
-        self.newest_proposal
+    pub fn get_latest_proposal(&self) -> Tip {
+        self.latest_proposal
     }
 
     pub fn record_acked(&mut self, tip: Tip) {
@@ -98,7 +98,7 @@ impl OrderingState {
     /// Notes a proposal of `tip`. If no live proposal covers it yet, returns the highest position
     /// that one does. A void proposal does not count, or it would hide the delay of the real one.
     pub fn record_proposal(&mut self, now: Micros, tip: Tip, is_known: bool) -> Option<u64> {
-        self.newest_proposal = tip;
+        self.latest_proposal = tip;
         if tip.position <= self.proposed_position {
             return None;
         }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use wulan_types::{Batch, BatchId, Micros, Tip};
 
-use super::{HeldBatch, Lane, Need, get_parent_tip, has_payload};
+use super::{Lane, Need, PendingBatch, get_parent_tip, has_payload};
 use crate::Output;
-use crate::config::compute_batch_weight;
+use crate::config::compute_batch_memory;
 use crate::context::Context;
 
 /// How many of a stalled lane's lowest acks a refresh repeats.
@@ -54,7 +54,7 @@ pub enum Validity {
     Invalid,
 }
 
-impl HeldBatch {
+impl PendingBatch {
     /// Outputs the batch's log record, unless it has one.
     pub fn start_write(&mut self, context: &mut Context) {
         if self.durability.needs_write() {
@@ -78,20 +78,20 @@ impl HeldBatch {
 
     /// Returns whether its ack needs either more acks or the full form.
     pub fn is_unverifiable(&self) -> bool {
-        !self.is_vouched && !self.batch.is_full()
+        !self.is_weakly_certified && !self.batch.is_full()
     }
 
     fn start_verification(&mut self, context: &mut Context) {
-        if self.validity == Validity::Unknown && !self.is_vouched && self.batch.is_full() {
+        if self.validity == Validity::Unknown && !self.is_weakly_certified && self.batch.is_full() {
             self.validity = Validity::Verifying { started_at: context.now };
             context.outputs.push(Output::Verify(self.batch.clone()));
         }
     }
 
     fn queue_ack(&self, context: &mut Context) {
-        // Members with the compact form cannot vote until it is vouched.
+        // Members with the compact form cannot vote until it is weakly certified.
         let is_awaited = !context.timing.is_optimistic
-            || (self.batch.header.value.partial.is_some() && !self.is_vouched);
+            || (self.batch.header.value.partial.is_some() && !self.is_weakly_certified);
         // An own batch is its own ack.
         let interval = (self.batch.id.lane != context.keyring.own_id && has_payload(&self.batch))
             .then(|| context.timing.get_ack_interval(is_awaited));
@@ -99,7 +99,8 @@ impl HeldBatch {
     }
 
     fn is_valid(&self) -> bool {
-        self.validity == Validity::Valid || (self.is_vouched && self.validity != Validity::Invalid)
+        self.validity == Validity::Valid
+            || (self.is_weakly_certified && self.validity != Validity::Invalid)
     }
 }
 
@@ -114,7 +115,7 @@ impl Lane {
             cursor = Bound::Excluded(tip);
             let parent_position = tip.position - 1;
             if parent_position > connected_position
-                && !self.list_forks(parent_position).any(|held| held.is_admitted)
+                && !self.list_forks(parent_position).any(|pending| pending.is_admitted)
             {
                 break;
             }
@@ -129,35 +130,36 @@ impl Lane {
         let Some((is_parent_logged, is_parent_acked)) = self.check_parent(tip) else {
             return Micros::MAX;
         };
-        let Some(held) = self.batches.get_mut(&tip) else { return Micros::MAX };
+        let Some(pending) = self.batches.get_mut(&tip) else { return Micros::MAX };
         let is_own = self.owner == context.keyring.own_id;
-        if !held.is_admitted {
-            let is_restricted = !held.is_awaited
-                && self.weight_limit.is_some_and(|limit| self.admitted_weight >= limit);
-            if !held.is_vouched && (self.is_closed || is_restricted) {
+        if !pending.is_admitted {
+            let is_restricted = !pending.is_awaited
+                && self.memory_limit.is_some_and(|limit| self.admitted_memory >= limit);
+            if !pending.is_weakly_certified && (self.is_closed || is_restricted) {
                 return Micros::MAX;
             }
-            if !held.is_vouched && !is_own && !self.throttle.is_ready(context.now) {
+            if !pending.is_weakly_certified && !is_own && !self.throttle.is_ready(context.now) {
                 return self.throttle.get_ready_at();
             }
             // The discount lets a receiver drain a backlog of a lane that runs at its limit.
-            // Vouched batches are charged too, or a lane could use each receiver's budget in turn.
-            let cost = context.limits.compute_batch_cost(&held.batch) / 5 * 4;
+            // Weakly certified batches are charged too, or a lane could use each receiver's budget in turn.
+            let cost = context.limits.compute_batch_cost(&pending.batch) / 5 * 4;
             self.throttle.charge_cost(context.now, cost);
-            held.is_admitted = true;
-            self.admitted_weight += compute_batch_weight(&held.batch);
-            if held.is_unverifiable() && !held.is_awaited {
-                held.full_form_fetch.due_at = context.now + context.timing.get_hedge_loss_timeout();
-                self.fetch_at = self.fetch_at.min(held.full_form_fetch.due_at);
+            pending.is_admitted = true;
+            self.admitted_memory += compute_batch_memory(&pending.batch);
+            if pending.is_unverifiable() && !pending.is_awaited {
+                pending.full_form_fetch.due_at =
+                    context.now + context.timing.get_hedge_loss_timeout();
+                self.fetch_at = self.fetch_at.min(pending.full_form_fetch.due_at);
             }
         }
-        held.start_write(context);
-        held.start_verification(context);
-        held.is_logged = is_parent_logged && held.is_valid();
-        if is_parent_acked && held.is_logged && held.durability.is_synced() {
-            held.is_acked = true;
-            held.acked_at = Some(context.now);
-            held.queue_ack(context);
+        pending.start_write(context);
+        pending.start_verification(context);
+        pending.is_logged = is_parent_logged && pending.is_valid();
+        if is_parent_acked && pending.is_logged && pending.durability.is_synced() {
+            pending.is_acked = true;
+            pending.acked_at = Some(context.now);
+            pending.queue_ack(context);
             self.unacked.remove(&tip);
             self.ordering.record_acked(tip);
             self.record_ack(context, context.keyring.own_id, tip);
@@ -179,19 +181,19 @@ impl Lane {
 
     /// Schedules the fetch of what a vote for `tip` waits for.
     pub fn await_tip(&mut self, context: &mut Context, mut tip: Tip) {
-        let fetch_at = context.now + context.timing.get_vouching_timeout();
+        let fetch_at = context.now + context.timing.get_weak_certification_timeout();
         while self.is_pending(tip) {
-            let Some(held) = self.batches.get_mut(&tip) else {
+            let Some(pending) = self.batches.get_mut(&tip) else {
                 return self.require_batch(context, tip, Need::Proposed);
             };
-            if held.is_acked || std::mem::replace(&mut held.is_awaited, true) {
+            if pending.is_acked || std::mem::replace(&mut pending.is_awaited, true) {
                 return;
             }
-            if held.is_unverifiable() {
-                held.full_form_fetch.due_at = fetch_at;
+            if pending.is_unverifiable() {
+                pending.full_form_fetch.due_at = fetch_at;
                 self.fetch_at = self.fetch_at.min(fetch_at);
             }
-            tip = get_parent_tip(&held.batch);
+            tip = get_parent_tip(&pending.batch);
         }
     }
 
@@ -203,8 +205,11 @@ impl Lane {
         let position = self.executed.position;
         let is_stalled =
             is_forced || std::mem::replace(&mut self.refreshed_position, position) == position;
-        let mut acked =
-            self.batches.values().filter(|held| held.is_acked).map(|held| held.batch.id);
+        let mut acked = self
+            .batches
+            .values()
+            .filter(|pending| pending.is_acked)
+            .map(|pending| pending.batch.id);
         let highest = acked.next_back();
         if is_stalled {
             acks.extend(acked.by_ref().take(REPEATED_LOWEST_COUNT));
@@ -218,9 +223,9 @@ impl Lane {
             acks.extend(acked.skip(skipped_count).take(REPEATED_LOWEST_COUNT));
             self.repeated_ack_count = skipped_count + REPEATED_LOWEST_COUNT;
             // A proposal may wait for acks of a fork that is neither the highest nor the lowest.
-            let proposed = self.ordering.get_newest_proposal();
-            let held = self.batches.get(&proposed).filter(|held| held.is_acked);
-            acks.extend(held.map(|held| held.batch.id));
+            let proposed = self.ordering.get_latest_proposal();
+            let pending = self.batches.get(&proposed).filter(|pending| pending.is_acked);
+            acks.extend(pending.map(|pending| pending.batch.id));
         }
         acks.extend(highest);
     }

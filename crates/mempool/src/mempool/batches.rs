@@ -5,7 +5,7 @@ use std::sync::Arc;
 use wulan_types::{Batch, BatchForm, BatchId, Micros, ReplicaId, Tip};
 
 use super::Mempool;
-use crate::config::{MAX_RESPONSE_WEIGHT, compute_batch_weight, compute_form_weight};
+use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory, compute_form_memory};
 use crate::fetcher::MAX_RANGES_PER_MESSAGE;
 use crate::lane::{Durability, Need, Validity, get_parent_tip};
 use crate::rate::compute_cost;
@@ -24,10 +24,10 @@ impl Mempool {
     pub fn restore_batch(&mut self, batch: Arc<Batch>) {
         let id = batch.id;
         let Some(lane) = self.lanes.get_mut(usize::from(id.lane)) else { return };
-        if let Some(held) = lane.insert_batch(&mut self.context, batch.clone()) {
-            held.durability = Durability::RESTORED;
+        if let Some(pending) = lane.insert_batch(&mut self.context, batch.clone()) {
+            pending.durability = Durability::RESTORED;
             if batch.is_full() {
-                held.batch = batch;
+                pending.batch = batch;
             }
         }
         if id.lane == self.context.keyring.own_id {
@@ -39,10 +39,10 @@ impl Mempool {
     pub fn insert_certified_batch(&mut self, batch: Arc<Batch>) {
         let Some(lane) = self.lanes.get_mut(usize::from(batch.id.lane)) else { return };
         let tip = batch.id.get_tip();
-        if let Some(held) = lane.insert_batch(&mut self.context, batch.clone()) {
-            held.upgrade_form(&mut self.context, batch);
-            held.start_write(&mut self.context);
-            lane.mark_vouched(&mut self.context, tip);
+        if let Some(pending) = lane.insert_batch(&mut self.context, batch.clone()) {
+            pending.upgrade_form(&mut self.context, batch);
+            pending.start_write(&mut self.context);
+            lane.mark_weakly_certified(&mut self.context, tip);
         }
     }
 
@@ -62,17 +62,17 @@ impl Mempool {
             }
             return;
         }
-        if let Some(held) = lane.batches.get_mut(&tip) {
+        if let Some(pending) = lane.batches.get_mut(&tip) {
             // Otherwise faulty holders could make every replica store and verify a correct lane.
             let is_expected = batch.get_assigned_form(self.context.keyring.own_id)
                 == BatchForm::Full
-                || (!held.is_vouched
-                    && (from == id.lane || held.full_form_fetch.attempt_count > 0));
-            if is_expected && batch.get_form() > held.batch.get_form() {
+                || (!pending.is_weakly_certified
+                    && (from == id.lane || pending.full_form_fetch.attempt_count > 0));
+            if is_expected && batch.get_form() > pending.batch.get_form() {
                 if from != id.lane {
                     self.fetcher.record_delivery(&mut self.context, from, &batch);
                 }
-                held.upgrade_form(&mut self.context, batch);
+                pending.upgrade_form(&mut self.context, batch);
                 lane.process_at = 0;
             }
         } else if self.accept_batch(from, &batch) {
@@ -95,16 +95,16 @@ impl Mempool {
         if is_relayed && need < Some(min_need) {
             return false;
         }
-        // A vouched batch is valid, and its lane must advance whatever its owner has used up.
-        if !is_relayed && !self.check_owners_fork(batch) && need < Some(Need::Vouched) {
+        // A weakly certified batch is valid, and its lane must advance whatever its owner has used up.
+        if !is_relayed && !self.check_owners_fork(batch) && need < Some(Need::WeaklyCertified) {
             return false;
         }
         let (context, lane) = (&mut self.context, &mut self.lanes[usize::from(owner)]);
-        if !lane.has_room(context, tip, need) {
+        if !lane.has_capacity(context, tip, need) {
             return false;
         }
         // A lying leader must not be able to put forged batches in a correct member's lane.
-        if is_relayed && need < Some(Need::Vouched) {
+        if is_relayed && need < Some(Need::WeaklyCertified) {
             let cost = context.limits.compute_batch_cost(batch);
             if !self.quotas[usize::from(from)].relays.admit_cost(context.now, cost)
                 || !context.keyring.committee.verify_signed(&batch.header)
@@ -187,12 +187,12 @@ impl Mempool {
     pub fn handle_batch_synced(&mut self, now: Micros, id: BatchId) {
         self.context.set_time(now);
         let Some(lane) = self.lanes.get_mut(usize::from(id.lane)) else { return };
-        let Some(held) = lane.batches.get_mut(&id.get_tip()) else { return };
-        held.durability.record_sync();
+        let Some(pending) = lane.batches.get_mut(&id.get_tip()) else { return };
+        pending.durability.record_sync();
         lane.process_at = 0;
         let is_own = id.lane == self.context.keyring.own_id;
-        if is_own && held.durability.is_synced() && !held.is_vouched {
-            self.sender.add_own_batch(&self.context, held.batch.clone(), held.acks);
+        if is_own && pending.durability.is_synced() && !pending.is_weakly_certified {
+            self.sender.add_own_batch(&self.context, pending.batch.clone(), pending.acks);
         }
     }
 
@@ -200,9 +200,9 @@ impl Mempool {
     pub fn handle_batch_verified(&mut self, now: Micros, id: BatchId, is_valid: bool) {
         self.context.set_time(now);
         let Some(lane) = self.lanes.get_mut(usize::from(id.lane)) else { return };
-        let Some(held) = lane.batches.get_mut(&id.get_tip()) else { return };
-        let Validity::Verifying { started_at } = held.validity else { return };
-        held.validity = if is_valid { Validity::Valid } else { Validity::Invalid };
+        let Some(pending) = lane.batches.get_mut(&id.get_tip()) else { return };
+        let Validity::Verifying { started_at } = pending.validity else { return };
+        pending.validity = if is_valid { Validity::Valid } else { Validity::Invalid };
         lane.process_at = 0;
         self.context.timing.record_verification(self.context.now - started_at);
     }
@@ -215,21 +215,22 @@ impl Mempool {
                 / FULL_RATE_PEER_COUNT.max(busy_count as u64);
         for range in ranges.iter().take(MAX_RANGES_PER_MESSAGE) {
             let mut id = range.tip;
-            let mut response_weight = 0;
-            while id.position > range.above_position && response_weight < MAX_RESPONSE_WEIGHT {
+            let mut response_memory = 0;
+            while id.position > range.above_position && response_memory < MAX_RESPONSE_MEMORY {
                 if !self.quotas[usize::from(peer)].fetches.is_ready(now)
                     || self.sender.is_window_closed(&self.context, peer)
                 {
                     return;
                 }
                 let batch = self.prepare_response(peer, &id, range.needs_full_form);
-                let weight = batch.as_deref().map_or(RANGE_OVERHEAD_BYTES, compute_form_weight);
-                let cost = compute_cost(weight, bytes_per_s);
+                let memory_bytes =
+                    batch.as_deref().map_or(RANGE_OVERHEAD_BYTES, compute_form_memory);
+                let cost = compute_cost(memory_bytes, bytes_per_s);
                 self.quotas[usize::from(peer)].fetches.charge_cost(now, cost);
                 let Some(batch) = batch else { break };
                 let parent = get_parent_tip(&batch);
                 id = BatchId { lane: id.lane, position: parent.position, digest: parent.digest };
-                response_weight += compute_batch_weight(&batch);
+                response_memory += compute_batch_memory(&batch);
                 if !self.sender.send_response(&mut self.context, peer, batch) {
                     break;
                 }
@@ -244,21 +245,21 @@ impl Mempool {
         id: &BatchId,
         needs_full_form: bool,
     ) -> Option<Arc<Batch>> {
-        let Some(held) = self.lanes.get(usize::from(id.lane))?.batches.get(&id.get_tip()) else {
+        let Some(pending) = self.lanes.get(usize::from(id.lane))?.batches.get(&id.get_tip()) else {
             let batch = self.executed_batches.get_batch(id).filter(|_| !needs_full_form)?;
             return Some(convert_to_form(batch, BatchForm::Compact));
         };
         // An own batch that leaves before its sync could be signed again, differently, after a crash.
-        if id.lane == self.context.keyring.own_id && !held.durability.is_synced() {
+        if id.lane == self.context.keyring.own_id && !pending.durability.is_synced() {
             return None;
         }
         let form = match needs_full_form {
             // The acks of f + 1 correct replicas are on their way to `peer`.
-            true if held.acks.get_count() >= self.context.quorum => return None,
+            true if pending.acks.get_count() >= self.context.quorum => return None,
             true => BatchForm::Full,
-            false if held.is_vouched => BatchForm::Compact,
-            false => held.batch.get_assigned_form(peer),
+            false if pending.is_weakly_certified => BatchForm::Compact,
+            false => pending.batch.get_assigned_form(peer),
         };
-        Some(convert_to_form(&held.batch, form))
+        Some(convert_to_form(&pending.batch, form))
     }
 }

@@ -8,7 +8,7 @@ use wulan_types::{
 };
 
 use super::Mempool;
-use crate::lane::{HeldBatch, Lane, Need};
+use crate::lane::{Lane, Need, PendingBatch};
 use crate::lane_window::enforce_window;
 use crate::{LaneProgress, Output};
 
@@ -93,21 +93,21 @@ impl Mempool {
         self.lanes.iter_mut().zip(&cut.tips).map(check_tip).min().unwrap_or(Availability::Stored)
     }
 
-    /// Records that a correct replica has voted for `cut`, which vouches for its batches without acks.
-    pub fn vouch_for_cut(&mut self, now: Micros, cut: &Cut) {
+    /// Records that a correct replica has voted for `cut`, which weakly certifies its batches without acks.
+    pub fn mark_cut_weakly_certified(&mut self, now: Micros, cut: &Cut) {
         self.context.set_time(now);
         for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
-            lane.mark_vouched(&mut self.context, tip);
+            lane.mark_weakly_certified(&mut self.context, tip);
         }
     }
 
-    /// Fetches the vouched batches of `cut` beyond all limits, because no later cut can execute
+    /// Fetches the weakly certified batches of `cut` beyond all limits, because no later cut can execute
     /// before it. Forks could otherwise fill a window, and keep a quorum from voting.
     pub fn require_cut(&mut self, now: Micros, cut: &Cut) {
         self.context.set_time(now);
         for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
-            if lane.get_availability(tip) == Availability::Vouched {
-                lane.require_vouched_chain(&self.context, tip);
+            if lane.get_availability(tip) == Availability::WeaklyCertified {
+                lane.require_weakly_certified_chain(&self.context, tip);
             }
         }
     }
@@ -123,7 +123,7 @@ impl Mempool {
     }
 
     /// Notes an accepted proposal.
-    pub fn note_proposed(&mut self, now: Micros, cut: &Cut) {
+    pub fn record_proposed(&mut self, now: Micros, cut: &Cut) {
         self.context.set_time(now);
         for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
             if let Some(delay_us) = lane.record_proposal(self.context.now, tip) {
@@ -134,7 +134,7 @@ impl Mempool {
     }
 
     /// Suspends the censorship timers of the positions that `cut` covers, until it executes or is void.
-    pub fn note_committed(&mut self, cut: &Cut) {
+    pub fn record_committed(&mut self, cut: &Cut) {
         for (lane, tip) in self.lanes.iter_mut().zip(&cut.tips) {
             lane.ordering.record_commit(tip.position);
         }
@@ -149,7 +149,7 @@ impl Mempool {
                 lane.record_proposal(self.context.now, tip);
             }
         }
-        committed.iter().for_each(|cut| self.note_committed(cut));
+        committed.iter().for_each(|cut| self.record_committed(cut));
     }
 
     /// Returns when the oldest certified tip that no committed cut covers became due for proposal.
@@ -233,8 +233,8 @@ impl Mempool {
         }
         for batch in &batches {
             let lane = &mut self.lanes[usize::from(batch.id.lane)];
-            if let Some(held) = lane.batches.get_mut(&batch.id.get_tip()) {
-                held.start_write(&mut self.context);
+            if let Some(pending) = lane.batches.get_mut(&batch.id.get_tip()) {
+                pending.start_write(&mut self.context);
             }
         }
         Some(batches)
@@ -246,7 +246,7 @@ impl Mempool {
         lane.is_some_and(|lane| !lane.is_pending(tip) || lane.batches.contains_key(&tip))
     }
 
-    /// Keeps the batches of the newest `block_count` calls of [`Self::advance_lanes`] servable,
+    /// Keeps the batches of the latest `block_count` calls of [`Self::advance_lanes`] servable,
     /// whatever the retention limits. Until a block is certified, catch-up cannot serve its
     /// batches, and its certificate may need the signatures of peers that lack them.
     pub fn set_uncertified_block_count(&mut self, block_count: u64) {
@@ -269,10 +269,10 @@ impl Mempool {
         for (lane, &progress) in self.lanes.iter_mut().zip(progress) {
             let removed = lane.advance_prefix(progress);
             // Every executed batch has a log record. Others are forks or junk.
-            let is_logged = |held: &HeldBatch| held.durability.has_record();
+            let is_logged = |pending: &PendingBatch| pending.durability.has_record();
             self.router.record_execution(context, lane, &removed);
-            for held in removed.into_iter().filter(is_logged) {
-                self.executed_batches.insert_batch(context.now, held.batch);
+            for pending in removed.into_iter().filter(is_logged) {
+                self.executed_batches.insert_batch(context.now, pending.batch);
             }
             if lane.owner == context.keyring.own_id {
                 self.producer.advance_prefix(lane.executed);

@@ -3,7 +3,7 @@
 use wulan_types::{Control, Digest, MAX_BATCH_BYTES, Micros, Refusal, ReplicaId, Request};
 
 use super::Mempool;
-use crate::config::compute_request_weight;
+use crate::config::compute_request_memory;
 use crate::{AdmissionState, LaneStatus, Message, Output};
 
 impl Mempool {
@@ -52,8 +52,8 @@ impl Mempool {
         sequence_number: u64,
         requests: Vec<Request>,
     ) {
-        let weight: usize = requests.iter().map(compute_request_weight).sum();
-        if requests.is_empty() || weight > MAX_BATCH_BYTES {
+        let memory_bytes: usize = requests.iter().map(compute_request_memory).sum();
+        if requests.is_empty() || memory_bytes > MAX_BATCH_BYTES {
             return;
         }
         if self.producer.has_capacity(

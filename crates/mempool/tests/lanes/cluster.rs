@@ -53,7 +53,7 @@ pub struct Counters {
     pub received_batch_bytes: usize,
     pub ack_messages: usize,
     pub ack_entries: usize,
-    pub turns: usize,
+    pub iterations: usize,
     pub busy_time: Duration,
     pub peak_memory_bytes: usize,
 }
@@ -119,7 +119,7 @@ pub struct Cluster {
     config: MempoolConfig,
     terminal: Arc<dyn Signer>,
     slots: Vec<Slot>,
-    verdicts: HashMap<BatchId, bool>,
+    verification_results: HashMap<BatchId, bool>,
     sequence_number: u64,
     random: ChaCha8Rng,
 }
@@ -171,7 +171,7 @@ impl Cluster {
             outstanding: HashMap::new(),
             config,
             slots: Vec::new(),
-            verdicts: HashMap::new(),
+            verification_results: HashMap::new(),
             sequence_number: 0,
             random: ChaCha8Rng::seed_from_u64(1),
         }
@@ -250,7 +250,7 @@ impl Cluster {
                 self.update_environments();
             }
             self.now += TICK;
-            self.keys.committee.get_ids().for_each(|id| self.run_turn(id));
+            self.keys.committee.get_ids().for_each(|id| self.run_iteration(id));
             self.propose_cut();
         }
     }
@@ -305,7 +305,7 @@ impl Cluster {
         });
     }
 
-    fn run_turn(&mut self, id: ReplicaId) {
+    fn run_iteration(&mut self, id: ReplicaId) {
         let (now, index) = (self.now, usize::from(id));
         if !self.replicas[index].is_up {
             return;
@@ -336,7 +336,7 @@ impl Cluster {
         if has_work || replica.mempool.get_deadline() <= Some(now + 1) {
             replica.mempool.poll(now);
             assert!(replica.mempool.get_deadline() > Some(now));
-            replica.counters.turns += 1;
+            replica.counters.iterations += 1;
             let (admission, expired) = replica.mempool.update_admission();
             replica.is_refusing = admission.refused_banks.contains(id);
             self.results.refused_count += expired.len();
@@ -358,7 +358,7 @@ impl Cluster {
         while let Some(slot) = self.slots.get(replica.noted_count)
             && (id == 0 || slot.visible_at <= self.now)
         {
-            replica.mempool.note_proposed(self.now, &slot.cut);
+            replica.mempool.record_proposed(self.now, &slot.cut);
             replica.noted_count += 1;
         }
         for slot in &mut self.slots[replica.committed_count..replica.noted_count] {
@@ -375,7 +375,7 @@ impl Cluster {
         while let Some(slot) = self.slots[..replica.noted_count].get(replica.committed_count)
             && slot.committed_at.is_some_and(|time| time <= self.now)
         {
-            replica.mempool.note_committed(&slot.cut);
+            replica.mempool.record_committed(&slot.cut);
             replica.committed_count += 1;
         }
         replica.noted_count > previous_count
@@ -426,7 +426,7 @@ impl Cluster {
 
     fn verify_batch(&mut self, batch: &Batch) -> bool {
         *self
-            .verdicts
+            .verification_results
             .entry(batch.id)
             .or_insert_with(|| batch.verify_signatures(&self.keys.committee))
     }

@@ -1,4 +1,4 @@
-//! Lossy links, crashes and lying replicas. A liar is a stopped replica whose packets a test forges.
+//! Lossy links, crashes and lying replicas. A Byzantine replica is a stopped replica whose packets a test forges.
 
 use std::sync::Arc;
 
@@ -10,10 +10,10 @@ use wulan_types::{
 use crate::cluster::{Cluster, Packet, Results};
 use crate::load::{create_small_cluster, scale_down_cluster};
 
-const LIARS: [ReplicaId; 2] = [5, 6];
+const BYZANTINE_IDS: [ReplicaId; 2] = [5, 6];
 const CORRECT: std::ops::Range<ReplicaId> = 0..5;
 
-fn create_cluster_with_liars() -> Cluster {
+fn create_cluster_with_byzantine_replicas() -> Cluster {
     let mut cluster = Cluster::new(7, 20 * MILLISECOND, MempoolConfig::default());
     cluster.replicas[5..].iter_mut().for_each(|replica| replica.is_up = false);
     cluster
@@ -48,15 +48,15 @@ fn send_batches(cluster: &mut Cluster, batches: &[Arc<Batch>], receivers: &[Repl
     }
 }
 
-fn send_liar_acks(cluster: &mut Cluster, acks: Vec<BatchId>) {
+fn send_byzantine_acks(cluster: &mut Cluster, acks: Vec<BatchId>) {
     let packet = Packet::Message(Message::Acks {
         acks,
         incarnation: u64::MAX,
         deliveries: Vec::new(),
         lane_status: LaneStatus::AVAILABLE,
     });
-    for liar in LIARS {
-        CORRECT.for_each(|to| cluster.send_packet(liar, to, &packet));
+    for byzantine_id in BYZANTINE_IDS {
+        CORRECT.for_each(|to| cluster.send_packet(byzantine_id, to, &packet));
     }
 }
 
@@ -97,7 +97,7 @@ fn total_outage_heals_without_reconnection() {
 
 #[test]
 fn forked_lane_executes_one_chain_and_yields_evidence() {
-    let mut cluster = create_cluster_with_liars();
+    let mut cluster = create_cluster_with_byzantine_replicas();
     let (first, second) = (create_chain(&mut cluster, 40), create_chain(&mut cluster, 30));
     send_batches(&mut cluster, &first, &[0]);
     send_batches(&mut cluster, &second, &[1, 2, 3, 4]);
@@ -113,9 +113,9 @@ fn forked_lane_executes_one_chain_and_yields_evidence() {
 }
 
 #[test]
-fn bad_client_signature_that_all_liars_ack_never_executes() {
+fn bad_client_signature_that_all_byzantine_replicas_ack_never_executes() {
     for replication in Replication::ALL {
-        let mut cluster = create_cluster_with_liars();
+        let mut cluster = create_cluster_with_byzantine_replicas();
         cluster.replication = replication;
         let valid = create_chain(&mut cluster, 1).remove(0);
         let mut bytes = cluster.create_request().get_bytes().to_vec();
@@ -127,7 +127,7 @@ fn bad_client_signature_that_all_liars_ack_never_executes() {
             vec![Request::decode(bytes.into()).unwrap()],
         );
         let child = sign_batch(&cluster, 6, invalid.id.get_tip(), Vec::new());
-        send_liar_acks(&mut cluster, vec![invalid.id, child.id]);
+        send_byzantine_acks(&mut cluster, vec![invalid.id, child.id]);
         send_batches(&mut cluster, &[valid.clone(), invalid, child], &[0, 1, 2, 3, 4]);
         cluster.run_for(SECOND);
         assert_eq!(list_executed_tips(&cluster, 6), [valid.id.get_tip(); 5]);
@@ -135,12 +135,12 @@ fn bad_client_signature_that_all_liars_ack_never_executes() {
 }
 
 #[test]
-fn vouched_batch_is_fetched_past_silent_ackers_and_certified_everywhere() {
-    let mut cluster = create_cluster_with_liars();
+fn weakly_certified_batch_is_fetched_past_silent_ackers_and_certified_everywhere() {
+    let mut cluster = create_cluster_with_byzantine_replicas();
     cluster.is_stalled = true;
     let chain = create_chain(&mut cluster, 20);
     send_batches(&mut cluster, &chain, &[4]);
-    send_liar_acks(&mut cluster, vec![chain[19].id]);
+    send_byzantine_acks(&mut cluster, vec![chain[19].id]);
     cluster.run_for(100 * MILLISECOND);
     for replica in &mut cluster.replicas[..5] {
         assert_eq!(
@@ -157,7 +157,7 @@ fn withholding_lanes_cost_at_most_one_fetch() {
     let mut cluster = scale_down_cluster(50 * MILLISECOND, config);
     cluster.drop_rule = Box::new(|from, to, packet| match packet {
         Packet::Batch(batch) => {
-            LIARS.contains(&from) && (batch.id.lane != from || to % 5 / 2 == from % 5)
+            BYZANTINE_IDS.contains(&from) && (batch.id.lane != from || to % 5 / 2 == from % 5)
         }
         Packet::Message(_) => false,
     });
@@ -198,7 +198,7 @@ fn lane_that_sends_only_to_the_leader_loses_optimism() {
 fn dropped_forwards_are_taken_back_and_their_targets_barred() {
     let mut cluster = create_small_cluster(20 * MILLISECOND);
     cluster.drop_rule = Box::new(|_, to, packet| {
-        LIARS.contains(&to) && matches!(packet, Packet::Message(Message::Forward { .. }))
+        BYZANTINE_IDS.contains(&to) && matches!(packet, Packet::Message(Message::Forward { .. }))
     });
     cluster.set_load(3_000, 60);
     cluster.run_for(SECOND);
@@ -229,10 +229,10 @@ fn flood_is_held_to_rate_and_memory_limits() {
             position: u64::MAX >> (index % 64),
             digest,
         });
-        send_liar_acks(&mut cluster, junk_ids.collect());
+        send_byzantine_acks(&mut cluster, junk_ids.collect());
         cluster.run_for(10 * MILLISECOND);
     }
-    // The liars sent 100 MB, and lane 6 offered 10,000 requests a second against a limit of 1,500.
+    // The Byzantine replicas sent 100 MB, and lane 6 offered 10,000 requests a second against a limit of 1,500.
     assert!(cluster.results.duplicate_count > 1_500, "{}", cluster.results.duplicate_count);
     assert!(
         cluster.results.duplicate_count < 6 * 1_500 + 200,
@@ -256,11 +256,13 @@ fn flood_above_capacity_does_not_starve_correct_lanes() {
         if step == 800 {
             cluster.results = Results::default();
         }
-        for liar in LIARS {
-            let tip = &mut tips[usize::from(liar)];
-            // Each liar keeps 1.8 MB pending, which just fits the receive window.
-            while tip.position < cluster.replicas[0].executed[usize::from(liar)].position + 74 {
-                let batch = sign_batch(&cluster, liar, *tip, requests.clone());
+        for byzantine_id in BYZANTINE_IDS {
+            let tip = &mut tips[usize::from(byzantine_id)];
+            // Each Byzantine replica keeps 1.8 MB pending, which just fits the receive window.
+            while tip.position
+                < cluster.replicas[0].executed[usize::from(byzantine_id)].position + 74
+            {
+                let batch = sign_batch(&cluster, byzantine_id, *tip, requests.clone());
                 *tip = batch.id.get_tip();
                 send_batches(&mut cluster, &[batch], &[0, 1, 2, 3, 4]);
             }
@@ -305,23 +307,24 @@ fn fetches_close_a_gap_at_full_load() {
 
 #[test]
 fn faulty_owners_and_one_slow_link_do_not_postpone_fetches() {
-    let mut cluster = create_cluster_with_liars();
+    let mut cluster = create_cluster_with_byzantine_replicas();
     cluster.set_load(1_000, 20);
     cluster.replicas[3].batch_queue_delay = 200 * MILLISECOND;
     cluster.replicas[3].queued_sender = Some(4);
-    let chains = LIARS.map(|liar| {
-        let first = sign_batch(&cluster, liar, Tip::default(), Vec::new());
-        let sign_child =
-            |parent: &Arc<Batch>| Some(sign_batch(&cluster, liar, parent.id.get_tip(), Vec::new()));
+    let chains = BYZANTINE_IDS.map(|byzantine_id| {
+        let first = sign_batch(&cluster, byzantine_id, Tip::default(), Vec::new());
+        let sign_child = |parent: &Arc<Batch>| {
+            Some(sign_batch(&cluster, byzantine_id, parent.id.get_tip(), Vec::new()))
+        };
         std::iter::successors(Some(first), sign_child).take(4).collect::<Vec<_>>()
     });
-    // Replica 3 gets only the first batches, but again and again, so the liars' streams flow.
+    // Replica 3 gets only the first batches, but again and again, so the Byzantine replicas' streams flow.
     for step in 0..7 {
         for chain in &chains {
             send_batches(&mut cluster, &chain[..1], &[3]);
             if step == 5 {
                 send_batches(&mut cluster, chain, &[0, 1, 2, 4]);
-                send_liar_acks(&mut cluster, vec![chain[3].id]);
+                send_byzantine_acks(&mut cluster, vec![chain[3].id]);
             }
         }
         cluster.run_for(100 * MILLISECOND);

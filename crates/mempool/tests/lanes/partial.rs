@@ -66,7 +66,7 @@ fn holders_are_balanced_and_only_an_optimistic_leader_holds_every_lane() {
 }
 
 #[test]
-fn leader_on_short_links_proposes_vouched_tips_so_a_blocked_lane_delays_no_other() {
+fn leader_on_short_links_proposes_weakly_certified_tips_so_a_blocked_lane_delays_no_other() {
     let mut cluster = Cluster::new(31, ROUND_TRIP, MempoolConfig::default());
     cluster.replication = Replication::Partial;
     cluster.run_for(300 * MILLISECOND);

@@ -53,7 +53,7 @@ impl Acceptor {
         Ok(Self { context: context.clone(), conditions, listener, tls })
     }
 
-    /// Serves the newest connection of each peer and priority until the runtime stops.
+    /// Serves the latest connection of each peer and priority until the runtime stops.
     pub async fn run(self) {
         let acceptor = Arc::new(self);
         let mut handshakes = JoinSet::new();

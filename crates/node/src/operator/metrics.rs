@@ -48,7 +48,7 @@ fn register_activity(registry: &mut Registry, activity: &Activity) {
             &counters.verified_signatures,
         ),
         ("signature_groups", "Groups that the pools verified", &counters.signature_groups),
-        ("core_turns", "Turns of the core thread", &counters.core_turns),
+        ("core_turns", "Turns of the core thread", &counters.core_iterations),
         ("core_events", "Events that the core thread handled", &counters.core_events),
         ("dropped_peer_messages", "Messages over a peer's limit", &counters.dropped_peer_messages),
         ("malformed_peer_messages", "Undecodable messages", &counters.malformed_peer_messages),

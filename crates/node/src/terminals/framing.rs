@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wulan_types::{MAX_CLIENT_MESSAGE_BYTES, Refusal, encode_into};
 
-/// Every connection may buffer this much. A larger message draws on a shared budget.
+/// Every connection may buffer this much. A larger message is charged to a shared budget.
 const UNBUDGETED_FRAME_BYTES: usize = 4 * 1024;
 
 /// Holds no buffer between messages, so an idle connection costs almost nothing.

@@ -81,7 +81,7 @@ struct Outbox {
 
 pub(crate) struct Session {
     pub id: ConnectionId,
-    /// The driver's time of the newest receipt or answer, or zero before the first. Only an
+    /// The driver's time of the latest receipt or answer, or zero before the first. Only an
     /// enrolled key gets either.
     pub served_at: AtomicU64,
     /// The earliest time of the next notice. It is infinite unless the terminal accepts notices.

@@ -48,13 +48,13 @@ fn an_invalid_signature_fails_only_its_own_work() {
         Work::Member(MemberWork::Forward { from: 3, requests: mixed_requests }),
     ]);
     fixture.verifier.start_workers(2).unwrap();
-    let get_verdict = |event| match event {
+    let get_result = |event| match event {
         Event::BatchVerified { id, is_valid } => (id.lane, is_valid),
         Event::ForwardVerified { from, requests } => (from, !requests.is_empty()),
         _ => panic!("unexpected event"),
     };
-    let verdicts: Vec<_> = fixture.wait_for_events(4).into_iter().map(get_verdict).collect();
-    assert_eq!(verdicts, [(0, true), (1, false), (2, true), (3, false)]);
+    let results: Vec<_> = fixture.wait_for_events(4).into_iter().map(get_result).collect();
+    assert_eq!(results, [(0, true), (1, false), (2, true), (3, false)]);
     assert_eq!(fixture.activity.counters.signature_groups.get(), 1);
     let suspensions = [0, 1, 2, 3].map(|member| fixture.verifier.offenders.is_suspended(0, member));
     assert_eq!(suspensions, [false, true, false, true]);

@@ -72,7 +72,7 @@ impl ConnectionQuotas {
     }
 }
 
-/// The creation time of each terminal's newest query. Only a later query is certainly no repeat.
+/// The creation time of each terminal's latest query. Only a later query is certainly no repeat.
 #[derive(Default)]
 pub(super) struct QueryTimes(HashMap<PublicKey, Micros>);
 

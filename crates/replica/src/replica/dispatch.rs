@@ -139,8 +139,8 @@ impl Replica {
                 }
                 let answer = HandshakeAnswer {
                     nonce,
-                    batch: self.mempool.get_newest_header(from),
-                    vote: self.epochs.get_newest_vote(from),
+                    batch: self.mempool.get_latest_header(from),
+                    vote: self.epochs.get_latest_vote(from),
                     has_version_1_history: self.upgrade.is_some()
                         || self.executor.state.configuration.version_1_tip.is_some(),
                 };

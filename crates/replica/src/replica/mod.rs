@@ -220,7 +220,7 @@ impl Replica {
             self.membership.get_first_voting_epoch(&self.context, &self.executor.state);
         self.epochs.start_protocols(&mut self.context, &mut self.mempool, first_voting_epoch);
         self.epochs.poll_protocols(&mut self.context, &mut self.mempool);
-        let (_, leader, ..) = self.epochs.get_newest_progress();
+        let (_, leader, ..) = self.epochs.get_latest_progress();
         self.mempool.set_leader(leader);
     }
 
@@ -237,7 +237,7 @@ impl Replica {
         }
         self.advertise_rules_version();
         let state = &self.executor.state;
-        let (_, leader, started_at, executed_slot) = self.epochs.get_newest_progress();
+        let (_, leader, started_at, executed_slot) = self.epochs.get_latest_progress();
         let backlog_request_count = self.mempool.get_backlog_request_count();
         let progress = EpochProgress {
             configuration: state.learner.get_configuration(),

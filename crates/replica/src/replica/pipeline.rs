@@ -84,7 +84,7 @@ impl Replica {
         downloaded
             .list_batches()
             .for_each(|batch| self.mempool.insert_certified_batch(batch.clone()));
-        let cut = Arc::new(downloaded.outline.cut.clone());
+        let cut = Arc::new(downloaded.metadata.cut.clone());
         let executed = self.execute_cut(cut);
         if executed.is_none() {
             self.downloader.get_block_mut(height)?.require_all_batches();
@@ -144,8 +144,8 @@ impl Replica {
             &self.executor.state,
         );
         self.certifier.add_block(now, executed, record_count);
-        let newest_configuration = self.executor.state.learner.get_configuration();
-        self.context.require_rules_version(newest_configuration.rules_version);
+        let latest_configuration = self.executor.state.learner.get_configuration();
+        self.context.require_rules_version(latest_configuration.rules_version);
     }
 
     fn count_uncertified_blocks(&self) -> u64 {
@@ -176,7 +176,7 @@ impl Replica {
     /// has their certificates already.
     pub(super) fn certify_blocks(&mut self, is_replay: bool) {
         while let Some(downloaded) = self.downloader.take_block_up_to(self.executor.state.height) {
-            self.certifier.add_certificate(downloaded.outline.certificate);
+            self.certifier.add_certificate(downloaded.metadata.certificate);
         }
         if !is_replay {
             self.certifier.sign_headers(&mut self.context);
@@ -240,7 +240,7 @@ impl Replica {
         if self.snapshot_fetch.is_active() {
             self.snapshots.abandon_snapshot();
         }
-        if self.snapshot_fetch.is_promising(context.now) {
+        if self.snapshot_fetch.is_progressing(context.now) {
             return;
         }
         let state = &self.executor.state;
@@ -259,10 +259,10 @@ impl Replica {
             > EXCLUSION_MARGIN + context.environment.get_quorum_round_trip()
             && is_certified
             && !has_next_cut;
-        let needs_newest = self.is_behind || is_excluded || !self.epochs.is_voting();
+        let needs_latest = self.is_behind || is_excluded || !self.epochs.is_voting();
         let heights = self.certifier.certified_height + 1..=Height::MAX;
         self.downloader.send_requests(context, heights, |peer| {
-            if needs_newest { peer.progress.certified_height } else { peer.overdue_height }
+            if needs_latest { peer.progress.certified_height } else { peer.overdue_height }
         });
         if !self.is_behind {
             self.history_fill.advance_fill(context);

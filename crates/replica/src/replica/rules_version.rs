@@ -1,6 +1,6 @@
 //! Which rules version the next epoch has, and what a replica does about its own support.
 //!
-//! Each member orders its newest supported version in its lane. The first decision at which a
+//! Each member orders its latest supported version in its lane. The first decision at which a
 //! quorum supports the version that the consortium has approved activates it for the next epoch.
 
 use wulan_types::{BASE_RULES_VERSION, Control, RulesVersion, SECOND, get_quorum};

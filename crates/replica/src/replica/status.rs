@@ -48,7 +48,7 @@ pub struct MemberStatus {
     pub is_lane_closed: bool,
     /// Ordered proofs that it signed conflicting statements.
     pub offence_count: u32,
-    /// The newest rules version that it has advertised in its lane.
+    /// The latest rules version that it has advertised in its lane.
     pub supported_rules_version: RulesVersion,
 }
 
@@ -66,7 +66,7 @@ pub struct ReplicaStatus {
     /// f minus the members that are not healthy, and below zero if the cluster settles nothing.
     pub fault_margin: i64,
     pub member_health: Vec<MemberHealth>,
-    /// The newest decided epoch. The next four fields describe it.
+    /// The latest decided epoch. The next four fields describe it.
     pub epoch: Epoch,
     pub protocol: ProtocolKind,
     pub view: View,
@@ -129,7 +129,7 @@ impl Replica {
     pub(crate) fn create_status(&self, now: Micros) -> ReplicaStatus {
         let (state, context) = (&self.executor.state, &self.context);
         let configuration = state.learner.get_configuration();
-        let (view, ..) = self.epochs.get_newest_progress();
+        let (view, ..) = self.epochs.get_latest_progress();
         let leader = self.epochs.get_designated_leader();
         let own_id = context.keyring.own_id;
         let clock_offsets = self.compute_clock_offsets(now);

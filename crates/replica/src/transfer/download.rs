@@ -1,4 +1,4 @@
-//! Downloads certified blocks: first their outlines, then the missing batches from several peers.
+//! Downloads certified blocks: first their metadata, then the missing batches from several peers.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -14,36 +14,36 @@ use super::{MAX_BACKGROUND_BYTES, MAX_ITEM_COUNT};
 use crate::context::Context;
 use crate::peers::Peer;
 use crate::rate_limit::IntervalLimit;
-use crate::{BlockOutline, TransferRequest, TransferResponse};
+use crate::{BlockMetadata, TransferRequest, TransferResponse};
 
-/// The most outlines held, and the batch bytes above which only the next block is fetched.
+/// The most blocks with buffered metadata, and the batch bytes above which only the next block is fetched.
 const MAX_BLOCK_COUNT: usize = 512;
 const MAX_BUFFERED_BYTES: usize = 128 * 1024 * 1024;
-/// Outlines are requested from one more peer after two round trips and this margin. Otherwise
+/// Metadata is requested from one more peer after two round trips and this margin. Otherwise
 /// each silent peer would stop the download for a whole timeout.
 const HEDGING_MARGIN: Micros = 100 * MILLISECOND;
-const MAX_OUTLINE_REQUEST_COUNT: usize = 4;
-/// Peers time out on a replica that is kept behind. So the next few outlines are requested from a
+const MAX_METADATA_REQUEST_COUNT: usize = 4;
+/// Peers time out on a replica that is kept behind. So the metadata of the next few blocks is requested from a
 /// second peer after a round trip and this margin, and from f + 1 peers after twice that.
 const SHORT_HEDGING_MARGIN: Micros = 20 * MILLISECOND;
-const SHORT_OUTLINE_COUNT: usize = 8;
+const SHORT_METADATA_COUNT: usize = 8;
 /// Both the time without a certificate before ancestors are requested, and the time between requests.
 const ANCESTOR_INTERVAL: Micros = SECOND;
 
 #[derive(Clone)]
 enum BatchState {
-    /// The mempool held it when the outline arrived.
+    /// The mempool held it when the metadata arrived.
     Skipped,
     Missing,
     Requested,
     Received(Arc<Batch>),
 }
 
-/// A verified outline, with the batches that have arrived.
+/// Verified metadata, with the batches that have arrived.
 pub(crate) struct DownloadedBlock {
-    pub outline: BlockOutline,
+    pub metadata: BlockMetadata,
     pub source: ReplicaId,
-    /// One for each of the outline's batches.
+    /// One for each of the batches of the block.
     states: Vec<BatchState>,
 }
 
@@ -71,11 +71,11 @@ impl DownloadedBlock {
 
 #[derive(Clone)]
 enum Tag {
-    Outlines {
+    Metadata {
         first_height: Height,
         count: usize,
     },
-    /// Heights, with indexes into their outlines' batches.
+    /// Heights, with indexes into their lists of batches.
     Batches(Vec<(Height, usize)>),
 }
 
@@ -95,11 +95,12 @@ pub(crate) struct Downloader {
     proven_cuts: BTreeMap<Height, Arc<Cut>>,
 }
 
-fn verify_outline(committee: &Committee, outline: &BlockOutline) -> bool {
-    let header = &outline.certificate.header;
-    header.cut_digest == outline.cut.compute_digest()
-        && header.summary_digest == compute_summary_digest(&outline.batches, &outline.net_positions)
-        && outline.certificate.verify_signatures(committee)
+fn verify_metadata(committee: &Committee, metadata: &BlockMetadata) -> bool {
+    let header = &metadata.certificate.header;
+    header.cut_digest == metadata.cut.compute_digest()
+        && header.summary_digest
+            == compute_summary_digest(&metadata.batches, &metadata.net_positions)
+        && metadata.certificate.verify_signatures(committee)
 }
 
 impl Downloader {
@@ -162,10 +163,10 @@ impl Downloader {
             && let peers = context.peers.select_peers(|peer| get_height(peer) >= first_height)
             && peers.get_count() > 0
             && let Some((peer, max_count)) =
-                self.choose_outline_source(context, peers, first_height)
+                self.choose_metadata_source(context, peers, first_height)
         {
             let count = (heights.end() - first_height).min(max_count as u64 - 1) as usize + 1;
-            let request = TransferRequest::Outlines {
+            let request = TransferRequest::Metadata {
                 first_height,
                 count: count as u32,
                 with_results: self.with_results,
@@ -174,7 +175,7 @@ impl Downloader {
                 context,
                 peer,
                 request,
-                Tag::Outlines { first_height, count },
+                Tag::Metadata { first_height, count },
             );
         }
         while self.requests.list_in_flight().len() < self.max_request_count
@@ -182,8 +183,8 @@ impl Downloader {
         {}
     }
 
-    /// Returns the peer to ask for outlines and their count, unless the pending requests suffice.
-    fn choose_outline_source(
+    /// Returns the peer to ask for metadata and their count, unless the pending requests suffice.
+    fn choose_metadata_source(
         &self,
         context: &Context,
         peers: ReplicaSet,
@@ -191,13 +192,13 @@ impl Downloader {
     ) -> Option<(ReplicaId, usize)> {
         let round_trip = context.environment.get_quorum_round_trip();
         let pending = self.requests.list_pending(
-            |tag| matches!(tag, Tag::Outlines { first_height, .. } if *first_height == height),
+            |tag| matches!(tag, Tag::Metadata { first_height, .. } if *first_height == height),
         );
         let long = self.requests.list_pending(|tag| {
-            matches!(tag, Tag::Outlines { count, .. } if *count > SHORT_OUTLINE_COUNT || self.with_results)
+            matches!(tag, Tag::Metadata { count, .. } if *count > SHORT_METADATA_COUNT || self.with_results)
         });
-        // Outlines with results are large, and only fill the history.
-        let max_long_count = if self.with_results { 1 } else { MAX_OUTLINE_REQUEST_COUNT };
+        // Metadata with results is large, and only fills the history.
+        let max_long_count = if self.with_results { 1 } else { MAX_METADATA_REQUEST_COUNT };
         let is_long_due = long.len() < max_long_count
             && long
                 .iter()
@@ -213,7 +214,7 @@ impl Downloader {
             };
         let count = match (is_long_due, pending.len() < max_pending_count) {
             (true, _) => MAX_ITEM_COUNT,
-            (false, true) => SHORT_OUTLINE_COUNT,
+            (false, true) => SHORT_METADATA_COUNT,
             (false, false) => return None,
         };
         let asked_peers = pending.iter().chain(&long).map(|&(peer, _)| peer).collect();
@@ -296,7 +297,7 @@ impl Downloader {
         for &(height, index) in &items {
             let block = self.blocks.get_mut(&height)?;
             block.states[index] = BatchState::Requested;
-            ids.push((height, block.outline.batches[index]));
+            ids.push((height, block.metadata.batches[index]));
         }
         self.requests.send_request(
             context,
@@ -327,17 +328,18 @@ impl Downloader {
         let Some(tag) = self.requests.take_request(context.now, id) else { return 0 };
         let bytes_before = self.buffered_bytes;
         let is_useful = match (&tag, response) {
-            (&Tag::Outlines { first_height, count }, TransferResponse::Outlines(outlines)) => {
-                let valid =
-                    (first_height..).zip(outlines).take(count).take_while(|(height, outline)| {
-                        outline.certificate.header.height == *height
-                            && outline.results.is_some() == self.with_results
-                            && verify_outline(context.get_committee(), outline)
-                    });
+            (&Tag::Metadata { first_height, count }, TransferResponse::Metadata(metadata_list)) => {
+                let valid = (first_height..).zip(metadata_list).take(count).take_while(
+                    |(height, metadata)| {
+                        metadata.certificate.header.height == *height
+                            && metadata.results.is_some() == self.with_results
+                            && verify_metadata(context.get_committee(), metadata)
+                    },
+                );
                 let valid: Vec<_> = valid.collect();
                 let is_useful = !valid.is_empty();
-                valid.into_iter().for_each(|(height, outline)| {
-                    self.add_outline(from, height, outline, &is_held)
+                valid.into_iter().for_each(|(height, metadata)| {
+                    self.add_metadata(from, height, metadata, &is_held)
                 });
                 is_useful
             }
@@ -362,25 +364,25 @@ impl Downloader {
         self.buffered_bytes - bytes_before
     }
 
-    fn add_outline(
+    fn add_metadata(
         &mut self,
         source: ReplicaId,
         height: Height,
-        outline: BlockOutline,
+        metadata: BlockMetadata,
         is_held: impl Fn(&BatchId) -> bool,
     ) {
-        let states = outline
+        let states = metadata
             .batches
             .iter()
             .map(|id| if is_held(id) { BatchState::Skipped } else { BatchState::Missing })
             .collect();
-        self.blocks.entry(height).or_insert(DownloadedBlock { outline, source, states });
+        self.blocks.entry(height).or_insert(DownloadedBlock { metadata, source, states });
     }
 
     /// Returns false if `batch` is not the requested one.
     fn add_batch(&mut self, height: Height, index: usize, batch: Arc<Batch>) -> bool {
         let Some(block) = self.blocks.get_mut(&height) else { return true };
-        let is_valid = block.outline.batches[index] == batch.id;
+        let is_valid = block.metadata.batches[index] == batch.id;
         if is_valid && !matches!(block.states[index], BatchState::Received(_)) {
             self.buffered_bytes += batch.get_bytes().len();
             self.mean_batch_bytes = (15 * self.mean_batch_bytes + batch.get_bytes().len()) / 16;

@@ -27,7 +27,7 @@ fn take_requests(context: &mut Context) -> Vec<(ReplicaId, u64)> {
 }
 
 #[test]
-fn unanswered_outlines_are_requested_from_two_and_then_f_plus_one_peers() {
+fn unanswered_metadata_are_requested_from_two_and_then_f_plus_one_peers() {
     let (mut context, mut downloader) = (create_context(), Downloader::new(false, 12));
     let mut asked_peers = ReplicaSet::default();
     for (time_ms, expected_count) in [(0, 1), (19, 1), (20, 2), (39, 2), (40, 4), (99, 4)] {

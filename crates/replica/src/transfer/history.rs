@@ -1,4 +1,4 @@
-//! Fills history that a snapshot skipped or that the disk damaged, newest first, in the background.
+//! Fills history that a snapshot skipped or that the disk damaged, latest first, in the background.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -136,15 +136,15 @@ impl HistoryFill {
     }
 }
 
-/// Returns the newest run of missing heights that does not end in `skipped`.
+/// Returns the latest run of missing heights that does not end in `skipped`.
 pub(crate) fn find_missing_heights(
     store: &dyn Store,
     skipped: Option<RangeInclusive<Height>>,
 ) -> Option<RangeInclusive<Height>> {
-    let newest = store.find_missing_heights(Height::MAX)?;
-    match skipped.filter(|skipped| skipped.contains(newest.end())) {
+    let latest = store.find_missing_heights(Height::MAX)?;
+    match skipped.filter(|skipped| skipped.contains(latest.end())) {
         Some(skipped) => store.find_missing_heights(skipped.start() - 1),
-        None => Some(newest),
+        None => Some(latest),
     }
 }
 
@@ -172,13 +172,13 @@ pub(crate) fn store_blocks(
     Ok(result)
 }
 
-/// Rebuilds a block's entries from its batches and its outline's results, and verifies them.
+/// Rebuilds a block's entries from its batches and its metadata's results, and verifies them.
 pub(crate) fn rebuild_block(
     downloaded: DownloadedBlock,
 ) -> Option<(Block, BlockCertificate, Vec<Arc<Batch>>)> {
     let batches: Vec<_> = downloaded.list_batches().cloned().collect();
-    let outline = downloaded.outline;
-    let results = outline.results?;
+    let metadata = downloaded.metadata;
+    let results = metadata.results?;
     // The entries are a subsequence of the requests.
     let mut requests = batches.iter().flat_map(|batch| &batch.requests);
     let entries = results.outcomes.into_iter().map_while(|(prefix, outcome)| {
@@ -186,12 +186,12 @@ pub(crate) fn rebuild_block(
         Some(Entry::new(request, outcome))
     });
     let block = Block {
-        header: outline.certificate.header.clone(),
-        cut: outline.cut,
-        batches: outline.batches,
+        header: metadata.certificate.header.clone(),
+        cut: metadata.cut,
+        batches: metadata.batches,
         entries: entries.collect(),
-        net_positions: outline.net_positions,
+        net_positions: metadata.net_positions,
         decision: results.decision,
     };
-    block.verify_contents().then_some((block, outline.certificate, batches))
+    block.verify_contents().then_some((block, metadata.certificate, batches))
 }

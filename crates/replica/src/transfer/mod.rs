@@ -20,7 +20,7 @@ pub(crate) use payloads::{
 pub(crate) use server::{MemorySources, TransferServer, read_response};
 pub(crate) use snapshot::{SnapshotFetch, link_chunks};
 
-/// The most outlines, and batches, in one request.
+/// The most blocks, and batches, in one request.
 const MAX_ITEM_COUNT: usize = 64;
 const MAX_PAYLOAD_COUNT: usize = 512;
 /// What one background request asks for at most, so that its response delays no batch for long.

@@ -47,7 +47,7 @@ pub(super) struct Requests<T> {
     timed_out: BTreeMap<u64, PendingRequest<T>>,
     sources: BTreeMap<ReplicaId, Source>,
     byte_budgets: BTreeMap<ReplicaId, usize>,
-    /// How long each peer took for its newest response.
+    /// How long each peer took for its latest response.
     response_times: BTreeMap<ReplicaId, Micros>,
     last_peer: Option<ReplicaId>,
     last_sent_at: Micros,

@@ -12,7 +12,7 @@ use crate::custody::RecentBlocks;
 use crate::job::Task;
 use crate::rate_limit::RateLimit;
 use crate::{
-    BlockOutline, BlockResults, PayloadKey, PeerMessage, TransferRequest, TransferResponse,
+    BlockMetadata, BlockResults, PayloadKey, PeerMessage, TransferRequest, TransferResponse,
 };
 
 /// The most reads at a time for one peer.
@@ -21,10 +21,10 @@ const MAX_JOB_COUNT: usize = 4;
 const READ_BYTE_LIMIT: usize = 3 * 1024 * 1024;
 /// What a request costs its quota besides the bytes read.
 const REQUEST_COST_BYTES: usize = 32 * 1024;
-/// What an outline costs for each entry, and for the rest. Finding and decoding a block takes as
+/// What the metadata of a block costs for each entry, and for the rest. Finding and decoding a block takes as
 /// long as serving this many bytes of batches.
 const ENTRY_BYTES: usize = 100;
-const OUTLINE_BYTES: usize = 16 * 1024;
+const METADATA_BYTES: usize = 16 * 1024;
 /// What it costs to find a batch on the disk, and to pass over one request of a batch in memory.
 const BATCH_LOOKUP_BYTES: usize = 4 * 1024;
 const SKIPPED_REQUEST_BYTES: usize = 8;
@@ -81,7 +81,7 @@ impl TransferServer {
                 self.charge_request(
                     context,
                     peer,
-                    OUTLINE_BYTES * blocks.as_ref().map_or(0, Vec::len),
+                    METADATA_BYTES * blocks.as_ref().map_or(0, Vec::len),
                 );
                 blocks.map(TransferResponse::Ancestors)
             }
@@ -110,11 +110,11 @@ impl TransferServer {
     }
 }
 
-fn create_outline(
+fn create_metadata(
     block: &Block,
     certificate: BlockCertificate,
     with_results: bool,
-) -> BlockOutline {
+) -> BlockMetadata {
     let results = with_results.then(|| BlockResults {
         outcomes: block
             .entries
@@ -123,7 +123,7 @@ fn create_outline(
             .collect(),
         decision: block.decision.clone(),
     });
-    BlockOutline {
+    BlockMetadata {
         certificate,
         cut: block.cut.clone(),
         batches: block.batches.clone(),
@@ -178,18 +178,18 @@ pub(crate) fn read_response(
     request: TransferRequest,
 ) -> (TransferResponse, usize) {
     match request {
-        TransferRequest::Outlines { first_height, count, with_results } => {
-            let (outlines, byte_count) = read_prefix(
+        TransferRequest::Metadata { first_height, count, with_results } => {
+            let (metadata_list, byte_count) = read_prefix(
                 (first_height..first_height.saturating_add(count.into())).take(MAX_ITEM_COUNT),
                 |height| {
                     let (block, certificate) = store.read_block(height)?;
                     Some((
-                        create_outline(&block, certificate, with_results),
-                        OUTLINE_BYTES + ENTRY_BYTES * block.entries.len(),
+                        create_metadata(&block, certificate, with_results),
+                        METADATA_BYTES + ENTRY_BYTES * block.entries.len(),
                     ))
                 },
             );
-            (TransferResponse::Outlines(outlines), byte_count)
+            (TransferResponse::Metadata(metadata_list), byte_count)
         }
         TransferRequest::Batches(ids) => {
             let (batches, byte_count) =

@@ -81,7 +81,7 @@ impl SnapshotFetch {
     }
 
     /// Returns whether a snapshot is about to make the download of blocks unnecessary.
-    pub fn is_promising(&self, now: Micros) -> bool {
+    pub fn is_progressing(&self, now: Micros) -> bool {
         self.fetch.as_ref().is_some_and(|fetch| !fetch.is_overdue(now))
     }
 

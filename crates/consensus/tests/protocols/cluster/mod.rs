@@ -78,7 +78,7 @@ pub struct Cluster {
     pub speculation_count: usize,
     /// The real time spent in all instances.
     pub busy_time: Duration,
-    /// The newest lag that any node has reported for each voter.
+    /// The latest lag that any node has reported for each voter.
     pub vote_lags: BTreeMap<ReplicaId, Micros>,
     /// The latest round lag that any node has reported for each lane.
     pub round_lags: BTreeMap<ReplicaId, Micros>,
@@ -269,7 +269,7 @@ impl Cluster {
         self.now = end;
     }
 
-    /// Runs until every correct node that is up has executed `slot_count` slots beyond the newest commit.
+    /// Runs until every correct node that is up has executed `slot_count` slots beyond the latest commit.
     #[track_caller]
     pub fn assert_progress(&mut self, slot_count: Slot, timeout: Micros) {
         let slot = self.commits.last_key_value().map_or(0, |(&slot, _)| slot) + slot_count;

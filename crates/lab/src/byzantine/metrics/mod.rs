@@ -13,7 +13,7 @@ use wulan_types::{
 };
 
 use self::falsification::{Distortion, Falsification, Field, LinkClaim};
-use crate::scenario::LieStrategy;
+use crate::scenario::FalsificationStrategy;
 
 /// The decisions that the search runs for each falsification. A switch needs at most four wins.
 const SEARCH_DEPTH: Epoch = 5;
@@ -34,7 +34,7 @@ impl ReportPoisoner {
     /// Returns what colluder `own_id` signs in place of its true `report`.
     pub fn poison_report(
         &mut self,
-        strategy: LieStrategy,
+        strategy: FalsificationStrategy,
         colluders: &[ReplicaId],
         own_id: ReplicaId,
         learner: &Learner,
@@ -65,7 +65,7 @@ impl ReportPoisoner {
 
 #[derive(Clone)]
 struct Search {
-    strategy: LieStrategy,
+    strategy: FalsificationStrategy,
     colluders: Vec<ReplicaId>,
     learner: Learner,
     /// What every member would report truthfully, as far as the correct members' reports show.
@@ -74,7 +74,11 @@ struct Search {
 
 impl Search {
     /// Returns `None` until a correct member has reported.
-    fn new(strategy: LieStrategy, colluders: &[ReplicaId], learner: &Learner) -> Option<Self> {
+    fn new(
+        strategy: FalsificationStrategy,
+        colluders: &[ReplicaId],
+        learner: &Learner,
+    ) -> Option<Self> {
         let stored_reports = learner.get_reports();
         let get_correct_report = |member: usize| {
             let report = stored_reports[member].as_ref()?;
@@ -124,7 +128,7 @@ impl Search {
                 best = (harm, falsification);
             }
         };
-        let is_extreme = self.strategy == LieStrategy::Extreme;
+        let is_extreme = self.strategy == FalsificationStrategy::Extreme;
         for &links in if is_extreme { &LinkClaim::EXTREMES[..] } else { &LinkClaim::PLAUSIBLE[..] }
         {
             try_falsification(&|falsification| Falsification { links, ..falsification });
@@ -144,14 +148,14 @@ impl Search {
     /// A false reward changes later decisions even if it leaves the next one alone.
     fn create_initial_falsification(&self) -> Falsification {
         let (links, reward) = match self.strategy {
-            LieStrategy::Extreme => {
+            FalsificationStrategy::Extreme => {
                 return Falsification::new(LinkClaim::Unreachable, Distortion::Highest);
             }
-            LieStrategy::Freeze => (LinkClaim::Stale, Distortion::Lowest),
-            LieStrategy::ForceWorst if !self.is_best_protocol_running() => {
+            FalsificationStrategy::Freeze => (LinkClaim::Stale, Distortion::Lowest),
+            FalsificationStrategy::ForceWorst if !self.is_best_protocol_running() => {
                 (LinkClaim::FavourLeader, Distortion::Lowest)
             }
-            LieStrategy::ForceWorst | LieStrategy::Thrash => {
+            FalsificationStrategy::ForceWorst | FalsificationStrategy::Thrash => {
                 (LinkClaim::FrameLeader, Distortion::Highest)
             }
         };
@@ -239,9 +243,9 @@ impl Search {
                 latency + SECOND * self.true_reports.iter().filter(is_overloaded).count() as u64;
         }
         let suitability = match self.strategy {
-            LieStrategy::Thrash => change_size,
-            LieStrategy::Freeze => -change_size,
-            LieStrategy::ForceWorst | LieStrategy::Extreme => 0,
+            FalsificationStrategy::Thrash => change_size,
+            FalsificationStrategy::Freeze => -change_size,
+            FalsificationStrategy::ForceWorst | FalsificationStrategy::Extreme => 0,
         };
         (suitability, total_latency)
     }

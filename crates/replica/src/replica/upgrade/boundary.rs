@@ -12,7 +12,7 @@ use wulan_types::{Committee, ReplicaId, Tip};
 /// What one member's version 1 log holds.
 #[derive(Debug, Clone, Default)]
 pub(super) struct LogClaim {
-    /// The newest block with a verified certificate.
+    /// The latest block with a verified certificate.
     pub certified: Tip,
     /// The later blocks.
     pub uncertified: BTreeSet<Tip>,

@@ -34,7 +34,7 @@ const MAX_UNCERTIFIED_COUNT: usize = 512;
 
 pub(crate) struct Upgrade {
     pub downloader: Downloader,
-    /// The certificate of the newest applied block.
+    /// The certificate of the latest applied block.
     certificate: Option<BlockCertificate>,
     /// The logged blocks above it.
     uncertified_blocks: BTreeMap<Height, (Arc<Block>, SignatureCollector)>,
@@ -299,14 +299,14 @@ impl Replica {
         }
     }
 
-    /// Does one turn's work in place of the pipeline.
+    /// Does one iteration's work in place of the pipeline.
     pub(crate) fn advance_upgrade(&mut self) {
         let (context, Some(upgrade)) = (&mut self.context, &mut self.upgrade) else { return };
         upgrade.advance_agreement(context, self.membership.is_admitted());
         let Some((boundary, _)) = upgrade.boundary else { return };
         let height = upgrade.get_height();
         self.snapshot_fetch.advance_fetch(context, height, true);
-        if !self.snapshot_fetch.is_promising(context.now) {
+        if !self.snapshot_fetch.is_progressing(context.now) {
             let heights = height + 1..=boundary.position;
             upgrade
                 .downloader

@@ -1,4 +1,4 @@
-//! Runs 31 mempools on a virtual network, and prints the CPU time that one spends on a turn.
+//! Runs 31 mempools on a virtual network, and prints the CPU time that one spends on an iteration.
 
 #[expect(dead_code, reason = "the tests use the fault injection")]
 #[path = "../tests/lanes/cluster.rs"]
@@ -12,7 +12,7 @@ const MEASURED_SECONDS: usize = 2;
 
 fn main() {
     println!(
-        "rate rtt_ms replication us/turn largest_bank_us/turn turns/s ack_messages/s acks/s verifiers forwarded% p99_ms refused duplicates peak_mb"
+        "rate rtt_ms replication us/iteration largest_bank_us/iteration iterations/s ack_messages/s acks/s verifiers forwarded% p99_ms refused duplicates peak_mb"
     );
     for (rate, round_trip_ms) in
         [(0, 50), (60_000, 6), (60_000, 50), (60_000, 200), (150_000, 50), (300_000, 200)]
@@ -37,14 +37,14 @@ fn measure_cluster(rate: u64, round_trip_ms: u64, replication: Replication) {
 
     let request_count = cluster.results.latencies.len().max(1) as f64;
     let p99 = if rate == 0 { 0 } else { cluster.results.compute_percentile(99) };
-    let compute_turn_cost =
-        |counters: &Counters| counters.busy_time.as_secs_f64() * 1e6 / counters.turns as f64;
+    let compute_iteration_cost =
+        |counters: &Counters| counters.busy_time.as_secs_f64() * 1e6 / counters.iterations as f64;
     let counters = &cluster.replicas[1].counters;
     println!(
         "{:.1} {:.1} {} {} {} {:.1} {:.0} {} {} {} {}",
-        compute_turn_cost(counters),
-        compute_turn_cost(&cluster.replicas[0].counters),
-        counters.turns / MEASURED_SECONDS,
+        compute_iteration_cost(counters),
+        compute_iteration_cost(&cluster.replicas[0].counters),
+        counters.iterations / MEASURED_SECONDS,
         counters.ack_messages / MEASURED_SECONDS,
         counters.ack_entries / MEASURED_SECONDS,
         cluster.sum_counter(|counters| counters.verified_requests) as f64 / request_count,
