@@ -31,3 +31,9 @@ after start, four replicas were ready 0.3 s later (one run; up to 1 s more is po
 
 Binding `[::]` in place of `0.0.0.0` would expose a port that the operator did not configure, and does nothing for a specific address.
 Each thread instead binds a second socket on first use, which dials and accepts no handshake.
+
+## A TCP link is up or down as a whole
+
+Each of a peer's three connections was dialed alone. After the peer's restart, the first new one reported the link as connected while a
+stale one still dropped messages. The restart test failed in 15 of 600 runs on a busy machine. With one dialer for all three, the
+unchanged test passed 1,500 of 1,500, and the replica resends its state once for each reconnection instead of three times.

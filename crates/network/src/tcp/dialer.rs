@@ -1,222 +1,62 @@
-//! The sending end of the connection for one peer and priority.
+//! Opens and closes all connections to one peer together.
+//!
+//! Otherwise the link would be reported as connected while a stale connection still drops messages.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use parking_lot::Mutex;
-use rustls::ClientConfig;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
-use tokio::net::TcpStream;
-use tokio::sync::{Notify, watch};
+use futures_util::future::{select_all, try_join_all};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use super::{PING, STREAM_BUFFER_BYTES, TIMEOUT, run_unless_isolated, sleep_until};
+use super::channel::Channel;
+use super::{TIMEOUT, run_unless_isolated};
+use crate::LinkConditions;
 use crate::dial_schedule::DialSchedule;
-use crate::emulator::EmulatedPath;
 use crate::network::Context;
-use crate::{LinkConditions, LinkStatistics, MESSAGE_OVERHEAD_BYTES, Micros, Priority, tls};
 
 /// The resolution of the dial schedule.
 const DIAL_POLL_INTERVAL: Duration = Duration::from_millis(25);
-const PING_INTERVAL: Duration = Duration::from_millis(200);
 
-enum Frame {
-    Message(Bytes),
-    Ping { sent_at: Micros },
+pub struct Dialer {
+    pub context: Arc<Context>,
+    pub peer_index: u16,
+    pub channels: Vec<Arc<Channel>>,
+    pub connector: TlsConnector,
+    pub conditions: watch::Receiver<LinkConditions>,
 }
 
-impl Frame {
-    fn get_cost(&self) -> u64 {
-        let length = if let Frame::Message(message) = self { message.len() } else { 0 };
-        (length + MESSAGE_OVERHEAD_BYTES) as u64
-    }
-}
-
-struct State {
-    /// Each frame with the time at which the emulator releases it.
-    queue: VecDeque<(Micros, Frame)>,
-    has_overflowed: bool,
-    path: EmulatedPath,
-    statistics: LinkStatistics,
-}
-
-pub struct Channel {
-    context: Arc<Context>,
-    peer_index: u16,
-    pub priority: Priority,
-    state: Mutex<State>,
-    queued: Notify,
-}
-
-impl Channel {
-    pub fn new(context: Arc<Context>, peer_index: u16, priority: Priority) -> Self {
-        let state = Mutex::new(State {
-            queue: VecDeque::new(),
-            has_overflowed: false,
-            path: EmulatedPath::new(peer_index, rand::random()),
-            statistics: LinkStatistics::default(),
-        });
-        Self { context, peer_index, priority, state, queued: Notify::new() }
-    }
-
-    pub fn get_statistics(&self) -> LinkStatistics {
-        self.state.lock().statistics
-    }
-
-    pub fn push_message(&self, message: Bytes, conditions: &LinkConditions) {
-        let mut state = self.state.lock();
-        if state.statistics.queued_bytes >= self.context.config.options.queue_bytes as u64 {
-            state.has_overflowed = true;
-        } else if state.statistics.connected {
-            self.push_frame(&mut state, Frame::Message(message), conditions);
-        }
-    }
-
-    /// Keeps a connection open until the runtime stops.
-    pub async fn run(
-        self: Arc<Self>,
-        tls: Arc<ClientConfig>,
-        conditions: watch::Receiver<LinkConditions>,
-    ) {
-        let connector = TlsConnector::from(tls);
+impl Dialer {
+    /// Keeps the connections open until the runtime stops.
+    pub async fn run(self) {
         let mut schedule = DialSchedule::new(self.context.get_address(self.peer_index).clone());
         loop {
             let Some(address) = schedule.poll_attempt(self.context.get_time()) else {
                 sleep(DIAL_POLL_INTERVAL).await;
                 continue;
             };
-            let connection = self.run_connection(address, &connector, &conditions);
-            let Err(error) = run_unless_isolated(&conditions, connection).await;
+            let connections = self.run_connections(address);
+            let Err(error) = run_unless_isolated(&self.conditions, connections).await;
             tracing::debug!(peer = self.peer_index, %address, %error, "TCP connection ended");
-            if self.get_statistics().connected {
+            if self.channels.iter().any(|channel| channel.get_statistics().connected) {
                 schedule.reset_backoff();
             }
-            self.reset_state();
+            self.channels.iter().for_each(|channel| channel.reset_state());
         }
     }
 
-    fn reset_state(&self) {
-        let mut state = self.state.lock();
-        state.queue.clear();
-        state.has_overflowed = false;
-        state.statistics = LinkStatistics { connected: false, queued_bytes: 0, ..state.statistics };
-    }
-
-    fn push_frame(&self, state: &mut State, frame: Frame, conditions: &LinkConditions) {
-        state.path.set_conditions(conditions);
-        let (now, bytes) = (self.context.get_time(), frame.get_cost());
-        let due_at = state.path.schedule_stream_data(now, bytes as usize, &self.context.bottleneck);
-        state.statistics.queued_bytes += bytes;
-        state.queue.push_back((due_at, frame));
-        self.queued.notify_one();
-    }
-
-    fn pop_frame(&self) -> Option<(Micros, Frame)> {
-        let mut state = self.state.lock();
-        let (due_at, frame) = state.queue.pop_front()?;
-        state.statistics.queued_bytes -= frame.get_cost();
-        state.statistics.sent_bytes += frame.get_cost();
-        let limit = self.context.config.options.queue_bytes as u64;
-        if state.statistics.queued_bytes <= limit / 2 && std::mem::take(&mut state.has_overflowed) {
-            drop(state);
-            self.context.receiver.handle_connected(self.peer_index);
-        }
-        Some((due_at, frame))
-    }
-
-    async fn run_connection(
-        &self,
-        address: SocketAddr,
-        connector: &TlsConnector,
-        conditions: &watch::Receiver<LinkConditions>,
-    ) -> io::Result<Infallible> {
-        let (reader, writer) =
-            tokio::io::split(timeout(TIMEOUT, self.connect(address, connector)).await??);
-        self.state.lock().statistics.connected = true;
+    async fn run_connections(&self, address: SocketAddr) -> io::Result<Infallible> {
+        let attempts =
+            self.channels.iter().map(|channel| channel.connect(address, &self.connector));
+        let streams = timeout(TIMEOUT, try_join_all(attempts)).await??;
+        self.channels.iter().for_each(|channel| channel.set_connected());
         self.context.receiver.handle_connected(self.peer_index);
-        tokio::select! {
-            result = self.write_frames(writer) => result,
-            result = self.measure_round_trips(reader, conditions) => result,
-        }
-    }
-
-    async fn connect(
-        &self,
-        address: SocketAddr,
-        connector: &TlsConnector,
-    ) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
-        let socket = TcpStream::connect(address).await?;
-        socket.set_nodelay(true)?;
-        // BBR ignores random loss. Where it is not allowed, the system's default remains.
-        #[cfg(target_os = "linux")]
-        let _ = socket2::SockRef::from(&socket).set_tcp_congestion(b"bbr");
-        // Under loss the send buffer must hold several round trips, more than the kernel's own
-        // tuning allows. Without CAP_NET_ADMIN this fails, and that tuning remains.
-        #[cfg(target_os = "linux")]
-        let _ = nix::sys::socket::setsockopt(
-            &socket,
-            nix::sys::socket::sockopt::SndBufForce,
-            &self.context.config.options.socket_buffer_bytes,
-        );
-        let name = tls::SERVER_NAME.try_into().map_err(io::Error::other)?;
-        let handshake = async {
-            let mut stream = connector.connect(name, socket).await?;
-            stream.write_u8(self.priority as u8).await?;
-            stream.flush().await?;
-            // The acceptor's first byte shows that it accepted this replica's certificate.
-            stream.read_u8().await?;
-            Ok(stream)
-        };
-        handshake.await.inspect_err(|_| self.state.lock().statistics.rejected_handshake_count += 1)
-    }
-
-    async fn write_frames(&self, writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
-        let mut writer = BufWriter::with_capacity(STREAM_BUFFER_BYTES, writer);
-        loop {
-            let Some((due_at, frame)) = self.pop_frame() else {
-                writer.flush().await?;
-                self.queued.notified().await;
-                continue;
-            };
-            if due_at > self.context.get_time() {
-                writer.flush().await?;
-                sleep_until(&self.context, due_at).await;
-            }
-            match frame {
-                Frame::Message(message) => {
-                    writer.write_u32_le(message.len() as u32).await?;
-                    writer.write_all(&message).await?;
-                }
-                Frame::Ping { sent_at } => {
-                    writer.write_u32_le(PING).await?;
-                    writer.write_u64_le(sent_at).await?;
-                }
-            }
-        }
-    }
-
-    /// Keeps one ping outstanding. The acceptor also writes zeros, which only show liveness.
-    async fn measure_round_trips(
-        &self,
-        mut reader: impl AsyncRead + Unpin,
-        conditions: &watch::Receiver<LinkConditions>,
-    ) -> io::Result<Infallible> {
-        loop {
-            let sent_at = self.context.get_time().max(1);
-            {
-                let conditions = conditions.borrow();
-                self.push_frame(&mut self.state.lock(), Frame::Ping { sent_at }, &conditions);
-            }
-            while timeout(TIMEOUT, reader.read_u64_le()).await?? != sent_at {}
-            self.state.lock().statistics.round_trip_us =
-                self.context.get_time().saturating_sub(sent_at);
-            sleep(PING_INTERVAL).await;
-        }
+        let connections = (self.channels.iter().zip(streams))
+            .map(|(channel, stream)| Box::pin(channel.run_connection(stream, &self.conditions)));
+        select_all(connections).await.0
     }
 }

@@ -8,6 +8,7 @@
 //! ignores `loss_ppm`.
 
 mod acceptor;
+mod channel;
 mod dialer;
 
 use std::io;
@@ -18,7 +19,8 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
-use self::dialer::Channel;
+use self::channel::Channel;
+use self::dialer::Dialer;
 use crate::network::Context;
 use crate::{LinkConditions, LinkStatistics, Micros, NetworkError, Outgoing, Priority, tls};
 
@@ -55,11 +57,18 @@ impl TcpTransport {
         handle.spawn(acceptor::Acceptor::bind(context, transport.conditions.subscribe())?.run());
         for (index, peer) in config.list_remote_peers() {
             let tls = Arc::new(tls::create_link_client_config(config, &peer.transport_key)?);
-            for priority in priorities {
-                let channel = Arc::new(Channel::new(context.clone(), index, *priority));
-                handle.spawn(channel.clone().run(tls.clone(), transport.conditions.subscribe()));
-                transport.channels[usize::from(index)].push(channel);
-            }
+            let channels: Vec<_> = (priorities.iter())
+                .map(|priority| Arc::new(Channel::new(context.clone(), index, *priority)))
+                .collect();
+            transport.channels[usize::from(index)] = channels.clone();
+            let dialer = Dialer {
+                context: context.clone(),
+                peer_index: index,
+                channels,
+                connector: tls.into(),
+                conditions: transport.conditions.subscribe(),
+            };
+            handle.spawn(dialer.run());
         }
         Ok(transport)
     }

@@ -26,8 +26,6 @@ pub fn check_isolation(options: NetworkOptions) {
     wait_until(|| !replicas[0].get_link(1).connected && !replicas[1].get_link(0).connected);
     replicas[0].send(&[1], Priority::Control, &create_messages([77]));
     replicas[1].send(&[0], Priority::Control, &create_messages([77]));
-    // `connected` is false as soon as one of a peer's three TCP connections has ended.
-    std::thread::sleep(std::time::Duration::from_millis(200));
     replicas[1].set_isolated(false);
     wait_for_links(&replicas);
     assert!(replicas.iter().all(|replica| replica.count_connections() >= 2));
