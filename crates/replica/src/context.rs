@@ -1,10 +1,11 @@
 //! What all parts of a replica share, and the rule that a promise waits for its record's sync.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use wulan_types::{
-    Committee, Digest, Environment, Genesis, Keyring, MILLISECOND, Micros, Recipients, Record,
-    Refusal, ReplicaId, SECOND, ServerMessage,
+    Batch, BatchId, Committee, Digest, Environment, Genesis, Keyring, MILLISECOND, Micros,
+    Recipients, Record, Refusal, ReplicaId, SECOND, ServerMessage,
 };
 
 use crate::job::Task;
@@ -32,6 +33,8 @@ pub(crate) struct Context {
     synced_count: u64,
     /// Messages with the record count that must be durable before they leave.
     deferred_messages: Vec<(u64, Recipients, PeerMessage)>,
+    /// Batches with the record count at which they are durable.
+    unsynced_batches: VecDeque<(u64, BatchId)>,
     next_request_id: u64,
 }
 
@@ -54,6 +57,7 @@ impl Context {
             appended_count: 0,
             synced_count: 0,
             deferred_messages: Vec::new(),
+            unsynced_batches: VecDeque::new(),
             next_request_id: 0,
         }
     }
@@ -91,6 +95,18 @@ impl Context {
         self.actions.push(Action::Append(record));
         self.appended_count += 1;
         self.appended_count
+    }
+
+    pub fn append_batch(&mut self, batch: Arc<Batch>) {
+        let id = batch.id;
+        let record_count = self.append_record(Record::Batch(batch));
+        self.unsynced_batches.push_back((record_count, id));
+    }
+
+    /// Returns the next appended batch, if it is durable.
+    pub fn take_synced_batch(&mut self) -> Option<BatchId> {
+        let synced = self.unsynced_batches.pop_front_if(|(count, _)| *count <= self.synced_count);
+        synced.map(|(_, id)| id)
     }
 
     pub fn is_synced(&self, record_count: u64) -> bool {

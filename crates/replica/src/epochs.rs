@@ -426,6 +426,8 @@ impl Epochs {
         let Some(instance) = self.instances.get_mut(&epoch) else { return };
         match output {
             Output::Persist(payload) => {
+                // A vote or a round header promises its batches, so their records go first.
+                mempool.take_unlogged_batches().for_each(|batch| context.append_batch(batch));
                 instance.record_count = context.append_record(Record::Consensus { epoch, payload })
             }
             Output::Send { to, message } => {

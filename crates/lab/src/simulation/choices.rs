@@ -80,6 +80,25 @@ pub(super) struct Choices {
     epochs: BTreeMap<Epoch, EpochVotes>,
 }
 
+#[derive(PartialEq)]
+enum CommitRule {
+    /// A quorum of commit votes.
+    TwoRounds,
+    /// The same, or the prepare votes of all members.
+    DualPath,
+    /// Certificates of two consecutive views.
+    Chained,
+}
+
+fn get_commit_rule(protocol: ProtocolKind) -> CommitRule {
+    use ProtocolKind::*;
+    match protocol {
+        Pbft | CheapBft | Prime => CommitRule::TwoRounds,
+        Zyzzyva | Sbft | Leaderless => CommitRule::DualPath,
+        HotStuff2 => CommitRule::Chained,
+    }
+}
+
 impl Choices {
     pub fn new(replica_count: usize) -> Self {
         Self { replica_count, faulty_replicas: 0, open_epoch: 0, epochs: BTreeMap::new() }
@@ -176,13 +195,11 @@ impl Choices {
         is_commit: bool,
         added: ReplicaSet,
     ) -> CheckResult {
-        let (threshold, is_chained) = match protocol {
-            ProtocolKind::HotStuff2 => (get_quorum(self.replica_count), true),
+        let (threshold, is_chained) = match get_commit_rule(protocol) {
+            CommitRule::Chained => (get_quorum(self.replica_count), true),
             _ if is_commit => (get_quorum(self.replica_count), false),
-            ProtocolKind::Zyzzyva | ProtocolKind::Sbft | ProtocolKind::Leaderless => {
-                (self.replica_count, false)
-            }
-            ProtocolKind::Pbft | ProtocolKind::CheapBft | ProtocolKind::Prime => return Ok(()),
+            CommitRule::DualPath => (self.replica_count, false),
+            CommitRule::TwoRounds => return Ok(()),
         };
         let (votes, Ballot { view, slot, digest }) =
             (self.epochs.entry(epoch).or_default(), ballot);
@@ -214,7 +231,7 @@ impl Choices {
         };
         let mut descendants = votes.voters.range((header.slot + 1, 0, false, Digest::default())..);
         require!(
-            header.protocol != ProtocolKind::HotStuff2 || descendants.any(is_decisive),
+            get_commit_rule(header.protocol) != CommitRule::Chained || descendants.any(is_decisive),
             "executed {header:?} without certificates of two consecutive views"
         );
         votes.choose_cut(header.slot, header.cut_digest)

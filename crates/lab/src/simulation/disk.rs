@@ -138,6 +138,16 @@ impl DiskContents {
         })
     }
 
+    /// Returns whether a crash could keep the consensus record that ends with `suffix`, and lose
+    /// the batch `id`.
+    pub fn is_batch_logged_after(&self, id: &BatchId, suffix: &[u8]) -> bool {
+        let is_batch = |record: &Record| matches!(record, Record::Batch(batch) if batch.id == *id);
+        let is_other_record = |record: &&Record| !matches!(record, Record::Consensus { payload, .. } if payload.ends_with(suffix));
+        let mut records = self.synced_records.iter().chain(&self.unsynced_records).rev();
+        let later_records = records.by_ref().take_while(is_other_record);
+        later_records.filter(|record| is_batch(record)).count() > 0 && !records.any(is_batch)
+    }
+
     pub fn has_synced_compact_form(&self, id: &BatchId) -> bool {
         let is_compact_form = |record: &Record| matches!(record, Record::Batch(batch) if batch.id == *id && !batch.is_full());
         self.synced_records.iter().rev().any(is_compact_form)

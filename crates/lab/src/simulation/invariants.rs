@@ -335,6 +335,15 @@ impl Invariants {
                         "sent {vote:?} before the sync of its batches"
                     );
                 }
+                if let Message::Round(header) = message
+                    && header.vote.signer == sender
+                    && let Some(id) = header.content.tips.iter().find(|id| id.lane == sender)
+                {
+                    require!(
+                        !disk.is_batch_logged_after(id, &wulan_types::encode(header)),
+                        "logged {header:?} before its batch"
+                    );
+                }
                 let votes = match message {
                     Message::Proposal(proposal) => std::slice::from_ref(&proposal.vote),
                     Message::Block(block) => std::slice::from_ref(&block.vote),

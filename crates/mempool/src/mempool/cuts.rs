@@ -240,6 +240,15 @@ impl Mempool {
         Some(batches)
     }
 
+    /// Removes the [`Output::Persist`] outputs alone, and returns their batches in order.
+    pub fn take_unlogged_batches(&mut self) -> impl Iterator<Item = Arc<Batch>> {
+        let outputs = &mut self.context.outputs;
+        let writes = outputs.extract_if(.., |output| matches!(output, Output::Persist(_)));
+        writes.filter_map(
+            |output| if let Output::Persist(batch) = output { Some(batch) } else { None },
+        )
+    }
+
     /// Returns whether the batch `id` is held, or its position is executed.
     pub fn holds_batch(&self, id: &BatchId) -> bool {
         let (lane, tip) = (self.lanes.get(usize::from(id.lane)), id.get_tip());

@@ -72,10 +72,7 @@ impl Replica {
             }
             Event::Synced { record_count } => {
                 self.context.handle_synced(record_count);
-                while let Some((_, id)) = self
-                    .unsynced_batches
-                    .pop_front_if(|(required_count, _)| *required_count <= record_count)
-                {
+                while let Some(id) = self.context.take_synced_batch() {
                     self.mempool.handle_batch_synced(now, id);
                 }
             }

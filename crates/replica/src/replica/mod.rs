@@ -17,8 +17,7 @@ use std::collections::VecDeque;
 use wulan_learner::{EpochProgress, Monitor, MonitorOutput};
 use wulan_mempool::{Mempool, Output};
 use wulan_types::{
-    BatchId, Control, Evidence, Height, Keyring, MILLISECOND, Micros, Observation, Recipients,
-    Record, SECOND,
+    Control, Evidence, Height, Keyring, MILLISECOND, Micros, Observation, Recipients, SECOND,
 };
 
 use self::timers::{Timer, Timers};
@@ -78,8 +77,6 @@ pub struct Replica {
     advertisement_limit: IntervalLimit,
     /// Own batches that are not certified yet.
     sealed_batches: VecDeque<SealedBatch>,
-    /// Batches with the record count at which they are durable.
-    unsynced_batches: VecDeque<(u64, BatchId)>,
     is_behind: bool,
     terminal_time_limit: IntervalLimit,
     timers: Timers,
@@ -118,7 +115,6 @@ impl Replica {
             custody: Custody::new(&setup.keyring, &setup.nonce, state),
             transfer_server: TransferServer::default(),
             sealed_batches: VecDeque::new(),
-            unsynced_batches: VecDeque::new(),
             is_behind: false,
             terminal_time_limit: IntervalLimit::default(),
             progress_sent_at: 0,
@@ -170,11 +166,7 @@ impl Replica {
                 Output::SendBatch { to, batch } => {
                     context.send_message(to, PeerMessage::Batch(batch))
                 }
-                Output::Persist(batch) => {
-                    let id = batch.id;
-                    self.unsynced_batches
-                        .push_back((context.append_record(Record::Batch(batch)), id));
-                }
+                Output::Persist(batch) => context.append_batch(batch),
                 Output::Verify(batch) => context.actions.push(Action::VerifyBatch(batch)),
                 Output::VerifyForward { from, requests } => {
                     context.actions.push(Action::VerifyForward { from, requests })
@@ -285,7 +277,7 @@ impl Replica {
     /// Runs the parts of a replica that has started.
     ///
     /// The log's order is that of the calls to [`Self::route_outputs`] and of the parts' own
-    /// records. A vote or a block relies on following the records of its batches.
+    /// records. A block relies on following the records of its batches.
     fn advance_parts(&mut self) {
         let now = self.context.now;
         // 1. Controls, which the next own batch carries.
