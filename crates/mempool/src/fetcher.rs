@@ -123,7 +123,7 @@ impl Fetcher {
             lane.missing.values().map(|entry| entry.fetch.due_at).fold(full_form_at, Micros::min);
     }
 
-    /// Fetches the full forms of the compact ones that have stayed not weakly certified. Returns when the next
+    /// Fetches the full forms of the compact ones that still lack weak certification. Returns when the next
     /// is due.
     fn request_full_forms(&mut self, context: &Context, lane: &mut Lane) -> Micros {
         let mut next_due_at = Micros::MAX;

@@ -50,7 +50,7 @@ pub struct PendingBatch {
     is_admitted: bool,
     /// Whether a vote waits for it.
     is_awaited: bool,
-    /// The fetch of the full form, which starts if the compact one stays not weakly certified.
+    /// The fetch of the full form, which starts if the compact one gets no weak certification.
     pub full_form_fetch: FetchAttempts,
     acked_at: Option<Micros>,
 }

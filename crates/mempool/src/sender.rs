@@ -230,7 +230,7 @@ impl Sender {
     }
 
     /// Runs the hedge timers. A late holder is avoided for the next batches. It is replaced for an
-    /// not weakly certified batch at once if it has crashed, and otherwise after a longer timeout.
+    /// uncertified batch (under f + 1 acks) at once if it has crashed, and otherwise after a longer timeout.
     fn check_holders(&mut self, context: &mut Context, own_lane: &Lane) {
         let now = context.now;
         let (mut late_holders, mut failed_holders) = (ReplicaSet::default(), ReplicaSet::default());
