@@ -1,0 +1,157 @@
+//! Rules that one mempool follows. It is replica 0 of 4, so 2 acks certify weakly and 3 certify.
+
+mod acks;
+mod fetches;
+mod production;
+mod proposals;
+
+use std::sync::Arc;
+
+use wulan_mempool::{
+    DeliveryTag, FetchRange, LaneProgress, LaneStatus, Mempool, MempoolConfig, Message, Output,
+};
+use wulan_types::testing::TestCluster;
+use wulan_types::{
+    AccountId, Approval, Availability, Batch, BatchId, ConsortiumAction, ConsortiumProposal,
+    ConsortiumRequest, Control, Cut, Digest, Environment, EpochConfiguration, LinkMeasurement,
+    MILLISECOND, Micros, Observation, Operation, Recipients, Refusal, ReplicaId, Request, SECOND,
+    SEQUENCE_BITS, Tip, TipMode,
+};
+
+use crate::cluster::create_configuration;
+
+struct Fixture {
+    keys: TestCluster,
+    mempool: Mempool,
+    now: Micros,
+    request_count: u64,
+}
+
+/// The outputs of one iteration, by kind.
+#[derive(Default)]
+struct IterationOutputs {
+    persisted: Vec<BatchId>,
+    verified: Vec<BatchId>,
+    acked: Vec<BatchId>,
+    sealed: Vec<Arc<Batch>>,
+    sent: Vec<BatchId>,
+    fetched: Vec<FetchRange>,
+    declined_count: usize,
+    forwards: Vec<(Recipients, Vec<Request>)>,
+    lane_delays: Vec<Micros>,
+}
+
+impl Fixture {
+    fn new(config: MempoolConfig) -> Self {
+        let keys = TestCluster::new(4);
+        Self {
+            mempool: Mempool::new(keys.create_keyring(0), config, &[]),
+            keys,
+            now: SECOND,
+            request_count: 0,
+        }
+    }
+
+    fn create_request(&mut self) -> Request {
+        self.request_count += 1;
+        let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+        let signer = self.keys.create_signer("terminal", 0, 0);
+        Request::sign(
+            &*signer,
+            &self.keys.committee.cluster_id,
+            self.request_count,
+            operation,
+            &[0; 900],
+        )
+        .expect("the request is small")
+    }
+
+    fn create_batch(&mut self, lane: ReplicaId, parent: Tip) -> Arc<Batch> {
+        let requests = vec![self.create_request()];
+        Arc::new(Batch::sign(&self.keys.create_keyring(lane), parent, 0, Vec::new(), requests))
+    }
+
+    fn receive_ack(&mut self, from: ReplicaId, id: BatchId) {
+        self.receive_ack_of_incarnation(from, 0, id);
+    }
+
+    fn receive_ack_of_incarnation(&mut self, from: ReplicaId, incarnation: u64, id: BatchId) {
+        let (acks, deliveries) = (vec![id], Vec::new());
+        let message =
+            Message::Acks { acks, incarnation, deliveries, lane_status: LaneStatus::default() };
+        self.mempool.handle_message(self.now, from, message);
+    }
+
+    /// Receives a batch from its owner, and takes it through disk and verification.
+    fn store_batch(&mut self, batch: &Arc<Batch>) -> IterationOutputs {
+        self.mempool.handle_batch(self.now, batch.id.lane, batch.clone());
+        self.run_iteration(0);
+        self.mempool.handle_batch_synced(self.now, batch.id);
+        self.mempool.handle_batch_verified(self.now, batch.id, true);
+        self.run_iteration(10 * MILLISECOND)
+    }
+
+    /// Fetches `batch` and reports its delivery, so that only the quota limits `from`.
+    fn fetch_batch(&mut self, from: ReplicaId, batch: &Batch) {
+        self.mempool.handle_message(self.now, from, create_fetch(batch.id));
+        self.report_delivery(from, batch);
+    }
+
+    fn report_delivery(&mut self, from: ReplicaId, batch: &Batch) {
+        let (acks, deliveries) = (Vec::new(), vec![(0, DeliveryTag::new(batch))]);
+        let message =
+            Message::Acks { acks, incarnation: 0, deliveries, lane_status: LaneStatus::default() };
+        self.mempool.handle_message(self.now, from, message);
+    }
+
+    fn can_vote(&mut self, cut: &Cut) -> bool {
+        self.mempool.check_cut(self.now, cut) == Availability::Stored
+    }
+
+    fn advance_lane(&mut self, lane: usize, executed: Tip, is_closed: bool) {
+        let mut progress = [LaneProgress::default(); 4];
+        progress[lane] = LaneProgress { executed, is_closed };
+        self.mempool.advance_lanes(self.now, &progress);
+    }
+
+    fn run_iteration(&mut self, delay: Micros) -> IterationOutputs {
+        self.now += delay;
+        self.mempool.poll(self.now);
+        let mut outputs = IterationOutputs::default();
+        for output in self.mempool.take_outputs() {
+            match output {
+                Output::Persist(batch) => outputs.persisted.push(batch.id),
+                Output::Verify(batch) => outputs.verified.push(batch.id),
+                Output::Sealed(batch) => outputs.sealed.push(batch),
+                Output::SendBatch { batch, .. } => outputs.sent.push(batch.id),
+                Output::Send { message: Message::Acks { acks, .. }, .. } => {
+                    outputs.acked.extend(acks)
+                }
+                Output::Send { message: Message::Fetch(ranges), .. } => {
+                    outputs.fetched.extend(ranges)
+                }
+                Output::Send { to, message: Message::Forward { requests, .. } } => {
+                    outputs.forwards.push((to, requests))
+                }
+                Output::Send { message: Message::Decline { .. }, .. } => {
+                    outputs.declined_count += 1
+                }
+                Output::Observation(Observation::LaneDelay { delay_us, .. }) => {
+                    outputs.lane_delays.push(delay_us)
+                }
+                _ => {}
+            }
+        }
+        outputs
+    }
+}
+
+fn create_cut(id: BatchId) -> Cut {
+    let mut tips = vec![Tip::default(); 4];
+    tips[usize::from(id.lane)] = id.get_tip();
+    Cut { tips, ..Cut::default() }
+}
+
+fn create_fetch(tip: BatchId) -> Message {
+    Message::Fetch(vec![FetchRange { tip, above_position: 0, needs_full_form: false }])
+}

@@ -1,0 +1,108 @@
+//! Sealing own batches, and forwarding requests.
+
+use super::*;
+
+#[test]
+fn requests_without_a_backlog_do_not_wait_for_the_batch_interval() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    fixture.mempool.set_producing(fixture.now, true);
+    for gap in [[10 * MILLISECOND; 8], [MILLISECOND / 2; 8]].concat() {
+        let request = fixture.create_request();
+        fixture.mempool.submit_request(fixture.now, 0, request).unwrap();
+        assert_eq!(fixture.run_iteration(gap).sealed[0].requests.len(), 1);
+    }
+}
+
+#[test]
+fn own_batch_is_paced_and_leaves_only_after_its_sync() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let request = fixture.create_request();
+    assert_eq!(
+        fixture.mempool.submit_request(fixture.now, 0, request.clone()),
+        Err(Refusal::NotReady)
+    );
+    fixture.mempool.set_producing(fixture.now, true);
+    fixture.mempool.submit_request(fixture.now, 0, request.clone()).unwrap();
+    let outputs = fixture.run_iteration(0);
+    let id = outputs.sealed[0].id;
+    assert_eq!((outputs.persisted, outputs.verified, outputs.sent), (vec![id], vec![], vec![]));
+    fixture.mempool.handle_message(fixture.now, 1, create_fetch(id));
+    fixture.mempool.handle_connected(fixture.now, 1);
+    fixture.mempool.submit_control(fixture.now, Control::Complaint { epoch: 0, leader: 1 });
+    assert_eq!(fixture.run_iteration(MILLISECOND).sent, []);
+    assert!(!fixture.mempool.holds_request(&request));
+    fixture.mempool.handle_batch_synced(fixture.now, id);
+    let outputs = fixture.run_iteration(MILLISECOND);
+    assert_eq!((outputs.sent, outputs.sealed.len()), (vec![id], 0));
+    assert_eq!(fixture.run_iteration(3 * MILLISECOND).sealed[0].controls.len(), 1);
+    assert!(fixture.mempool.holds_request(&request));
+    fixture.advance_lane(0, id.get_tip(), false);
+    assert!(!fixture.mempool.holds_request(&request));
+}
+
+#[test]
+fn full_disk_refuses_requests_and_forwards() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    fixture.mempool.set_producing(fixture.now, true);
+    fixture.mempool.set_environment(&Environment { is_disk_full: true, ..Environment::default() });
+    let request = fixture.create_request();
+    assert_eq!(fixture.mempool.submit_request(fixture.now, 0, request.clone()), Err(Refusal::Busy));
+    fixture.mempool.handle_message(
+        fixture.now,
+        1,
+        Message::Forward { sequence_number: 0, requests: vec![request] },
+    );
+    assert_eq!(fixture.run_iteration(0).declined_count, 1);
+}
+
+#[test]
+fn passive_replica_does_not_refill_its_lane_and_continues_after_a_jump() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let lost = fixture.create_batch(0, Tip::default());
+    (1..4).for_each(|from| fixture.receive_ack(from, lost.id));
+    fixture.mempool.handle_batch(fixture.now, 1, lost);
+    let outputs = fixture.run_iteration(SECOND);
+    assert_eq!((outputs.fetched, outputs.persisted), (vec![], vec![]));
+    assert_eq!(fixture.mempool.get_own_tip(), Tip::default());
+    fixture.advance_lane(0, Tip { position: 1 << 40, digest: Digest::default() }, false);
+    fixture.mempool.set_producing(fixture.now, true);
+    assert_eq!(fixture.run_iteration(0).sealed[0].id.position, (1 << 40) + 1);
+}
+
+#[test]
+fn forwarded_request_returns_unless_its_batch_executes() {
+    for outcome in ["executed", "forked", "uncertified"] {
+        let config = MempoolConfig { min_egress_bytes_per_s: 3_000, ..MempoolConfig::default() };
+        let mut fixture = Fixture::new(config);
+        fixture.mempool.set_producing(fixture.now, true);
+        let parent = fixture.create_batch(1, Tip::default());
+        fixture.store_batch(&parent);
+        let (acks, deliveries) = (Vec::new(), Vec::new());
+        let offer =
+            Message::Acks { acks, incarnation: 0, deliveries, lane_status: LaneStatus::AVAILABLE };
+        fixture.mempool.handle_message(fixture.now, 1, offer);
+        fixture.run_iteration(0);
+        for _ in 0..2 {
+            let request = fixture.create_request();
+            fixture.mempool.submit_request(fixture.now, 0, request).unwrap();
+        }
+        let (to, requests) = fixture.run_iteration(0).forwards.remove(0);
+        assert_eq!(to, Recipients::One(1));
+        let (keyring, tip) = (fixture.keys.create_keyring(1), parent.id.get_tip());
+        let batch = Arc::new(Batch::sign(&keyring, tip, 0, Vec::new(), requests.clone()));
+        fixture.store_batch(&batch);
+        if outcome != "uncertified" {
+            let executed = if outcome == "forked" { fixture.create_batch(1, tip) } else { batch };
+            fixture.store_batch(&executed);
+            fixture.advance_lane(1, executed.id.get_tip(), false);
+        }
+        // The only target gets a second attempt, and then the own lane takes the request.
+        let mut sealed = Vec::new();
+        for _ in 0..100 {
+            sealed.extend(fixture.run_iteration(10 * MILLISECOND).sealed);
+            fixture.advance_lane(0, fixture.mempool.get_own_tip(), false);
+        }
+        let is_sealed = sealed.iter().any(|batch| batch.list_full_requests().eq(requests.clone()));
+        assert_eq!(is_sealed, outcome != "executed", "{outcome}");
+    }
+}

@@ -1,0 +1,96 @@
+//! The tips that a leader proposes, and their age.
+
+use super::*;
+
+#[test]
+fn tip_keeps_its_age_until_it_executes() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let batch = fixture.create_batch(1, Tip::default());
+    let cut = create_cut(batch.id);
+    fixture.store_batch(&batch);
+    assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), None);
+    fixture.receive_ack(2, batch.id);
+    let certified_at = Some(fixture.now);
+    fixture.run_iteration(SECOND);
+    fixture.mempool.record_proposed(fixture.now, &create_cut(BatchId { position: 99, ..batch.id }));
+    assert_eq!(fixture.mempool.get_oldest_unproposed_at(), certified_at);
+    assert!(fixture.mempool.has_unproposed_payload(&cut.tips));
+    fixture.mempool.record_proposed(fixture.now, &cut);
+    assert_eq!(fixture.mempool.get_oldest_unproposed_at(), None);
+    assert!(!fixture.mempool.has_unproposed_payload(&cut.tips));
+    fixture.mempool.forget_void_cuts(&[], &[]);
+    assert!(fixture.mempool.has_unproposed_payload(&cut.tips));
+    assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), certified_at);
+    fixture.mempool.record_committed(&cut);
+    assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), None);
+    let stale_cut = Cut { tips: vec![Tip::default(); 4], ..Cut::default() };
+    assert!(fixture.mempool.omits_tip_due_before(&stale_cut, fixture.now));
+    fixture.mempool.forget_void_cuts(&[], &[]);
+    assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), certified_at);
+    fixture.advance_lane(1, batch.id.get_tip(), false);
+    assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), None);
+    assert!(!fixture.mempool.omits_tip_due_before(&stale_cut, fixture.now));
+}
+
+#[test]
+fn lane_delay_is_observed_once_and_not_for_heartbeats() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let keyring = fixture.keys.create_keyring(1);
+    let heartbeat = Arc::new(Batch::sign(&keyring, Tip::default(), 0, Vec::new(), Vec::new()));
+    let batch = fixture.create_batch(1, heartbeat.id.get_tip());
+    for stored in [&heartbeat, &batch] {
+        fixture.store_batch(stored);
+        fixture.receive_ack(2, stored.id);
+        fixture.run_iteration(7 * MILLISECOND);
+    }
+    let cut = create_cut(batch.id);
+    for _ in 0..2 {
+        fixture.mempool.record_proposed(fixture.now, &cut);
+        fixture.mempool.forget_void_cuts(&[&cut], &[]);
+    }
+    assert_eq!(fixture.run_iteration(SECOND).lane_delays, [7 * MILLISECOND]);
+    // A void proposal does not excuse the real one.
+    fixture.mempool.forget_void_cuts(&[], &[]);
+    fixture.mempool.record_proposed(fixture.now, &cut);
+    assert_eq!(fixture.run_iteration(0).lane_delays, [SECOND + 7 * MILLISECOND]);
+}
+
+#[test]
+fn delayed_lane_waits_one_fetch_after_certification() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let link =
+        LinkMeasurement { is_connected: true, round_trip_us: 100 * MILLISECOND, loss_ppm: 0 };
+    fixture
+        .mempool
+        .set_environment(&Environment { links: vec![link; 4], ..Environment::default() });
+    fixture.mempool.set_configuration(&EpochConfiguration {
+        delayed_lanes: vec![1],
+        ..create_configuration(4)
+    });
+    let batch = fixture.create_batch(1, Tip::default());
+    fixture.store_batch(&batch);
+    fixture.receive_ack(2, batch.id);
+    let mut get_tip =
+        |delay| fixture.mempool.get_proposal_tips(fixture.now + delay, TipMode::Optimistic)[1];
+    assert_eq!(get_tip(90 * MILLISECOND), Tip::default());
+    assert_eq!(get_tip(110 * MILLISECOND), batch.id.get_tip());
+}
+
+#[test]
+fn backlog_of_an_outage_is_proposed_as_it_becomes_certified() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let first = fixture.create_batch(1, Tip::default());
+    let second = fixture.create_batch(1, first.id.get_tip());
+    let get_tip = |fixture: &mut Fixture| {
+        fixture.mempool.get_proposal_tips(fixture.now, TipMode::Optimistic)[1]
+    };
+    fixture.store_batch(&first);
+    fixture.store_batch(&second);
+    assert_eq!(get_tip(&mut fixture), second.id.get_tip());
+    fixture.run_iteration(SECOND);
+    assert_eq!(get_tip(&mut fixture), Tip::default());
+    for batch in [first, second] {
+        fixture.receive_ack(2, batch.id);
+        assert_eq!(get_tip(&mut fixture), batch.id.get_tip());
+    }
+}
