@@ -4,10 +4,9 @@ use std::borrow::Borrow;
 
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Batch, CompactRequest, MAX_BATCH_BYTES, MAX_REQUEST_BYTES, MILLISECOND, Micros, Request, SECOND,
+    Batch, CompactRequest, MAX_BATCH_BYTES, MAX_REQUEST_BYTES, MILLISECOND, Micros, Nanos, Request,
+    SECOND, compute_cost,
 };
-
-use crate::rate::{Nanos, compute_cost};
 
 const MEBIBYTE: usize = 1024 * 1024;
 /// The response to one fetch range ends with the batch that crosses this memory size.

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, MILLISECOND, Micros, Observation, ReplicaId, ReplicaSet, SECOND, Tip,
+    Batch, BatchId, MILLISECOND, Micros, Observation, RateLimiter, ReplicaId, ReplicaSet, SECOND,
+    Tip, compute_cost,
 };
 
 use crate::config::MAX_RESPONSE_MEMORY;
 use crate::context::Context;
 use crate::lane::{Lane, Need, Response};
-use crate::rate::{Throttle, compute_cost};
 use crate::recent_batches::RecentBatches;
 use crate::{FetchRange, Message, Output};
 
@@ -48,7 +48,7 @@ struct Source {
     /// The value of `Fetcher::request_count` when the peer was last asked.
     request_number: u64,
     /// Mirrors the peer's quota.
-    throttle: Throttle,
+    throttle: RateLimiter,
     /// Batches that a digest does not link to a needed one yet, or that exceeded a window.
     staged: RecentBatches,
 }
@@ -57,7 +57,7 @@ pub struct Fetcher {
     sources: Vec<Source>,
     requests: BTreeMap<ReplicaId, Vec<FetchRange>>,
     request_count: u64,
-    hedging: Throttle,
+    hedging: RateLimiter,
 }
 
 impl Fetcher {
@@ -65,14 +65,14 @@ impl Fetcher {
         let sources = (0..replica_count).map(|_| Source {
             reliability: 0,
             request_number: 0,
-            throttle: Throttle::new(FETCH_BURST / 2),
+            throttle: RateLimiter::new(FETCH_BURST / 2),
             staged: RecentBatches::new(STAGING_MEMORY),
         });
         Self {
             sources: sources.collect(),
             requests: BTreeMap::new(),
             request_count: 0,
-            hedging: Throttle::new(HEDGING_BURST),
+            hedging: RateLimiter::new(HEDGING_BURST),
         }
     }
 

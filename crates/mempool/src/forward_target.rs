@@ -1,10 +1,10 @@
 //! What this replica has measured of another lane as the target of forwards.
 
-use wulan_types::{MILLISECOND, Micros, SECOND};
+use wulan_types::{MILLISECOND, Micros, Nanos, SECOND};
 
 use crate::LaneStatus;
 use crate::context::Context;
-use crate::rate::{Nanos, RateMeter};
+use crate::rate::RateMeter;
 
 /// The lag that is as bad as the median load.
 const MEDIAN_LOAD_LAG: Micros = 12 * MILLISECOND;

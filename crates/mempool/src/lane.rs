@@ -12,8 +12,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Availability, Batch, BatchHeader, BatchId, Digest, Evidence, Micros, ReplicaId, ReplicaSet,
-    SECOND, Signed, Tip, get_incarnation,
+    Availability, Batch, BatchHeader, BatchId, Digest, Evidence, Micros, RateLimiter, ReplicaId,
+    ReplicaSet, SECOND, Signed, Tip, get_incarnation,
 };
 
 pub use self::missing::{MissingBatch, Need, Response};
@@ -22,7 +22,6 @@ pub use self::pipeline::{Durability, Validity};
 use crate::config::compute_batch_memory;
 use crate::context::Context;
 use crate::fetcher::FetchAttempts;
-use crate::rate::Throttle;
 use crate::{LaneProgress, Output};
 
 /// How many forks of one position the owner can make a receiver store.
@@ -75,7 +74,7 @@ pub struct Lane {
     unacked: BTreeSet<Tip>,
     /// Each peer's latest acks for missing batches. Their number bounds `missing`.
     unresolved_acks: Vec<VecDeque<Tip>>,
-    throttle: Throttle,
+    throttle: RateLimiter,
     evidence_at: Micros,
     /// The executed position at the previous repetition of acks.
     refreshed_position: u64,
@@ -117,7 +116,7 @@ impl Lane {
             memory_limit: None,
             unacked: BTreeSet::new(),
             unresolved_acks: vec![VecDeque::new(); replica_count],
-            throttle: Throttle::new(RECEIVE_BURST),
+            throttle: RateLimiter::new(RECEIVE_BURST),
             evidence_at: 0,
             refreshed_position: progress.executed.position,
             repeated_ack_count: 0,

@@ -2,10 +2,10 @@
 //!
 //! A *load* is a cost for each second: `NANOS_PER_SECOND` is a lane at its rate limits.
 
-use wulan_types::{MILLISECOND, Micros, Replication};
+use wulan_types::{MILLISECOND, Micros, NANOS_PER_SECOND, Nanos, RateLimiter, Replication};
 
 use crate::context::Context;
-use crate::rate::{NANOS_PER_SECOND, Nanos, RateMeter, Throttle};
+use crate::rate::RateMeter;
 
 const SHARE_BURST: Micros = 50 * MILLISECOND;
 const MAX_SHARE: u64 = NANOS_PER_SECOND / 10 * 9;
@@ -46,7 +46,7 @@ pub struct LaneShare {
     scale_permille: u64,
     share: u64,
     offered: RateMeter,
-    throttle: Throttle,
+    throttle: RateLimiter,
     has_spare_egress: bool,
 }
 
@@ -57,7 +57,7 @@ impl LaneShare {
             scale_permille: 1_000,
             share: MAX_SHARE,
             offered: RateMeter::default(),
-            throttle: Throttle::new(SHARE_BURST),
+            throttle: RateLimiter::new(SHARE_BURST),
             has_spare_egress: true,
         };
         share.update_share(context, 0, LaneState::Normal);

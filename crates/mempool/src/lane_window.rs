@@ -3,12 +3,12 @@
 
 use std::collections::VecDeque;
 
-use wulan_types::{MILLISECOND, Micros, SECOND};
+use wulan_types::{MILLISECOND, Micros, NANOS_PER_MICRO, Nanos, RateLimiter, SECOND};
 
 use crate::config::MIN_QUEUE_MEMORY;
 use crate::context::Context;
 use crate::lane::Lane;
-use crate::rate::{NANOS_PER_MICRO, Nanos, RateMeter, Throttle, compute_median, update_average};
+use crate::rate::{RateMeter, compute_median, update_average};
 
 /// The processing delay that the window permits, beyond two round trips.
 const TARGET_QUEUEING_DELAY: Micros = 300 * MILLISECOND;
@@ -55,8 +55,8 @@ pub struct LaneWindow {
     base_round_trip: Option<Micros>,
     /// The time in which a full window is expected to execute, or zero if the window is not reduced.
     latency: Micros,
-    own_pacer: Throttle,
-    total_pacer: Throttle,
+    own_pacer: RateLimiter,
+    total_pacer: RateLimiter,
     forwarded_memory: RateMeter<{ 500 * MILLISECOND }>,
     /// The latest progress time at which the delay showed no queue.
     unqueued_at: Micros,
@@ -72,8 +72,8 @@ impl LaneWindow {
             ordering_delay: 0,
             base_round_trip: None,
             latency: 0,
-            own_pacer: Throttle::new(PACING_BURST),
-            total_pacer: Throttle::new(3 * PACING_BURST),
+            own_pacer: RateLimiter::new(PACING_BURST),
+            total_pacer: RateLimiter::new(3 * PACING_BURST),
             forwarded_memory: RateMeter::default(),
             unqueued_at: 0,
             above_target_since: None,

@@ -9,7 +9,8 @@ use std::cell::RefCell;
 
 use wulan_types::{
     BatchHeader, BatchId, Environment, EpochConfiguration, Keyring, Leadership, MILLISECOND,
-    Micros, Recipients, ReplicaId, ReplicaSet, SECOND, Signed, Tip, TipMode,
+    Micros, RateLimiter, Recipients, ReplicaId, ReplicaSet, SECOND, Signed, Tip, TipMode,
+    compute_cost,
 };
 
 use crate::ack_queue::MAX_DELIVERIES;
@@ -17,7 +18,7 @@ use crate::context::Context;
 use crate::fetcher::{FETCH_BURST, Fetcher};
 use crate::lane::Lane;
 use crate::producer::Producer;
-use crate::rate::{Throttle, compute_cost, update_average};
+use crate::rate::update_average;
 use crate::recent_batches::RecentBatches;
 use crate::request_index::RequestIndex;
 use crate::router::Router;
@@ -33,11 +34,11 @@ const MAX_ACKS_PER_LANE: usize = 64;
 /// What one peer may make this replica do.
 #[derive(Clone)]
 struct PeerQuotas {
-    acks: Throttle,
-    fetches: Throttle,
+    acks: RateLimiter,
+    fetches: RateLimiter,
     /// Covers relayed batches without weak certification: the core thread verifies their headers.
-    relays: Throttle,
-    forks: Throttle,
+    relays: RateLimiter,
+    forks: RateLimiter,
 }
 
 /// One replica's view of all lanes.
@@ -66,10 +67,10 @@ impl Mempool {
         };
         let lanes: Vec<_> = context.keyring.committee.get_ids().map(create_lane).collect();
         let quotas = PeerQuotas {
-            acks: Throttle::new(ACK_BURST),
-            fetches: Throttle::new(FETCH_BURST),
-            relays: Throttle::new(FETCH_BURST),
-            forks: Throttle::new(SECOND),
+            acks: RateLimiter::new(ACK_BURST),
+            fetches: RateLimiter::new(FETCH_BURST),
+            relays: RateLimiter::new(FETCH_BURST),
+            forks: RateLimiter::new(SECOND),
         };
         Self {
             quotas: vec![quotas; replica_count],

@@ -3,13 +3,15 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use wulan_types::{Batch, Control, MAX_BATCH_CONTROLS, MILLISECOND, Micros, Request, SECOND, Tip};
+use wulan_types::{
+    Batch, Control, MAX_BATCH_CONTROLS, MILLISECOND, Micros, NANOS_PER_MICRO, RateLimiter, Request,
+    SECOND, Tip,
+};
 
 use crate::Output;
 use crate::config::compute_request_memory;
 use crate::context::Context;
 use crate::lane::{Lane, Validity};
-use crate::rate::{NANOS_PER_MICRO, Throttle};
 
 const SEND_BURST: Micros = 100 * MILLISECOND;
 /// The longest that a request waits for the lane's rate limit, beyond the batch interval.
@@ -41,7 +43,7 @@ pub struct Producer {
     is_idle: bool,
     /// The batches with requests since the cluster was last busy.
     quiet_batch_count: u64,
-    throttle: Throttle,
+    throttle: RateLimiter,
 }
 
 impl Producer {
@@ -58,7 +60,7 @@ impl Producer {
             heartbeat_at: 0,
             is_idle: false,
             quiet_batch_count: 0,
-            throttle: Throttle::new(SEND_BURST),
+            throttle: RateLimiter::new(SEND_BURST),
         }
     }
 

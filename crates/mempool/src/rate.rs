@@ -1,61 +1,6 @@
-//! Rate limiting, rate measurement and back-off.
+//! Rate measurement and back-off.
 
 use wulan_types::{MILLISECOND, Micros, SECOND};
-
-/// A duration in nanoseconds. One request costs too little to count in microseconds.
-pub type Nanos = u64;
-
-pub const NANOS_PER_MICRO: Nanos = 1_000;
-pub const NANOS_PER_SECOND: Nanos = SECOND * NANOS_PER_MICRO;
-
-/// Returns the time that `amount` takes at `amount_per_s`.
-pub fn compute_cost(amount: usize, amount_per_s: u64) -> Nanos {
-    (amount as u64).saturating_mul(NANOS_PER_SECOND) / amount_per_s.max(1)
-}
-
-/// A token bucket in its virtual scheduling form: it admits one second of cost each second.
-#[derive(Clone)]
-pub struct Throttle {
-    burst: Micros,
-    busy_until: Nanos,
-}
-
-impl Throttle {
-    /// Traffic that is charged without having been admitted blocks the throttle at most this long.
-    const MAX_DEBT: Micros = SECOND;
-
-    pub fn new(burst: Micros) -> Self {
-        Self { burst, busy_until: 0 }
-    }
-
-    pub fn get_ready_at(&self) -> Micros {
-        (self.busy_until / NANOS_PER_MICRO).saturating_sub(self.burst)
-    }
-
-    pub fn is_ready(&self, now: Micros) -> bool {
-        self.get_ready_at() <= now
-    }
-
-    /// Returns whether earlier charges have not drained yet.
-    pub fn is_busy(&self, now: Micros) -> bool {
-        self.busy_until / NANOS_PER_MICRO > now
-    }
-
-    pub fn charge_cost(&mut self, now: Micros, cost: Nanos) {
-        let start = self.busy_until.max(now.saturating_mul(NANOS_PER_MICRO));
-        let limit = (now + self.burst + Self::MAX_DEBT).saturating_mul(NANOS_PER_MICRO);
-        self.busy_until = start.saturating_add(cost).min(limit);
-    }
-
-    /// Charges `cost` and returns true if the throttle is ready.
-    pub fn admit_cost(&mut self, now: Micros, cost: Nanos) -> bool {
-        let is_ready = self.is_ready(now);
-        if is_ready {
-            self.charge_cost(now, cost);
-        }
-        is_ready
-    }
-}
 
 /// An exponentially weighted rate.
 #[derive(Clone, Default)]

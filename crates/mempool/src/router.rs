@@ -1,7 +1,7 @@
 //! Moves requests from the entry queue to the own lane or to another, as far as lanes have capacity.
 
 use wulan_types::{
-    Digest, EpochConfiguration, MILLISECOND, Micros, Refusal, ReplicaId, Request, Tip,
+    Digest, EpochConfiguration, MILLISECOND, Micros, RateLimiter, Refusal, ReplicaId, Request, Tip,
 };
 
 use crate::LaneStatus;
@@ -13,7 +13,6 @@ use crate::lane::{Lane, PendingBatch, get_parent_tip};
 use crate::lane_share::{LaneShare, LaneState};
 use crate::lane_window::LaneWindow;
 use crate::producer::Producer;
-use crate::rate::Throttle;
 
 /// A receiver takes from one sender at most its lane's rate divided by this.
 const QUOTA_DIVISOR: u64 = 2;
@@ -25,7 +24,7 @@ pub struct Router {
     share: LaneShare,
     window: LaneWindow,
     forwarder: Forwarder,
-    forward_quotas: Vec<Throttle>,
+    forward_quotas: Vec<RateLimiter>,
     is_own_lane_inactive: bool,
     /// Whether own terminals' requests wait for a lane. They go before other replicas' forwards.
     has_backlog: bool,
@@ -42,7 +41,7 @@ impl Router {
             share: LaneShare::new(context),
             window: LaneWindow::new(),
             forwarder: Forwarder::new(replica_count),
-            forward_quotas: vec![Throttle::new(QUOTA_BURST); replica_count],
+            forward_quotas: vec![RateLimiter::new(QUOTA_BURST); replica_count],
             is_own_lane_inactive: false,
             has_backlog: false,
             own_block_memory: 0,

@@ -23,21 +23,15 @@ mod network;
 mod statistics;
 mod tcp;
 pub mod tls;
-mod token_bucket;
 
 pub use address::{Resolver, create_system_resolver};
 pub use config::{NetworkConfig, NetworkError, NetworkOptions, Peer, Transport};
 pub use emulator::{LinkConditions, PeerConditions};
-pub use message::{MAX_MESSAGE_BYTES, Outgoing, Priority, Receiver};
+pub use message::{MAX_MESSAGE_BYTES, Outgoing, Receiver};
 pub use network::Network;
 pub use statistics::{EgressStatistics, LinkStatistics, PacketCounts};
-pub use token_bucket::TokenBucket;
-
-/// A duration, or the time since the network started, in microseconds.
-type Micros = u64;
-
-const MILLISECOND: Micros = 1_000;
-const SECOND: Micros = 1_000_000;
+pub use wulan_types::Priority;
+use wulan_types::{MILLISECOND, Micros, SECOND};
 
 /// Counted against a queue's limit for each message, so that empty messages are bounded too.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;

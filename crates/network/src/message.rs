@@ -1,25 +1,10 @@
 //! What the network's user sends and receives.
 
 use bytes::Bytes;
+use wulan_types::Priority;
 
 /// Size of the largest message.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
-
-/// Traffic class. Each class has its own queue and limits on every link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Priority {
-    /// Votes and acks: small, latency critical, sent first.
-    Control,
-    /// Batches: larger, latency critical.
-    Batch,
-    /// Catch-up: uses the remaining bandwidth.
-    Bulk,
-}
-
-impl Priority {
-    /// Every class, most urgent first.
-    pub const ALL: [Priority; 3] = [Priority::Control, Priority::Batch, Priority::Bulk];
-}
 
 /// One message for any number of peers.
 #[derive(Clone, Debug)]

@@ -82,10 +82,10 @@ impl Peers {
 
     /// Encodes `message` once for all its recipients.
     pub fn encode_message(&self, recipients: &Recipients, message: &PeerMessage) -> Outgoing {
-        let (priority, bytes) = match message.get_priority() {
-            wulan_replica::Priority::Control => (Priority::Control, encode(message)),
-            wulan_replica::Priority::Batch => (Priority::Batch, encode_exactly(message)),
-            wulan_replica::Priority::Bulk => (Priority::Bulk, encode_exactly(message)),
+        let priority = message.get_priority();
+        let bytes = match priority {
+            Priority::Control => encode(message),
+            Priority::Batch | Priority::Bulk => encode_exactly(message),
         };
         let recipients = recipients.list_ids(&self.keyring);
         if let Some(&recipient) = recipients.first() {

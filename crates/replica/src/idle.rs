@@ -7,13 +7,12 @@ use std::collections::VecDeque;
 
 use wulan_mempool::Mempool;
 use wulan_types::{
-    Block, ClockReading, Control, Digest, Entry, MILLISECOND, Micros, Operation, Query, Recipients,
-    Refusal, ReplicaId, SECOND, Signed,
+    Block, ClockReading, Control, Digest, Entry, IntervalLimit, MILLISECOND, Micros, Operation,
+    Query, Recipients, Refusal, ReplicaId, SECOND, Signed,
 };
 
 use crate::chain::ChainState;
 use crate::context::Context;
-use crate::rate_limit::IntervalLimit;
 use crate::{ConnectionId, PeerMessage};
 
 /// Bounds how far a block's ledger time is behind: by the age of a reading, and by one interval.

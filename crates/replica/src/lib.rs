@@ -23,7 +23,6 @@ mod membership;
 mod message;
 mod peers;
 mod queries;
-mod rate_limit;
 mod replica;
 mod slots;
 mod snapshots;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+pub use wulan_types::Priority;
 use wulan_types::{
     Batch, BatchHeader, BatchId, BlockCertificate, BlockDecision, BlockHeader, Cut, DecodeError,
     Digest, Epoch, Height, Micros, Outcome, Payload, Rejoin, ReplicaId, Signature, Signed,
@@ -45,14 +46,6 @@ pub enum PeerMessage {
     },
     Upgrade(UpgradeStatus),
     ClockReading(Signed<wulan_types::ClockReading>),
-}
-
-/// The order in which a link sends messages.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Priority {
-    Control,
-    Batch,
-    Bulk,
 }
 
 impl PeerMessage {

@@ -1,9 +1,8 @@
 //! When each peer was last heard, and what it claims to hold.
 
-use wulan_types::{Digest, Height, MILLISECOND, Micros, ReplicaId, ReplicaSet};
+use wulan_types::{Digest, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet};
 
 use crate::Progress;
-use crate::rate_limit::IntervalLimit;
 
 /// The longest interval between `Progress` messages, and after one that claims idleness.
 pub(crate) const PROGRESS_INTERVAL: Micros = 50 * MILLISECOND;

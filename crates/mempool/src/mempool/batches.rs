@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchForm, BatchId, Micros, ReplicaId, Tip};
+use wulan_types::{Batch, BatchForm, BatchId, Micros, ReplicaId, Tip, compute_cost};
 
 use super::Mempool;
 use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory, compute_form_memory};
 use crate::fetcher::MAX_RANGES_PER_MESSAGE;
 use crate::lane::{Durability, Need, Validity, get_parent_tip};
-use crate::rate::compute_cost;
 use crate::sender::convert_to_form;
 use crate::{DeliveryTag, FetchRange};
 

@@ -3,13 +3,12 @@
 
 use std::collections::HashMap;
 
-use crate::Micros;
-use crate::token_bucket::TokenBucket;
+use wulan_types::{Micros, RateLimiter, SECOND, compute_cost};
 
 /// Handshakes a second, and the burst, of all dialers whose address proves nothing.
-const SHARED_LIMIT: (f64, f64) = (50.0, 128.0);
+const SHARED_LIMIT: (u64, u64) = (50, 128);
 /// The same for one peer at its configured address. A correct dialer starts under 7 a second.
-const PEER_LIMIT: (f64, f64) = (10.0, 16.0);
+const PEER_LIMIT: (u64, u64) = (10, 16);
 
 /// What the source address of a handshake proves.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,7 +24,7 @@ pub enum Origin {
 /// Each peer has its own budget, so that no one else can keep it from connecting.
 #[derive(Default)]
 pub struct HandshakeLimiter {
-    buckets: HashMap<Option<u16>, TokenBucket>,
+    limiters: HashMap<Option<u16>, RateLimiter>,
 }
 
 impl HandshakeLimiter {
@@ -35,10 +34,7 @@ impl HandshakeLimiter {
             Origin::Peer(index) => (Some(index), PEER_LIMIT),
             Origin::Unvalidated | Origin::Foreign => (None, SHARED_LIMIT),
         };
-        let bucket = self.buckets.entry(key).or_insert_with(TokenBucket::new);
-        bucket.refill_tokens(now, rate, burst);
-        let is_admitted = bucket.get_tokens() >= 1.0;
-        bucket.spend_tokens(is_admitted.into());
-        is_admitted
+        let limiter = self.limiters.entry(key).or_insert(RateLimiter::new(burst * SECOND / rate));
+        limiter.admit_cost(now, compute_cost(1, rate))
     }
 }

@@ -3,7 +3,7 @@
 //! Most of a link's CPU cost is per packet and per wake-up. A thread that wakes late shares its
 //! core with others, so it then wakes less often and sends fewer short packets.
 
-use crate::token_bucket::advance_schedule;
+use crate::egress::advance_schedule;
 use crate::{Micros, NetworkOptions};
 
 /// Wake-up latency of an idle machine.

@@ -16,7 +16,7 @@ use self::backlog::Backlog;
 pub use self::backlog::InterfaceCounter;
 use self::meters::Meters;
 pub use self::meters::PacketKind;
-pub use self::pacer::Pacer;
+pub use self::pacer::{Pacer, advance_schedule};
 pub use self::rate_control::{Congestion, Feedback, RateController};
 use crate::link::Link;
 use crate::{EgressStatistics, MILLISECOND, Micros, NetworkOptions, Priority, SECOND};

@@ -3,8 +3,7 @@
 //! Batches leave in bursts of a few milliseconds, also while the limit binds. That saves system
 //! calls, and the dispersion of each burst measures the capacity.
 
-use crate::token_bucket::TokenBucket;
-use crate::{Micros, Priority};
+use crate::{Micros, Priority, SECOND};
 
 /// A burst is this many seconds at the rate, within the following bounds.
 const BURST_SECONDS: f64 = 0.008;
@@ -18,7 +17,9 @@ const RESUME_SHARE: f64 = 0.7;
 const BULK_RESUME_SHARE: f64 = 0.85;
 
 pub struct Pacer {
-    bucket: TokenBucket,
+    /// In bytes, so that a change of `rate` keeps the balance. It is negative during debt.
+    tokens: f64,
+    refilled_at: Micros,
     /// Bytes per second.
     rate: f64,
     is_exhausted: bool,
@@ -26,7 +27,7 @@ pub struct Pacer {
 
 impl Pacer {
     pub fn new(rate: f64) -> Self {
-        Self { bucket: TokenBucket::new(), rate, is_exhausted: false }
+        Self { tokens: f64::INFINITY, refilled_at: 0, rate, is_exhausted: false }
     }
 
     pub fn get_rate(&self) -> f64 {
@@ -43,20 +44,22 @@ impl Pacer {
     }
 
     pub fn refill_tokens(&mut self, now: Micros) {
-        self.bucket.refill_tokens(now, self.rate, self.get_burst_bytes());
-        self.is_exhausted &= self.bucket.get_tokens() < RESUME_SHARE * self.get_burst_bytes();
+        let elapsed_seconds = now.saturating_sub(self.refilled_at) as f64 / SECOND as f64;
+        self.tokens = (self.tokens + self.rate * elapsed_seconds).min(self.get_burst_bytes());
+        self.refilled_at = self.refilled_at.max(now);
+        self.is_exhausted &= self.tokens < RESUME_SHARE * self.get_burst_bytes();
     }
 
     pub fn spend_tokens(&mut self, bytes: usize) {
-        self.bucket.spend_tokens(bytes);
-        self.is_exhausted |= self.bucket.get_tokens() <= 0.0;
+        self.tokens -= bytes as f64;
+        self.is_exhausted |= self.tokens <= 0.0;
     }
 
     pub fn admits_packet(&self, priority: Priority) -> bool {
         match priority {
-            Priority::Control => self.bucket.get_tokens() > -CONTROL_DEBT_BYTES,
+            Priority::Control => self.tokens > -CONTROL_DEBT_BYTES,
             Priority::Batch => !self.is_exhausted,
-            Priority::Bulk => self.bucket.get_tokens() > RESUME_SHARE * self.get_burst_bytes(),
+            Priority::Bulk => self.tokens > RESUME_SHARE * self.get_burst_bytes(),
         }
     }
 
@@ -68,6 +71,13 @@ impl Pacer {
             Priority::Batch => RESUME_SHARE * self.get_burst_bytes(),
             Priority::Control => -CONTROL_DEBT_BYTES / 2.0,
         };
-        self.bucket.get_refill_time(tokens, self.rate)
+        let wait = (tokens - self.tokens).max(0.0) / self.rate * SECOND as f64;
+        self.refilled_at + wait.ceil() as Micros
     }
+}
+
+/// Paces events. Given an event at `now` and the time `allowed_at` from which
+/// it was allowed, returns that time for the next. An early event leaves no debt.
+pub fn advance_schedule(allowed_at: Micros, now: Micros, interval: Micros, burst: u64) -> Micros {
+    allowed_at.clamp(now.saturating_sub((burst - 1) * interval), now) + interval
 }

@@ -15,6 +15,7 @@ mod transmit;
 mod wire;
 
 use bytes::Bytes;
+use wulan_types::{RateLimiter, compute_cost};
 
 use self::feedback::FeedbackCollector;
 use self::loss::LossEstimator;
@@ -27,7 +28,6 @@ pub use self::transmit::{Packet, PacketWriter};
 use self::wire::{Ack, Frame, LARGE_PACKET_BYTES, PADDING};
 use crate::egress::{Congestion, Feedback, Pacer, RateController};
 use crate::erasure::Decoder;
-use crate::token_bucket::TokenBucket;
 use crate::{LinkStatistics, MAX_MESSAGE_BYTES, MILLISECOND, Micros, Priority, SECOND};
 
 /// Limit on the reassembly memory for the messages of each priority that a sender has begun.
@@ -46,8 +46,12 @@ const QUEUE_THRESHOLD: Micros = 60 * MILLISECOND;
 const FAILURE_TIMEOUT: Micros = 3 * SECOND;
 /// Each delivery costs the receiver's core thread time, however small the message. A correct
 /// replica sends a peer under 3,000 a second. The burst covers the backlog of an outage.
-const MAX_DELIVERIES_PER_S: f64 = 8_000.0;
-const DELIVERY_BURST: f64 = WINDOW_MESSAGES as f64;
+const MAX_DELIVERIES_PER_S: u64 = 8_000;
+const DELIVERY_BURST: Micros = WINDOW_MESSAGES as u64 * SECOND / MAX_DELIVERIES_PER_S;
+/// Keeps a correct sender at `max_rate` clear of the receive limit.
+const RECEIVE_RATE_MARGIN: f64 = 1.25;
+/// One second at `max_rate`.
+const RECEIVE_BURST: Micros = (SECOND as f64 / RECEIVE_RATE_MARGIN) as Micros;
 /// Decoding is charged to the receive rate limit, at this many bytes of work for one received byte.
 const DECODING_COST_DIVISOR: usize = 4;
 /// A link packet of this length fits in the 1,200 bytes that QUIC requires every path to carry.
@@ -96,8 +100,8 @@ pub struct Link {
     feedback: FeedbackCollector,
     controller: RateController,
     pacer: Pacer,
-    receive_limiter: TokenBucket,
-    delivery_limiter: TokenBucket,
+    receive_limiter: RateLimiter,
+    delivery_limiter: RateLimiter,
     sent_at: Micros,
     received_at: Micros,
     acknowledged_at: Micros,
@@ -127,8 +131,8 @@ impl Link {
             feedback: FeedbackCollector::default(),
             controller: RateController::new(QUEUE_THRESHOLD),
             pacer: Pacer::new(config.max_rate),
-            receive_limiter: TokenBucket::new(),
-            delivery_limiter: TokenBucket::new(),
+            receive_limiter: RateLimiter::new(RECEIVE_BURST),
+            delivery_limiter: RateLimiter::new(DELIVERY_BURST),
             sent_at: now,
             received_at: now,
             acknowledged_at: now,
@@ -189,11 +193,8 @@ impl Link {
         frames: &[u8],
         mut deliver: impl FnMut(Bytes),
     ) -> Result<(), LinkError> {
-        // The margin keeps a correct sender at `max_rate` clear of the limit.
-        self.receive_limiter.refill_tokens(now, 1.25 * self.config.max_rate, self.config.max_rate);
-        self.delivery_limiter.refill_tokens(now, MAX_DELIVERIES_PER_S, DELIVERY_BURST);
         let is_limited =
-            self.receive_limiter.get_tokens() < 0.0 || self.delivery_limiter.get_tokens() < 0.0;
+            !self.receive_limiter.is_ready(now) || !self.delivery_limiter.is_ready(now);
         let reveals_loss = number > self.received.get_expected_number();
         if is_limited || !self.received.insert_packet(now, number) {
             return Ok(());
@@ -202,7 +203,9 @@ impl Link {
         if frames.len() >= LARGE_PACKET_BYTES {
             self.received.record_large_packet(now, number);
         }
-        self.receive_limiter.spend_tokens(frames.len() + PACKET_OVERHEAD_BYTES);
+        let bytes_per_s = (RECEIVE_RATE_MARGIN * self.config.max_rate) as u64;
+        let cost = compute_cost(frames.len() + PACKET_OVERHEAD_BYTES, bytes_per_s);
+        self.receive_limiter.charge_full_cost(now, cost);
         let Some((mask, symbol)) = wire::parse_symbol(frames) else {
             if reveals_loss {
                 self.received.schedule_ack(now, LOSS_ACK_DELAY);
@@ -215,7 +218,8 @@ impl Link {
         } else {
             self.decoder.insert_parity(number, mask, symbol);
         }
-        self.receive_limiter.spend_tokens(self.decoder.take_work_bytes() / DECODING_COST_DIVISOR);
+        let work_bytes = self.decoder.take_work_bytes() / DECODING_COST_DIVISOR;
+        self.receive_limiter.charge_full_cost(now, compute_cost(work_bytes, bytes_per_s));
         while let Some((number, frames)) = self.decoder.pop_restored_source() {
             if self.received.insert_packet(now, number) {
                 self.received.record_restoration();
@@ -318,7 +322,8 @@ impl Link {
                     self.received.schedule_ack(now, MAX_ACK_DELAY);
                     let reassembler = &mut self.reassemblers[priority as usize];
                     if let Some(message) = reassembler.insert_fragment(fragment)? {
-                        self.delivery_limiter.spend_tokens(1);
+                        let cost = compute_cost(1, MAX_DELIVERIES_PER_S);
+                        self.delivery_limiter.charge_full_cost(now, cost);
                         deliver(message);
                     }
                 }

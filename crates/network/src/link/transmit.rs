@@ -13,8 +13,8 @@ use super::wire::{
     encode_symbol_header,
 };
 use super::{KEEPALIVE_INTERVAL, Link, MAX_ACK_DELAY, PACKET_OVERHEAD_BYTES};
+use crate::egress::advance_schedule;
 use crate::egress::{Egress, PacketKind, UPDATE_INTERVAL};
-use crate::token_bucket::advance_schedule;
 use crate::{MILLISECOND, Micros, Priority};
 
 /// A link sends only pings after this long without an ack.

@@ -7,9 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
-use wulan_network::TokenBucket;
 use wulan_network::client_datagram::{DatagramCipher, PATH_PROBE};
-use wulan_types::{Refusal, ServerMessage, encode_into};
+use wulan_types::{RateLimiter, Refusal, SECOND, ServerMessage, compute_cost, encode_into};
 
 use super::Session;
 use super::session::Delivery;
@@ -20,8 +19,8 @@ const MAX_CREDIT_COUNT: u32 = 32;
 
 /// The receipts of a large block would otherwise overflow the interface's queue, which is usually
 /// 1,000 packets long and also carries the links.
-const MAX_BURST_COUNT: f64 = 512.0;
-const MIN_REPLIES_PER_S: f64 = 10_000.0;
+const MAX_BURST_COUNT: u64 = 512;
+const MIN_REPLIES_PER_S: u64 = 10_000;
 
 pub(super) type QueuedReply = (Weak<Session>, Delivery);
 
@@ -113,12 +112,12 @@ pub(super) async fn send_replies(
     max_packets_per_s: u32,
 ) {
     // Half of the port's packets are replies, so this is 1.5 times their highest mean rate.
-    let rate = (f64::from(max_packets_per_s) * 0.75).max(MIN_REPLIES_PER_S);
-    let (clock, mut pacer) = (Clock::new(), TokenBucket::new());
+    let rate = (u64::from(max_packets_per_s) * 3 / 4).max(MIN_REPLIES_PER_S);
+    let (clock, mut limiter) = (Clock::new(), RateLimiter::new(MAX_BURST_COUNT * SECOND / rate));
     while let Some((session, delivery)) = replies.recv().await {
-        pacer.refill_tokens(clock.get_time(), rate, MAX_BURST_COUNT);
-        pacer.spend_tokens(1);
-        if pacer.get_tokens() < 0.0 {
+        let now = clock.get_time();
+        limiter.charge_cost(now, compute_cost(1, rate));
+        if !limiter.is_ready(now) {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         let Some((session, message)) = session.upgrade().zip(delivery.create_message(&mut None))

@@ -3,11 +3,10 @@
 use std::collections::VecDeque;
 
 use parking_lot::Mutex;
-use wulan_network::TokenBucket;
-use wulan_types::{Digest, MILLISECOND, Micros, SECOND};
+use wulan_types::{Digest, MILLISECOND, Micros, RateLimiter, SECOND, compute_cost};
 
-/// The traffic above the rate that redirects no terminal, in seconds of that rate.
-const BURST_DURATION_S: f64 = 0.2;
+/// The traffic above the rate that redirects no terminal, as a duration at that rate.
+const BURST_DURATION: Micros = 200 * MILLISECOND;
 /// The replica is delayed while its requests take longer than this.
 pub(super) const DELAYED_AGE: Micros = 900 * MILLISECOND;
 const SAMPLE_INTERVAL: Micros = 20 * MILLISECOND;
@@ -20,8 +19,8 @@ struct Sample {
 }
 
 pub(super) struct PortMonitor {
-    max_packets_per_s: f64,
-    packet_budget: Mutex<TokenBucket>,
+    max_packets_per_s: u64,
+    packet_budget: Mutex<RateLimiter>,
     /// Oldest first.
     samples: Mutex<VecDeque<Sample>>,
 }
@@ -30,22 +29,15 @@ impl PortMonitor {
     pub fn new(max_packets_per_s: u32) -> Self {
         Self {
             max_packets_per_s: max_packets_per_s.into(),
-            packet_budget: TokenBucket::new().into(),
+            packet_budget: RateLimiter::new(BURST_DURATION).into(),
             samples: Mutex::default(),
         }
     }
 
     /// Counts `packet_count` packets. Returns false if they exceed `max_packets_per_s`.
     pub fn charge_packets(&self, now: Micros, packet_count: usize) -> bool {
-        let mut budget = self.packet_budget.lock();
-        budget.refill_tokens(
-            now,
-            self.max_packets_per_s,
-            self.max_packets_per_s * BURST_DURATION_S,
-        );
-        let is_within_rate = budget.get_tokens() > 0.0;
-        budget.spend_tokens(if is_within_rate { packet_count } else { 0 });
-        is_within_rate
+        let cost = compute_cost(packet_count, self.max_packets_per_s);
+        self.max_packets_per_s > 0 && self.packet_budget.lock().admit_cost(now, cost)
     }
 
     pub fn record_request(&self, now: Micros, digest: &Digest) {

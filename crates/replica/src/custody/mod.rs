@@ -16,8 +16,8 @@ use std::sync::Arc;
 
 use rangemap::RangeInclusiveSet;
 use wulan_types::{
-    Batch, Block, Control, CustodyAck, Digest, Height, Keyring, MILLISECOND, Micros, ReplicaId,
-    Request, SECOND, hash_value,
+    Batch, Block, Control, CustodyAck, Digest, Height, IntervalLimit, Keyring, MILLISECOND, Micros,
+    ReplicaId, Request, SECOND, hash_value,
 };
 
 pub(crate) use self::jobs::{CustodyResult, CustodyTask};
@@ -33,7 +33,6 @@ use crate::chain::ChainState;
 use crate::context::Context;
 use crate::job::Task;
 use crate::queries::IncompleteReceipts;
-use crate::rate_limit::IntervalLimit;
 use crate::transfer::{FetchPolicy, FinishedFetch, PayloadFetcher};
 
 const POLL_INTERVAL: Micros = 10 * MILLISECOND;

@@ -6,10 +6,9 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use wulan_types::{
-    Batch, BatchId, Block, BlockInventory, Digest, Height, Micros, ReplicaId, Request, SECOND,
+    Batch, BatchId, Block, BlockInventory, Digest, Height, IntervalLimit, Micros, ReplicaId,
+    Request, SECOND,
 };
-
-use crate::rate_limit::IntervalLimit;
 
 const RETENTION: Micros = 3 * SECOND;
 /// The batches are shared with the mempool, which retains them as long.

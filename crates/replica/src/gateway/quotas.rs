@@ -4,11 +4,12 @@
 //! message counts against its signer at most once, and every repeat against its connection.
 
 use foldhash::HashMap;
-use wulan_types::{Micros, PublicKey, Refusal, ReplicaId, SECOND};
+use wulan_types::{
+    IntervalLimit, Micros, PublicKey, RateLimiter, Refusal, ReplicaId, SECOND, compute_cost,
+};
 
 use crate::ConnectionId;
 use crate::context::Context;
-use crate::rate_limit::{IntervalLimit, RateLimit};
 
 /// A key and its bank.
 #[derive(Clone, Copy)]
@@ -20,8 +21,8 @@ pub(super) struct Signer {
 /// One rate limit for each terminal, and one for each other bank.
 #[derive(Default)]
 pub(super) struct SignerQuotas {
-    terminals: HashMap<PublicKey, RateLimit>,
-    banks: HashMap<ReplicaId, RateLimit>,
+    terminals: HashMap<PublicKey, RateLimiter>,
+    banks: HashMap<ReplicaId, RateLimiter>,
 }
 
 impl SignerQuotas {
@@ -36,14 +37,13 @@ impl SignerQuotas {
         let terminal = self.terminals.entry(signer.terminal).or_default();
         let bank = (signer.bank != context.keyring.own_id)
             .then(|| self.banks.entry(signer.bank).or_default());
-        if !terminal.has_capacity(now) || bank.as_ref().is_some_and(|bank| !bank.has_capacity(now))
-        {
+        if !terminal.is_ready(now) || bank.as_ref().is_some_and(|bank| !bank.is_ready(now)) {
             return Err(Refusal::Busy);
         }
         admit()?;
-        terminal.charge_amount(now, 1, config.terminal_requests_per_s);
+        terminal.charge_cost(now, compute_cost(1, config.terminal_requests_per_s));
         if let Some(bank) = bank {
-            bank.charge_amount(now, 1, config.foreign_bank_requests_per_s);
+            bank.charge_cost(now, compute_cost(1, config.foreign_bank_requests_per_s));
         }
         Ok(())
     }
@@ -52,7 +52,7 @@ impl SignerQuotas {
 /// One rate limit for each connection that has recently sent a repeat.
 #[derive(Default)]
 pub(super) struct ConnectionQuotas {
-    connections: HashMap<ConnectionId, RateLimit>,
+    connections: HashMap<ConnectionId, RateLimiter>,
     pruning: IntervalLimit,
 }
 
@@ -67,8 +67,8 @@ impl ConnectionQuotas {
             self.connections.retain(|_, limit| limit.is_busy(now));
         }
         let limit = self.connections.entry(connection).or_default();
-        let is_admitted = limit.try_acquire(now, context.config.terminal_requests_per_s);
-        is_admitted.then_some(()).ok_or(Refusal::Busy)
+        let cost = compute_cost(1, context.config.terminal_requests_per_s);
+        limit.admit_cost(now, cost).then_some(()).ok_or(Refusal::Busy)
     }
 }
 

@@ -17,7 +17,8 @@ use std::collections::VecDeque;
 use wulan_learner::{EpochProgress, Monitor, MonitorOutput};
 use wulan_mempool::{Mempool, Output};
 use wulan_types::{
-    Control, Evidence, Height, Keyring, MILLISECOND, Micros, Observation, Recipients, SECOND,
+    Control, Evidence, Height, IntervalLimit, Keyring, MILLISECOND, Micros, Observation,
+    Recipients, SECOND,
 };
 
 use self::timers::{Timer, Timers};
@@ -31,7 +32,6 @@ use crate::gateway::Gateway;
 use crate::idle::{Activity, IdleDetector};
 use crate::membership::Membership;
 use crate::peers::{IDLE_PROGRESS_INTERVAL, PROGRESS_INTERVAL};
-use crate::rate_limit::IntervalLimit;
 use crate::replica::health::HealthMonitor;
 use crate::replica::upgrade::Upgrade;
 use crate::snapshots::Snapshots;

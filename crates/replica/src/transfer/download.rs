@@ -5,15 +5,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, BlockHeader, Committee, Cut, Height, MILLISECOND, Micros, ReplicaId,
-    ReplicaSet, SECOND, Signable, compute_summary_digest,
+    Batch, BatchId, BlockHeader, Committee, Cut, Height, IntervalLimit, MILLISECOND, Micros,
+    ReplicaId, ReplicaSet, SECOND, Signable, compute_summary_digest,
 };
 
 use super::requests::Requests;
 use super::{MAX_BACKGROUND_BYTES, MAX_ITEM_COUNT};
 use crate::context::Context;
 use crate::peers::Peer;
-use crate::rate_limit::IntervalLimit;
 use crate::{BlockMetadata, TransferRequest, TransferResponse};
 
 /// The most blocks with buffered metadata, and the batch bytes above which only the next block is fetched.

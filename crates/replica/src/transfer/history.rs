@@ -5,14 +5,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, Block, BlockCertificate, Entry, Height, Micros, ReplicaId, SECOND, Store,
+    Batch, Block, BlockCertificate, Entry, Height, Micros, RateLimiter, ReplicaId, SECOND, Store,
+    compute_cost,
 };
 
 use super::{DownloadedBlock, Downloader, MAX_ITEM_COUNT, get_digest_prefix};
 use crate::TransferResponse;
 use crate::context::Context;
 use crate::job::Task;
-use crate::rate_limit::RateLimit;
 
 /// How often the store is asked for gaps, and how long one range may go without progress.
 const SEARCH_INTERVAL: Micros = 2 * SECOND;
@@ -34,7 +34,7 @@ pub(crate) struct HistoryFill {
     skip_length: u64,
     search_at: Micros,
     is_job_running: bool,
-    bytes: RateLimit,
+    bytes: RateLimiter,
 }
 
 impl HistoryFill {
@@ -48,7 +48,7 @@ impl HistoryFill {
             skip_length: 1,
             search_at: 0,
             is_job_running: false,
-            bytes: RateLimit::default(),
+            bytes: RateLimiter::default(),
         }
     }
 
@@ -72,7 +72,7 @@ impl HistoryFill {
         if !blocks.is_empty() {
             self.is_job_running = true;
             context.run_task(Task::FillHistory(blocks));
-        } else if self.bytes.has_capacity(context.now) {
+        } else if self.bytes.is_ready(context.now) {
             self.downloader
                 .send_requests(context, heights.clone(), |peer| peer.progress.certified_height);
         } else {
@@ -113,7 +113,8 @@ impl HistoryFill {
         response: TransferResponse,
     ) {
         let byte_count = self.downloader.handle_response(context, from, id, response, |_| false);
-        self.bytes.charge_amount(context.now, byte_count as u64, context.get_background_rate());
+        let cost = compute_cost(byte_count, context.get_background_rate());
+        self.bytes.charge_full_cost(context.now, cost);
         if byte_count > 0 {
             self.search_at = context.now + STALL_TIMEOUT;
         }

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use wulan_types::{
-    Batch, Digest, Height, MILLISECOND, Micros, Payload, ReplicaId, ReplicaSet, SECOND,
+    Batch, Digest, Height, MILLISECOND, Micros, Payload, RateLimiter, ReplicaId, ReplicaSet,
+    SECOND, compute_cost,
 };
 
 use super::requests::Requests;
 use super::{MAX_BACKGROUND_BYTES, MAX_PAYLOAD_COUNT};
 use crate::context::Context;
-use crate::rate_limit::RateLimit;
 use crate::{PayloadKey, TransferRequest, TransferResponse};
 
 /// How far requests may run ahead of the background rate.
@@ -159,7 +159,7 @@ pub(crate) struct PayloadFetcher<T> {
     next_fetch_id: u64,
     /// Each remembers its fetch and its items.
     requests: Requests<(u64, Vec<usize>)>,
-    bytes: RateLimit,
+    bytes: RateLimiter,
 }
 
 impl<T> Default for PayloadFetcher<T> {
@@ -168,7 +168,7 @@ impl<T> Default for PayloadFetcher<T> {
             fetches: BTreeMap::new(),
             next_fetch_id: 0,
             requests: Requests::default(),
-            bytes: RateLimit::default(),
+            bytes: RateLimiter::default(),
         }
     }
 }
@@ -270,7 +270,8 @@ impl<T> PayloadFetcher<T> {
             }
         }
         if is_paced {
-            self.bytes.charge_amount(context.now, byte_count as u64, context.get_background_rate());
+            let cost = compute_cost(byte_count, context.get_background_rate());
+            self.bytes.charge_full_cost(context.now, cost);
         }
         fetch.served_at = context.now;
         self.requests.send_request(

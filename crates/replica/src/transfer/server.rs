@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{Batch, Block, BlockCertificate, Payload, ReplicaId, SnapshotCertificate, Store};
+use wulan_types::{
+    Batch, Block, BlockCertificate, Payload, RateLimiter, ReplicaId, SnapshotCertificate, Store,
+    compute_cost,
+};
 
 use super::{MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};
 use crate::certifier::Certifier;
 use crate::context::Context;
 use crate::custody::RecentBlocks;
 use crate::job::Task;
-use crate::rate_limit::RateLimit;
 use crate::{
     BlockMetadata, BlockResults, PayloadKey, PeerMessage, TransferRequest, TransferResponse,
 };
@@ -41,7 +43,7 @@ pub(crate) struct MemorySources<'a> {
 #[derive(Default)]
 struct Quota {
     job_count: usize,
-    bytes: RateLimit,
+    bytes: RateLimiter,
 }
 
 #[derive(Default)]
@@ -54,11 +56,9 @@ impl TransferServer {
     fn charge_request(&mut self, context: &Context, peer: ReplicaId, byte_count: usize) {
         let others = self.quotas.iter().filter(|(other, _)| **other != peer);
         let busy_count = others.filter(|(_, quota)| quota.bytes.is_busy(context.now)).count();
-        self.quotas.entry(peer).or_default().bytes.charge_amount(
-            context.now,
-            (REQUEST_COST_BYTES + byte_count) as u64,
-            context.config.served_bytes_per_s / (1 + busy_count as u64),
-        );
+        let bytes_per_s = context.config.served_bytes_per_s / (1 + busy_count as u64);
+        let cost = compute_cost(REQUEST_COST_BYTES + byte_count, bytes_per_s);
+        self.quotas.entry(peer).or_default().bytes.charge_full_cost(context.now, cost);
     }
 
     pub fn handle_request(
@@ -71,7 +71,7 @@ impl TransferServer {
     ) {
         let quota = self.quotas.entry(peer).or_default();
         let response = match request {
-            _ if quota.job_count >= MAX_JOB_COUNT || !quota.bytes.has_capacity(context.now) => None,
+            _ if quota.job_count >= MAX_JOB_COUNT || !quota.bytes.is_ready(context.now) => None,
             TransferRequest::SnapshotCertificate => {
                 self.charge_request(context, peer, 0);
                 sources.snapshot.cloned().map(Box::new).map(TransferResponse::SnapshotCertificate)

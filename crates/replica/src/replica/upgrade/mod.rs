@@ -12,14 +12,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_types::{
-    Block, BlockCertificate, BlockDecision, BlockHeader, Height, MILLISECOND, Micros, Recipients,
-    Record, ReplicaId, SECOND, Tip,
+    Block, BlockCertificate, BlockDecision, BlockHeader, Height, IntervalLimit, MILLISECOND,
+    Micros, Recipients, Record, ReplicaId, SECOND, Tip,
 };
 
 use crate::certifier::{Certifier, SignatureCollector};
 use crate::chain::ChainState;
 use crate::context::Context;
-use crate::rate_limit::IntervalLimit;
 use crate::replica::health::HealthMonitor;
 use crate::replica::pipeline::{BLOCKS_PER_POLL, MAX_UNSYNCED_RECORDS};
 use crate::transfer::{Downloader, rebuild_block};
