@@ -23,8 +23,8 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use wulan_network::client_datagram::DatagramCipher;
 use wulan_network::tls;
 use wulan_types::{
-    CLIENT_PROTOCOL, ClientMessage, Digest, MAX_SERVER_MESSAGE_BYTES, Micros, ReplicaId,
-    ServerMessage, decode, encode_client_message,
+    CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Digest, MAX_SERVER_MESSAGE_BYTES,
+    Micros, ReplicaId, ServerMessage, decode, encode_client_message,
 };
 
 use self::datagram_path::DatagramPath;
@@ -204,7 +204,8 @@ impl Task {
         let config = self.cluster.tls_configs[index].get_or_init(|| {
             let mut config = tls::create_client_config(&member.transport_key.0)
                 .map_err(|error| error.to_string())?;
-            config.alpn_protocols = vec![CLIENT_PROTOCOL.to_vec()];
+            config.alpn_protocols =
+                vec![DATAGRAM_CLIENT_PROTOCOL.to_vec(), CLIENT_PROTOCOL.to_vec()];
             Ok(Arc::new(config))
         });
         let connector = TlsConnector::from(config.clone().map_err(io::Error::other)?);
@@ -220,7 +221,8 @@ impl Task {
     /// Returns `None` if the connection has only its stream.
     async fn open_datagram_path(self: &Arc<Self>, stream: &TlsStream<TcpStream>) -> Option<()> {
         let (socket, session) = stream.get_ref();
-        session.alpn_protocol()?;
+        // Only the terminal's own bank may choose this record layer for it.
+        session.alpn_protocol().filter(|&name| self.is_home && name == DATAGRAM_CLIENT_PROTOCOL)?;
         let address = socket.peer_addr().ok()?;
         let socket = self.cluster.connection_pool.get_datagram_socket(address.is_ipv4())?;
         socket.wait_until_writable().await.ok()?;

@@ -85,7 +85,8 @@ async fn serve_terminals(
     let seed = derive_seed("transport", id, u32::from(behaviour == UseWrongKey));
     let mut config = tls::create_server_config(&seed).unwrap();
     config.alpn_protocols.extend(
-        matches!(behaviour, AnswerDatagrams(_) | LoseDatagrams).then(|| CLIENT_PROTOCOL.to_vec()),
+        matches!(behaviour, AnswerDatagrams(_) | LoseDatagrams)
+            .then(|| DATAGRAM_CLIENT_PROTOCOL.to_vec()),
     );
     let acceptor = TlsAcceptor::from(Arc::new(config));
     while let Ok((stream, _)) = listener.accept().await {

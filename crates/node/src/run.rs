@@ -175,7 +175,10 @@ impl Node {
         let address = config.client_listen_address;
         let listener = bind_listener(address)
             .with_context(|| format!("cannot listen on client_listen_address {address}"))?;
-        let acceptor = create_acceptor(&self.home.secrets.transport_seed)?;
+        let acceptor = create_acceptor(
+            &self.home.secrets.transport_seed,
+            config.client_port.accepts_datagrams,
+        )?;
         let limits =
             ClientPortConfig { max_connections: self.limits.client, ..config.client_port.clone() };
         tokio::spawn(serve_client_port(listener, acceptor, self.gateway.clone(), limits));

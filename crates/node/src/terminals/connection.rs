@@ -15,8 +15,8 @@ use tokio_rustls::rustls::Side;
 use wulan_network::client_datagram::DatagramCipher;
 use wulan_network::{NetworkError, tls};
 use wulan_types::{
-    CLIENT_PROTOCOL, ClientMessage, Digest, Height, Micros, Notice, Refusal, SECOND, ServerMessage,
-    decode_client_message,
+    CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Digest, Height, Micros, Notice,
+    Refusal, SECOND, ServerMessage, decode_client_message,
 };
 
 use super::datagram_port::DatagramPort;
@@ -44,9 +44,13 @@ const PACKETS_PER_DATAGRAM: usize = 2;
 const NOTICE_INTERVAL: Micros = SECOND;
 
 /// Creates the TLS configuration of the client port.
-pub(crate) fn create_acceptor(transport_seed: &[u8; 32]) -> Result<TlsAcceptor, NetworkError> {
+pub(crate) fn create_acceptor(
+    transport_seed: &[u8; 32],
+    accepts_datagrams: bool,
+) -> Result<TlsAcceptor, NetworkError> {
     let mut config = tls::create_server_config(transport_seed)?;
-    config.alpn_protocols = vec![CLIENT_PROTOCOL.to_vec()];
+    config.alpn_protocols.extend(accepts_datagrams.then(|| DATAGRAM_CLIENT_PROTOCOL.to_vec()));
+    config.alpn_protocols.push(CLIENT_PROTOCOL.to_vec());
     // Resumption saves no round trip, and the session cache is far smaller than a bank.
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
@@ -147,6 +151,8 @@ impl ClientPort {
         let mut _path_registration = None;
         if tls_session.alpn_protocol().is_some() {
             session.next_notice_at.store(0, Relaxed);
+        }
+        if tls_session.alpn_protocol() == Some(DATAGRAM_CLIENT_PROTOCOL) {
             let path = self
                 .datagram_port
                 .as_ref()

@@ -28,7 +28,9 @@ pub struct ClientPortConfig {
     /// Above this rate, in both directions together, the replica redirects terminals to other
     /// replicas. It still serves every request.
     pub max_packets_per_s: u32,
-    /// Also listens for UDP on the client port, which halves the packets of a request.
+    /// Also listens for UDP on the client port, which halves the packets of a request. It is off
+    /// because those datagrams use this project's own record layer. Turn it on where the host's
+    /// packet rate limits a large bank. See `journal/client-datagrams.md`.
     pub accepts_datagrams: bool,
 }
 
@@ -37,8 +39,8 @@ impl Default for ClientPortConfig {
         Self {
             max_connections: 18_000,
             io_timeout_ms: 10_000,
-            max_packets_per_s: 48_000,
-            accepts_datagrams: true,
+            max_packets_per_s: 64_000,
+            accepts_datagrams: false,
         }
     }
 }

@@ -38,7 +38,7 @@ impl Port {
         );
         let listener = bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
         let address = listener.local_addr().unwrap();
-        let acceptor = create_acceptor(&TRANSPORT_SEED).unwrap();
+        let acceptor = create_acceptor(&TRANSPORT_SEED, config.accepts_datagrams).unwrap();
         tokio::spawn(serve_client_port(listener, acceptor, gateway.clone(), config));
         Self { fixture, gateway, address }
     }
@@ -277,6 +277,18 @@ async fn a_port_above_its_rate_serves_all_and_redirects_terminals_that_accept_no
     }
 }
 
+fn start_datagram_port() -> Port {
+    Port::start_port(ClientPortConfig { accepts_datagrams: true, ..ClientPortConfig::default() })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn default_port_selects_no_datagrams() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let names = [DATAGRAM_CLIENT_PROTOCOL, CLIENT_PROTOCOL].map(Vec::from);
+    let connection = port.open_connection_with(names.into()).await;
+    assert_eq!(connection.0.get_ref().1.alpn_protocol(), Some(CLIENT_PROTOCOL));
+}
+
 struct DatagramTerminal {
     connection: Connection,
     cipher: DatagramCipher,
@@ -285,7 +297,8 @@ struct DatagramTerminal {
 
 impl DatagramTerminal {
     async fn open_terminal(port: &Port) -> Self {
-        let mut connection = port.open_connection_with(vec![CLIENT_PROTOCOL.to_vec()]).await;
+        let mut connection =
+            port.open_connection_with(vec![DATAGRAM_CLIENT_PROTOCOL.to_vec()]).await;
         // The port reads this request after it has registered the session's keys.
         connection.send_requests(&[port.fixture.sign_request(1, 0)]).await;
         port.wait_for_requests(1);
@@ -309,7 +322,7 @@ impl DatagramTerminal {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_datagram_earns_one_reply_in_a_datagram() {
-    let port = Port::start_port(ClientPortConfig::default());
+    let port = start_datagram_port();
     let mut terminal = DatagramTerminal::open_terminal(&port).await;
     let probe = terminal.cipher.seal_message(|buffer| buffer.extend(PATH_PROBE)).unwrap();
     terminal.socket.send(&probe).await.unwrap();
@@ -330,7 +343,7 @@ async fn a_datagram_earns_one_reply_in_a_datagram() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replayed_and_malformed_datagrams_are_dropped() {
-    let port = Port::start_port(ClientPortConfig::default());
+    let port = start_datagram_port();
     let mut terminal = DatagramTerminal::open_terminal(&port).await;
     let requests = [2, 3].map(|created_at| port.fixture.sign_request(created_at, 0));
     let [first, second] = requests.each_ref().map(|request| terminal.seal_request(request));
@@ -346,7 +359,7 @@ async fn replayed_and_malformed_datagrams_are_dropped() {
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_datagram_from_another_address_than_the_connection_is_dropped() {
-    let port = Port::start_port(ClientPortConfig::default());
+    let port = start_datagram_port();
     let mut terminal = DatagramTerminal::open_terminal(&port).await;
     let requests = [2, 3].map(|created_at| port.fixture.sign_request(created_at, 0));
     let [first, second] = requests.each_ref().map(|request| terminal.seal_request(request));
