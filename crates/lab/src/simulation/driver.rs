@@ -137,7 +137,7 @@ impl World<'_> {
         })
     }
 
-    fn is_link_suspended(&self, first: MachineIndex, second: MachineIndex) -> bool {
+    pub fn is_link_suspended(&self, first: MachineIndex, second: MachineIndex) -> bool {
         let (now, first, second) = (self.queue.now, &self.machines[first], &self.machines[second]);
         self.counts.suspension_count > 0
             && (first.has_suspended(now, second.id) || second.has_suspended(now, first.id))

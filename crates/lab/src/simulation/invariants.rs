@@ -276,8 +276,11 @@ impl Invariants {
                     |record: &Record| matches!(record, Record::Batch(own) if own.id == batch.id);
                 let batches = &mut self.statements[usize::from(sender)].batches;
                 let is_first = !batches.contains_key(&batch.id.position);
+                // A member that lost its disk fetches its committed batches, and may pass them on.
+                let is_executed =
+                    || self.chain.iter().any(|(block, _)| block.batches.contains(&batch.id));
                 require!(
-                    !is_first || !disk.has_unsynced_record(is_batch),
+                    !is_first || !disk.has_unsynced_record(is_batch) || is_executed(),
                     "sent {batch:?} before its sync"
                 );
                 if batches.len() > KEPT_BATCH_COUNT {

@@ -88,6 +88,10 @@ impl Links {
         let list_links = |from| ids.clone().map(move |to| scenario.get_link(phase_index, from, to));
         self.links = ids.clone().flat_map(list_links).collect();
         self.bytes_per_us = scenario.phases[phase_index].bandwidth_mbit.map(|mbit| mbit / 8.0);
+        if self.bytes_per_us.is_none() {
+            // New messages no longer pass these queues, so replicas must not measure them.
+            self.egresses.iter_mut().for_each(|egress| egress.free_at = 0.0);
+        }
     }
 
     fn get_index(&self, from: ReplicaId, to: ReplicaId) -> usize {

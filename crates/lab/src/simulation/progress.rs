@@ -129,7 +129,10 @@ impl World<'_> {
                 };
                 if probes.iter().any(|probe| !matches!(probe.answer, Answer::Receipt { .. })) {
                     self.stage = Stage::Recovery;
-                } else if statuses.iter().all(has_advanced) && missing_payload.is_none() {
+                } else if statuses.iter().all(has_advanced)
+                    && missing_payload.is_none()
+                    && !self.has_suspended_link(&statuses)
+                {
                     self.finish_recovery();
                     return self.check_absences();
                 } else if statuses.iter().any(|status| status.is_idle) {
@@ -147,6 +150,12 @@ impl World<'_> {
             statuses.iter().map(describe_status).collect::<String>()
         );
         Ok(())
+    }
+
+    /// Returns whether two correct members have no link, because one was faulty before its repair.
+    fn has_suspended_link(&self, statuses: &[ReplicaStatus]) -> bool {
+        let indexes = || statuses.iter().map(|status| usize::from(status.replica_id));
+        indexes().any(|first| indexes().any(|second| self.is_link_suspended(first, second)))
     }
 
     /// Returns whether the history of `member` has the block of every receipt in `records`. A

@@ -124,6 +124,10 @@ impl World<'_> {
                 self.schedule_timer(index, ticket);
             }
             TerminalEvent::Receive { from, message } => {
+                self.trace_event(
+                    from.into(),
+                    format_args!("answers terminal {index}: {message:?}"),
+                );
                 self.terminals.get_terminal(index).handle_message(now, from, *message);
             }
             TerminalEvent::Disconnect { from, failure } => {
@@ -215,6 +219,10 @@ impl World<'_> {
         for output in self.terminals.get_terminal(index).drain_outputs().collect::<Vec<_>>() {
             match output {
                 Output::Send { replica, message, .. } => {
+                    self.trace_event(
+                        replica.into(),
+                        format_args!("is sent by terminal {index}: {message:?}"),
+                    );
                     self.send_to_replica(index, replica, message)
                 }
                 Output::Complete { ticket, completion } => {
