@@ -31,6 +31,8 @@ const RECENT_ENTRY_COUNT: usize = 600_000;
 const RETRY_AGE: Micros = 100 * MILLISECOND;
 /// After this long, a repeated request is ordered again, since its batch may never commit.
 const RESUBMIT_DELAY: Micros = SECOND;
+/// Beyond this, a request that is in another lane's batch is ordered again at once.
+const MAX_DEFERRED_BYTES: usize = 64 << 20;
 
 struct PendingRequest {
     first_connection: ConnectionId,
@@ -44,6 +46,9 @@ pub(crate) struct Gateway {
     pending: HashMap<Digest, PendingRequest>,
     /// The keys of `pending` by arrival, with their deadlines.
     arrivals: VecDeque<(Micros, Digest)>,
+    /// The requests that another lane's batch already held, with their arrival times.
+    deferred: VecDeque<(Micros, Request)>,
+    deferred_bytes: usize,
     recent_blocks: VecDeque<Arc<CertifiedBlock>>,
     recent_entry_count: usize,
     /// The total size of all `other_connections`.
@@ -64,6 +69,13 @@ pub(crate) struct GatewayInputs<'a> {
     pub certified_at: Micros,
     /// Whether the replica's lane runs and its state is current.
     pub is_serving: bool,
+}
+
+impl GatewayInputs<'_> {
+    /// During a stall, ordering a request again only adds to the backlog.
+    fn is_overdue(&self, now: Micros, submitted_at: Micros) -> bool {
+        now >= submitted_at + RESUBMIT_DELAY && self.certified_at + RESUBMIT_DELAY / 2 > now
+    }
 }
 
 impl Gateway {
@@ -133,10 +145,7 @@ impl Gateway {
                 pending.other_connections.insert(connection);
                 self.other_waiter_count += 1;
             }
-            // During a stall, ordering a request again only adds to the backlog.
-            let is_needed = is_unexecuted
-                && now >= pending.submitted_at + RESUBMIT_DELAY
-                && inputs.certified_at + RESUBMIT_DELAY / 2 > now;
+            let is_needed = is_unexecuted && inputs.is_overdue(now, pending.submitted_at);
             if is_needed {
                 mempool.submit_request(now, find_bank()?, request)?;
                 pending.submitted_at = now;
@@ -148,6 +157,7 @@ impl Gateway {
         }
         let is_needed = is_unexecuted
             && (unix_time.saturating_sub(id.created_at) < RETRY_AGE
+                || self.deferred_bytes >= MAX_DEFERRED_BYTES
                 || !mempool.holds_request(&request));
         if is_needed {
             let bank = find_bank()?;
@@ -159,6 +169,10 @@ impl Gateway {
             quotas.charge_signer(context, signer, || mempool.submit_request(now, bank, request))?;
         } else {
             self.connection_quotas.charge_connection(context, connection)?;
+            if is_unexecuted {
+                self.deferred_bytes += request.get_bytes().len();
+                self.deferred.push_back((now, request));
+            }
         }
         self.arrivals.push_back((now + (validity.end() - validity.start()), digest));
         let other_connections = BTreeSet::new();
@@ -167,6 +181,38 @@ impl Gateway {
             PendingRequest { first_connection: connection, other_connections, submitted_at: now },
         );
         Ok(is_needed)
+    }
+
+    /// Orders the deferred requests whose batches have not executed. Those may never commit, and
+    /// a terminal need not send again.
+    pub fn submit_deferred(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        inputs: &GatewayInputs,
+    ) {
+        let now = context.now;
+        while let Some((arrived_at, request)) =
+            self.deferred.pop_front_if(|(arrived_at, request)| {
+                !self.pending.contains_key(&request.digest)
+                    || inputs.is_overdue(now, *arrived_at + RESUBMIT_DELAY)
+            })
+        {
+            self.deferred_bytes -= request.get_bytes().len();
+            let digest = request.digest;
+            if let Some(pending) = self.pending.get_mut(&digest)
+                && pending.submitted_at == arrived_at
+                && inputs.ledger.find_execution(&request.id).is_none()
+                && let Some(bank) = inputs.ledger.get_owner(&request.id.terminal)
+            {
+                pending.submitted_at = now;
+                let signer = Signer { terminal: request.id.terminal, bank };
+                let submit = || mempool.submit_request(now, bank, request);
+                if let Err(reason) = self.signer_quotas.charge_signer(context, signer, submit) {
+                    self.refuse_pending(context, digest, reason);
+                }
+            }
+        }
     }
 
     /// Passes the admission controller's decisions to the driver.

@@ -24,7 +24,7 @@ const SAMPLE_INTERVAL: Micros = 10 * MILLISECOND;
 /// How often a replica orders a terminal's time while ledger time is far behind it.
 const TERMINAL_TIME_INTERVAL: Micros = 500 * MILLISECOND;
 
-fn create_gateway_inputs<'a>(
+pub(super) fn create_gateway_inputs<'a>(
     executor: &'a Executor,
     certifier: &Certifier,
     is_serving: bool,

@@ -220,6 +220,9 @@ impl Replica {
     fn run_periodic_work(&mut self) {
         let (now, state) = (self.context.now, &self.executor.state);
         self.gateway.expire_requests(now);
+        let inputs =
+            dispatch::create_gateway_inputs(&self.executor, &self.certifier, self.is_serving());
+        self.gateway.submit_deferred(&mut self.context, &mut self.mempool, &inputs);
         self.is_behind = self.context.get_unix_time().saturating_sub(state.ledger_time)
             > MAX_LEDGER_AGE + self.idle.get_idle_duration()
             && self.context.peers.count_claims_above(self.certifier.certified_height + 1)
