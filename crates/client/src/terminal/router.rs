@@ -258,8 +258,13 @@ impl Router {
         };
         let is_served = health.has_receipt_within(now, MAX_HEDGE_DELAY);
         // Two faulty replicas may drop more requests than one search at a time can save.
+        // A backlog reorders requests, but only at a replica that still serves this terminal.
+        let is_reordered = is_cluster_slow
+            && submission.list_waiting().any(|attempt| {
+                health.get_replica(attempt.replica).has_answered_after(attempt.sent_at)
+            });
         let overtaking_limit =
-            if is_cluster_slow { 2 * DELAYED_ROUND_INTERVAL_RANGE.0 } else { MAX_HEDGE_DELAY };
+            if is_reordered { 2 * DELAYED_ROUND_INTERVAL_RANGE.0 } else { MAX_HEDGE_DELAY };
         let is_dropped =
             health.get_overtaking_time(submission.get_widening_time()) >= overtaking_limit;
         if now < due_at
