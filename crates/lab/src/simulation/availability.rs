@@ -2,33 +2,32 @@
 
 use wulan_types::{BatchId, Height, Tip};
 
-use super::world::{CheckResult, World};
+use super::check::CheckResult;
+use super::world::World;
 
-impl World<'_> {
-    /// Checks the first block that no correct replica has executed. Each later one follows in turn,
-    /// and an unavailable one stays first.
-    pub fn check_availability(&self) -> CheckResult {
-        let correct = || self.machines.iter().filter(|machine| !machine.is_byzantine);
-        let heights = correct().map(|machine| machine.disk.lock_contents().get_executed_height());
-        let height: Height = heights.max().unwrap_or(0);
-        let Some(cut) = self.invariants.find_committed_cut(height + 1) else { return Ok(()) };
-        let mut statuses = correct().filter_map(|machine| machine.get_status(self.queue.now));
-        let Some(status) = statuses.find(|status| status.executed_height == height) else {
-            return Ok(());
-        };
-        for ((lane, member), &(mut tip)) in (0..).zip(&status.members).zip(&cut.tips) {
-            while !member.is_lane_closed && tip.position > member.lane_position {
-                let id = BatchId { lane, position: tip.position, digest: tip.digest };
-                let parent = correct().find_map(|machine| {
-                    let disk = machine.disk.lock_contents();
-                    disk.find_batch(height + 1, &id).map(|batch| batch.header.value.parent)
-                });
-                let digest = parent.ok_or_else(|| {
-                    format!("no correct replica holds {id:?}, which block {} commits", height + 1)
-                })?;
-                tip = Tip { position: tip.position - 1, digest };
-            }
+/// Checks the first block that no correct replica has executed. Each later one follows in turn,
+/// and an unavailable one stays first.
+pub(super) fn check_availability(world: &World) -> CheckResult {
+    let correct = || world.machines.iter().filter(|machine| !machine.is_byzantine);
+    let heights = correct().map(|machine| machine.disk.lock_contents().get_executed_height());
+    let height: Height = heights.max().unwrap_or(0);
+    let Some(cut) = world.invariants.find_committed_cut(height + 1) else { return Ok(()) };
+    let mut statuses = correct().filter_map(|machine| machine.get_status(world.queue.now));
+    let Some(status) = statuses.find(|status| status.executed_height == height) else {
+        return Ok(());
+    };
+    for ((lane, member), &(mut tip)) in (0..).zip(&status.members).zip(&cut.tips) {
+        while !member.is_lane_closed && tip.position > member.lane_position {
+            let id = BatchId { lane, position: tip.position, digest: tip.digest };
+            let parent = correct().find_map(|machine| {
+                let disk = machine.disk.lock_contents();
+                disk.find_batch(height + 1, &id).map(|batch| batch.header.value.parent)
+            });
+            let digest = parent.ok_or_else(|| {
+                format!("no correct replica holds {id:?}, which block {} commits", height + 1)
+            })?;
+            tip = Tip { position: tip.position - 1, digest };
         }
-        Ok(())
     }
+    Ok(())
 }

@@ -15,8 +15,7 @@ use wulan_types::{
     VoteKind, get_quorum,
 };
 
-use super::invariants::require;
-use super::world::CheckResult;
+use super::check::{CheckResult, require};
 
 /// One bit for each replica.
 pub(super) type ReplicaSet = u128;

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use wulan_replica::MemberHealth;
-use wulan_types::{Batch, BatchId, Control, Height, Micros, Request, SECOND, Store};
+use wulan_types::{Batch, BatchId, Committee, Control, Height, Micros, Request, SECOND, Store};
 
-use super::invariants::require;
+use super::check::{CheckResult, require};
+use super::disk::Archive;
+use super::machine::Machine;
 use super::queue::MachineIndex;
-use super::world::{CheckResult, World};
 
 /// A member that has lost payloads counts as faulty until it reports itself healthy, or has been
 /// ready for this long. Without the limit, a cluster that repairs nothing would always be exempt.
@@ -25,6 +26,7 @@ struct Holder {
 }
 
 pub(super) struct CustodyCheck {
+    committee: Arc<Committee>,
     holders: Vec<Holder>,
     /// Partially replicated batches that a member has logged in full, with valid signatures.
     valid_batches: BTreeSet<BatchId>,
@@ -37,9 +39,10 @@ pub(super) struct CustodyCheck {
 }
 
 impl CustodyCheck {
-    pub fn new(replica_count: usize) -> Self {
+    pub fn new(committee: Arc<Committee>) -> Self {
         Self {
-            holders: vec![Holder::default(); replica_count],
+            holders: vec![Holder::default(); committee.get_size()],
+            committee,
             valid_batches: BTreeSet::new(),
             ack_batches: BTreeSet::new(),
             checked_height: 0,
@@ -57,33 +60,27 @@ impl CustodyCheck {
         self.holders[machine] = Holder { rebuilding_since: Some(now), ..Holder::default() };
         self.checked_height = 0;
     }
-}
-
-impl World<'_> {
-    fn list_partial_batches(
-        &self,
-        after_height: Height,
-    ) -> impl Iterator<Item = (Height, &Arc<Batch>)> {
-        let blocks = self.archive.range(after_height + 1..);
-        let batches = blocks
-            .flat_map(|(&height, stored)| stored.batches.iter().map(move |batch| (height, batch)));
-        batches.filter(|(_, batch)| batch.header.value.partial.is_some())
-    }
 
     /// Notes a batch that `index` appends to its log, and checks the own acks in it.
-    pub fn check_logged_batch(&mut self, index: MachineIndex, batch: &Batch) -> CheckResult {
+    pub fn check_logged_batch(
+        &mut self,
+        machines: &[Machine],
+        archive: &Archive,
+        index: MachineIndex,
+        batch: &Batch,
+    ) -> CheckResult {
         if batch.header.value.partial.is_some()
-            && !self.custody.is_valid_batch(&batch.id)
-            && batch.verify_signatures(&self.keys.committee)
+            && !self.is_valid_batch(&batch.id)
+            && batch.verify_signatures(&self.committee)
         {
-            self.custody.valid_batches.insert(batch.id);
+            self.valid_batches.insert(batch.id);
         }
-        let machine = &self.machines[index];
+        let machine = &machines[index];
         let disk = machine.disk.lock_contents();
         // After a loss of its disk a member logs its former batches again, whose acks are void.
         let has_ack =
             batch.controls.iter().any(|control| matches!(control, Control::CustodyAck(_)));
-        let is_new = has_ack && self.custody.ack_batches.insert(batch.id);
+        let is_new = has_ack && self.ack_batches.insert(batch.id);
         let is_exempt =
             machine.is_byzantine || machine.has_state_loss || disk.has_discarded_payloads;
         if !is_new || machine.id != batch.id.lane || is_exempt {
@@ -91,9 +88,8 @@ impl World<'_> {
         }
         for control in &batch.controls {
             let Control::CustodyAck(ack) = control else { continue };
-            let verified_height = self.custody.holders[index].verified_height;
-            let acked = self
-                .list_partial_batches(verified_height)
+            let verified_height = self.holders[index].verified_height;
+            let acked = list_partial_batches(archive, verified_height)
                 .take_while(|&(height, _)| height <= ack.named_height);
             for (height, batch) in
                 acked.filter(|(_, batch)| batch.get_holders().contains(machine.id))
@@ -103,15 +99,20 @@ impl World<'_> {
                     "acknowledged block {height} without {batch:?}"
                 );
             }
-            self.custody.holders[index].verified_height = verified_height.max(ack.named_height);
+            self.holders[index].verified_height = verified_height.max(ack.named_height);
         }
         Ok(())
     }
 
     /// Checks that a member that is not Byzantine has each certified payload.
-    pub fn check_payloads(&mut self) -> CheckResult {
-        let (now, mut faulty_members) = (self.queue.now, Vec::new());
-        for (holder, machine) in self.custody.holders.iter_mut().zip(&self.machines) {
+    pub fn check_payloads(
+        &mut self,
+        now: Micros,
+        machines: &[Machine],
+        archive: &Archive,
+    ) -> CheckResult {
+        let mut faulty_members = Vec::new();
+        for (holder, machine) in self.holders.iter_mut().zip(machines) {
             if let Some(since) = holder.rebuilding_since {
                 let is_discarding = machine.disk.lock_contents().discards_payloads;
                 let status =
@@ -125,55 +126,49 @@ impl World<'_> {
             faulty_members.push(machine.is_byzantine || holder.rebuilding_since.is_some());
         }
         let fault_count = faulty_members.iter().filter(|&&is_faulty| is_faulty).count();
-        self.custody.has_exceeded_fault_bound |=
-            fault_count > self.keys.committee.get_fault_bound();
-        if std::mem::replace(&mut self.custody.faulty_members, faulty_members)
-            != self.custody.faulty_members
-        {
-            self.custody.checked_height = 0;
+        self.has_exceeded_fault_bound |= fault_count > self.committee.get_fault_bound();
+        if std::mem::replace(&mut self.faulty_members, faulty_members) != self.faulty_members {
+            self.checked_height = 0;
         }
-        if !self.custody.has_exceeded_fault_bound {
-            for (height, batch) in self.list_partial_batches(self.custody.checked_height) {
+        if !self.has_exceeded_fault_bound {
+            for (height, batch) in list_partial_batches(archive, self.checked_height) {
                 require!(
-                    self.has_copy(&batch.id, false),
+                    has_copy(machines, &batch.id, false),
                     "payload lost: no correct member holds {batch:?} of block {height}"
                 );
             }
         }
-        self.custody.checked_height = self.archive.keys().next_back().copied().unwrap_or(0);
+        self.checked_height = archive.keys().next_back().copied().unwrap_or(0);
         Ok(())
     }
 
-    fn has_copy(&self, id: &BatchId, must_be_reachable: bool) -> bool {
-        let mut correct = self.machines.iter().filter(|machine| !machine.is_byzantine);
-        correct.any(|machine| {
-            (machine.is_reachable() || !must_be_reachable)
-                && machine.disk.lock_contents().has_full_form(id)
-        })
-    }
-
     fn is_valid_request(&self, request: Option<&Request>) -> bool {
-        let (committee, mut checks) = (&self.keys.committee, Vec::new());
+        let (committee, mut checks) = (&self.committee, Vec::new());
         request.is_some_and(|request| request.add_checks(&committee.cluster_id, &mut checks))
             && committee.scheme.verify_all(&checks)
     }
 
     /// Describes a payload up to `last_height` that a running, correct member should hold and could
     /// fetch, but lacks.
-    pub fn find_missing_payload(&mut self, last_height: Height) -> Option<String> {
-        for (index, machine) in self.machines.iter().enumerate() {
+    pub fn find_missing_payload(
+        &mut self,
+        machines: &[Machine],
+        archive: &Archive,
+        last_height: Height,
+    ) -> Option<String> {
+        for (index, machine) in machines.iter().enumerate() {
             if machine.is_byzantine || machine.process.is_none() {
                 continue;
             }
-            let batches = self.list_partial_batches(self.custody.holders[index].complete_height);
+            let batches = list_partial_batches(archive, self.holders[index].complete_height);
             let missing = batches.take_while(|&(height, _)| height <= last_height).find(
                 |&(height, batch)| {
                     if machine.disk.lock_contents().has_full_form(&batch.id)
-                        || !self.has_copy(&batch.id, true)
+                        || !has_copy(machines, &batch.id, true)
                     {
                         return false;
                     }
-                    let block = &self.archive[&height].block;
+                    let block = &archive[&height].block;
                     let entries = block.entries.iter().filter(|entry| entry.has_party(machine.id));
                     let mut digests: Vec<_> = entries.map(|entry| entry.request_digest).collect();
                     digests.retain(|digest| {
@@ -190,7 +185,7 @@ impl World<'_> {
             let description = missing.map(|(height, batch)| {
                 format!("replica {index} lacks a payload of {batch:?} in block {height}")
             });
-            self.custody.holders[index].complete_height =
+            self.holders[index].complete_height =
                 missing.map_or(last_height, |(height, _)| height - 1);
             if description.is_some() {
                 return description;
@@ -198,4 +193,22 @@ impl World<'_> {
         }
         None
     }
+}
+
+fn list_partial_batches(
+    archive: &Archive,
+    after_height: Height,
+) -> impl Iterator<Item = (Height, &Arc<Batch>)> {
+    let blocks = archive.range(after_height + 1..);
+    let batches = blocks
+        .flat_map(|(&height, stored)| stored.batches.iter().map(move |batch| (height, batch)));
+    batches.filter(|(_, batch)| batch.header.value.partial.is_some())
+}
+
+fn has_copy(machines: &[Machine], id: &BatchId, must_be_reachable: bool) -> bool {
+    let mut correct = machines.iter().filter(|machine| !machine.is_byzantine);
+    correct.any(|machine| {
+        (machine.is_reachable() || !must_be_reachable)
+            && machine.disk.lock_contents().has_full_form(id)
+    })
 }

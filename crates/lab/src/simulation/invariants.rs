@@ -13,22 +13,13 @@ use wulan_types::{
     VoteKind,
 };
 
+use super::check::require;
 use super::choices::{Choices, ReplicaSet};
 use super::disk::DiskContents;
 
 /// Statements are forgotten this many epochs, or batches, after the signer's latest.
 const KEPT_EPOCH_COUNT: Epoch = 8;
 const KEPT_BATCH_COUNT: usize = 1_024;
-
-/// Fails with a formatted message unless the condition holds.
-macro_rules! require {
-    ($condition:expr, $($message:tt)*) => {
-        if !$condition {
-            return Err(format!($($message)*));
-        }
-    };
-}
-pub(super) use require;
 
 /// What one correct replica has signed.
 #[derive(Default)]

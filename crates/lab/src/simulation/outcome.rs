@@ -8,9 +8,11 @@ use std::sync::Arc;
 use wulan_replica::ReplicaStatus;
 use wulan_types::{Block, Control, Epoch, Micros, Outcome, ProtocolKind, Rejection, Slot};
 
+use super::event_loop::Simulation;
 use super::invariants::FirstProposal;
 use super::plan::Plan;
 use super::script::Transit;
+use super::terminals::Terminals;
 use super::world::World;
 use crate::host_summary::HostSummary;
 use crate::records::{BlockRecord, RecordStream, ReplicaHistory, RunDescription};
@@ -59,16 +61,18 @@ pub struct RunOutcome {
 
 /// Runs `plan`. A panic of a replica counts as a violation. `is_traced` prints every message.
 pub fn run_plan(plan: &Plan, is_traced: bool) -> RunOutcome {
-    run_world(World::new(plan, is_traced))
+    run_simulation(Simulation::new(plan, is_traced, None))
 }
 
 /// Runs `plan` as [`run_plan`] does, and passes the replicas' messages through `script`.
 pub fn run_scripted_plan(plan: &Plan, mut script: impl FnMut(&mut Transit)) -> RunOutcome {
-    run_world(World { script: Some(&mut script), ..World::new(plan, false) })
+    run_simulation(Simulation::new(plan, false, Some(&mut script)))
 }
 
-fn run_world(mut world: World) -> RunOutcome {
-    let result = catch_unwind(AssertUnwindSafe(|| world.run_events())).unwrap_or_else(|panic| {
+fn run_simulation(mut simulation: Simulation) -> RunOutcome {
+    let result = catch_unwind(AssertUnwindSafe(|| simulation.run_events()));
+    let Simulation { mut world, terminals, progress, mut schedule_hasher, .. } = simulation;
+    let result = result.unwrap_or_else(|panic| {
         // A replica that has panicked may do so again when it is asked for its status.
         world.machines.iter_mut().for_each(|machine| machine.process = None);
         let message = panic.downcast_ref::<String>().map(String::as_str);
@@ -76,20 +80,20 @@ fn run_world(mut world: World) -> RunOutcome {
     });
     let elapsed_s = convert_to_seconds(world.queue.now);
     let failure = result.err().map(|problem| format!("at {elapsed_s:.6} s: {problem}"));
-    let mut summary = world.create_summary();
+    let mut summary = create_summary(&world, &terminals);
     if let Some(failure) = failure {
         // The checker's findings in a history that was cut short would hide the cause.
         summary.check.violations = vec![failure];
         summary.check.passed = false;
     }
-    world.invariants.chain.last().map(|(_, digest)| digest).hash(&mut world.schedule_hasher);
+    world.invariants.chain.last().map(|(_, digest)| digest).hash(&mut schedule_hasher);
     RunOutcome {
         summary,
-        coverage: world.measure_coverage(),
-        fingerprint: world.schedule_hasher.finish(),
+        coverage: measure_coverage(&world, &terminals),
+        fingerprint: schedule_hasher.finish(),
         started_at: world.started_at,
-        recovery_time: world.recovery_time.unwrap_or(world.get_recovery_time()),
-        slowest_settlement: world.slowest_settlement,
+        recovery_time: progress.recovery_time.unwrap_or(world.get_recovery_time()),
+        slowest_settlement: progress.slowest_settlement,
         stops: world.counts.stops.clone(),
         statuses: world
             .machines
@@ -112,138 +116,127 @@ fn create_block_record(certified_at: Micros, block: &Block, has_entries: bool) -
     }
 }
 
-impl World<'_> {
-    fn create_summary(&self) -> Summary {
-        let run = RunDescription {
-            scenario: self.plan.scenario.clone(),
-            policy: self.plan.parameters.policy,
-            rate_scale: 1.0,
-            packet_bytes: self.plan.hardware.packet_bytes,
-            is_simulated: true,
-            host_count: 1,
-            started_at: self.started_at,
-        };
-        let requests: RecordStream<_> = Box::new(self.terminals.records.iter().cloned().map(Ok));
-        let observations = self.observations.clone();
-        let mut host = HostSummary::new(
-            &run,
-            &self.keys.genesis,
-            0,
-            self.list_histories(),
-            vec![requests],
-            observations,
-        );
-        let traces = self.machines.iter().flat_map(|machine| &machine.traces);
-        traces.for_each(|trace| host.statistics.traces.add_trace(trace));
-        Summary::from_hosts(vec![host]).expect("a simulation is the only host of its run")
-    }
+fn create_summary(world: &World, terminals: &Terminals) -> Summary {
+    let run = RunDescription {
+        scenario: world.plan.scenario.clone(),
+        policy: world.plan.parameters.policy,
+        rate_scale: 1.0,
+        packet_bytes: world.plan.hardware.packet_bytes,
+        is_simulated: true,
+        host_count: 1,
+        started_at: world.started_at,
+    };
+    let requests: RecordStream<_> = Box::new(terminals.records.iter().cloned().map(Ok));
+    let observations = world.observations.clone();
+    let mut host = HostSummary::new(
+        &run,
+        &world.keys.genesis,
+        0,
+        list_histories(world),
+        vec![requests],
+        observations,
+    );
+    let traces = world.machines.iter().flat_map(|machine| &machine.traces);
+    traces.for_each(|trace| host.statistics.traces.add_trace(trace));
+    Summary::from_hosts(vec![host]).expect("a simulation is the only host of its run")
+}
 
-    /// Returns the history of each running correct replica. The first also stands in for the
-    /// blocks that it skipped, which the invariants have compared with every replica's.
-    fn list_histories(&self) -> Vec<ReplicaHistory<'_>> {
-        let correct =
-            self.machines.iter().filter(|machine| !machine.is_byzantine && machine.stop_count == 0);
-        let histories = correct.enumerate().map(|(rank, machine)| {
-            let (chain, mut exported_height) = (&self.invariants.chain, 0);
-            let blocks = machine.history.iter().flat_map(move |(certified_at, block)| {
-                let height = block.header.height as usize;
-                let is_exported = rank == 0 && height > exported_height;
-                let first_index = if is_exported { exported_height } else { height - 1 };
-                exported_height = exported_height.max(height);
-                let blocks = chain[first_index..height].iter();
-                blocks.map(move |(block, _)| {
-                    Ok(create_block_record(*certified_at, block, is_exported))
-                })
-            });
-            ReplicaHistory { replica_id: machine.id, blocks: Box::new(blocks) }
+/// Returns the history of each running correct replica. The first also stands in for the
+/// blocks that it skipped, which the invariants have compared with every replica's.
+fn list_histories<'a>(world: &'a World) -> Vec<ReplicaHistory<'a>> {
+    let correct =
+        world.machines.iter().filter(|machine| !machine.is_byzantine && machine.stop_count == 0);
+    let histories = correct.enumerate().map(|(rank, machine)| {
+        let (chain, mut exported_height) = (&world.invariants.chain, 0);
+        let blocks = machine.history.iter().flat_map(move |(certified_at, block)| {
+            let height = block.header.height as usize;
+            let is_exported = rank == 0 && height > exported_height;
+            let first_index = if is_exported { exported_height } else { height - 1 };
+            exported_height = exported_height.max(height);
+            let blocks = chain[first_index..height].iter();
+            blocks.map(move |(block, _)| Ok(create_block_record(*certified_at, block, is_exported)))
         });
-        histories.collect()
-    }
+        ReplicaHistory { replica_id: machine.id, blocks: Box::new(blocks) }
+    });
+    histories.collect()
+}
 
-    fn measure_coverage(&self) -> Coverage {
-        let blocks = || self.invariants.chain.iter().map(|(block, _)| &**block);
-        let controls = || {
-            let batches = self.archive.values().flat_map(|stored| &stored.batches);
-            batches.flat_map(|batch| &batch.controls)
-        };
-        let totals = self
-            .machines
-            .iter()
-            .map(|machine| machine.count_view_changes_and_rollbacks(self.queue.now));
-        let (view_change_counts, rollback_counts): (Vec<_>, Vec<_>) = totals.unzip();
-        let jumps = self.machines.iter().flat_map(|machine| machine.history.windows(2));
-        let count_outcomes = |predicate: fn(Outcome) -> bool| {
+fn measure_coverage(world: &World, terminals: &Terminals) -> Coverage {
+    let blocks = || world.invariants.chain.iter().map(|(block, _)| &**block);
+    let controls = || {
+        let batches = world.archive.values().flat_map(|stored| &stored.batches);
+        batches.flat_map(|batch| &batch.controls)
+    };
+    let totals = world
+        .machines
+        .iter()
+        .map(|machine| machine.count_view_changes_and_rollbacks(world.queue.now));
+    let (view_change_counts, rollback_counts): (Vec<_>, Vec<_>) = totals.unzip();
+    let jumps = world.machines.iter().flat_map(|machine| machine.history.windows(2));
+    let count_outcomes = |predicate: fn(Outcome) -> bool| {
+        blocks().flat_map(|block| &block.entries).filter(|entry| predicate(entry.outcome)).count()
+    };
+    let counts = [
+        ("events", world.counts.event_count as usize),
+        ("hedges", world.counts.hedge_count),
+        ("forwards", world.counts.forward_count),
+        ("adversary_proposals", world.counts.adversary_proposal_count),
+        ("adversary_requests", world.counts.adversary_request_count),
+        (
+            "applied_admin_operations",
             blocks()
                 .flat_map(|block| &block.entries)
-                .filter(|entry| predicate(entry.outcome))
-                .count()
-        };
-        let counts = [
-            ("events", self.event_count as usize),
-            ("hedges", self.counts.hedge_count),
-            ("forwards", self.counts.forward_count),
-            ("adversary_proposals", self.counts.adversary_proposal_count),
-            ("adversary_requests", self.counts.adversary_request_count),
-            (
-                "applied_admin_operations",
-                blocks()
-                    .flat_map(|block| &block.entries)
-                    .filter(|entry| entry.outcome == Outcome::Applied)
-                    .count(),
-            ),
-            ("recovered_members", self.counts.recovered_member_count),
-            ("suspensions", self.counts.suspension_count),
-            ("saturated_samples", self.counts.saturated_sample_count),
-            ("blocks", blocks().count()),
-            ("executions", self.invariants.executions.len()),
-            ("epochs", blocks().filter(|block| block.header.ends_epoch).count()),
-            ("emptied_slots", blocks().filter(|block| block.cut.tips.is_empty()).count()),
-            (
-                "alarms",
-                blocks()
-                    .flat_map(|block| block.decision.get_record())
-                    .map(|record| record.input.alarms.len())
-                    .sum(),
-            ),
-            (
-                "evidence_records",
-                controls().filter(|control| matches!(control, Control::Evidence(_))).count(),
-            ),
-            (
-                "rejoin_records",
-                controls().filter(|control| matches!(control, Control::Rejoin(_))).count(),
-            ),
-            ("view_changes", view_change_counts.into_iter().max().unwrap_or(0) as usize),
-            ("rollbacks", rollback_counts.into_iter().sum::<u64>() as usize),
-            ("crashes", self.machines.iter().map(|machine| machine.generation as usize).sum()),
-            (
-                "snapshot_jumps",
-                jumps.filter(|pair| pair[1].1.header.height > pair[0].1.header.height + 1).count(),
-            ),
-            (
-                "repeated_payments",
-                count_outcomes(|outcome| matches!(outcome, Outcome::AlreadySettled { .. })),
-            ),
-            (
-                "reference_conflicts",
-                count_outcomes(|outcome| {
-                    outcome == Outcome::Rejected(Rejection::ReferenceConflict)
-                }),
-            ),
-            (
-                "full_reference_tables",
-                count_outcomes(|outcome| {
-                    outcome == Outcome::Rejected(Rejection::ReferenceTableFull)
-                }),
-            ),
-            ("proven_absences", self.terminals.absent_ids.len()),
-        ];
-        let boundaries = blocks().zip(blocks().skip(1)).filter(|(last, _)| last.header.ends_epoch);
-        Coverage {
-            counts: counts.into_iter().map(|(name, count)| (name, count as u64)).collect(),
-            switches: boundaries
-                .map(|(last, first)| (last.get_ordering_protocol(), first.get_ordering_protocol()))
-                .collect(),
-        }
+                .filter(|entry| entry.outcome == Outcome::Applied)
+                .count(),
+        ),
+        ("recovered_members", world.counts.recovered_member_count),
+        ("suspensions", world.counts.suspension_count),
+        ("saturated_samples", world.counts.saturated_sample_count),
+        ("blocks", blocks().count()),
+        ("executions", world.invariants.executions.len()),
+        ("epochs", blocks().filter(|block| block.header.ends_epoch).count()),
+        ("emptied_slots", blocks().filter(|block| block.cut.tips.is_empty()).count()),
+        (
+            "alarms",
+            blocks()
+                .flat_map(|block| block.decision.get_record())
+                .map(|record| record.input.alarms.len())
+                .sum(),
+        ),
+        (
+            "evidence_records",
+            controls().filter(|control| matches!(control, Control::Evidence(_))).count(),
+        ),
+        (
+            "rejoin_records",
+            controls().filter(|control| matches!(control, Control::Rejoin(_))).count(),
+        ),
+        ("view_changes", view_change_counts.into_iter().max().unwrap_or(0) as usize),
+        ("rollbacks", rollback_counts.into_iter().sum::<u64>() as usize),
+        ("crashes", world.machines.iter().map(|machine| machine.generation as usize).sum()),
+        (
+            "snapshot_jumps",
+            jumps.filter(|pair| pair[1].1.header.height > pair[0].1.header.height + 1).count(),
+        ),
+        (
+            "repeated_payments",
+            count_outcomes(|outcome| matches!(outcome, Outcome::AlreadySettled { .. })),
+        ),
+        (
+            "reference_conflicts",
+            count_outcomes(|outcome| outcome == Outcome::Rejected(Rejection::ReferenceConflict)),
+        ),
+        (
+            "full_reference_tables",
+            count_outcomes(|outcome| outcome == Outcome::Rejected(Rejection::ReferenceTableFull)),
+        ),
+        ("proven_absences", terminals.absent_ids.len()),
+    ];
+    let boundaries = blocks().zip(blocks().skip(1)).filter(|(last, _)| last.header.ends_epoch);
+    Coverage {
+        counts: counts.into_iter().map(|(name, count)| (name, count as u64)).collect(),
+        switches: boundaries
+            .map(|(last, first)| (last.get_ordering_protocol(), first.get_ordering_protocol()))
+            .collect(),
     }
 }

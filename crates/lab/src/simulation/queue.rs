@@ -6,9 +6,12 @@ use std::rc::Rc;
 use wulan_client::{ConnectionFailure, Ticket};
 use wulan_node::MemberWork;
 use wulan_replica::{Event, Job, PeerMessage};
-use wulan_types::{ClientMessage, Micros, ReplicaId, ServerMessage};
+use wulan_types::{ClientMessage, Micros, ReplicaId, SECOND, ServerMessage};
 
 use crate::workload::{Arrival, TerminalIndex};
+
+/// The Unix time at which every simulation starts.
+pub(crate) const UNIX_START: Micros = 1_800_000_000 * SECOND;
 
 /// Index of a machine. Machine `i` below n runs replica `i`, and the others run twins.
 pub(super) type MachineIndex = usize;

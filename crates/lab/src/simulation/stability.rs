@@ -2,9 +2,9 @@
 
 use wulan_types::{LeaderFailure, MILLISECOND, Micros, Reason, ReplicaId, SECOND, get_fault_bound};
 
-use super::invariants::{Invariants, require};
+use super::check::{CheckResult, require};
+use super::invariants::Invariants;
 use super::plan::Plan;
-use super::world::CheckResult;
 use crate::records::{Answer, RequestRecord};
 
 /// A bank is served well once this many of its requests in a row met [`Bounds::latency`].

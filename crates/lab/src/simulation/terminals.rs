@@ -10,9 +10,9 @@ use wulan_types::{
     ReplicaId, Request, RequestId, SECOND, ServerMessage,
 };
 
-use super::invariants::require;
-use super::queue::{ProcessEvent, TerminalEvent, WorldEvent};
-use super::world::{CheckResult, UNIX_START, World};
+use super::check::{CheckResult, require};
+use super::queue::{ProcessEvent, TerminalEvent, UNIX_START, WorldEvent};
+use super::world::World;
 use crate::records::{Answer, RequestRecord};
 use crate::workload::{Arrivals, TerminalIndex, Workload};
 
@@ -26,7 +26,7 @@ enum Pending {
 }
 
 pub(super) struct Terminals {
-    pub workload: Arc<Workload>,
+    workload: Arc<Workload>,
     pub records: Vec<RequestRecord>,
     /// The ids that a lookup has proved never to execute.
     pub absent_ids: Vec<RequestId>,
@@ -67,17 +67,15 @@ impl Terminals {
     pub fn count_open_submissions(&self) -> usize {
         self.pending.len() + self.repeats.len()
     }
-}
 
-impl World<'_> {
-    pub fn schedule_next_arrival(&mut self) {
+    pub fn schedule_next_arrival(&mut self, world: &mut World) {
         // Arrivals of one tick are scheduled together, since an event cannot join the current tick.
-        let tick = self.plan.noise.tick_us;
-        for arrival in self.terminals.arrivals.by_ref() {
-            let (terminal, due_at) = (arrival.terminal, self.started_at + arrival.due);
-            let is_last = due_at > self.queue.now + tick;
+        let tick = world.plan.noise.tick_us;
+        for arrival in self.arrivals.by_ref() {
+            let (terminal, due_at) = (arrival.terminal, world.started_at + arrival.due);
+            let is_last = due_at > world.queue.now + tick;
             let event = TerminalEvent::Arrive { arrival: Box::new(arrival), is_last };
-            self.queue.schedule_at(due_at, WorldEvent::Terminal { terminal, event });
+            world.queue.schedule_at(due_at, WorldEvent::Terminal { terminal, event });
             if is_last {
                 return;
             }
@@ -86,168 +84,185 @@ impl World<'_> {
 
     pub fn handle_terminal_event(
         &mut self,
+        world: &mut World,
         index: TerminalIndex,
         event: TerminalEvent,
     ) -> CheckResult {
-        let now = self.queue.now;
+        let now = world.queue.now;
         match event {
             TerminalEvent::Arrive { arrival, is_last } => {
-                let request = self.sign_request(index, arrival.operation, arrival.remittance);
+                let request =
+                    self.sign_request(world, index, arrival.operation, arrival.remittance);
                 if let Some(retry) = arrival.retry {
-                    let record_index = self.terminals.records.len();
-                    self.terminals.repeats.insert(record_index, request.clone());
+                    let record_index = self.records.len();
+                    self.repeats.insert(record_index, request.clone());
                     let event = TerminalEvent::Repeat { record_index, replica: retry.replica };
-                    self.queue.schedule_after(
+                    world.queue.schedule_after(
                         retry.delay,
                         WorldEvent::Terminal { terminal: index, event },
                     );
                 }
                 let record =
-                    RequestRecord::new(index, &request, self.started_at + arrival.due, now);
-                self.submit_request(record, request, None);
+                    RequestRecord::new(index, &request, world.started_at + arrival.due, now);
+                self.submit_request(world, record, request, None);
                 if is_last {
-                    self.schedule_next_arrival();
+                    self.schedule_next_arrival(world);
                 }
             }
             TerminalEvent::Repeat { record_index, replica } => {
-                let request =
-                    self.terminals.repeats.remove(&record_index).expect("the repeat is due");
-                let sent_at = self.terminals.records[record_index].sent_at;
+                let request = self.repeats.remove(&record_index).expect("the repeat is due");
+                let sent_at = self.records[record_index].sent_at;
                 let record = RequestRecord {
                     is_retry: true,
                     ..RequestRecord::new(index, &request, now, sent_at)
                 };
-                self.submit_request(record, request, Some(replica));
+                self.submit_request(world, record, request, Some(replica));
             }
             TerminalEvent::Timer(ticket) => {
-                self.terminals.get_terminal(index).handle_timer(now, ticket);
-                self.schedule_timer(index, ticket);
+                self.get_terminal(index).handle_timer(now, ticket);
+                self.schedule_timer(world, index, ticket);
             }
             TerminalEvent::Receive { from, message } => {
-                self.trace_event(
+                world.trace_event(
                     from.into(),
                     format_args!("answers terminal {index}: {message:?}"),
                 );
-                self.terminals.get_terminal(index).handle_message(now, from, *message);
+                self.get_terminal(index).handle_message(now, from, *message);
             }
             TerminalEvent::Disconnect { from, failure } => {
-                self.terminals.get_terminal(index).handle_disconnected(now, from, failure);
+                self.get_terminal(index).handle_disconnected(now, from, failure);
             }
         }
-        self.flush_terminal(index)
+        self.flush_terminal(world, index)
     }
 
     fn sign_request(
         &mut self,
+        world: &mut World,
         index: TerminalIndex,
         operation: Operation,
         remittance: Option<Vec<u8>>,
     ) -> Request {
         let remittance =
-            remittance.unwrap_or_else(|| vec![0; self.terminals.workload.get_remittance_length()]);
-        let terminal = self.terminals.get_terminal(index);
-        let request = terminal.sign_request(UNIX_START + self.queue.now, operation, &remittance);
+            remittance.unwrap_or_else(|| vec![0; world.workload.get_remittance_length()]);
+        let terminal = self.get_terminal(index);
+        let request = terminal.sign_request(UNIX_START + world.queue.now, operation, &remittance);
         request.expect("a valid scenario has a valid request size")
     }
 
     fn submit_request(
         &mut self,
+        world: &mut World,
         record: RequestRecord,
         request: Request,
         replica: Option<ReplicaId>,
     ) {
         let (index, timeout) =
-            (record.terminal, self.plan.parameters.validity_after_us + EXPIRY_MARGIN);
-        let terminal = self.terminals.get_terminal(index);
-        let ticket = terminal.submit_request(self.queue.now, request.clone(), replica, timeout);
-        let record_index = self.terminals.records.len();
-        self.terminals.records.push(record);
-        self.terminals.pending.insert((index, ticket), Pending::Request { record_index, request });
-        self.schedule_timer(index, ticket);
+            (record.terminal, world.plan.parameters.validity_after_us + EXPIRY_MARGIN);
+        let terminal = self.get_terminal(index);
+        let ticket = terminal.submit_request(world.queue.now, request.clone(), replica, timeout);
+        let record_index = self.records.len();
+        self.records.push(record);
+        self.pending.insert((index, ticket), Pending::Request { record_index, request });
+        self.schedule_timer(world, index, ticket);
     }
 
     /// Submits a read to `replica`.
-    pub fn submit_probe(&mut self, replica: ReplicaId) -> CheckResult {
-        let account = AccountId { bank: self.terminals.workload.get_bank(0), number: 0 };
-        self.submit_operation(0, Operation::Balance { account }, Some(replica))
+    pub fn submit_probe(&mut self, world: &mut World, replica: ReplicaId) -> CheckResult {
+        let account = AccountId { bank: world.workload.get_bank(0), number: 0 };
+        self.submit_operation(world, 0, Operation::Balance { account }, Some(replica))
     }
 
     /// Submits a transfer from the first terminal of `bank` to the next bank.
-    pub fn submit_transfer(&mut self, bank: ReplicaId, replica: Option<ReplicaId>) -> CheckResult {
-        let banks = [bank, (bank + 1) % self.plan.scenario.replicas as ReplicaId];
+    pub fn submit_transfer(
+        &mut self,
+        world: &mut World,
+        bank: ReplicaId,
+        replica: Option<ReplicaId>,
+    ) -> CheckResult {
+        let banks = [bank, (bank + 1) % world.plan.scenario.replicas as ReplicaId];
         let [from, to] = banks.map(|bank| AccountId { bank, number: 0 });
-        let terminal = self.terminals.workload.get_terminals(bank).start;
-        self.submit_operation(terminal, Operation::Transfer { from, to, amount: 1 }, replica)
+        let terminal = world.workload.get_terminals(bank).start;
+        self.submit_operation(world, terminal, Operation::Transfer { from, to, amount: 1 }, replica)
     }
 
     /// Submits a request that is checked, but not counted as offered.
     fn submit_operation(
         &mut self,
+        world: &mut World,
         index: TerminalIndex,
         operation: Operation,
         replica: Option<ReplicaId>,
     ) -> CheckResult {
-        let (now, request) = (self.queue.now, self.sign_request(index, operation, None));
+        let (now, request) = (world.queue.now, self.sign_request(world, index, operation, None));
         let record =
             RequestRecord { is_retry: true, ..RequestRecord::new(index, &request, now, now) };
-        self.submit_request(record, request, replica);
-        self.flush_terminal(index)
+        self.submit_request(world, record, request, replica);
+        self.flush_terminal(world, index)
     }
 
     /// Looks up the request of a record.
-    pub fn submit_lookup(&mut self, record_index: usize) -> CheckResult {
-        let RequestRecord { terminal: index, created_at, .. } =
-            self.terminals.records[record_index];
-        let signer = self.terminals.workload.create_signer(&HashScheme, index);
-        let (id, now) = (RequestId::new(signer.get_public_key(), created_at), self.queue.now);
-        let terminal = self.terminals.get_terminal(index);
+    pub fn submit_lookup(&mut self, world: &mut World, record_index: usize) -> CheckResult {
+        let RequestRecord { terminal: index, created_at, .. } = self.records[record_index];
+        let signer = world.workload.create_signer(&HashScheme, index);
+        let (id, now) = (RequestId::new(signer.get_public_key(), created_at), world.queue.now);
+        let terminal = self.get_terminal(index);
         let ticket =
             terminal.submit_query(now, UNIX_START + now, QueryKind::Lookup { id }, LOOKUP_TIMEOUT);
-        self.terminals.pending.insert((index, ticket), Pending::Lookup(id));
-        self.schedule_timer(index, ticket);
-        self.flush_terminal(index)
+        self.pending.insert((index, ticket), Pending::Lookup(id));
+        self.schedule_timer(world, index, ticket);
+        self.flush_terminal(world, index)
     }
 
-    fn schedule_timer(&mut self, terminal: TerminalIndex, ticket: Ticket) {
-        if let Some(deadline) = self.terminals.get_terminal(terminal).get_deadline(ticket) {
+    fn schedule_timer(&mut self, world: &mut World, terminal: TerminalIndex, ticket: Ticket) {
+        if let Some(deadline) = self.get_terminal(terminal).get_deadline(ticket) {
             let event = TerminalEvent::Timer(ticket);
-            self.queue.schedule_at(deadline, WorldEvent::Terminal { terminal, event });
+            world.queue.schedule_at(deadline, WorldEvent::Terminal { terminal, event });
         }
     }
 
-    fn flush_terminal(&mut self, index: TerminalIndex) -> CheckResult {
-        for output in self.terminals.get_terminal(index).drain_outputs().collect::<Vec<_>>() {
+    fn flush_terminal(&mut self, world: &mut World, index: TerminalIndex) -> CheckResult {
+        for output in self.get_terminal(index).drain_outputs().collect::<Vec<_>>() {
             match output {
                 Output::Send { replica, message, .. } => {
-                    self.trace_event(
+                    world.trace_event(
                         replica.into(),
                         format_args!("is sent by terminal {index}: {message:?}"),
                     );
-                    self.send_to_replica(index, replica, message)
+                    send_to_replica(world, index, replica, message)
                 }
                 Output::Complete { ticket, completion } => {
-                    let pending = self.terminals.pending.remove(&(index, ticket));
-                    self.record_completion(pending.expect("a ticket completes once"), completion)?;
+                    let pending = self.pending.remove(&(index, ticket));
+                    self.record_completion(
+                        world,
+                        pending.expect("a ticket completes once"),
+                        completion,
+                    )?;
                 }
             }
         }
         Ok(())
     }
 
-    fn record_completion(&mut self, pending: Pending, completion: Completion) -> CheckResult {
+    fn record_completion(
+        &mut self,
+        world: &mut World,
+        pending: Pending,
+        completion: Completion,
+    ) -> CheckResult {
         if let Completion::Receipt(receipt) = &completion {
             require!(
-                receipt.verify_proof(&self.keys.committee),
+                receipt.verify_proof(&world.keys.committee),
                 "a terminal accepted an invalid receipt"
             );
         }
         match (pending, completion) {
             (Pending::Request { record_index, request }, completion) => {
-                let record = &mut self.terminals.records[record_index];
-                record.answered_at = self.queue.now;
+                let record = &mut self.records[record_index];
+                record.answered_at = world.queue.now;
                 record.answer = match completion {
                     Completion::Receipt(receipt) => {
-                        Answer::from_receipt(&request, &receipt, &self.keys.committee.cluster_id)
+                        Answer::from_receipt(&request, &receipt, &world.keys.committee.cluster_id)
                     }
                     Completion::Refused(reason) => Answer::Refused(reason),
                     _ => Answer::Unanswered,
@@ -256,74 +271,60 @@ impl World<'_> {
             (Pending::Lookup(id), Completion::Receipt(receipt)) => {
                 let height = receipt.certificate.header.height;
                 let position = EntryPosition { height, index: receipt.proof.index };
-                let expected = self.invariants.executions.get(&id);
+                let expected = world.invariants.executions.get(&id);
                 require!(
                     expected == Some(&position),
                     "a lookup found {id} at {position:?}, expected {expected:?}"
                 );
             }
-            (Pending::Lookup(id), Completion::Absent(_)) => self.terminals.absent_ids.push(id),
+            (Pending::Lookup(id), Completion::Absent(_)) => self.absent_ids.push(id),
             (Pending::Lookup(_), _) => {}
         }
         Ok(())
     }
+}
 
-    fn get_terminal_delay(&self, terminal: TerminalIndex, replica: ReplicaId) -> Micros {
-        self.links.get_link(self.terminals.workload.get_bank(terminal), replica).round_trip_us / 2
-    }
-
-    pub fn send_to_terminal(
-        &mut self,
-        from: ReplicaId,
-        terminal: TerminalIndex,
-        event: TerminalEvent,
-    ) {
-        let delay = self.get_terminal_delay(terminal, from);
-        self.queue.schedule_after(delay, WorldEvent::Terminal { terminal, event });
-    }
-
-    fn send_to_replica(
-        &mut self,
-        terminal: TerminalIndex,
-        replica: ReplicaId,
-        message: ClientMessage,
-    ) {
-        let (now, delay) = (self.queue.now, self.get_terminal_delay(terminal, replica));
-        let bank = usize::from(self.terminals.workload.get_bank(terminal));
-        let target = self.find_peer_machine(bank, replica).unwrap_or(replica.into());
-        let machine = &mut self.machines[target];
-        match &mut machine.process {
-            _ if machine.isolation_count > 0 => {}
-            Some(process) => {
-                // TCP and TLS take two round trips.
-                let ready_at = *process.connections.entry(terminal).or_insert(now + 4 * delay);
-                let delay = delay + self.links.charge_terminal(now, replica);
-                let (admission, is_running) = (process.admission, machine.pause_count == 0);
-                let is_refused = is_running && admission.refuses_message(&message);
-                if is_refused || (is_running && admission.is_cluster_queueing) {
-                    let digest = message.compute_digest(&self.keys.committee.cluster_id);
-                    let message = Box::new(match is_refused {
-                        true => ServerMessage::Refusal { digest, reason: Refusal::Busy },
-                        false => ServerMessage::Notice { digest, notice: Notice::Delayed },
-                    });
-                    let event = TerminalEvent::Receive { from: replica, message };
-                    let delay = ready_at.saturating_sub(now) + 2 * delay;
-                    self.queue.schedule_after(delay, WorldEvent::Terminal { terminal, event });
-                }
-                if is_refused {
-                    return;
-                }
-                let delay = delay + machine.cpu.charge_verification(now, 1);
-                let event = ProcessEvent::Submit { terminal, message: Box::new(message) };
-                self.schedule_for_process(ready_at.saturating_sub(now) + delay, target, event);
+fn send_to_replica(
+    world: &mut World,
+    terminal: TerminalIndex,
+    replica: ReplicaId,
+    message: ClientMessage,
+) {
+    let (now, delay) = (world.queue.now, world.get_terminal_delay(terminal, replica));
+    let bank = usize::from(world.workload.get_bank(terminal));
+    let target = world.find_peer_machine(bank, replica).unwrap_or(replica.into());
+    let machine = &mut world.machines[target];
+    match &mut machine.process {
+        _ if machine.isolation_count > 0 => {}
+        Some(process) => {
+            // TCP and TLS take two round trips.
+            let ready_at = *process.connections.entry(terminal).or_insert(now + 4 * delay);
+            let delay = delay + world.links.charge_terminal(now, replica);
+            let (admission, is_running) = (process.admission, machine.pause_count == 0);
+            let is_refused = is_running && admission.refuses_message(&message);
+            if is_refused || (is_running && admission.is_cluster_queueing) {
+                let digest = message.compute_digest(&world.keys.committee.cluster_id);
+                let message = Box::new(match is_refused {
+                    true => ServerMessage::Refusal { digest, reason: Refusal::Busy },
+                    false => ServerMessage::Notice { digest, notice: Notice::Delayed },
+                });
+                let event = TerminalEvent::Receive { from: replica, message };
+                let delay = ready_at.saturating_sub(now) + 2 * delay;
+                world.queue.schedule_after(delay, WorldEvent::Terminal { terminal, event });
             }
-            None => {
-                let event = TerminalEvent::Disconnect {
-                    from: replica,
-                    failure: ConnectionFailure::Unreachable,
-                };
-                self.queue.schedule_after(2 * delay, WorldEvent::Terminal { terminal, event });
+            if is_refused {
+                return;
             }
+            let delay = delay + machine.cpu.charge_verification(now, 1);
+            let event = ProcessEvent::Submit { terminal, message: Box::new(message) };
+            world.schedule_for_process(ready_at.saturating_sub(now) + delay, target, event);
+        }
+        None => {
+            let event = TerminalEvent::Disconnect {
+                from: replica,
+                failure: ConnectionFailure::Unreachable,
+            };
+            world.queue.schedule_after(2 * delay, WorldEvent::Terminal { terminal, event });
         }
     }
 }

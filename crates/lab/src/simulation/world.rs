@@ -1,41 +1,52 @@
-//! The event loop of one run.
+//! What all parts of a run share: time, machines, links, and the state of the checks.
 
-use std::hash::{DefaultHasher, Hash};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use wulan_client::ConnectionFailure;
+use wulan_node::Offenders;
+use wulan_replica::{Core, Event, Recovery, Setup};
 use wulan_types::testing::{HashScheme, TestCluster};
-use wulan_types::{Micros, ReplicaId, SECOND};
+use wulan_types::{Digest, Environment, LinkMeasurement, MILLISECOND, Micros, ReplicaId, SECOND};
 
-use super::adversary::Adversary;
 use super::custody::CustodyCheck;
 use super::disk::Archive;
-use super::disruptions::DisruptionState;
-use super::driver::DriverCounts;
 use super::invariants::Invariants;
 use super::links::Links;
-use super::machine::Machine;
+use super::machine::{Machine, Process};
 use super::plan::{DisruptionKind, Plan};
-use super::progress::Stage;
-use super::queue::{EventQueue, MachineIndex, ProcessEvent, WorldEvent};
-use super::script::Script;
-use super::terminals::Terminals;
+use super::queue::{EventQueue, MachineIndex, ProcessEvent, TerminalEvent, UNIX_START, WorldEvent};
+use super::stage::Stage;
+use crate::byzantine::{ByzantineReplica, FloodRate};
 use crate::records::Observations;
-use crate::workload::Workload;
+use crate::workload::{TerminalIndex, Workload};
 
-/// The Unix time at which every simulation starts.
-pub(crate) const UNIX_START: Micros = 1_800_000_000 * SECOND;
+const MEASUREMENT_INTERVAL: Micros = 50 * MILLISECOND;
+/// A link counts as disconnected after this long without an answer.
+const LINK_TIMEOUT: Micros = SECOND;
+/// From this utilisation on, a sample counts as saturated.
+const SATURATED_CPU_PERMILLE: u16 = 800;
+/// Virtual time has no "as fast as it can".
+const FLOOD_RATE: FloodRate = FloodRate { interval: 20 * MILLISECOND, message_count: 4 };
 
-/// A violated property, described in one line.
-pub(super) type CheckResult = Result<(), String>;
+#[derive(Default)]
+pub(super) struct Counts {
+    pub event_count: u64,
+    pub stops: Vec<(ReplicaId, String)>,
+    pub forward_count: usize,
+    pub hedge_count: usize,
+    pub suspension_count: usize,
+    pub adversary_proposal_count: usize,
+    pub adversary_request_count: usize,
+    pub recovered_member_count: usize,
+    pub saturated_sample_count: usize,
+}
 
 pub(super) struct World<'a> {
     pub plan: &'a Plan,
     pub is_traced: bool,
-    pub script: Option<Script<'a>>,
-    pub adversary: Option<Adversary<'a>>,
-    pub adversary_wakes_at: Micros,
     pub keys: TestCluster,
     pub rng: ChaCha8Rng,
     pub queue: EventQueue,
@@ -43,25 +54,16 @@ pub(super) struct World<'a> {
     pub machines: Vec<Machine>,
     pub archive: Archive,
     pub custody: CustodyCheck,
-    pub terminals: Terminals,
+    pub workload: Arc<Workload>,
     pub invariants: Invariants,
-    /// One for each disruption of the plan.
-    pub disruption_states: Vec<DisruptionState>,
     /// The replicas that talk to the second copy of every twin.
     pub twin_partition: &'a [ReplicaId],
     pub stage: Stage,
     /// The start of the first phase.
     pub started_at: Micros,
-    /// From the healing until the progress check passed.
-    pub recovery_time: Option<Micros>,
-    /// The longest time that a request took on the stable network.
-    pub slowest_settlement: Micros,
     pub observations: Observations,
-    pub event_count: u64,
     /// How often the run reached the situations that only the driver sees.
-    pub counts: DriverCounts,
-    /// Covers the time and the number of events of every tick.
-    pub schedule_hasher: DefaultHasher,
+    pub counts: Counts,
 }
 
 impl<'a> World<'a> {
@@ -88,99 +90,32 @@ impl<'a> World<'a> {
         Self {
             plan,
             is_traced,
-            script: None,
-            adversary: (plan.adversary.as_ref())
-                .map(|strategy| Adversary::new(strategy, plan.scenario.replicas)),
-            adversary_wakes_at: 0,
+
             rng: ChaCha8Rng::seed_from_u64(!plan.seed),
             queue: EventQueue::new(plan.noise.tick_us),
             links: Links::new(&plan.scenario, plan.hardware),
             machines: machines.collect(),
             archive: Archive::new(),
-            custody: CustodyCheck::new(plan.scenario.replicas),
-            terminals: Terminals::new(workload, &keys),
+            custody: CustodyCheck::new(keys.committee.clone()),
+            workload,
             invariants: Invariants::new(&keys.genesis, keys.committee.clone()),
-            disruption_states: plan.disruptions.iter().map(|_| Default::default()).collect(),
+
             twin_partition: &[],
             stage: Stage::Startup,
             started_at: 0,
-            recovery_time: None,
-            slowest_settlement: 0,
+
             observations: Observations::default(),
-            event_count: 0,
-            counts: DriverCounts::default(),
-            schedule_hasher: DefaultHasher::new(),
+
+            counts: Counts::default(),
+
             keys,
         }
-    }
-
-    /// Runs until the healed cluster has made progress, or until the first violation.
-    pub fn run_events(&mut self) -> CheckResult {
-        self.plan.twins.iter().for_each(|&twin| self.mark_byzantine(twin));
-        (0..self.machines.len()).for_each(|machine| self.start_process(machine));
-        self.queue.schedule_after(0, WorldEvent::CheckProgress);
-        let mut events = Vec::new();
-        while !matches!(self.stage, Stage::Finished) {
-            self.queue.advance_time(&mut events);
-            self.event_count += events.len() as u64;
-            (self.queue.now, events.len()).hash(&mut self.schedule_hasher);
-            events.drain(..).try_for_each(|event| self.handle_event(event))?;
-            for machine in 0..self.machines.len() {
-                let id = self.machines[machine].id;
-                self.run_machine(machine).map_err(|problem| format!("replica {id} {problem}"))?;
-            }
-            self.poll_adversary();
-        }
-        Ok(())
     }
 
     /// Exempts `member` from what the invariants demand of a correct replica.
     pub fn mark_byzantine(&mut self, member: ReplicaId) {
         self.machines[usize::from(member)].is_byzantine = true;
         self.invariants.mark_faulty(member);
-    }
-
-    /// Handles a machine's events of this tick together, while its state is in the CPU's cache.
-    fn run_machine(&mut self, index: MachineIndex) -> CheckResult {
-        let (now, machine) = (self.queue.now, &mut self.machines[index]);
-        if machine.inbox.is_empty() && !machine.needs_poll {
-            return Ok(());
-        }
-        let ready_at = machine.cpu.get_ready_time(now);
-        if ready_at > now {
-            if std::mem::replace(&mut machine.resumes_at, ready_at) != ready_at {
-                self.queue.schedule_at(ready_at, WorldEvent::Tick);
-            }
-            return Ok(());
-        }
-        let mut inbox = std::mem::take(&mut self.machines[index].inbox);
-        inbox.drain(..).try_for_each(|event| self.handle_process_event(index, event))?;
-        self.machines[index].inbox = inbox;
-        if std::mem::take(&mut self.machines[index].needs_poll) {
-            self.poll_replica(index)
-        } else {
-            Ok(())
-        }
-    }
-
-    fn handle_event(&mut self, event: WorldEvent) -> CheckResult {
-        match event {
-            WorldEvent::Process { machine, generation, event } => {
-                if self.machines[machine].generation == generation {
-                    self.machines[machine].inbox.push(event);
-                }
-            }
-            WorldEvent::Terminal { terminal, event } => {
-                self.handle_terminal_event(terminal, event)?
-            }
-            WorldEvent::StartPhase(index) => self.start_phase(index),
-            WorldEvent::StartDisruption(index) => self.start_disruption(index),
-            WorldEvent::EndDisruption(index) => self.end_disruption(index),
-            WorldEvent::CopyDisks(index) => self.copy_disks(index),
-            WorldEvent::Tick => {}
-            WorldEvent::CheckProgress => self.check_progress()?,
-        }
-        Ok(())
     }
 
     /// Schedules `event` for the process that `machine` runs now.
@@ -234,5 +169,175 @@ impl<'a> World<'a> {
         if self.is_traced {
             eprintln!("{:.6} machine {machine}: {event}", self.queue.now as f64 / SECOND as f64);
         }
+    }
+
+    /// Recovers a replica from the machine's disk.
+    pub fn start_process(&mut self, index: MachineIndex) {
+        self.trace_event(index, format_args!("starts"));
+        let machine = &mut self.machines[index];
+        let is_startup = matches!(self.stage, Stage::Startup);
+        let time = if is_startup { 0 } else { self.queue.now - self.started_at };
+        let mut config = self.plan.config.clone();
+        config.rehearses_next_rules |= (self.plan.next_rules.iter())
+            .any(|(id, interval)| *id == machine.id && interval.contains(&time));
+        let setup = Setup {
+            genesis: self.keys.genesis.clone(),
+            keyring: self.keys.create_keyring(machine.id),
+            config,
+            nonce: Digest(self.rng.random()),
+        };
+        let snapshot = machine.disk.lock_contents().snapshot.clone();
+        let mut recovery = Recovery::new(setup, snapshot, &machine.disk);
+        let records = machine.disk.lock_contents().synced_records.clone();
+        records.into_iter().for_each(|record| recovery.replay_record(record));
+        let is_damaged = machine.disk.lock_contents().damaged_height.is_some();
+        let (replica, fault_seed) = (recovery.finish(0, is_damaged), self.rng.random());
+        let core: Box<dyn Core> = match &machine.faults {
+            Some(faults) => {
+                Box::new(ByzantineReplica::new(replica, faults.clone(), FLOOD_RATE, fault_seed))
+            }
+            None => Box::new(replica),
+        };
+        let replica_count = self.plan.scenario.replicas;
+        machine.process = Some(Process {
+            core,
+            tracer: wulan_node::trace::Tracer::new(machine.id),
+            started_at: self.queue.now,
+            wake_at: 0,
+            appended_count: 0,
+            synced_count: 0,
+            is_syncing: false,
+            links: vec![LinkMeasurement::default(); replica_count],
+            reached_at: vec![0; replica_count],
+            offenders: Offenders::new(replica_count),
+            deferred_events: Vec::new(),
+            connections: Default::default(),
+            admission: Default::default(),
+        });
+        self.measure_environment(index);
+        self.reconnect_machine(index);
+    }
+
+    /// Ends the process. Unless `loses_power`, a random prefix of the unsynced records survives.
+    pub fn kill_process(&mut self, index: MachineIndex, loses_power: bool) {
+        self.trace_event(index, format_args!("crashes"));
+        let machine = &mut self.machines[index];
+        (machine.past_view_change_count, machine.past_rollback_count) =
+            machine.count_view_changes_and_rollbacks(self.queue.now);
+        let Some(process) = machine.process.take() else { return };
+        machine.generation += 1;
+        machine.inbox.clear();
+        let mut disk = machine.disk.lock_contents();
+        let surviving_count = self.rng.random_range(0..=disk.get_unsynced_count());
+        disk.sync_records(if loses_power { 0 } else { surviving_count });
+        disk.drop_unsynced_records();
+        drop(disk);
+        let (from, failure) = (machine.id, ConnectionFailure::Closed);
+        for terminal in process.connections.into_keys() {
+            self.send_to_terminal(from, terminal, TerminalEvent::Disconnect { from, failure });
+        }
+    }
+
+    /// Reports new links between `index` and all its reachable peers.
+    pub fn reconnect_machine(&mut self, index: MachineIndex) {
+        self.keys.committee.get_ids().for_each(|peer| self.reconnect_link(index, peer));
+    }
+
+    /// Reports a new link to both its ends, after a handshake.
+    pub fn reconnect_link(&mut self, index: MachineIndex, peer: ReplicaId) {
+        let id = self.machines[index].id;
+        if let Some(target) = self.find_reachable_peer(index, peer).filter(|_| peer != id) {
+            let delay = self.links.get_link(id, peer).round_trip_us;
+            for (machine, other) in [(index, peer), (target, id)] {
+                let event = ProcessEvent::Pass(Box::new(Event::Connected(other)));
+                self.schedule_for_process(delay, machine, event);
+            }
+        }
+    }
+
+    fn find_reachable_peer(&self, index: MachineIndex, peer: ReplicaId) -> Option<MachineIndex> {
+        let machine = &self.machines[index];
+        self.find_peer_machine(index, peer).filter(|&target| {
+            machine.is_reachable()
+                && self.machines[target].is_reachable()
+                && !self.links.is_severed(machine.id, peer)
+                && !self.links.is_severed(peer, machine.id)
+                && !self.is_link_suspended(index, target)
+        })
+    }
+
+    pub fn is_link_suspended(&self, first: MachineIndex, second: MachineIndex) -> bool {
+        let (now, first, second) = (self.queue.now, &self.machines[first], &self.machines[second]);
+        self.counts.suspension_count > 0
+            && (first.has_suspended(now, second.id) || second.has_suspended(now, first.id))
+    }
+
+    pub fn measure_environment(&mut self, index: MachineIndex) {
+        let (now, id) = (self.queue.now, self.machines[index].id);
+        let is_reachable: Vec<_> = (self.keys.committee.get_ids())
+            .map(|peer| peer == id || self.find_reachable_peer(index, peer).is_some())
+            .collect();
+        let machine = &mut self.machines[index];
+        let Some(process) = &mut machine.process else { return };
+        for (peer, measurement) in (0..).zip(&mut process.links) {
+            let reached_at = &mut process.reached_at[usize::from(peer)];
+            if is_reachable[usize::from(peer)] {
+                let link = self.links.get_link(id, peer);
+                let sample = self.links.measure_round_trip(now, id, peer);
+                let previous =
+                    if measurement.is_connected { measurement.round_trip_us } else { sample };
+                *reached_at = now;
+                *measurement = LinkMeasurement {
+                    is_connected: true,
+                    round_trip_us: previous.midpoint(sample),
+                    loss_ppm: (link.loss_fraction * 1e6) as u32,
+                };
+            }
+            measurement.is_connected &= now < *reached_at + LINK_TIMEOUT;
+        }
+        let cpu_permille = machine.cpu.measure_utilisation(now);
+        self.counts.saturated_sample_count += usize::from(cpu_permille >= SATURATED_CPU_PERMILLE);
+        let (egress_permille, egress_queue_us) = self.links.measure_egress(now, id);
+        let environment = Environment {
+            links: process.links.clone(),
+            cpu_permille,
+            egress_permille,
+            egress_queue_us,
+            sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
+            clock_offset_us: (UNIX_START + process.started_at) as i64 + machine.clock_skew_us,
+            is_disk_full: machine.full_disk_count > 0,
+        };
+        process.core.handle_event(now - process.started_at, Event::Environment(environment));
+        machine.needs_poll = true;
+        self.schedule_for_process(MEASUREMENT_INTERVAL, index, ProcessEvent::Measure);
+    }
+
+    /// Returns the leader that most running replicas name.
+    pub fn find_leader(&self) -> ReplicaId {
+        let mut counts = BTreeMap::<ReplicaId, usize>::new();
+        for status in self.machines.iter().filter_map(|machine| machine.get_status(self.queue.now))
+        {
+            *counts.entry(status.leader).or_default() += 1;
+        }
+        counts.into_iter().max_by_key(|&(_, count)| count).map_or(0, |(leader, _)| leader)
+    }
+
+    pub fn get_terminal_delay(&self, terminal: TerminalIndex, replica: ReplicaId) -> Micros {
+        self.links.get_link(self.workload.get_bank(terminal), replica).round_trip_us / 2
+    }
+
+    pub fn send_to_terminal(
+        &mut self,
+        from: ReplicaId,
+        terminal: TerminalIndex,
+        event: TerminalEvent,
+    ) {
+        let delay = self.get_terminal_delay(terminal, from);
+        self.queue.schedule_after(delay, WorldEvent::Terminal { terminal, event });
+    }
+
+    /// Returns the time since the end of the last phase.
+    pub fn get_recovery_time(&self) -> Micros {
+        self.queue.now.saturating_sub(self.started_at + self.plan.scenario.get_duration())
     }
 }

@@ -13,7 +13,7 @@ use wulan_types::{
 };
 
 use super::Context;
-use crate::simulation::world::UNIX_START;
+use crate::simulation::queue::UNIX_START;
 
 const MAX_OBSERVED_COUNT: usize = 16;
 /// More connections than a replica keeps waiting for one request.

@@ -1,0 +1,121 @@
+//! The event loop of one run, which passes each event to the part that handles it.
+
+use std::hash::{DefaultHasher, Hash};
+
+use wulan_types::{MILLISECOND, Micros};
+
+use super::attack::change_faulty_set;
+use super::check::CheckResult;
+use super::disruptions::Disruptions;
+use super::driver::{handle_process_event, poll_replica};
+use super::plan::Plan;
+use super::progress::{Progress, record_recoveries, start_phase};
+use super::queue::{MachineIndex, WorldEvent};
+use super::routing::Router;
+use super::script::Script;
+use super::stage::Stage;
+use super::terminals::Terminals;
+use super::world::World;
+
+const CHECK_INTERVAL: Micros = 50 * MILLISECOND;
+
+pub(super) struct Simulation<'a> {
+    pub world: World<'a>,
+    pub terminals: Terminals,
+    pub progress: Progress,
+    /// Covers the time and the number of events of every tick.
+    pub schedule_hasher: DefaultHasher,
+    router: Router<'a>,
+    disruptions: Disruptions,
+}
+
+impl<'a> Simulation<'a> {
+    pub fn new(plan: &'a Plan, is_traced: bool, script: Option<Script<'a>>) -> Self {
+        let world = World::new(plan, is_traced);
+        Self {
+            terminals: Terminals::new(world.workload.clone(), &world.keys),
+            progress: Progress::default(),
+            schedule_hasher: DefaultHasher::new(),
+            router: Router::new(plan, script),
+            disruptions: Disruptions::new(plan.disruptions.len()),
+            world,
+        }
+    }
+
+    /// Runs until the healed cluster has made progress, or until the first violation.
+    pub fn run_events(&mut self) -> CheckResult {
+        self.world.plan.twins.iter().for_each(|&twin| self.world.mark_byzantine(twin));
+        (0..self.world.machines.len()).for_each(|machine| self.world.start_process(machine));
+        self.world.queue.schedule_after(0, WorldEvent::CheckProgress);
+        let mut events = Vec::new();
+        while !matches!(self.world.stage, Stage::Finished) {
+            self.world.queue.advance_time(&mut events);
+            self.world.counts.event_count += events.len() as u64;
+            (self.world.queue.now, events.len()).hash(&mut self.schedule_hasher);
+            events.drain(..).try_for_each(|event| self.handle_event(event))?;
+            for machine in 0..self.world.machines.len() {
+                let id = self.world.machines[machine].id;
+                self.run_machine(machine).map_err(|problem| format!("replica {id} {problem}"))?;
+            }
+            self.router.poll_adversary(&mut self.world);
+        }
+        Ok(())
+    }
+
+    /// Handles a machine's events of this tick together, while its state is in the CPU's cache.
+    fn run_machine(&mut self, index: MachineIndex) -> CheckResult {
+        let (now, machine) = (self.world.queue.now, &mut self.world.machines[index]);
+        if machine.inbox.is_empty() && !machine.needs_poll {
+            return Ok(());
+        }
+        let ready_at = machine.cpu.get_ready_time(now);
+        if ready_at > now {
+            if std::mem::replace(&mut machine.resumes_at, ready_at) != ready_at {
+                self.world.queue.schedule_at(ready_at, WorldEvent::Tick);
+            }
+            return Ok(());
+        }
+        let mut inbox = std::mem::take(&mut self.world.machines[index].inbox);
+        inbox
+            .drain(..)
+            .try_for_each(|event| handle_process_event(&mut self.world, index, event))?;
+        self.world.machines[index].inbox = inbox;
+        if std::mem::take(&mut self.world.machines[index].needs_poll)
+            && let Some(crash) = poll_replica(&mut self.world, &mut self.router, index)?
+        {
+            self.disruptions.stop_machine(&mut self.world, crash.disruption_index, index, false);
+        }
+        Ok(())
+    }
+
+    fn handle_event(&mut self, event: WorldEvent) -> CheckResult {
+        match event {
+            WorldEvent::Process { machine, generation, event } => {
+                if self.world.machines[machine].generation == generation {
+                    self.world.machines[machine].inbox.push(event);
+                }
+            }
+            WorldEvent::Terminal { terminal, event } => {
+                self.terminals.handle_terminal_event(&mut self.world, terminal, event)?
+            }
+            WorldEvent::StartPhase(index) => start_phase(&mut self.world, index),
+            WorldEvent::StartDisruption(index) => {
+                self.disruptions.start_disruption(&mut self.world, index)
+            }
+            WorldEvent::EndDisruption(index) => {
+                self.disruptions.end_disruption(&mut self.world, index)
+            }
+            WorldEvent::CopyDisks(index) => self.disruptions.copy_disks(&mut self.world, index),
+            WorldEvent::Tick => {}
+            WorldEvent::CheckProgress => {
+                self.world.queue.schedule_after(CHECK_INTERVAL, WorldEvent::CheckProgress);
+                record_recoveries(&mut self.world);
+                if let Some(adversary) = self.router.get_adversary_mut() {
+                    change_faulty_set(&mut self.world, adversary, &mut self.disruptions);
+                }
+                self.progress.check_progress(&mut self.world, &mut self.terminals)?
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,230 @@
+//! Carries messages between replicas: through the checks, the adversary, a script and the link.
+
+use std::rc::Rc;
+
+use rand::RngExt;
+use wulan_replica::PeerMessage;
+use wulan_types::{ClientMessage, Micros, Recipients, ReplicaId, SECOND};
+
+use super::adversary::{Adversary, Context, Injection};
+use super::check::CheckResult;
+use super::plan::Plan;
+use super::queue::{MachineIndex, ProcessEvent, UNIX_START, WorldEvent};
+use super::script::{Script, Transit};
+use super::stage::Stage;
+use super::world::World;
+
+const MAX_STRAGGLER_DELAY: Micros = SECOND / 2;
+
+pub(super) struct Router<'a> {
+    script: Option<Script<'a>>,
+    adversary: Option<Adversary<'a>>,
+    adversary_wakes_at: Micros,
+}
+
+impl<'a> Router<'a> {
+    pub fn new(plan: &'a Plan, script: Option<Script<'a>>) -> Self {
+        let create_adversary = |strategy| Adversary::new(strategy, plan.scenario.replicas);
+        Self {
+            script,
+            adversary: plan.adversary.as_ref().map(create_adversary),
+            adversary_wakes_at: 0,
+        }
+    }
+
+    pub fn get_adversary_mut(&mut self) -> Option<&mut Adversary<'a>> {
+        self.adversary.as_mut()
+    }
+
+    pub fn send_message(
+        &mut self,
+        world: &mut World,
+        index: MachineIndex,
+        to: &Recipients,
+        message: PeerMessage,
+    ) -> CheckResult {
+        let Some(message) = self.filter_message(world, world.machines[index].id, message) else {
+            return Ok(());
+        };
+        world.trace_event(index, format_args!("sends to {to:?}: {message:?}"));
+        let machine = &mut world.machines[index];
+        let from = machine.id;
+        world.invariants.observe_message(world.queue.now, &message);
+        // No peer that answered the handshake could prove the loss.
+        if machine.has_state_loss && matches!(message, PeerMessage::Consensus { .. }) {
+            machine.has_voted_after_state_loss = true;
+            world.invariants.mark_faulty(from);
+        }
+        if machine.has_state_loss
+            && matches!(&message, PeerMessage::Batch(batch) if batch.id.lane == from)
+        {
+            world.invariants.allow_evidence(from);
+        }
+        if !machine.is_byzantine && !machine.has_state_loss && !machine.has_voted_after_state_loss {
+            world.invariants.record_suspicions(world.queue.now, from, &message);
+            world.invariants.check_message(from, &machine.disk.lock_contents(), &message)?;
+        }
+        if machine.isolation_count > 0 {
+            return Ok(());
+        }
+        let (message, ids) = (Rc::new(message), world.keys.committee.get_ids());
+        let mut send_copy = |peer| {
+            if peer != from && ids.contains(&peer) {
+                self.route_message(world, index, peer, &message);
+            }
+        };
+        match to {
+            Recipients::AllPeers => ids.clone().for_each(&mut send_copy),
+            Recipients::One(peer) => send_copy(*peer),
+            Recipients::Many(peers) => peers.iter().copied().for_each(send_copy),
+        }
+        Ok(())
+    }
+
+    /// Transmits what the script, if any, makes of `message`.
+    fn route_message(
+        &mut self,
+        world: &mut World,
+        index: MachineIndex,
+        to: ReplicaId,
+        message: &Rc<PeerMessage>,
+    ) {
+        let Some(script) = self.script.as_mut().filter(|_| !matches!(world.stage, Stage::Startup))
+        else {
+            return self.transmit_message(world, index, to, message, 0);
+        };
+        let mut transit = Transit {
+            time: world.queue.now - world.started_at,
+            unix_time: UNIX_START + world.queue.now,
+            from: world.machines[index].id,
+            to,
+            message: PeerMessage::clone(message),
+            delay: Some(0),
+            injections: Vec::new(),
+            keys: &world.keys,
+            get_status: &|id| world.machines[usize::from(id)].get_status(world.queue.now),
+        };
+        script(&mut transit);
+        let Transit { message, delay, injections, .. } = transit;
+        if let Some(delay) = delay {
+            self.transmit_message(world, index, to, &Rc::new(message), delay);
+        }
+        for (from, to, message) in injections {
+            // The script may have signed for this member.
+            world.invariants.allow_evidence(from);
+            self.transmit_message(world, from.into(), to, &Rc::new(message), 0);
+        }
+    }
+
+    /// Puts `message` on a link, where it takes `extra_delay` longer.
+    fn transmit_message(
+        &mut self,
+        world: &mut World,
+        index: MachineIndex,
+        peer: ReplicaId,
+        message: &Rc<PeerMessage>,
+        extra_delay: Micros,
+    ) {
+        let (from, noise) = (world.machines[index].id, &world.plan.noise);
+        let is_hedge = matches!(&**message, PeerMessage::Batch(batch) if batch.get_form() > batch.get_assigned_form(peer));
+        world.counts.hedge_count += usize::from(is_hedge && !world.machines[index].is_byzantine);
+        let is_listening = |&target: &MachineIndex| {
+            world.machines[target].process.is_some()
+                && world.machines[target].isolation_count == 0
+                && !world.is_link_suspended(index, target)
+        };
+        let Some(target) = world.find_peer_machine(index, peer).filter(is_listening) else {
+            return;
+        };
+        let is_healed = !matches!(world.stage, Stage::Phases);
+        let scheduled_delay = (self.adversary.as_ref()).map_or(Some(0), |adversary| {
+            adversary.schedule_message((from, peer), message, is_healed)
+        });
+        let Some(extra_delay) = scheduled_delay.map(|delay| delay + extra_delay) else { return };
+        if world.sample_link_fault(noise.drop_fraction) {
+            return;
+        }
+        for _ in 0..1 + usize::from(world.sample_link_fault(noise.duplicate_fraction)) {
+            let delay =
+                world.links.sample_delay(&mut world.rng, world.queue.now, (from, peer), message);
+            let Some(mut delay) = delay.map(|delay| delay + extra_delay) else { return };
+            if world.sample_link_fault(noise.straggler_fraction) {
+                delay += world.rng.random_range(0..MAX_STRAGGLER_DELAY);
+            }
+            world.schedule_for_process(
+                delay,
+                target,
+                ProcessEvent::Deliver { from, message: message.clone() },
+            );
+        }
+    }
+
+    /// Runs `call` if the plan has an adversary, and sends the messages that it creates.
+    fn call_adversary<T>(
+        &mut self,
+        world: &mut World,
+        call: impl FnOnce(&mut Adversary, &mut Context) -> T,
+    ) -> Option<T> {
+        let adversary = self.adversary.as_mut()?;
+        let mut context = Context {
+            now: world.queue.now,
+            keys: &world.keys,
+            invariants: &world.invariants,
+            rng: &mut world.rng,
+            controlled: adversary.get_controlled().iter().map(|member| 1 << member).sum(),
+            injections: Vec::new(),
+            submissions: Vec::new(),
+            proposal_count: 0,
+        };
+        let result = call(adversary, &mut context);
+        world.counts.adversary_proposal_count += context.proposal_count;
+        let Context { injections, submissions, .. } = context;
+        for (replica, request) in submissions {
+            // No terminal has this index, so the replies go nowhere.
+            let terminal =
+                world.plan.scenario.terminals + world.counts.adversary_request_count as u32;
+            let message = Box::new(ClientMessage::Request(request));
+            world.counts.adversary_request_count += 1;
+            world.schedule_for_process(
+                0,
+                replica.into(),
+                ProcessEvent::Submit { terminal, message },
+            );
+        }
+        for Injection { from, to, message, delay } in injections {
+            world.trace_event(from.into(), format_args!("is made to send to {to:?}: {message:?}"));
+            world.invariants.observe_message(world.queue.now, &message);
+            let (message, ids) = (Rc::new(message), world.keys.committee.get_ids());
+            for peer in ids.filter(|&peer| peer != from && to.is_none_or(|to| to == peer)) {
+                self.transmit_message(world, from.into(), peer, &message, delay);
+            }
+        }
+        Some(result)
+    }
+
+    /// Returns what is sent in place of a message of the process of `from`.
+    fn filter_message(
+        &mut self,
+        world: &mut World,
+        from: ReplicaId,
+        message: PeerMessage,
+    ) -> Option<PeerMessage> {
+        if self.adversary.is_none() {
+            return Some(message);
+        }
+        self.call_adversary(world, |adversary, context| {
+            adversary.filter_message(context, from, message)
+        })?
+    }
+
+    /// Lets the adversary act in this tick.
+    pub fn poll_adversary(&mut self, world: &mut World) {
+        let deadline =
+            self.call_adversary(world, |adversary, context| adversary.create_messages(context));
+        if let Some(Some(deadline)) = deadline
+            && std::mem::replace(&mut self.adversary_wakes_at, deadline) != deadline
+        {
+            world.queue.schedule_at(deadline, WorldEvent::Tick);
+        }
+    }
+}
