@@ -70,27 +70,16 @@ impl Arm {
         Self { protocol, tip_mode, replication, waits_for_fast_path }
     }
 
-    /// Lists each protocol and replication mode that the consortium allows, the preferred first.
-    pub fn list_basic_arms(input: &DecisionInput) -> Vec<Self> {
-        let mut arms = Vec::new();
-        for arm in
-            list_allowed_protocols(&input.protocol_rules).into_iter().map(Self::from_protocol)
-        {
-            // Without a leader, partial replication loses the message delay that the protocol saves.
-            let is_allowed = |mode: &Replication| match input.pinned_replication {
-                Some(pinned_mode) => *mode == pinned_mode,
-                None => *mode == Replication::Full || !arm.is_leaderless(),
-            };
-            let modes = Replication::ALL.into_iter().filter(is_allowed);
-            arms.extend(modes.map(|replication| Self { replication, ..arm }));
-        }
-        arms
+    /// Lists each protocol that the consortium allows, the preferred first.
+    pub fn list_basic_arms(rules: &ProtocolRules, replication: Replication) -> Vec<Self> {
+        let protocols = list_allowed_protocols(rules).into_iter();
+        protocols.map(|protocol| Self { replication, ..Self::from_protocol(protocol) }).collect()
     }
 
     /// Lists the basic arms with all their variants.
-    pub fn list_allowed(input: &DecisionInput) -> Vec<Self> {
+    pub fn list_allowed(rules: &ProtocolRules, replication: Replication) -> Vec<Self> {
         let mut arms = Vec::new();
-        for arm in Self::list_basic_arms(input) {
+        for arm in Self::list_basic_arms(rules, replication) {
             arms.push(arm);
             if arm.tip_mode == TipMode::Optimistic && !arm.is_leaderless() {
                 arms.push(Self { tip_mode: TipMode::Certified, ..arm });

@@ -1,228 +1,195 @@
-//! Predicts the utilisation of the links and the CPU under each replication mode, and its queueing.
+//! Learns the load up to which full replication is faster than partial replication.
 //!
-//! The log gives the work: the bytes that a replica must receive each second. The reports give the
-//! utilisation that this work caused. Utilisation is taken to be linear in the work.
+//! The log gives the *load*, which is the bytes of requests that the cluster orders each second,
+//! and the *work*, which is the part of them that one replica receives. The reports give the
+//! utilisation that this work caused. Under full replication the work equals the load.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    DecisionInput, Epoch, EpochConfiguration, Micros, Replication, Report, SECOND, get_fault_bound,
-    get_quorum,
+    DecisionInput, EpochConfiguration, Micros, Reason, Replication, SECOND, get_fault_bound,
 };
 
-use crate::reports::ReportTable;
+use crate::arm::Arm;
+use crate::conditions::Conditions;
+use crate::model::Model;
 use crate::statistics::compute_median;
 
 /// The size of a transfer in a compact batch.
 const COMPACT_REQUEST_BYTES: u64 = 101;
-/// The queueing delay at half utilisation.
-const QUEUE_UNIT_US: u64 = 15_000;
+/// The work of 150,000 transfers a second under partial replication, for which a cluster is sized.
+const INITIAL_LIMIT: u64 = 70_000_000;
+/// The median member's link utilisation at the limit. The busiest member has up to twice as much.
+const TARGET_PERMILLE: u64 = 450;
+/// A utilisation above the target, and up to this, is accepted while the latency shows no queueing.
+const MAX_PERMILLE: u64 = 700;
+/// Full replication resumes below this share of the limit.
+const RETURN_PERCENT: u64 = 85;
+/// A measurement raises the limit to at most this multiple of its work.
+const MAX_EXTRAPOLATION_FACTOR: u64 = 4;
+/// Reports lag the log, so they match it only if the work changed by less than this.
+const STEADY_PERCENT: u64 = 30;
 /// From this utilisation on, a resource is saturated.
-const SATURATED_PERMILLE: u64 = 900;
+const SATURATED_PERMILLE: u32 = 850;
 /// Links with this standing queue are saturated, whatever utilisation they report.
-const SATURATED_QUEUE_US: u64 = 15_000;
-/// A surge is a load of this multiple of the measured one, over at least this much ledger time.
-const SURGE_PERCENT: u64 = 150;
-const MIN_SURGE_DURATION_US: Micros = 150_000;
-/// Below this predicted utilisation, a surge can wait for the next regular decision.
-const MIN_SURGE_PERMILLE: u64 = 400;
-/// From this work on, full replication is not assumed to carry a load far above the measured one.
-const MAX_UNMEASURED_WORK: u64 = 25_000_000;
-/// No supported machine needs more CPU for its work, so any further use is that of other tenants.
-const MIN_WORK_PER_CPU_PERMILLE: u64 = 20_000;
-/// A mode is also judged at this multiple of the load, since a burst outruns any switch.
-const BURST_FACTOR: u64 = 2;
-/// With fewer requests in an epoch, their rate is too noisy to show a surge.
-const MIN_SURGE_REQUEST_COUNT: u64 = 400;
-/// A measurement is extrapolated to at most this multiple of its work.
-pub(crate) const MAX_WORK_PERCENT: u64 = 400;
+const SATURATED_QUEUE_US: u32 = 15_000;
+/// Less work explains neither a busy CPU nor a high latency on any supported machine.
+const MIN_OVERLOAD_WORK: u64 = 10_000_000;
+/// An overload in this many consecutive epochs caps the limit at this share of its work.
+const OVERLOAD_EPOCH_COUNT: u8 = 2;
+const CEILING_PERCENT: u64 = 80;
+/// Under partial replication both bounds rise by one part in this many in each epoch, so an
+/// outdated one ends. A failed return to full replication then costs about 0.2% of the epochs.
+const RECOVERY_EPOCHS: u64 = 4_096;
+/// The rate of a shorter epoch is too noisy.
+const MIN_DURATION_US: Micros = 100_000;
 /// Keeps every product below within `u64`.
 const MAX_BYTES_PER_S: u64 = 1 << 40;
+/// A tail latency this far above the model's shows queueing.
+const QUEUEING_US: u32 = 25_000;
+/// A median latency this far above one and a half times the model's tail shows an overload.
+const OVERLOAD_US: u32 = 80_000;
 
-#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-struct Resource {
-    permille: u64,
-    /// The utilisation without any work, such as that of votes and of other tenants.
-    idle_permille: u64,
-    /// An earlier measurement of the work and its utilisation.
-    reference: Option<(u64, u64)>,
+/// How far the reported latency exceeds the model's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Queueing {
+    None,
+    Moderate,
+    Overload,
 }
 
-impl Resource {
-    /// Two measurements at sufficiently different work give `idle_permille`.
-    fn record_utilisation(&mut self, work: u64, permille: u64) {
-        self.permille = permille;
-        if permille >= SATURATED_PERMILLE {
-            return;
+impl Queueing {
+    /// False claims about links can neither feign an overload nor hide moderate queueing.
+    pub fn from_latency(model: &Model, configuration: &EpochConfiguration) -> Self {
+        let arm = Arm::from_configuration(configuration);
+        let [least_us, highest_us] = [model.use_lower_bounds(), *model].map(|model| {
+            let round = model.predict_first_round(arm, &configuration.leader_order);
+            compute_median(model.predict_latencies(arm, &round))
+        });
+        if model.conditions.latency_us > highest_us * 3 / 2 + OVERLOAD_US {
+            Self::Overload
+        } else if model.conditions.tail_latency_us > least_us + QUEUEING_US {
+            Self::Moderate
+        } else {
+            Self::None
         }
-        let point = (work, permille);
-        let reference = *self.reference.get_or_insert(point);
-        let ((low_work, low_permille), (high_work, high_permille)) =
-            (point.min(reference), point.max(reference));
-        if high_work * 10 > low_work * 13 {
-            let increase = high_permille.saturating_sub(low_permille);
-            // A much higher utilisation at less work means that the capacity has changed.
-            self.idle_permille = match low_permille > high_permille + 100 {
-                true => 0,
-                false => low_permille.saturating_sub(increase * low_work / (high_work - low_work)),
-            };
-        } else if high_work * 10 > low_work * 11 {
-            return;
-        }
-        self.reference = Some(point);
-    }
-
-    /// Returns the utilisation at `work_percent` of the measured work.
-    fn predict_utilisation(&self, work_percent: u64) -> u64 {
-        let idle_permille = self.idle_permille.min(self.permille);
-        idle_permille + (self.permille - idle_permille) * work_percent / 100
     }
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Capacity {
-    links: Resource,
-    cpu: Resource,
-    has_link_queue: bool,
-    /// The running mode, and the first epoch of its run.
-    term: (Replication, Epoch),
-    /// By mode: the bytes that a replica receives each second.
-    works: [u64; 2],
-    /// The work that caused the reported utilisation.
-    measured_work: u64,
+    load: u64,
+    work: u64,
+    is_work_steady: bool,
+    /// The work at which the links reach [`TARGET_PERMILLE`].
+    link_limit: u64,
+    /// The bound from overloads that the links did not show, such as that of the CPU.
+    ceiling: u64,
+    overload_count: u8,
+    is_saturated: bool,
+    mode: Replication,
 }
 
-/// Returns the delay of an M/M/1 queue, continued linearly from saturation on.
-fn compute_queue_delay(permille: u64) -> u64 {
-    QUEUE_UNIT_US * permille / (1_000 - permille.min(SATURATED_PERMILLE))
-        + QUEUE_UNIT_US * permille.saturating_sub(SATURATED_PERMILLE) / 10
-}
-
-/// Returns the bytes that a replica receives under each mode, in permille of the requests' size.
-fn compute_shares(input: &DecisionInput, replica_count: usize) -> [u64; 2] {
+/// Returns the share of a partially replicated batch that a replica receives on average, in permille.
+fn compute_partial_share(input: &DecisionInput, replica_count: usize) -> u64 {
     let holder_permille =
         (1_000 * (get_fault_bound(replica_count) + 2) / (replica_count - 1)) as u64;
     let request_bytes = input.request_bytes / input.request_count.max(1);
-    let compact_permille = (1_000 - holder_permille) * COMPACT_REQUEST_BYTES
-        / request_bytes.max(COMPACT_REQUEST_BYTES);
-    [1_000, holder_permille + compact_permille]
-}
-
-fn compute_bytes_per_s(input: &DecisionInput, duration_us: Micros) -> u64 {
-    (input.request_bytes.saturating_mul(SECOND) / duration_us.max(1)).min(MAX_BYTES_PER_S)
+    holder_permille
+        + (1_000 - holder_permille) * COMPACT_REQUEST_BYTES
+            / request_bytes.max(COMPACT_REQUEST_BYTES)
 }
 
 impl Capacity {
     pub fn new() -> Self {
         Self {
-            links: Resource::default(),
-            // The CPU has other users, so only a measured slope attributes any of it to the load.
-            cpu: Resource { idle_permille: 1_000, ..Resource::default() },
-            measured_work: 0,
-            has_link_queue: false,
-            term: (Replication::Full, 0),
-            works: [0; 2],
+            load: 0,
+            work: 0,
+            is_work_steady: false,
+            link_limit: INITIAL_LIMIT,
+            ceiling: MAX_BYTES_PER_S,
+            overload_count: 0,
+            is_saturated: false,
+            mode: Replication::Full,
         }
     }
 
-    /// Takes the load from `input`, and the utilisation from `table` if it `has_new_reports`.
-    pub fn record_epoch(
-        &mut self,
-        configuration: &EpochConfiguration,
-        input: &DecisionInput,
-        table: &ReportTable,
-        has_new_reports: bool,
-    ) {
-        let (mode, replica_count) = (configuration.replication, table.reports.len());
-        if mode != self.term.0 {
-            self.term = (mode, configuration.epoch);
-        }
-        // The rate of an epoch that an alarm has cut shorter is that of a backlog.
-        if input.duration_us < MIN_SURGE_DURATION_US.min(configuration.max_duration_us) {
+    /// Takes the load and the work from the log.
+    pub fn record_load(&mut self, input: &DecisionInput, replica_count: usize) {
+        self.is_work_steady = false;
+        if input.duration_us < MIN_DURATION_US {
             return;
         }
-        let bytes_per_s = compute_bytes_per_s(input, input.duration_us);
-        self.works = compute_shares(input, replica_count).map(|share| bytes_per_s * share / 1_000);
-        let reports: Vec<_> =
-            table.iterate_reports().filter(|(_, report)| report.epoch >= self.term.1).collect();
-        if has_new_reports && reports.len() >= get_quorum(replica_count) {
-            let get_median = |get_field: fn(&Report) -> u32| {
-                u64::from(compute_median(reports.iter().map(|(_, report)| get_field(report))))
+        let [load, partial_load] = [input.request_bytes, input.partial_request_bytes]
+            .map(|bytes| (bytes.saturating_mul(SECOND) / input.duration_us).min(MAX_BYTES_PER_S));
+        let saved_permille = 1_000 - compute_partial_share(input, replica_count);
+        let work = load - partial_load.min(load) * saved_permille / 1_000;
+        self.is_work_steady = 100 * work.abs_diff(self.work) < STEADY_PERCENT * work.min(self.work);
+        (self.load, self.work) = (load, work);
+    }
+
+    /// Updates the limit from new reports.
+    pub fn record_utilisation(&mut self, conditions: &Conditions, queueing: Queueing) {
+        let are_links_saturated = conditions.egress_permille >= SATURATED_PERMILLE
+            || conditions.egress_queue_us >= SATURATED_QUEUE_US;
+        let is_work_high = self.work >= MIN_OVERLOAD_WORK;
+        let is_cpu_saturated = is_work_high && conditions.cpu_permille >= SATURATED_PERMILLE;
+        self.is_saturated = are_links_saturated || is_cpu_saturated;
+
+        // Votes cause a part of the utilisation, so proportional scaling gives a lower bound of
+        // the limit from below the target, and an upper bound from above it.
+        let permille = u64::from(conditions.egress_permille);
+        let estimate =
+            self.work * TARGET_PERMILLE / permille.max(TARGET_PERMILLE / MAX_EXTRAPOLATION_FACTOR);
+        if self.is_work_steady {
+            let max_permille =
+                if queueing == Queueing::None { MAX_PERMILLE } else { TARGET_PERMILLE };
+            self.link_limit = match permille <= max_permille {
+                true => self.link_limit.max(estimate).max(self.work * 5 / 4),
+                false => self.link_limit.min(estimate),
             };
-            let work = self.get_work(mode);
-            self.measured_work = work;
-            self.has_link_queue = get_median(|report| report.egress_queue_us) >= SATURATED_QUEUE_US;
-            // The members that the queue holds back send less than their links could carry.
-            let link_permille = match self.has_link_queue {
-                true => 1_000,
-                false => get_median(|report| report.egress_permille.into()),
-            };
-            self.links.record_utilisation(work, link_permille);
-            self.cpu.record_utilisation(work, get_median(|report| report.cpu_permille.into()));
-            let unexplained_permille =
-                self.cpu.permille.saturating_sub(work / MIN_WORK_PER_CPU_PERMILLE);
-            self.cpu.idle_permille = self.cpu.idle_permille.max(unexplained_permille);
+        }
+
+        let is_overloaded = is_cpu_saturated
+            || (is_work_high && queueing == Queueing::Overload && !are_links_saturated);
+        self.overload_count = if is_overloaded { self.overload_count.saturating_add(1) } else { 0 };
+        if self.overload_count >= OVERLOAD_EPOCH_COUNT && self.mode == Replication::Full {
+            self.ceiling = self.load * CEILING_PERCENT / 100;
         }
     }
 
-    fn compute_work_percent(&self, work: u64) -> u64 {
-        (100 * work / self.measured_work.max(1)).min(MAX_WORK_PERCENT)
-    }
-
-    fn is_unmeasured(&self, work: u64) -> bool {
-        work >= MAX_UNMEASURED_WORK && self.compute_work_percent(work) == MAX_WORK_PERCENT
-    }
-
-    /// Returns whether the requests of `input`, ordered in `duration_us`, are a surge that could
-    /// saturate a resource under full replication.
-    pub fn is_surge(&self, input: &DecisionInput, duration_us: Micros) -> bool {
-        let bytes_per_s = compute_bytes_per_s(input, duration_us);
-        let work_percent = self.compute_work_percent(bytes_per_s);
-        let is_loaded = |resource: &Resource| {
-            resource.predict_utilisation(work_percent)
-                >= MIN_SURGE_PERMILLE.max(resource.permille + 50)
+    /// Chooses the mode of the next epoch. Returns the reason if it changes.
+    pub fn update_mode(&mut self) -> Option<Reason> {
+        let is_full = match self.mode {
+            Replication::Full => self.load <= self.get_limit(),
+            Replication::Partial => {
+                for bound in [&mut self.link_limit, &mut self.ceiling] {
+                    *bound = (*bound + *bound / RECOVERY_EPOCHS).min(MAX_BYTES_PER_S);
+                }
+                // An overload can lower the load that the log shows.
+                100 * self.load <= RETURN_PERCENT * self.get_limit()
+                    && self.overload_count == 0
+                    && !self.is_saturated
+            }
         };
-        duration_us >= MIN_SURGE_DURATION_US
-            && input.request_count >= MIN_SURGE_REQUEST_COUNT
-            && 100 * bytes_per_s >= SURGE_PERCENT * self.get_work(Replication::Full)
-            && (self.is_unmeasured(bytes_per_s) || is_loaded(&self.links) || is_loaded(&self.cpu))
+        let mode = if is_full { Replication::Full } else { Replication::Partial };
+        (std::mem::replace(&mut self.mode, mode) != mode).then_some(Reason::ReplicationChanged {
+            replication: mode,
+            load: self.load,
+            full_load_limit: self.get_limit(),
+        })
     }
 
-    /// Returns the bytes that a replica would receive each second under `mode`.
-    pub fn get_work(&self, mode: Replication) -> u64 {
-        self.works[mode as usize]
+    pub fn get_mode(&self) -> Replication {
+        self.mode
     }
 
-    /// Returns whether the load saturated the links or the CPU in the latest measurement.
+    /// Returns the highest load for full replication.
+    pub fn get_limit(&self) -> u64 {
+        self.link_limit.min(self.ceiling)
+    }
+
+    /// Returns whether the load saturated the links or the CPU in the latest reports.
     pub fn is_saturated(&self) -> bool {
-        let is_saturated = |resource: &Resource| {
-            resource.permille >= SATURATED_PERMILLE && resource.idle_permille < SATURATED_PERMILLE
-        };
-        self.has_link_queue || is_saturated(&self.links) || is_saturated(&self.cpu)
-    }
-
-    /// Returns the queueing delay at `load_factor` times the load.
-    fn predict_delay(&self, mode: Replication, load_factor: u64) -> u64 {
-        let work_percent = load_factor * self.compute_work_percent(self.get_work(mode));
-        // Several cores share the CPU's queue, so it stays short for longer.
-        let cpu_permille = self.cpu.predict_utilisation(work_percent).pow(2) / 1_000;
-        let link_permille = self.links.predict_utilisation(work_percent);
-        compute_queue_delay(link_permille.min(10_000))
-            + compute_queue_delay(cpu_permille.min(10_000))
-    }
-
-    /// Returns the queueing delay that the load would cause under each mode.
-    pub fn predict_queue_delays(&self) -> [u32; 2] {
-        Replication::ALL
-            .map(|mode| (self.predict_delay(mode, 1) - self.predict_delay(mode, 0)) as u32)
-    }
-
-    /// Returns how much more delay a burst would add under `mode` than under partial replication.
-    pub fn predict_burst_risk(&self, mode: Replication) -> u64 {
-        if mode == Replication::Full && self.is_unmeasured(self.get_work(mode)) {
-            return SECOND;
-        }
-        let predict_increase =
-            |mode| self.predict_delay(mode, BURST_FACTOR) - self.predict_delay(mode, 1);
-        predict_increase(mode).saturating_sub(predict_increase(Replication::Partial))
+        self.is_saturated
     }
 }

@@ -14,6 +14,10 @@ fn format_duration(duration_us: Micros) -> String {
     format!("{}.{} ms", duration_us / 1_000, duration_us % 1_000 / 100)
 }
 
+fn format_load(bytes_per_s: u64) -> String {
+    format!("{}.{} MB/s", bytes_per_s / 1_000_000, bytes_per_s % 1_000_000 / 100_000)
+}
+
 fn format_members(members: impl IntoIterator<Item = ReplicaId>) -> String {
     let names: Vec<_> = members.into_iter().map(|member| member.to_string()).collect();
     if names.is_empty() { "none".into() } else { names.join(", ") }
@@ -138,6 +142,12 @@ fn describe_reason(reason: &Reason) -> String {
                 suspension_us / SECOND
             )
         }
+        Reason::ReplicationChanged { replication, load, full_load_limit } => {
+            let [load, limit] = [*load, *full_load_limit].map(format_load);
+            format!(
+                "{replication} replication, as the load is {load} and the limit of full {limit}"
+            )
+        }
         Reason::ReplicationPinned(mode) => format!("the consortium has pinned {mode} replication"),
         Reason::ProtocolExcluded(protocol) => format!("the consortium's rules exclude {protocol}"),
         Reason::RulesActivated(version) => format!("rules version {version} is activated"),
@@ -186,6 +196,10 @@ fn describe_configuration(configuration: &EpochConfiguration) -> Vec<String> {
             format_members(configuration.delayed_lanes.iter().copied())
         ),
         format!("  inactive lanes  {}", format_members(configuration.list_inactive_lanes())),
+        format!(
+            "  full load limit {}",
+            configuration.full_load_limit.map_or("none".into(), format_load)
+        ),
         format!("  block interval  {}", format_duration(configuration.block_interval_us)),
         format!("  batch interval  {}", format_duration(configuration.batch_interval_us)),
         format!("  fast path wait  {}", format_duration(configuration.fast_path_wait_us)),

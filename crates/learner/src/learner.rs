@@ -3,12 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     BlockHeader, Decision, DecisionInput, Digest, EpochConfiguration, Genesis,
-    LATEST_RULES_VERSION, Micros, ProtocolRules, Reason, ReplicaId, Replication, Report, Signable,
-    Tip, get_fault_bound, version_1,
+    LATEST_RULES_VERSION, ProtocolRules, Reason, ReplicaId, Replication, Report, Signable, Tip,
+    get_fault_bound, version_1,
 };
 
 use crate::arm::Arm;
-use crate::capacity::Capacity;
+use crate::capacity::{Capacity, Queueing};
 use crate::conditions::Conditions;
 use crate::features::Changes;
 use crate::lanes::LaneSelection;
@@ -35,7 +35,6 @@ pub struct Learner {
     policy: PolicyState,
 }
 
-/// Creates a model without queueing.
 fn create_model<'a>(
     conditions: &'a Conditions,
     voter_delays_us: &'a [u32],
@@ -49,7 +48,6 @@ fn create_model<'a>(
         voter_delays_us,
         lane_delays_us: lanes.get_delays(),
         active_lanes,
-        queue_delays_us: [0; 2],
         block_interval_us: tuning.get_interval() as u32,
         fast_path_wait_us: tuning.get_fast_path_wait() as u32,
     }
@@ -63,13 +61,17 @@ impl Learner {
         let policy = PolicyState::new(genesis.parameters.policy);
         let leader_order = (0..replica_count as ReplicaId).collect();
         let arm = policy.get_initial_arm();
+        let capacity = Capacity::new();
         Self {
             cluster_id: genesis.compute_cluster_id(),
-            configuration: tuning.create_configuration(0, arm, leader_order, replica_count as u16),
+            configuration: EpochConfiguration {
+                full_load_limit: policy.follows_load().then(|| capacity.get_limit()),
+                ..tuning.create_configuration(0, arm, leader_order, replica_count as u16)
+            },
             reports: ReportTable::new(replica_count),
             standings: Standings::new(replica_count),
             lanes: LaneSelection::new(replica_count),
-            capacity: Capacity::new(),
+            capacity,
             changes: Changes::default(),
             leader_selection: LeaderSelection::default(),
             tuning,
@@ -110,15 +112,6 @@ impl Learner {
         &self.reports.reports
     }
 
-    /// Returns whether the load of the `duration_us` since the previous decision calls for the next
-    /// one at once. `input` holds the counts so far.
-    pub fn needs_early_decision(&self, input: &DecisionInput, duration_us: Micros) -> bool {
-        matches!(self.policy, PolicyState::Learned(_))
-            && self.configuration.replication == Replication::Full
-            && input.pinned_replication.is_none()
-            && self.capacity.is_surge(input, duration_us)
-    }
-
     /// Decides the configuration of the epoch after `input.epoch`. Reports may hold any values.
     pub fn decide(&mut self, input: &DecisionInput) -> Decision {
         let new_reporters = self.reports.add_reports(input);
@@ -130,18 +123,28 @@ impl Learner {
             self.update_measurements(conditions, has_failures);
         }
         let has_new_reports = new_reporters.len() > get_fault_bound(self.reports.reports.len());
-        self.capacity.record_epoch(&self.configuration, input, &self.reports, has_new_reports);
+        self.capacity.record_load(input, self.reports.reports.len());
+        if let Some(conditions) = conditions.as_ref().filter(|_| has_new_reports) {
+            let queueing = match has_failures || self.changes.network.is_recent() {
+                true => Queueing::None,
+                false => self.measure_queueing(conditions),
+            };
+            self.capacity.record_utilisation(conditions, queueing);
+        }
         let is_saturated = self.capacity.is_saturated();
         let is_repeated_fallback = is_leaderless
             && input.last_proposer.is_some()
             && self.lanes.is_leaderless_suspended(input);
         reasons.extend(self.lanes.record_failures(&self.configuration, input, is_saturated));
         let has_failures = has_failures || !reasons.is_empty();
+        let follows_load = self.policy.follows_load() && input.pinned_replication.is_none();
+        if follows_load {
+            reasons.extend(self.capacity.update_mode());
+        }
         let active_lanes = self.lanes.list_active_lanes(input);
         let voter_delays_us = &self.standings.voter_delays_us;
-        let model = conditions.as_ref().map(|conditions| Model {
-            queue_delays_us: self.capacity.predict_queue_delays(),
-            ..create_model(conditions, voter_delays_us, &self.lanes, &active_lanes, &self.tuning)
+        let model = conditions.as_ref().map(|conditions| {
+            create_model(conditions, voter_delays_us, &self.lanes, &active_lanes, &self.tuning)
         });
         let ranking = Ranking {
             standings: self.standings.list_standings(input, conditions.as_ref()),
@@ -165,11 +168,11 @@ impl Learner {
             configuration: &self.configuration,
             reports: &self.reports,
             new_reporters: &new_reporters,
-            has_new_reports,
             model,
             ranking: &ranking,
             leader,
-            capacity: &self.capacity,
+            replication: input.pinned_replication.unwrap_or(self.capacity.get_mode()),
+            is_saturated,
             changes: self.changes,
             has_failures,
             is_leaderless_suspended: self.lanes.is_leaderless_suspended(input),
@@ -192,6 +195,9 @@ impl Learner {
             trusted_count,
         );
         self.configuration.active_lanes = active_lanes;
+        if follows_load && self.configuration.replication == Replication::Full {
+            self.configuration.full_load_limit = Some(self.capacity.get_limit());
+        }
         self.configuration.version_1_tip = version_1_tip;
         self.configuration.rules_version = rules_version.max(input.rules_version);
         if input.rules_version > rules_version {
@@ -235,6 +241,13 @@ impl Learner {
         let model =
             create_model(conditions, voter_delays_us, &self.lanes, active_lanes, &self.tuning);
         self.tuning.update_vote_lag(&model, order);
+    }
+
+    fn measure_queueing(&self, conditions: &Conditions) -> Queueing {
+        let (delays_us, lanes) =
+            (&self.standings.voter_delays_us, &self.configuration.active_lanes);
+        let model = create_model(conditions, delays_us, &self.lanes, lanes, &self.tuning);
+        Queueing::from_latency(&model, &self.configuration)
     }
 
     /// Returns the member that led at the end of the epoch.

@@ -1,6 +1,6 @@
 //! Predicts each bank's latency from the link delays, by order statistics over quorums.
 //!
-//! It adds the queueing that `capacity` predicts. Rewards supply the rest.
+//! It knows nothing of queues. Rewards supply the rest.
 
 use wulan_types::{
     DecisionInput, EpochConfiguration, Leadership, Micros, ProtocolKind, ReplicaId, Replication,
@@ -31,8 +31,6 @@ pub(crate) struct Model<'a> {
     /// The same for each lane's rounds under `leaderless`.
     pub lane_delays_us: &'a [u32],
     pub active_lanes: &'a [ReplicaId],
-    /// By replication mode.
-    pub queue_delays_us: [u32; 2],
     pub block_interval_us: u32,
     pub fast_path_wait_us: u32,
 }
@@ -195,9 +193,7 @@ impl Model<'_> {
         let committed_at = self.predict_commits(arm, round);
         let signed_at = self.gather_everywhere(&committed_at, get_fault_bound(self.get_size()) + 1);
         // The owner, each voter twice and the signers each sync once.
-        let shared_us = 4 * self.get_step_time()
-            + self.queue_delays_us[arm.replication as usize]
-            + self.predict_holder_wait(arm);
+        let shared_us = 4 * self.get_step_time() + self.predict_holder_wait(arm);
         (0..self.get_size())
             .map(|bank| {
                 let ordered_at = self.predict_inclusion(arm, bank, round.leader_order[0]);
@@ -272,7 +268,6 @@ pub fn predict_latency(reports: &[Report], configuration: &EpochConfiguration) -
         voter_delays_us: &no_delays,
         lane_delays_us: &no_delays,
         active_lanes,
-        queue_delays_us: [0; 2],
         block_interval_us: clip_duration(configuration.block_interval_us),
         fast_path_wait_us: clip_duration(configuration.fast_path_wait_us),
     };

@@ -135,8 +135,7 @@ impl Standings {
                     lag => lag.saturating_sub(explained_lag),
                 }
             }));
-            let is_passive =
-                Arm::from_configuration(configuration).has_passive_members() && index >= quorum;
+            let is_passive = arm.has_passive_members() && index >= quorum;
             if !is_passive || delay < MAX_DELAY_US {
                 self.voter_delays_us[voter] = delay;
             }

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use wulan_types::{
-    Batch, Environment, Keyring, Micros, Recipients, ReplicaId, ReplicaSet, Replication,
-};
+use wulan_types::{Batch, Environment, Keyring, Micros, Recipients, ReplicaId, ReplicaSet};
 
 use crate::ack_queue::AckQueue;
 use crate::config::Limits;
 use crate::rate::ProgressClock;
+use crate::replication::ReplicationSelector;
 use crate::timing::Timing;
 use crate::{MempoolConfig, Message, Output};
 
@@ -27,7 +26,7 @@ pub struct Context {
     pub timing: Timing,
     pub environment: Environment,
     pub ack_queue: AckQueue,
-    pub replication: Replication,
+    pub replication: ReplicationSelector,
     /// The holders of the next own batch, or `None` under full replication.
     pub holders: Option<ReplicaSet>,
     /// The member that proposes next.
@@ -58,7 +57,7 @@ impl Context {
             timing: Timing::new(&config),
             environment: Environment::default(),
             ack_queue: AckQueue::default(),
-            replication: Replication::Full,
+            replication: ReplicationSelector::default(),
             holders: None,
             leader: None,
             mean_egress_permille: 0,

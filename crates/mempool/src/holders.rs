@@ -96,6 +96,7 @@ impl HolderSelector {
         self.ranking = peers.into_iter().map(|(_, peer)| peer).collect();
         let members = [own_id].into_iter().chain(self.ranking.iter().copied());
         let holders = members.take(context.keyring.committee.get_holder_count()).collect();
-        context.holders = (context.replication == Replication::Partial).then_some(holders);
+        context.holders =
+            (context.replication.get_mode() == Replication::Partial).then_some(holders);
     }
 }

@@ -289,6 +289,7 @@ impl Lane {
             if !pending.is_acked {
                 self.process_at = 0;
             }
+            context.replication.record_batch(context.now, pending.batch.get_full_length());
             context.weakly_certified_batches.push(pending.batch.clone());
             tip = get_parent_tip(&pending.batch);
         }

@@ -20,7 +20,7 @@ const COMPACT_COPIES_PER_COPY: usize = 10;
 /// Returns the egress of a request in the own lane, in multiples of its size.
 fn count_copies(context: &Context) -> u64 {
     let replica_count = context.get_replica_count();
-    let holder_count = match context.replication {
+    let holder_count = match context.replication.get_mode() {
         Replication::Full => replica_count,
         Replication::Partial => context.keyring.committee.get_holder_count(),
     };

@@ -20,6 +20,7 @@ mod message;
 mod producer;
 mod rate;
 mod recent_batches;
+mod replication;
 mod request_index;
 mod router;
 mod send_window;

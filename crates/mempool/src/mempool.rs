@@ -9,8 +9,8 @@ use std::cell::RefCell;
 
 use wulan_types::{
     BatchHeader, BatchId, Environment, EpochConfiguration, Keyring, Leadership, MILLISECOND,
-    Micros, RateLimiter, Recipients, ReplicaId, ReplicaSet, SECOND, Signed, Tip, TipMode,
-    compute_cost,
+    Micros, RateLimiter, Recipients, ReplicaId, ReplicaSet, Replication, SECOND, Signed, Tip,
+    TipMode, compute_cost,
 };
 
 use crate::ack_queue::MAX_DELIVERIES;
@@ -141,13 +141,23 @@ impl Mempool {
         self.context.environment.clone_from(environment);
         self.context.timing.set_environment(environment);
         update_average(&mut self.context.mean_egress_permille, environment.egress_permille.into());
+        let previous_mode = self.get_replication();
+        self.context.replication.set_environment(self.context.now, environment);
+        if self.get_replication() != previous_mode {
+            self.select_holders();
+        }
+    }
+
+    /// Returns the mode of the next own batch.
+    pub fn get_replication(&self) -> Replication {
+        self.context.replication.get_mode()
     }
 
     /// Takes the batch interval, the modes and the delayed lanes of the latest epoch.
     pub fn set_configuration(&mut self, configuration: &EpochConfiguration) {
         self.context.timing.batch_interval = configuration.batch_interval_us.min(SECOND);
         self.context.timing.is_optimistic = configuration.tip_mode == TipMode::Optimistic;
-        self.context.replication = configuration.replication;
+        self.context.replication.set_configuration(configuration);
         self.context.has_optimistic_leader = self.context.timing.is_optimistic
             && configuration.protocol.get_leadership() == Leadership::Stable;
         self.select_holders();

@@ -159,6 +159,9 @@ impl ChainState {
                 self.input.lane_request_counts[lane].saturating_add(batch.requests.len() as u32);
             self.input.request_count += batch.requests.len() as u64;
             self.input.request_bytes += batch.get_full_length() as u64;
+            if batch.header.value.partial.is_some() {
+                self.input.partial_request_bytes += batch.get_full_length() as u64;
+            }
         }
     }
 
@@ -173,7 +176,6 @@ impl ChainState {
         let is_closed = self.decision_slot.is_some() && cut.closes_epoch;
         let is_decision_due = has_alarm
             || self.slot >= configuration.block_count.saturating_sub(configuration.overlap)
-            || self.learner.needs_early_decision(&self.input, self.ledger_time - self.decided_at)
             || self.ledger_time - self.decided_at >= configuration.max_duration_us;
         let decision = (self.decision_slot.is_none() && is_decision_due)
             .then(|| self.decide_configuration(protocol_rules));

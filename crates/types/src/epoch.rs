@@ -205,6 +205,9 @@ pub struct EpochConfiguration {
     pub tip_mode: TipMode,
     /// The mode of the batches that lanes seal in this epoch.
     pub replication: Replication,
+    /// If set, a lane falls back to partial replication while all lanes together carry more bytes
+    /// a second than this, or while its owner's links are saturated.
+    pub full_load_limit: Option<u64>,
     /// The lanes for which a round without a leader waits, in ascending order.
     pub active_lanes: Vec<ReplicaId>,
     /// How long the two-round path waits for the fast path. Zero races them.
@@ -261,10 +264,12 @@ pub struct DecisionInput {
     pub ledger_time: Micros,
     /// The verified reports ordered since the previous decision: each signer's latest, by signer.
     pub reports: Vec<Signed<Report>>,
-    /// Ledger time since the previous decision. The four counts below cover the same interval.
+    /// Ledger time since the previous decision. The counts of requests and batches cover the same interval.
     pub duration_us: Micros,
     pub request_count: u64,
     pub request_bytes: u64,
+    /// The part of `request_bytes` in partially replicated batches.
+    pub partial_request_bytes: u64,
     /// Executed batches of each lane. Zero means that the member was silent or censored.
     pub lane_batch_counts: Vec<u32>,
     pub lane_request_counts: Vec<u32>,

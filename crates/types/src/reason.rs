@@ -46,6 +46,12 @@ pub enum Reason {
     RoundsStalled {
         suspension_us: Micros,
     },
+    /// The load has crossed the limit. Both are in bytes a second.
+    ReplicationChanged {
+        replication: crate::Replication,
+        load: u64,
+        full_load_limit: u64,
+    },
     ReplicationPinned(crate::Replication),
     ProtocolExcluded(ProtocolKind),
     NoReportQuorum,

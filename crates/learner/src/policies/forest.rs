@@ -1,9 +1,9 @@
 //! BFTBrain's policy: per-field medians, a regression forest for each (previous, next) pair of
-//! arms, and Thompson sampling by refitting on a bootstrap resample.
+//! protocols, and Thompson sampling by refitting on a bootstrap resample.
 //!
 //! Departures from the paper:
 //! - The reward is tail latency, because throughput is equal below capacity.
-//! - An arm is a protocol with a replication mode.
+//! - The load chooses the replication mode, as under `learned`.
 //! - Round trip, loss, and the utilisation of the CPU and the links are features too.
 //! - A bucket keeps its latest samples only, and arithmetic is in integers.
 //! - Trees are not stored. A prediction grows only the branches that lead to its features.
@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Digest, Epoch, Reason, get_quorum};
+use wulan_types::{Digest, Epoch, ProtocolKind, Reason, get_quorum};
 
 use super::{Choice, Situation};
 use crate::arm::Arm;
@@ -44,14 +44,14 @@ struct Bucket {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 struct PendingSample {
     epoch: Epoch,
-    arms: (Arm, Arm),
+    protocols: (ProtocolKind, ProtocolKind),
     features: Features,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ForestPolicy {
-    /// By the previous and the next arm.
-    buckets: BTreeMap<(Arm, Arm), Bucket>,
+    /// By the previous and the next protocol.
+    buckets: BTreeMap<(ProtocolKind, ProtocolKind), Bucket>,
     pending_samples: Vec<PendingSample>,
 }
 
@@ -80,14 +80,14 @@ impl ForestPolicy {
         if situation.model.is_none() {
             return situation.keep_without_reports();
         }
-        let (epoch, previous) = (situation.input.epoch, situation.get_current_arm());
+        let (epoch, previous) = (situation.input.epoch, situation.configuration.protocol);
         let features = extract_features(situation);
         let mut random = Random::new(situation.cluster_id, Stream::Ties, epoch);
         // An empty bucket predicts zero, so it is tried first. Ties are random.
-        let predictions: Vec<_> = Arm::list_basic_arms(situation.input)
-            .into_iter()
+        let arms = Arm::list_basic_arms(&situation.input.protocol_rules, situation.replication);
+        let predictions: Vec<_> = (arms.into_iter())
             .map(|next| {
-                let bucket = self.buckets.get(&(previous, next));
+                let bucket = self.buckets.get(&(previous, next.protocol));
                 (
                     bucket.map_or(0, |bucket| {
                         bucket.predict_latency(situation.cluster_id, &features)
@@ -97,10 +97,11 @@ impl ForestPolicy {
                 )
             })
             .collect();
-        let (latency_us, _, next) = predictions.iter().copied().min().unwrap_or((0, 0, previous));
+        let (latency_us, _, next) =
+            predictions.iter().copied().min().unwrap_or((0, 0, situation.get_current_arm()));
         self.pending_samples.push(PendingSample {
             epoch: epoch + 1,
-            arms: (previous, next),
+            protocols: (previous, next.protocol),
             features,
         });
         let create_score = |arm: Arm, latency_us| arm.create_score(situation.leader, 0, latency_us);
@@ -125,7 +126,7 @@ impl ForestPolicy {
             if latencies.len() < quorum {
                 return pending.epoch + MAX_REPORT_AGE > epoch;
             }
-            let bucket = self.buckets.entry(pending.arms).or_default();
+            let bucket = self.buckets.entry(pending.protocols).or_default();
             if bucket.samples.len() == BUCKET_CAPACITY {
                 bucket.samples.pop_front();
             }

@@ -1,14 +1,13 @@
 //! The `learned` policy: the latency model ranks every arm without trials, and a
 //! contextual bandit corrects the model from the rewards.
 
-mod load_error;
 mod scores;
 mod trials;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, Reason, ReplicaId, Replication, Report, SECOND, get_quorum};
+use wulan_types::{Epoch, Reason, ReplicaId, Report, SECOND};
 
 use super::rewards::{Reward, RewardMemory};
 use super::{Choice, Situation};
@@ -17,8 +16,6 @@ use crate::dwell::Dwell;
 use crate::features::Features;
 use crate::model::{Model, Times};
 use crate::reports::{MAX_DELAY_US, MAX_REPORT_AGE};
-use crate::statistics::compute_median;
-use load_error::LoadError;
 use scores::Scores;
 use trials::Trials;
 
@@ -43,7 +40,6 @@ pub(crate) struct LearnedPolicy {
     past_epochs: VecDeque<PastEpoch>,
     dwell: Dwell<Arm>,
     trials: Trials,
-    load_error: LoadError,
 }
 
 /// Returns the tail latency, or the time that the backlog needs to drain if that is longer.
@@ -69,13 +65,12 @@ impl LearnedPolicy {
             self.past_epochs.retain(|past| past.epoch != epoch);
         }
         self.learn_from_rewards(situation, model, &features);
-        self.measure_load_error(situation, model);
 
         let context = self.memory.enter_context(features, epoch);
         let context_id = context.id;
         self.trials.add_credit();
         let arm = situation.get_current_arm().apply_rules(situation.input);
-        let scores = Scores::new(situation, model, context, self.load_error, arm);
+        let scores = Scores::new(situation, model, context, arm);
         let mut choice = self
             .trials
             .continue_trial(situation, &scores, is_steady)
@@ -94,26 +89,6 @@ impl LearnedPolicy {
             features,
         });
         choice
-    }
-
-    fn measure_load_error(&mut self, situation: &Situation, model: &Model) {
-        let (arm, order) = (situation.get_current_arm(), &situation.configuration.leader_order);
-        let has_same_arm = |epoch| {
-            epoch == situation.input.epoch
-                || self.past_epochs.iter().any(|past| (past.epoch, past.arm) == (epoch, arm))
-        };
-        let costs: Vec<_> = (situation.reports.iterate_reports())
-            .filter(|(_, report)| report.latency_sample_count > 0 && has_same_arm(report.epoch))
-            .map(|(_, report)| compute_cost(report, model.conditions.requests_per_s))
-            .collect();
-        if situation.has_new_reports && costs.len() >= get_quorum(order.len()) {
-            let predictions = model.predict_latencies(arm, &model.predict_first_round(arm, order));
-            self.load_error.record_epoch(
-                situation,
-                compute_median(costs),
-                compute_median(predictions),
-            );
-        }
     }
 
     /// Credits each new report to the arm and context of the epoch that it measured.
@@ -141,15 +116,10 @@ impl LearnedPolicy {
         }
     }
 
-    /// Returns whether a degradation of `from` ends the dwell time. Nothing delays the relief of an
-    /// overload, and no override leads to an arm that more load or one slow member can degrade.
-    fn allows_override(&self, from: Arm, to: Arm) -> bool {
-        match (from.replication, to.replication) {
-            (Replication::Full, Replication::Partial) => true,
-            (Replication::Partial, Replication::Full) => false,
-            _ if to.needs_all_votes() || to.is_leaderless() => false,
-            _ => self.dwell.allows_override(),
-        }
+    /// Returns whether a degradation ends the dwell time. No override leads to an arm that one slow
+    /// member can degrade.
+    fn allows_override(&self, next: Arm) -> bool {
+        !next.needs_all_votes() && !next.is_leaderless() && self.dwell.allows_override()
     }
 
     fn choose_arm(
@@ -173,12 +143,9 @@ impl LearnedPolicy {
             let is_degraded = gain_us > DEGRADATION_MARGINS * scores.margin_us;
             let is_clear = is_degraded
                 || (situation.changes.demand.is_recent() && gain_us > 2 * scores.margin_us);
-            // A wrong return to full replication costs seconds, and a late one a message delay.
-            let adds_load = winner.arm.replication < current.arm.replication;
-            let is_confirmed = win_count >= REQUIRED_WIN_COUNT || (is_clear && !adds_load);
-            let is_confirmed = is_confirmed
+            let is_confirmed = (win_count >= REQUIRED_WIN_COUNT || is_clear)
                 && (self.dwell.has_passed(epoch)
-                    || (is_degraded && self.allows_override(current.arm, winner.arm)));
+                    || (is_degraded && self.allows_override(winner.arm)));
             let reason = Reason::CandidateWins {
                 winner: winner.export_score(situation.leader),
                 current: current.export_score(situation.leader),

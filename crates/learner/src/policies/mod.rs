@@ -11,7 +11,6 @@ use wulan_types::{
 };
 
 use crate::arm::Arm;
-use crate::capacity::Capacity;
 use crate::features::Changes;
 use crate::model::Model;
 use crate::reports::ReportTable;
@@ -34,14 +33,14 @@ pub(crate) struct Situation<'a> {
     pub reports: &'a ReportTable,
     /// The members whose report no earlier decision has seen.
     pub new_reporters: &'a [usize],
-    /// Whether those are more than f. They are not if the epoch has ended early.
-    pub has_new_reports: bool,
     /// `None` without a quorum of reports.
     pub model: Option<Model<'a>>,
     pub ranking: &'a Ranking<'a>,
     /// The current leader, or its successor if it failed.
     pub leader: ReplicaId,
-    pub capacity: &'a Capacity,
+    /// The mode that the load or the consortium calls for.
+    pub replication: Replication,
+    pub is_saturated: bool,
     pub changes: Changes,
     /// Whether an alarm, a view change or a slow leader disturbed the epoch.
     pub has_failures: bool,
@@ -49,13 +48,14 @@ pub(crate) struct Situation<'a> {
 }
 
 impl Situation<'_> {
-    pub fn get_current_arm(&self) -> Arm {
-        Arm::from_configuration(self.configuration)
+    /// Returns the running arm in the next epoch's replication mode.
+    fn get_current_arm(&self) -> Arm {
+        Arm { replication: self.replication, ..Arm::from_configuration(self.configuration) }
     }
 
     /// Returns whether the epoch's latency says little about its arm.
     fn is_disturbed(&self) -> bool {
-        self.has_failures || self.capacity.is_saturated()
+        self.has_failures || self.is_saturated
     }
 
     fn create_choice(&self, arm: Arm, reason: Reason) -> Choice {
@@ -112,6 +112,14 @@ impl PolicyState {
             Self::Rotate => get_rotation_arm(0),
             Self::Forest(_) => Arm::from_protocol(ProtocolKind::Pbft),
             Self::Learned(_) => Arm::from_protocol(ProtocolKind::Zyzzyva),
+        }
+    }
+
+    /// Returns whether the load chooses the replication mode.
+    pub fn follows_load(&self) -> bool {
+        match self {
+            Self::Fixed(_) | Self::Rotate => false,
+            Self::Forest(_) | Self::Learned(_) => true,
         }
     }
 

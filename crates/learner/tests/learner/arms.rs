@@ -11,7 +11,6 @@ const FIXED_LEADERLESS: Policy = Policy::Fixed(ProtocolKind::Leaderless);
 /// Creates a cluster at 5,000 requests a second whose links carry a full copy of 100,000.
 fn create_fixture(policy: Policy, network: Network) -> Fixture {
     let mut fixture = Fixture::new(policy, network);
-    fixture.barred_protocols.clear();
     (fixture.requests_per_s, fixture.link_capacity_per_s) = (5_000, 100_000);
     fixture.run_epochs(6);
     fixture
@@ -29,7 +28,6 @@ fn is_partial(configuration: &EpochConfiguration) -> bool {
 fn calm_links_get_leaderless_from_the_first_decision() {
     for network in [FAR, REGIONAL] {
         let mut fixture = Fixture::new(Policy::Learned, network);
-        fixture.barred_protocols.clear();
         assert!(fixture.run_epochs(300).iter().all(is_leaderless));
     }
 }
@@ -39,31 +37,32 @@ fn ramp_leads_to_partial_before_the_links_saturate_and_full_returns_afterwards()
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     for requests_per_s in (10_000..=150_000).step_by(10_000) {
         fixture.requests_per_s = requests_per_s;
-        assert!(requests_per_s <= 60_000 || is_partial(fixture.get_configuration()));
-        assert!(requests_per_s >= 30_000 || is_leaderless(fixture.get_configuration()));
+        assert!(requests_per_s <= 80_000 || is_partial(fixture.get_configuration()));
+        assert!(requests_per_s >= 50_000 || !is_partial(fixture.get_configuration()));
         fixture.run_epochs(1);
     }
     assert!(fixture.run_epochs(100).iter().all(is_partial));
     fixture.requests_per_s = 5_000;
-    assert!(fixture.run_epochs(20)[2..].iter().all(is_leaderless));
+    assert!(!fixture.run_epochs(20)[2..].iter().any(is_partial));
 }
 
 #[test]
 fn limit_that_the_links_cannot_measure_is_learned_once() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
-    (fixture.measured_link_percent, fixture.requests_per_s) = (30, 100_000);
-    assert!(fixture.run_epochs(30).iter().all(is_partial));
+    (fixture.link_capacity_per_s, fixture.measured_link_percent) = (50_000, 30);
+    fixture.requests_per_s = 50_000;
+    assert!(fixture.run_epochs(30)[1..].iter().all(is_partial));
     fixture.network = FAR;
     assert!(fixture.run_epochs(60).iter().all(is_partial));
-    fixture.requests_per_s = 40_000;
-    assert!(fixture.run_epochs(20)[2..].iter().all(is_leaderless));
+    fixture.requests_per_s = 20_000;
+    assert!(!fixture.run_epochs(20)[2..].iter().any(is_partial));
 }
 
 #[test]
 fn cpu_use_that_does_not_follow_the_load_selects_no_mode() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     fixture.cpu_permille = 850;
-    assert!(fixture.run_epochs(30).iter().all(is_leaderless));
+    assert!(!fixture.run_epochs(30).iter().any(is_partial));
 }
 
 #[test]
@@ -155,32 +154,48 @@ fn colluders_that_stall_leaderless_whenever_it_runs_affect_under_one_percent_of_
 }
 
 #[test]
-fn rotation_and_forest_use_both_replication_modes() {
-    for policy in [Policy::Rotate, Policy::Forest] {
-        let epochs = create_fixture(policy, REGIONAL).run_epochs(100);
-        assert!(epochs.iter().any(is_partial) && !epochs.iter().all(is_partial), "{policy}");
-        assert!(epochs.iter().any(is_leaderless), "{policy}");
-    }
+fn rotation_uses_both_replication_modes() {
+    let epochs = create_fixture(Policy::Rotate, REGIONAL).run_epochs(100);
+    assert!(epochs.iter().any(is_partial) && !epochs.iter().all(is_partial));
+    assert!(epochs.iter().any(is_leaderless));
 }
 
 #[test]
 fn step_of_the_load_leads_to_partial_before_any_report_shows_it() {
-    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
-    fixture.requests_per_s = 30_000;
-    assert!(!is_partial(&fixture.run_epochs(10)[9]));
-    for (requests_per_s, expected) in [(40_000, false), (95_000, true)] {
-        fixture.requests_per_s = requests_per_s;
-        let input = fixture.create_input(|_, _| {});
-        assert_eq!(fixture.learner.needs_early_decision(&input, input.duration_us), expected);
+    for policy in [Policy::Learned, Policy::Forest] {
+        for initial_per_s in [0, 30_000] {
+            let mut fixture = create_fixture(policy, REGIONAL);
+            fixture.requests_per_s = initial_per_s;
+            let limit_per_s = fixture.run_epochs(10)[9].full_load_limit.unwrap() / 1_024;
+            assert!((40_000..95_000).contains(&limit_per_s), "{policy}: {limit_per_s}");
+            fixture.requests_per_s = 95_000;
+            let record = fixture.decide_with(|input| input.reports.clear());
+            assert!(is_partial(&record.decision.configuration), "{policy}");
+        }
     }
-    assert!(is_partial(&fixture.decide_with(|input| input.reports.clear()).decision.configuration));
 }
 
 #[test]
-fn step_from_idle_links_to_a_high_load_leads_to_partial_at_once() {
+fn fixed_policy_never_lets_a_lane_change_its_mode() {
+    let mut fixture = create_fixture(FIXED_LEADERLESS, REGIONAL);
+    fixture.requests_per_s = 150_000;
+    let epochs = fixture.run_epochs(10);
+    assert!(epochs.iter().all(|epoch| !is_partial(epoch) && epoch.full_load_limit.is_none()));
+}
+
+#[test]
+fn burst_on_regional_links_gets_leaderless_with_partial_replication() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
-    fixture.requests_per_s = 110_000;
-    let input = DecisionInput { reports: Vec::new(), ..fixture.create_input(|_, _| {}) };
-    assert!(fixture.learner.needs_early_decision(&input, input.duration_us));
-    assert!(is_partial(&fixture.learner.decide(&input).configuration));
+    fixture.requests_per_s = 150_000;
+    assert!(fixture.run_epochs(30).iter().all(|epoch| is_leaderless(epoch) && is_partial(epoch)));
+}
+
+#[test]
+fn limit_follows_the_bandwidth_down_and_up() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    fixture.requests_per_s = 30_000;
+    for (capacity_per_s, expected) in [(100_000, false), (30_000, true), (100_000, false)] {
+        fixture.link_capacity_per_s = capacity_per_s;
+        assert!(fixture.run_epochs(100).iter().all(|epoch| is_partial(epoch) == expected));
+    }
 }

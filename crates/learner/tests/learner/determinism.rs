@@ -12,7 +12,6 @@ use crate::fixture::*;
 /// Runs through networks, overheads and alarms, and returns a digest of all decisions and the state.
 fn run_golden_history(policy: Policy, is_restored: bool) -> String {
     let mut fixture = Fixture::new(policy, Network::Sites);
-    fixture.barred_protocols.clear();
     fixture.link_capacity_per_s = 100_000;
     fixture.get_overhead_us =
         |configuration| [9, 40, 3, 0, 7, 1, 5][configuration.protocol as usize] * 2_000;
@@ -37,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["47b11eab2f2c0765", "452a63cc90297dc6", "fbef2685fc4050c7"]);
+        assert_eq!(digests, ["f70e97cea4b37b54", "ad202a64b5aca1e7", "7aae0014adc16e97"]);
     }
 }
 
@@ -110,6 +109,7 @@ fn sample_input(random: &mut ChaCha8Rng, epoch: Epoch, replica_count: usize) -> 
         duration_us: sample_number(random).into(),
         request_count: u64::from(sample_number(random)).pow(2),
         request_bytes: u64::from(sample_number(random)).pow(2),
+        partial_request_bytes: u64::from(sample_number(random)).pow(2),
         ledger_time: epoch * SECOND,
         lane_request_counts: sample_vector(random, replica_count),
         lane_batch_counts: sample_vector(random, replica_count),

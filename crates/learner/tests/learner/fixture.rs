@@ -55,9 +55,7 @@ pub struct Fixture {
     pub link_capacity_per_s: u64,
     /// The share of their true utilisation that the links measure.
     pub measured_link_percent: u64,
-    /// At first `leaderless`, since most tests are about leaders.
     pub barred_protocols: Vec<ProtocolKind>,
-    pub pinned_replication: Option<Replication>,
     /// Latency that no model of the links can know.
     pub get_overhead_us: fn(&EpochConfiguration) -> u32,
 }
@@ -70,14 +68,18 @@ impl Fixture {
             cluster,
             learner,
             network,
-            pinned_replication: None,
             cpu_permille: 300,
             requests_per_s: 60_000,
             link_capacity_per_s: u64::MAX,
             measured_link_percent: 100,
-            barred_protocols: vec![ProtocolKind::Leaderless],
+            barred_protocols: Vec::new(),
             get_overhead_us: |_| 0,
         }
+    }
+
+    /// Creates a cluster whose consortium has barred `leaderless`.
+    pub fn create_with_leader(policy: Policy, network: Network) -> Self {
+        Self { barred_protocols: vec![ProtocolKind::Leaderless], ..Self::new(policy, network) }
     }
 
     pub fn get_configuration(&self) -> &EpochConfiguration {
@@ -146,10 +148,13 @@ impl Fixture {
             epoch: self.get_configuration().epoch,
             reports: reports.collect(),
             duration_us: SECOND / 2,
-            pinned_replication: self.pinned_replication,
             ledger_time: self.get_configuration().epoch * SECOND / 2,
             request_count: self.requests_per_s / 2,
             request_bytes: self.requests_per_s / 2 * 1_024,
+            partial_request_bytes: match self.get_configuration().replication {
+                Replication::Full => 0,
+                Replication::Partial => self.requests_per_s / 2 * 1_024,
+            },
             lane_request_counts: vec![self.requests_per_s as u32 / 62; REPLICA_COUNT],
             protocol_rules: ProtocolRules { pinned: None, barred: self.barred_protocols.clone() },
             lane_batch_counts: vec![50; REPLICA_COUNT],

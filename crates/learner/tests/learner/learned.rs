@@ -6,9 +6,15 @@ const NEAR: Network = Network::Uniform { round_trip_ms: 20 };
 
 fn count_switches(epochs: &[EpochConfiguration]) -> usize {
     let get_action = |epoch: &EpochConfiguration| {
-        (epoch.protocol, epoch.tip_mode, epoch.fast_path_wait_us > 0, epoch.leader_order[0])
+        let arm = (epoch.protocol, epoch.tip_mode, epoch.replication, epoch.fast_path_wait_us > 0);
+        (arm, epoch.leader_order[0])
     };
     epochs.windows(2).filter(|pair| get_action(&pair[0]) != get_action(&pair[1])).count()
+}
+
+/// Returns a cluster with the default arms, and one without `leaderless`.
+fn create_fixtures(network: Network) -> [Fixture; 2] {
+    [Fixture::new, Fixture::create_with_leader].map(|create| create(Policy::Learned, network))
 }
 
 fn get_zyzzyva_overhead(configuration: &EpochConfiguration) -> u32 {
@@ -17,15 +23,18 @@ fn get_zyzzyva_overhead(configuration: &EpochConfiguration) -> u32 {
 
 #[test]
 fn steady_cluster_that_meets_the_prediction_never_switches() {
-    let epochs = Fixture::new(Policy::Learned, NEAR).run_epochs(600);
-    assert_eq!((epochs[0].protocol, count_switches(&epochs)), (ProtocolKind::Zyzzyva, 0));
+    let expected = [ProtocolKind::Leaderless, ProtocolKind::Zyzzyva];
+    for (mut fixture, expected) in create_fixtures(NEAR).into_iter().zip(expected) {
+        let epochs = fixture.run_epochs(600);
+        assert_eq!((epochs[0].protocol, count_switches(&epochs)), (expected, 0));
+    }
 }
 
 #[test]
 fn leader_moves_to_the_site_that_serves_the_worst_bank_best() {
-    let mut fixture = Fixture::new(Policy::Learned, Network::Sites);
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, Network::Sites);
     assert_eq!(get_site(fixture.run_epochs(1)[0].leader_order[0].into()), 'c');
-    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
     fixture.run_epochs(10);
     fixture.network = Network::Sites;
     let epochs = fixture.run_epochs(50);
@@ -34,8 +43,7 @@ fn leader_moves_to_the_site_that_serves_the_worst_bank_best() {
 
 #[test]
 fn rewards_correct_the_model_and_a_known_context_is_recognised_at_once() {
-    let mut fixture = Fixture::new(Policy::Learned, NEAR);
-    fixture.pinned_replication = Some(Replication::Full);
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
     fixture.get_overhead_us = get_zyzzyva_overhead;
     let epochs = fixture.run_epochs(30);
     assert!(epochs[6..].iter().all(|epoch| epoch.protocol != ProtocolKind::Zyzzyva));
@@ -52,7 +60,7 @@ fn rewards_correct_the_model_and_a_known_context_is_recognised_at_once() {
 
 #[test]
 fn cpu_pressure_leads_to_a_protocol_with_fewer_messages() {
-    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
     fixture.cpu_permille = 800;
     fixture.get_overhead_us =
         |configuration| if configuration.protocol == ProtocolKind::Sbft { 20_000 } else { 150_000 };
@@ -61,7 +69,7 @@ fn cpu_pressure_leads_to_a_protocol_with_fewer_messages() {
 
 #[test]
 fn sabotaged_fast_path_is_left_at_once() {
-    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
     fixture.cpu_permille = 700;
     fixture.get_overhead_us =
         |configuration| if configuration.protocol == ProtocolKind::Sbft { 0 } else { 60_000 };
@@ -73,7 +81,7 @@ fn sabotaged_fast_path_is_left_at_once() {
 
 #[test]
 fn passing_slowness_of_hosts_moves_no_leader() {
-    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
     fixture.run_epochs(5);
     let epochs = fixture.run_altered_epochs(100, |member, report| {
         let slow_member = (report.epoch / 2 * 7 % 30) as usize + 1;
@@ -90,7 +98,7 @@ fn passing_slowness_of_hosts_moves_no_leader() {
 
 #[test]
 fn racing_zyzzyva_is_resumed_even_if_its_fast_path_fails() {
-    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
     fixture.get_overhead_us =
         |configuration| if configuration.protocol == ProtocolKind::Zyzzyva { 5_000 } else { 0 };
     fixture.decide_with(|input| input.protocol_rules.pinned = Some(ProtocolKind::Pbft));
@@ -103,7 +111,7 @@ fn racing_zyzzyva_is_resumed_even_if_its_fast_path_fails() {
 
 #[test]
 fn futile_trials_take_under_one_percent_of_epochs() {
-    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
     fixture.get_overhead_us = |_| 100_000;
     let epochs = fixture.run_epochs(1_500);
     let trial_count = epochs.iter().filter(|epoch| epoch.protocol != ProtocolKind::Zyzzyva).count();
@@ -113,7 +121,7 @@ fn futile_trials_take_under_one_percent_of_epochs() {
 #[test]
 fn disturbance_that_hits_every_arm_leaves_no_lasting_choice() {
     for disturbed_epoch_count in 1..20 {
-        let mut fixture = Fixture::new(Policy::Learned, NEAR);
+        let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
         fixture.run_epochs(10);
         fixture.get_overhead_us = |_| 100_000;
         fixture.run_epochs(disturbed_epoch_count);
@@ -129,7 +137,7 @@ fn disturbance_that_hits_every_arm_leaves_no_lasting_choice() {
 
 #[test]
 fn arm_that_degrades_later_is_left() {
-    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
     fixture.run_epochs(50);
     fixture.get_overhead_us = get_zyzzyva_overhead;
     assert!(
@@ -159,58 +167,70 @@ fn ten_colluders_cannot_change_the_choice() {
     ];
     for network in [NEAR, Network::Sites] {
         for (index, falsify) in falsifications.into_iter().enumerate() {
-            let mut fixture = Fixture::new(Policy::Learned, network);
-            let mut epochs = fixture.run_epochs(5).split_off(4);
-            epochs.extend(fixture.run_altered_epochs(40, |member, report| {
-                if COLLUDERS.contains(&member) {
-                    falsify(member, report);
-                }
-            }));
-            assert_eq!(count_switches(&epochs), 0, "falsify {index}");
+            for mut fixture in create_fixtures(network) {
+                let mut epochs = fixture.run_epochs(5).split_off(4);
+                epochs.extend(fixture.run_altered_epochs(40, |member, report| {
+                    if COLLUDERS.contains(&member) {
+                        falsify(member, report);
+                    }
+                }));
+                assert_eq!(count_switches(&epochs), 0, "falsify {index}");
+                assert!(epochs.iter().all(|epoch| epoch.active_lanes.len() == REPLICA_COUNT));
+            }
         }
     }
 }
 
 #[test]
 fn colluders_cannot_hide_a_slow_protocol() {
-    let mut fixture = Fixture::new(Policy::Learned, NEAR);
-    fixture.pinned_replication = Some(Replication::Full);
-    fixture.get_overhead_us = get_zyzzyva_overhead;
-    for epoch in 0..30 {
-        let is_zyzzyva = fixture.get_configuration().protocol == ProtocolKind::Zyzzyva;
-        assert!(epoch < 7 || !is_zyzzyva);
-        fixture.run_altered_epochs(1, |member, report| {
-            if COLLUDERS.contains(&member) {
-                report.tail_latency_us = if is_zyzzyva { 0 } else { u32::MAX };
-            }
-        });
+    let overheads: [fn(&EpochConfiguration) -> u32; 2] = [
+        |configuration| if configuration.protocol == ProtocolKind::Leaderless { 60_000 } else { 0 },
+        get_zyzzyva_overhead,
+    ];
+    for (mut fixture, get_overhead_us) in create_fixtures(NEAR).into_iter().zip(overheads) {
+        fixture.get_overhead_us = get_overhead_us;
+        let mut slow_epochs = Vec::new();
+        for epoch in 0..30 {
+            let is_slow = get_overhead_us(fixture.get_configuration()) > 0;
+            slow_epochs.extend(is_slow.then_some(epoch));
+            fixture.run_altered_epochs(1, |member, report| {
+                if COLLUDERS.contains(&member) {
+                    report.tail_latency_us = if is_slow { 0 } else { u32::MAX };
+                }
+            });
+        }
+        assert!(slow_epochs.iter().all(|epoch| epoch - slow_epochs[0] < 7), "{slow_epochs:?}");
     }
 }
 
 #[test]
 fn dwell_time_bounds_switches_when_members_sabotage_only_the_fast_path() {
-    let mut fixture = Fixture::new(Policy::Learned, NEAR);
-    fixture.pinned_replication = Some(Replication::Full);
-    fixture.cpu_permille = 800;
-    fixture.get_overhead_us =
-        |configuration| if configuration.protocol == ProtocolKind::Sbft { 0 } else { 30_000 };
-    let mut epochs = Vec::new();
-    for _ in 0..1_000 {
-        let is_sabotaged = fixture.get_configuration().fast_path_wait_us > 0;
-        epochs.extend(fixture.run_altered_epochs(1, |_, report| {
-            if is_sabotaged && report.epoch > 10 {
-                report.vote_lag_us[4] = 500_000;
-                report.tail_latency_us += 100_000;
-            }
-        }));
+    for mut fixture in create_fixtures(NEAR) {
+        fixture.cpu_permille = 800;
+        fixture.get_overhead_us =
+            |configuration| if configuration.protocol == ProtocolKind::Sbft { 0 } else { 30_000 };
+        let mut epochs = Vec::new();
+        for _ in 0..1_000 {
+            let is_sabotaged = fixture.get_configuration().fast_path_wait_us > 0;
+            epochs.extend(fixture.run_altered_epochs(1, |_, report| {
+                if is_sabotaged && report.epoch > 10 {
+                    report.vote_lag_us[4] = 500_000;
+                    report.tail_latency_us += 100_000;
+                }
+            }));
+        }
+        assert!(count_switches(&epochs[..10]) > 0);
+        assert!(
+            count_switches(&epochs[500..]) <= 10,
+            "{} switches",
+            count_switches(&epochs[500..])
+        );
     }
-    assert!(count_switches(&epochs[..10]) > 0);
-    assert!(count_switches(&epochs[500..]) <= 10, "{} switches", count_switches(&epochs[500..]));
 }
 
 #[test]
 fn leader_that_delays_one_lane_is_replaced_but_a_faulty_lane_cannot_churn_leaders() {
-    let mut fixture = Fixture::new(Policy::Learned, NEAR);
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, NEAR);
     fixture.run_epochs(3);
     let epochs = fixture.run_altered_epochs(1_000, |_, report| report.lane_delay_us[9] = 45_000);
     assert_ne!(epochs[1].leader_order[0], 0);
@@ -219,16 +239,19 @@ fn leader_that_delays_one_lane_is_replaced_but_a_faulty_lane_cannot_churn_leader
 
 #[test]
 fn leader_is_not_blamed_for_a_lane_that_it_had_to_fetch() {
-    let epochs = Fixture::new(Policy::Learned, NEAR).run_altered_epochs(20, |member, report| {
-        report.lane_delay_us[9] = 45_000;
-        report.lane_fetch_counts[9] = if member < 9 { 50 } else { 0 };
-    });
+    let epochs = Fixture::create_with_leader(Policy::Learned, NEAR).run_altered_epochs(
+        20,
+        |member, report| {
+            report.lane_delay_us[9] = 45_000;
+            report.lane_fetch_counts[9] = if member < 9 { 50 } else { 0 };
+        },
+    );
     assert_eq!(count_switches(&epochs), 0);
 }
 
 #[test]
 fn fewer_than_a_quorum_of_reports_change_nothing() {
-    let mut fixture = Fixture::new(Policy::Learned, Network::Sites);
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, Network::Sites);
     let expected = EpochConfiguration { epoch: 1, ..fixture.get_configuration().clone() };
     assert_eq!(
         fixture.decide_with(|input| input.reports.truncate(20)).decision.configuration,

@@ -12,7 +12,6 @@ const PBFT: Policy = Policy::Fixed(ProtocolKind::Pbft);
 #[test]
 fn rotation_visits_all_ordered_pairs_even_without_reports() {
     let mut fixture = Fixture::new(Policy::Rotate, NEAR);
-    fixture.barred_protocols.clear();
     let mut pairs = BTreeSet::new();
     for _ in 0..49 {
         let previous = fixture.get_configuration().protocol;
@@ -25,9 +24,9 @@ fn rotation_visits_all_ordered_pairs_even_without_reports() {
 #[test]
 fn forest_tries_every_protocol_and_settles_on_the_best() {
     let mut fixture = Fixture::new(Policy::Forest, Network::Uniform { round_trip_ms: 50 });
-    let early: BTreeSet<_> = fixture.run_epochs(200).iter().map(|epoch| epoch.protocol).collect();
-    assert_eq!(early.len(), 6);
-    assert!(fixture.run_epochs(20).iter().all(|epoch| epoch.protocol == ProtocolKind::Zyzzyva));
+    let early: BTreeSet<_> = fixture.run_epochs(60).iter().map(|epoch| epoch.protocol).collect();
+    assert_eq!(early.len(), ProtocolKind::ALL.len());
+    assert!(fixture.run_epochs(20).iter().all(|epoch| epoch.protocol == ProtocolKind::Leaderless));
 }
 
 #[test]
@@ -169,7 +168,12 @@ fn every_policy_obeys_a_pinned_replication_mode() {
         let mut fixture = Fixture::new(policy, NEAR);
         for expected in Replication::ALL.into_iter().flat_map(|mode| [mode; 8]) {
             let record = fixture.decide_with(|input| input.pinned_replication = Some(expected));
-            assert_eq!(record.decision.configuration.replication, expected, "policy {policy}");
+            let next = record.decision.configuration;
+            assert_eq!(
+                (next.replication, next.full_load_limit),
+                (expected, None),
+                "policy {policy}"
+            );
         }
     }
 }

@@ -528,5 +528,6 @@ pub fn create_configuration(replica_count: usize) -> EpochConfiguration {
         fast_path_wait_us: 0,
         view_timeout_us: SECOND,
         delayed_lanes: Vec::new(),
+        full_load_limit: None,
     }
 }

@@ -54,7 +54,7 @@ impl Replica {
                 self.context.set_environment(environment);
             }
             Event::Request { connection, request } => {
-                if self.executor.state.configuration.replication == Replication::Partial {
+                if self.mempool.get_replication() == Replication::Partial {
                     self.custody.add_submitted_request(&request);
                 }
                 if self.gateway.handle_request(

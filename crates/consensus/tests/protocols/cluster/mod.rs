@@ -110,6 +110,7 @@ pub fn create_configuration(protocol: ProtocolKind, replica_count: usize) -> Epo
         fast_path_wait_us: 0,
         view_timeout_us: 200 * MILLISECOND,
         delayed_lanes: Vec::new(),
+        full_load_limit: None,
     }
 }
 

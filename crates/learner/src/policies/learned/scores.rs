@@ -2,7 +2,6 @@
 
 use wulan_types::{CandidateScore, ProtocolKind, ReplicaId};
 
-use super::load_error::{LoadError, Queueing};
 use crate::arm::Arm;
 use crate::model::Model;
 use crate::policies::Situation;
@@ -33,55 +32,33 @@ pub(super) struct Scores {
 }
 
 /// Returns how much larger the error of `arm` is than that of `current`. An arm without rewards is
-/// taken to be like another variant of its protocol, or else like another arm of its mode.
-fn compare_errors(
-    situation: &Situation,
-    context: &Context,
-    arms: &[Arm],
-    arm: Arm,
-    current: Arm,
-) -> Option<i64> {
-    let changes_mode = arm.replication != current.replication;
-    let arms_of_mode = arms.iter().filter(|other| other.replication == arm.replication);
-    let variants = arms_of_mode.clone().filter(|other| {
-        other.protocol == arm.protocol && (changes_mode || arm.protocol != current.protocol)
-    });
-    let mut similar_arms =
-        std::iter::once(&arm).chain(variants).chain(arms_of_mode.filter(|_| changes_mode));
-    similar_arms.find_map(|&similar| {
-        // What the running mode has lost since would be more or less under the other one.
-        let [work, other_work] =
-            [current, arm].map(|arm| situation.capacity.get_work(arm.replication));
-        let drift = Queueing::from_error(context.get_drift(similar)?, work);
-        let scaling_us = drift.extrapolate_delay(other_work) - drift.extrapolate_delay(work);
-        Some(context.compare_errors(similar, current)? + scaling_us)
-    })
+/// taken to be like another variant of its protocol.
+fn compare_errors(context: &Context, arms: &[Arm], arm: Arm, current: Arm) -> Option<i64> {
+    let variants = (arms.iter())
+        .filter(|other| other.protocol == arm.protocol && arm.protocol != current.protocol);
+    let mut similar_arms = std::iter::once(&arm).chain(variants);
+    similar_arms.find_map(|&similar| context.compare_errors(similar, current))
 }
 
 /// Returns what p99 is likely to lose under `arm` although the reported p95 does not show it.
-fn estimate_risk(situation: &Situation, model: &Model, arm: Arm) -> i64 {
-    let mut risk_us = situation.capacity.predict_burst_risk(arm.replication) as i64;
-    // A request waits for its round before it is sealed, and every late lane delays all requests.
-    if arm.is_leaderless() {
-        let delays = model.active_lanes.iter().map(|&lane| model.lane_delays_us[usize::from(lane)]);
-        risk_us += i64::from(model.block_interval_us + delays.max().unwrap_or(0));
+fn estimate_risk(model: &Model, arm: Arm) -> i64 {
+    if !arm.is_leaderless() {
+        return 0;
     }
-    risk_us
+    // A request waits for its round before it is sealed. The model has the delay of the slowest
+    // lane, but where many lanes vary, the maximum over all has a longer tail than any one.
+    let delays = model.active_lanes.iter().map(|&lane| model.lane_delays_us[usize::from(lane)]);
+    let mean_delay_us = delays.map(i64::from).sum::<i64>() / model.active_lanes.len() as i64;
+    i64::from(model.block_interval_us) + 3 * mean_delay_us
 }
 
 impl Scores {
-    pub fn new(
-        situation: &Situation,
-        model: &Model,
-        context: &Context,
-        load_error: LoadError,
-        current_arm: Arm,
-    ) -> Self {
+    pub fn new(situation: &Situation, model: &Model, context: &Context, current_arm: Arm) -> Self {
         let order = situation.ranking.create_leader_order(situation.leader);
         let rounds = [ProtocolKind::Zyzzyva, ProtocolKind::Leaderless]
             .map(|protocol| model.predict_first_round(Arm::from_protocol(protocol), &order));
         let current_error = context.get_error(current_arm).unwrap_or(0);
-        let mut arms = Arm::list_allowed(situation.input);
+        let mut arms = Arm::list_allowed(&situation.input.protocol_rules, situation.replication);
         if situation.is_leaderless_suspended && arms.iter().any(|arm| !arm.is_leaderless()) {
             arms.retain(|arm| !arm.is_leaderless());
         }
@@ -89,14 +66,16 @@ impl Scores {
             let predicted_us = i64::from(
                 model.predict_worst_latency(arm, &rounds[usize::from(arm.is_leaderless())]),
             );
-            let difference = compare_errors(situation, context, &arms, arm, current_arm)
-                .unwrap_or_else(|| {
-                    let similar_arm = Arm { replication: current_arm.replication, ..arm };
-                    compare_errors(situation, context, &arms, similar_arm, current_arm).unwrap_or(0)
-                        + load_error.estimate_difference(situation, arm.replication)
-                });
+            // Queues delay every arm, whereas an overestimate of the rounds is specific to them.
+            let unshared_error = if current_arm.is_leaderless() && arm != current_arm {
+                current_error.min(0)
+            } else {
+                0
+            };
+            let difference =
+                compare_errors(context, &arms, arm, current_arm).unwrap_or(-unshared_error);
             let score_us = (predicted_us + current_error + difference).max(predicted_us / 4 + 1)
-                + estimate_risk(situation, model, arm);
+                + estimate_risk(model, arm);
             Candidate { arm, predicted_us, score_us, drift_us: context.get_drift(arm) }
         };
         let current = create_candidate(current_arm);
@@ -113,12 +92,10 @@ impl Scores {
         best.copied().unwrap_or(self.current)
     }
 
-    /// Returns the running mode's most preferred arm if it is not running and no worse. That is racing
+    /// Returns the most preferred arm if it is not running and no worse. That is racing
     /// `zyzzyva`, which gains at once when its fast path recovers, so it needs no margin.
     pub fn find_return(&self) -> Option<Candidate> {
-        let mode = self.current.arm.replication;
-        let preferred =
-            *self.candidates.iter().find(|candidate| candidate.arm.replication == mode)?;
+        let preferred = *self.candidates.first()?;
         let is_due =
             preferred.arm != self.current.arm && preferred.score_us <= self.current.score_us;
         is_due.then_some(preferred)

@@ -3,7 +3,7 @@
 //! that a disturbance that happens to end meanwhile is not credited to the tried arm.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, ProtocolKind, Reason, Replication, TipMode};
+use wulan_types::{Epoch, ProtocolKind, Reason, TipMode};
 
 use super::scores::{Candidate, Scores};
 use crate::arm::Arm;
@@ -131,13 +131,7 @@ fn estimate_best_case(model: &Model, current: &Candidate, candidate: &Candidate)
     let waits_for_data = conditions.loss_ppm > 2_000 || conditions.has_frequent_fetches;
     let certifies_tips =
         (current_arm.tip_mode, arm.tip_mode) == (TipMode::Optimistic, TipMode::Certified);
-    let avoided_percent = if arm.replication != current_arm.replication {
-        let utilisation_permille = conditions.cpu_permille.max(conditions.egress_permille);
-        match arm.replication {
-            Replication::Partial => i64::from(utilisation_permille) / 20,
-            Replication::Full => 0,
-        }
-    } else if waits_for_data && certifies_tips {
+    let avoided_percent = if waits_for_data && certifies_tips {
         100
     } else if conditions.cpu_permille >= CPU_PRESSURE_PERMILLE {
         100 - 100 * get_message_cost(arm) / get_message_cost(current_arm)
