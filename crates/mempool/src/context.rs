@@ -25,6 +25,8 @@ pub struct Context {
     pub limits: Limits,
     pub timing: Timing,
     pub environment: Environment,
+    /// The sum of all lanes' costs for each second.
+    pub total_load: u64,
     pub ack_queue: AckQueue,
     pub replication: ReplicationSelector,
     /// The holders of the next own batch, or `None` under full replication.
@@ -56,6 +58,7 @@ impl Context {
             limits,
             timing: Timing::new(&config),
             environment: Environment::default(),
+            total_load: 0,
             ack_queue: AckQueue::default(),
             replication: ReplicationSelector::default(),
             holders: None,
@@ -83,7 +86,9 @@ impl Context {
         let is_delay_long = self.timing.base_round_trip >= self.config.holding_leader_round_trip_us;
         let has_capacity =
             self.mean_egress_permille <= MAX_EGRESS_PERMILLE && !self.is_egress_queueing();
-        self.leader.filter(|_| self.has_optimistic_leader && is_delay_long && has_capacity)
+        let max_load = self.limits.compute_payload_cost(self.config.holding_leader_bytes_per_s, 0);
+        let is_faster = is_delay_long || self.total_load < max_load;
+        self.leader.filter(|_| self.has_optimistic_leader && is_faster && has_capacity)
     }
 
     pub fn get_replica_count(&self) -> usize {

@@ -2,14 +2,20 @@
 
 use std::cmp::Reverse;
 
-use wulan_types::{Micros, ReplicaId, ReplicaSet, Replication};
+use wulan_types::{MILLISECOND, Micros, ReplicaId, ReplicaSet, Replication};
 
 use crate::context::Context;
+use crate::peer_lags::PeerLags;
 use crate::rate::Penalty;
 use crate::send_window::SendWindow;
 
 /// For how many holder timeouts a holder is avoided after it was late, but not needed.
 const AVOIDANCE_FACTOR: u64 = 4;
+/// The lag that moves a peer behind as many others as a batch has holders, so that it holds no lane.
+const EXCLUDING_LAG: Micros = 3 * MILLISECOND;
+/// The lag that is ignored for a current holder. It is ignored only in part for other peers,
+/// because a new holder acks late.
+const HOLDER_LAG_TOLERANCE: Micros = MILLISECOND;
 
 #[derive(Clone, Default)]
 struct TimeoutHistory {
@@ -20,15 +26,35 @@ struct TimeoutHistory {
 
 pub struct HolderSelector {
     histories: Vec<TimeoutHistory>,
+    lags: PeerLags,
     excluded: ReplicaSet,
     /// All peers, the preferred ones first.
     ranking: Vec<ReplicaId>,
+}
+
+/// Moves each of `peers` back in proportion to its lag. A slow peer thus loses its lanes one by one,
+/// until it is as fast as the others.
+fn demote_lagging_peers(
+    context: &Context,
+    lags: &PeerLags,
+    peers: impl Iterator<Item = ReplicaId>,
+) -> impl Iterator<Item = ReplicaId> {
+    let lag_per_rank = EXCLUDING_LAG / context.keyring.committee.get_holder_count() as Micros;
+    let compute_score = |(rank, peer)| {
+        let is_holder = context.holders.is_some_and(|holders| holders.contains(peer));
+        let tolerance = HOLDER_LAG_TOLERANCE / if is_holder { 1 } else { 4 };
+        (rank * lag_per_rank + lags.get_lag(peer).saturating_sub(tolerance), peer)
+    };
+    let mut scores: Vec<(Micros, _)> = (0..).zip(peers).map(compute_score).collect();
+    scores.sort_unstable();
+    scores.into_iter().map(|(_, peer)| peer)
 }
 
 impl HolderSelector {
     pub fn new(replica_count: usize) -> Self {
         Self {
             histories: vec![TimeoutHistory::default(); replica_count],
+            lags: PeerLags::new(replica_count),
             excluded: ReplicaSet::default(),
             ranking: Vec::new(),
         }
@@ -40,6 +66,14 @@ impl HolderSelector {
 
     pub fn get_ranking(&self) -> &[ReplicaId] {
         &self.ranking
+    }
+
+    pub fn measure_lags(&mut self, context: &Context, windows: &[SendWindow]) {
+        let ages: Vec<_> = (context.keyring.get_peers())
+            .filter(|&peer| context.is_connected(peer))
+            .map(|peer| (peer, windows[usize::from(peer)].get_oldest_age(context.now)))
+            .collect();
+        self.lags.record_ages(&ages);
     }
 
     /// Notes that `peers` are late. `has_delayed_lane` means that a batch stayed not weakly certified.
@@ -89,11 +123,13 @@ impl HolderSelector {
         peers.sort_unstable();
         // Owners that share a class start at successive members of it, which balances the ingress.
         let mut lower_peer_count = 0;
+        self.ranking.clear();
         for class in peers.chunk_by_mut(|left, right| left.0 == right.0) {
             lower_peer_count += class.iter().filter(|&&(_, peer)| peer < own_id).count();
             class.rotate_left(lower_peer_count % class.len());
+            let class = class.iter().map(|&(_, peer)| peer);
+            self.ranking.extend(demote_lagging_peers(context, &self.lags, class));
         }
-        self.ranking = peers.into_iter().map(|(_, peer)| peer).collect();
         let members = [own_id].into_iter().chain(self.ranking.iter().copied());
         let holders = members.take(context.keyring.committee.get_holder_count()).collect();
         context.holders =

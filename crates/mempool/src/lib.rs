@@ -17,6 +17,7 @@ mod lane_share;
 mod lane_window;
 mod mempool;
 mod message;
+mod peer_lags;
 mod producer;
 mod rate;
 mod recent_batches;

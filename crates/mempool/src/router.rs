@@ -135,6 +135,7 @@ impl Router {
             context.progress.record_progress(context.now);
         }
         let mean_load = self.forwarder.update_targets(context);
+        context.total_load = mean_load * self.forwarder.count_live_lanes(context) as u64;
         let is_alone = self.forwarder.count_queueing_lanes() < context.get_replica_count() / 4;
         let state = match self.window.is_queueing(context) {
             _ if self.is_own_lane_inactive => LaneState::Inactive,

@@ -134,6 +134,11 @@ impl Sender {
         self.selector.set_excluded(members);
     }
 
+    /// Samples how late each peer reports deliveries. Call it at a constant interval.
+    pub fn measure_peer_lags(&mut self, context: &Context) {
+        self.selector.measure_lags(context, &self.windows);
+    }
+
     /// Sets [`Context::holders`].
     pub fn select_holders(&mut self, context: &mut Context) {
         self.selector.select_holders(context, &self.windows);

@@ -13,11 +13,18 @@ const BANK_RATE: u64 = 200;
 const FAULTY_OWNER: ReplicaId = 21;
 
 fn create_cluster(replication: Replication, tip_mode: TipMode) -> Cluster {
-    let config = MempoolConfig { holding_leader_round_trip_us: 0, ..MempoolConfig::default() };
-    let mut cluster = Cluster::new(31, ROUND_TRIP, config);
+    let mut cluster = Cluster::new(31, ROUND_TRIP, MempoolConfig::default());
     (cluster.replication, cluster.tip_mode) = (replication, tip_mode);
     cluster.run_for(300 * MILLISECOND);
     cluster
+}
+
+fn create_short_link_config(holding_leader_bytes_per_s: usize) -> MempoolConfig {
+    MempoolConfig {
+        holding_leader_bytes_per_s,
+        holding_leader_round_trip_us: 2 * ROUND_TRIP,
+        ..MempoolConfig::default()
+    }
 }
 
 /// Resets the counters, and runs the load until all of it has executed.
@@ -67,7 +74,7 @@ fn holders_are_balanced_and_only_an_optimistic_leader_holds_every_lane() {
 
 #[test]
 fn leader_on_short_links_proposes_weakly_certified_tips_so_a_blocked_lane_delays_no_other() {
-    let mut cluster = Cluster::new(31, ROUND_TRIP, MempoolConfig::default());
+    let mut cluster = Cluster::new(31, ROUND_TRIP, create_short_link_config(0));
     cluster.replication = Replication::Partial;
     cluster.run_for(300 * MILLISECOND);
     run_load(&mut cluster, SECOND / 4);
@@ -80,6 +87,39 @@ fn leader_on_short_links_proposes_weakly_certified_tips_so_a_blocked_lane_delays
     });
     run_load(&mut cluster, SECOND / 2);
     assert!(cluster.results.compute_percentile(96) <= expected_latency);
+}
+
+#[test]
+fn leader_on_short_links_holds_every_lane_only_below_its_load_limit() {
+    // The load costs as much as 6.8 MB/s.
+    for (bytes_per_s, expected_percentages) in [(10_000_000, 96..=96), (3_000_000, 38..=50)] {
+        let mut cluster = Cluster::new(31, ROUND_TRIP, create_short_link_config(bytes_per_s));
+        cluster.replication = Replication::Partial;
+        cluster.run_for(300 * MILLISECOND);
+        run_load(&mut cluster, 3 * SECOND / 2);
+        let percentage = list_verified_percentages(&cluster)[0];
+        assert!(expected_percentages.contains(&percentage), "{bytes_per_s} {percentage}");
+    }
+}
+
+#[test]
+fn members_that_lag_within_the_holder_timeout_lose_their_lanes() {
+    let mut cluster = create_cluster(Replication::Partial, TipMode::Optimistic);
+    run_load(&mut cluster, SECOND / 4);
+    let expected_latency = cluster.results.compute_percentile(50);
+    // One more than the spare holders of the lanes that precede them in ring order.
+    for replica in &mut cluster.replicas[9..12] {
+        replica.batch_queue_delay = 15 * MILLISECOND;
+    }
+    run_load(&mut cluster, 50 * MILLISECOND);
+    assert!(cluster.results.compute_percentile(50) >= expected_latency + 5 * MILLISECOND);
+    run_load(&mut cluster, 3 * SECOND / 2);
+    run_load(&mut cluster, SECOND / 4);
+    assert!(cluster.results.compute_percentile(50) <= expected_latency + 2 * MILLISECOND);
+    let percentages = list_verified_percentages(&cluster);
+    assert_eq!(percentages[9..12], [0; 3], "{percentages:?}");
+    // The others had 12 of the 31 lanes, and take at most one more for each lagging member.
+    assert!(percentages[1..].iter().all(|&share| share <= 48), "{percentages:?}");
 }
 
 #[test]
