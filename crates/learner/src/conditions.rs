@@ -138,7 +138,7 @@ impl Conditions {
         (latency_us * percent / 100).max(MIN_MARGIN_US)
     }
 
-    pub fn export_summary(&self) -> AgreedConditions {
+    pub fn export_summary(&self, host_jitter_us: u32) -> AgreedConditions {
         AgreedConditions {
             requests_per_s: self.requests_per_s,
             round_trip_us: self.round_trip_us,
@@ -146,6 +146,7 @@ impl Conditions {
             egress_permille: self.egress_permille,
             egress_queue_us: self.egress_queue_us,
             tail_latency_us: self.tail_latency_us,
+            host_jitter_us,
         }
     }
 }

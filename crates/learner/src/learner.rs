@@ -146,6 +146,8 @@ impl Learner {
         let model = conditions.as_ref().map(|conditions| {
             create_model(conditions, voter_delays_us, &self.lanes, &active_lanes, &self.tuning)
         });
+        let agreed_conditions =
+            model.map(|model| model.conditions.export_summary(model.compute_host_jitter()));
         let ranking = Ranking {
             standings: self.standings.list_standings(input, conditions.as_ref()),
             records: &self.standings,
@@ -219,7 +221,7 @@ impl Learner {
         }
         Decision {
             configuration: self.configuration.clone(),
-            conditions: conditions.as_ref().map(Conditions::export_summary),
+            conditions: agreed_conditions,
             reasons,
             scores: choice.scores,
         }

@@ -94,6 +94,12 @@ impl Model<'_> {
         (u64::from(self.conditions.least_round_trip_us) * failure_ppm / 10_000) as u32
     }
 
+    /// Returns the mean delay of the active lanes.
+    pub fn compute_host_jitter(&self) -> u32 {
+        let delays = self.active_lanes.iter().map(|&lane| self.lane_delays_us[usize::from(lane)]);
+        delays.sum::<u32>() / self.active_lanes.len().max(1) as u32
+    }
+
     /// Returns when each member holds a round of every active lane.
     fn predict_complete_rounds(&self) -> Times {
         let compute_last_arrival = |voter: usize| {

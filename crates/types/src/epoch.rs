@@ -315,6 +315,9 @@ pub struct AgreedConditions {
     pub egress_permille: u32,
     pub egress_queue_us: u32,
     pub tail_latency_us: u32,
+    /// How much later than its links explain the mean active member is in its slowest tenth of slots.
+    #[serde(default)]
+    pub host_jitter_us: u32,
 }
 
 /// The output of one learning step.

@@ -206,8 +206,9 @@ impl Search {
             }
             Signed { value, signer, signature: Signature::default() }
         });
-        let request_count =
+        let request_count: u64 =
             self.true_reports.iter().map(|report| u64::from(report.offered_per_s)).sum();
+        let request_bytes = request_count * ASSUMED_REQUEST_BYTES;
         DecisionInput {
             epoch: configuration.epoch,
             // Later than every back-off.
@@ -215,7 +216,11 @@ impl Search {
             reports: reports.collect(),
             duration_us: SECOND,
             request_count,
-            request_bytes: request_count * ASSUMED_REQUEST_BYTES,
+            request_bytes,
+            partial_request_bytes: match configuration.replication {
+                Replication::Full => 0,
+                Replication::Partial => request_bytes,
+            },
             ..DecisionInput::default()
         }
     }

@@ -47,9 +47,7 @@ fn estimate_risk(model: &Model, arm: Arm) -> i64 {
     }
     // A request waits for its round before it is sealed. The model has the delay of the slowest
     // lane, but where many lanes vary, the maximum over all has a longer tail than any one.
-    let delays = model.active_lanes.iter().map(|&lane| model.lane_delays_us[usize::from(lane)]);
-    let mean_delay_us = delays.map(i64::from).sum::<i64>() / model.active_lanes.len() as i64;
-    i64::from(model.block_interval_us) + 3 * mean_delay_us
+    i64::from(model.block_interval_us + 3 * model.compute_host_jitter())
 }
 
 impl Scores {
