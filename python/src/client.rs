@@ -5,8 +5,12 @@ use std::time::Duration;
 use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
 use wulan_client::{Client, ClientError, ClientOptions, Lookup, Settlement};
-use wulan_types::{EntryPosition, Operation, QueryAnswer, QueryKind, ReplicaId};
+use wulan_types::{
+    BankAction, EntryPosition, Operation, PageScope, Period, Permissions, Posting, QueryAnswer,
+    QueryKind, ReplicaId, TableRow,
+};
 
+use crate::reports::{ClosedDay, RawRow, Statement, convert_posting};
 use crate::runtime::ProcessRuntime;
 use crate::values::{Cluster, Key, Receipt, Request};
 use crate::{InvalidReceiptError, RefusedError, create_value_error, format_code};
@@ -27,15 +31,58 @@ fn convert_settlement(settlement: Settlement) -> RawResult {
     }
 }
 
-/// The page as JSON, and a receipt for each row or none.
-type RawPage = (String, Vec<Receipt>);
+/// The rows, `next` and `is_complete`.
+type RawPage = (Vec<(RawRow, Option<Receipt>)>, (u64, u32), bool);
+
+#[derive(FromPyObject)]
+enum RawScope {
+    Bank(ReplicaId),
+    Account(String),
+}
+
+#[derive(FromPyObject)]
+enum RawPeriod {
+    Day(u32),
+    Time((u64, u64)),
+}
+
+/// The fields of `wulan.TerminalRow`, `AccountRow` or `CapRow`.
+#[derive(IntoPyObject)]
+enum RawTableRow {
+    Terminal(String, bool, (u32, u32), u64),
+    Account(String, u64, bool),
+    Cap(ReplicaId, Option<u64>, u32, i128),
+}
+
+fn convert_table_row(row: TableRow) -> RawTableRow {
+    match row {
+        TableRow::Terminal { key, is_revoked, permissions } => {
+            let Permissions { first_account, last_account, max_amount } = permissions;
+            RawTableRow::Terminal(
+                key.to_string(),
+                is_revoked,
+                (first_account, last_account),
+                max_amount,
+            )
+        }
+        TableRow::Account { account, balance, is_frozen } => {
+            RawTableRow::Account(account.into(), balance, is_frozen)
+        }
+        TableRow::Cap { bank, debit_cap, day, net_position } => {
+            RawTableRow::Cap(bank, debit_cap, day, net_position)
+        }
+    }
+}
 
 fn convert_read_error(error: ClientError) -> PyErr {
     match error {
         ClientError::Refused(reason) => {
             RefusedError::new_err((format_code(reason), reason.to_string()))
         }
-        ClientError::FalseRow(_) => InvalidReceiptError::new_err(error.to_string()),
+        ClientError::Remittances(cause) => convert_read_error(*cause),
+        ClientError::FalseRow(_) | ClientError::InvalidStatement(_) => {
+            InvalidReceiptError::new_err(error.to_string())
+        }
         _ => PyTimeoutError::new_err(error.to_string()),
     }
 }
@@ -59,7 +106,15 @@ impl Terminal {
     }
 
     fn send_query(&self, python: Python<'_>, kind: QueryKind) -> PyResult<QueryAnswer> {
-        self.runtime.run_future(python, self.client.send_query(kind))?.map_err(convert_read_error)
+        self.run_read(python, self.client.send_query(kind))
+    }
+
+    fn run_read<T: Send>(
+        &self,
+        python: Python<'_>,
+        read: impl Future<Output = Result<T, ClientError>> + Send,
+    ) -> PyResult<T> {
+        self.runtime.run_future(python, read)?.map_err(convert_read_error)
     }
 
     fn read_page(
@@ -68,14 +123,23 @@ impl Terminal {
         kind: QueryKind,
         with_receipts: bool,
     ) -> PyResult<RawPage> {
-        let answer = self.send_query(python, kind)?;
-        let rows = match &answer {
-            QueryAnswer::Page(page) if with_receipts => &page.rows[..],
-            _ => &[],
+        let QueryAnswer::Page(page) = self.send_query(python, kind)? else {
+            return Err(convert_read_error(ClientError::Timeout));
         };
-        let receipts = self.runtime.run_future(python, self.client.prove_rows(rows))?;
-        let receipts = receipts.map_err(convert_read_error)?.into_iter().map(Box::new).map(Receipt);
-        Ok((serde_json::to_string(&answer).map_err(create_value_error)?, receipts.collect()))
+        let proven_rows = if with_receipts { &page.rows[..] } else { &[] };
+        let receipts = self.run_read(python, self.client.prove_rows(proven_rows))?;
+        let mut receipts = receipts.into_iter();
+        let rows = page.rows.iter().map(|row| {
+            let (posting, receipt) = (Posting::from_row(row), receipts.next());
+            let posting =
+                posting.ok_or_else(|| convert_read_error(ClientError::FalseRow(row.position)))?;
+            let remittance = receipt.as_ref().and_then(|receipt| receipt.remittance.clone());
+            Ok((
+                convert_posting(&Posting { remittance, ..posting }),
+                receipt.map(Box::new).map(Receipt),
+            ))
+        });
+        Ok((rows.collect::<PyResult<_>>()?, (page.next.height, page.next.index), page.is_complete))
     }
 }
 
@@ -122,6 +186,59 @@ impl Terminal {
         self.sign_operation(Operation::Balance { account: parse_text(account)? }, &[])
     }
 
+    fn sign_enrolment(
+        &self,
+        enrolment: &str,
+        permissions: Option<(u32, u32, u64)>,
+    ) -> PyResult<Request> {
+        let enrolment = parse_text(enrolment)?;
+        let action = permissions.map_or(
+            BankAction::Enrol(enrolment),
+            |(first_account, last_account, max_amount)| {
+                let permissions = Permissions { first_account, last_account, max_amount };
+                BankAction::EnrolRestricted { enrolment, permissions }
+            },
+        );
+        self.sign_operation(Operation::Bank(action.into()), &[])
+    }
+
+    fn sign_consortium_request(&self, request_json: &str) -> PyResult<Request> {
+        let request = serde_json::from_str(request_json).map_err(create_value_error)?;
+        self.sign_operation(Operation::Consortium(request), &[])
+    }
+
+    fn export_statement(
+        &self,
+        python: Python<'_>,
+        scope: RawScope,
+        period: RawPeriod,
+        with_remittances: bool,
+    ) -> PyResult<Statement> {
+        let scope = match scope {
+            RawScope::Bank(bank) => PageScope::Bank(bank),
+            RawScope::Account(account) => PageScope::Account(parse_text(&account)?),
+        };
+        let period = match period {
+            RawPeriod::Day(day) => Period::Day(day),
+            RawPeriod::Time((from, until)) => Period::Time { from, until },
+        };
+        self.run_read(python, self.client.export_statement(scope, period, with_remittances))
+            .map(Statement)
+    }
+
+    fn read_closed_day(&self, python: Python<'_>, day: u32) -> PyResult<ClosedDay> {
+        self.run_read(python, self.client.read_closed_day(day)).map(ClosedDay)
+    }
+
+    fn list_table(&self, python: Python<'_>, name: &str) -> PyResult<Vec<RawTableRow>> {
+        let table = serde_json::from_value(name.into()).map_err(create_value_error)?;
+        Ok(self
+            .run_read(python, self.client.list_table(table))?
+            .into_iter()
+            .map(convert_table_row)
+            .collect())
+    }
+
     fn submit_requests(
         &self,
         python: Python<'_>,
@@ -153,7 +270,7 @@ impl Terminal {
             create_value_error("the genesis does not list the key; pass its bank")
         })?;
         let lookup = self.client.look_up_reference(bank, parse_text(reference)?);
-        Ok(self.runtime.run_future(python, lookup)?.map_err(convert_read_error)?.map(Receipt))
+        Ok(self.run_read(python, lookup)?.map(Receipt))
     }
 
     fn read_statement(

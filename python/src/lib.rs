@@ -1,6 +1,7 @@
 //! `wulan._native`: the Rust SDK for the Python package. `wulan/_native.pyi` documents it.
 
 mod client;
+mod reports;
 mod runtime;
 mod values;
 
@@ -8,7 +9,12 @@ use pyo3::create_exception;
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
 
-create_exception!(wulan, InvalidReceiptError, PyValueError, "A receipt failed verification.");
+create_exception!(
+    wulan,
+    InvalidReceiptError,
+    PyValueError,
+    "A receipt, a statement or a business day failed verification."
+);
 create_exception!(
     wulan,
     RefusedError,
@@ -20,6 +26,8 @@ create_exception!(
 mod _native {
     #[pymodule_export]
     use super::client::Terminal;
+    #[pymodule_export]
+    use super::reports::{ClosedDay, Statement};
     #[pymodule_export]
     use super::values::{Cluster, Key, Receipt, Request};
     #[pymodule_export]

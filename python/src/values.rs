@@ -3,9 +3,17 @@
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use wulan_types::{Ed25519, Genesis, Outcome, Reference, SignatureScheme, Signer};
+use wulan_types::{
+    Ed25519, Enrolment, Genesis, Outcome, Reference, ReplicaId, SignatureScheme, Signer,
+};
 
+use crate::reports::{ClosedDay, Statement};
 use crate::{InvalidReceiptError, create_value_error, format_code};
+
+fn parse_proof<T: serde::de::DeserializeOwned>(json: &str, description: &str) -> PyResult<T> {
+    serde_json::from_str(json.trim_start_matches('\u{feff}'))
+        .map_err(|error| InvalidReceiptError::new_err(format!("not {description}: {error}")))
+}
 
 #[pyclass(frozen, module = "wulan")]
 pub struct Cluster(pub Arc<wulan_client::Cluster>);
@@ -25,9 +33,7 @@ impl Cluster {
 
     #[pyo3(signature = (receipt_json, request=None))]
     fn verify_receipt(&self, receipt_json: &str, request: Option<&Request>) -> PyResult<Receipt> {
-        let receipt: wulan_types::Receipt =
-            serde_json::from_str(receipt_json.trim_start_matches('\u{feff}'))
-                .map_err(|error| InvalidReceiptError::new_err(format!("not a receipt: {error}")))?;
+        let receipt: wulan_types::Receipt = parse_proof(receipt_json, "a receipt")?;
         if !self.0.verify_receipt(&receipt) {
             return Err(InvalidReceiptError::new_err(format!(
                 "the Merkle path, the remittance or the signatures are invalid for cluster {}",
@@ -42,6 +48,25 @@ impl Cluster {
             )));
         }
         Ok(Receipt(Box::new(receipt)))
+    }
+
+    fn verify_statement(&self, python: Python<'_>, statement_json: &str) -> PyResult<Statement> {
+        python.detach(|| {
+            let statement: wulan_types::Statement = parse_proof(statement_json, "a statement")?;
+            let result = statement.verify_proof(self.0.get_committee());
+            result.map_err(|error| InvalidReceiptError::new_err(error.to_string()))?;
+            Ok(Statement(statement))
+        })
+    }
+
+    fn verify_closed_day(&self, closed_day_json: &str) -> PyResult<ClosedDay> {
+        let closed: wulan_types::ClosedDay = parse_proof(closed_day_json, "a closed day")?;
+        if !(self.0.verify_receipt(&closed.receipt) && closed.verify_positions()) {
+            let message =
+                format!("the receipt does not prove the positions in cluster {}", self.get_id());
+            return Err(InvalidReceiptError::new_err(message));
+        }
+        Ok(ClosedDay(closed))
     }
 }
 
@@ -61,6 +86,10 @@ impl Key {
     #[getter]
     fn get_public_key(&self) -> String {
         self.0.get_public_key().to_string()
+    }
+
+    fn request_enrolment(&self, cluster: &Cluster, bank: ReplicaId) -> String {
+        Enrolment::sign(&*self.0, &cluster.0.get_committee().cluster_id, bank).to_string()
     }
 }
 

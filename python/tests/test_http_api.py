@@ -21,10 +21,10 @@ from local_cluster import TEST_TIMEOUT_S, create_cluster, run_cluster
 
 
 class Api:
-    def __init__(self, network, bank=0):
-        self.address = network.api_addresses[0]
+    def __init__(self, network, bank=0, replica=0, role="terminal"):
+        self.address = network.api_addresses[replica]
         self.signer = http_terminal.Signer(
-            network.cluster.id, network.directory / f"bank-{bank}/terminal.key"
+            network.cluster.id, network.directory / f"bank-{bank}/{role}.key"
         )
         self.document = yaml.safe_load(self.send_call("GET", "/openapi.yaml")[1])
 

@@ -2,11 +2,23 @@
 
 from wulan._client import Client
 from wulan._files import read_cluster, read_key
-from wulan._native import Cluster, InvalidReceiptError, Key, Receipt, RefusedError, Request
-from wulan._results import NetPositions, Page, Result, Row, Status
+from wulan._native import (
+    ClosedDay,
+    Cluster,
+    InvalidReceiptError,
+    Key,
+    Receipt,
+    RefusedError,
+    Request,
+    Statement,
+)
+from wulan._results import AccountRow, CapRow, NetPositions, Page, Result, Row, Status, TerminalRow
 
 __all__ = [
+    "AccountRow",
+    "CapRow",
     "Client",
+    "ClosedDay",
     "Cluster",
     "InvalidReceiptError",
     "Key",
@@ -17,7 +29,9 @@ __all__ = [
     "Request",
     "Result",
     "Row",
+    "Statement",
     "Status",
+    "TerminalRow",
     "read_cluster",
     "read_key",
 ]

@@ -1,9 +1,29 @@
 """One terminal."""
 
+import json
 from collections.abc import Iterable
+from datetime import datetime, timedelta, timezone
 
-from wulan._native import Cluster, Key, Receipt, Request, Terminal
-from wulan._results import NetPositions, Page, Result, Status, parse_net_positions, parse_page
+from wulan._native import ClosedDay, Cluster, Key, Receipt, Request, Statement, Terminal
+from wulan._results import (
+    AccountRow,
+    CapRow,
+    NetPositions,
+    Page,
+    Result,
+    Status,
+    TerminalRow,
+    create_page,
+    parse_net_positions,
+)
+
+_UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
+
+
+def _convert_time(time: datetime) -> int:
+    if time.utcoffset() is None:
+        raise ValueError(f"the time {time} has no time zone")
+    return max(0, (time - _UNIX_EPOCH) // timedelta(microseconds=1))
 
 
 class Client:
@@ -93,7 +113,7 @@ class Client:
         That no row is missing is one replica's word. Like the other reads of history, it raises
         RefusedError or TimeoutError; and InvalidReceiptError for a row that its receipt refutes.
         """
-        return parse_page(*self._terminal.read_statement(account, start, row_limit, with_receipts))
+        return create_page(*self._terminal.read_statement(account, start, row_limit, with_receipts))
 
     def read_feed(
         self,
@@ -104,8 +124,75 @@ class Client:
         with_receipts: bool = True,
     ) -> Page:
         """Like `read_statement`, for all accounts of `bank`."""
-        return parse_page(*self._terminal.read_feed(bank, start, row_limit, with_receipts))
+        return create_page(*self._terminal.read_feed(bank, start, row_limit, with_receipts))
 
     def read_net_positions(self, height: int | None = None) -> NetPositions:
         """Read the net positions after block `height` or the newest, on one replica's word."""
         return parse_net_positions(self._terminal.read_net_positions(height))
+
+    def export_statement(
+        self,
+        account_or_bank: str | int,
+        *,
+        day: int | None = None,
+        start: datetime | None = None,
+        end: datetime | None = None,
+        with_remittances: bool = True,
+    ) -> Statement:
+        """Read the verified and complete statement of an account such as "7-1042", or of a bank.
+
+        Pass a closed business `day`, or the ledger times from `start` up to `end`, which is
+        excluded and defaults to now. It raises RefusedError or TimeoutError.
+        """
+        period: int | tuple[int, int]
+        if day is not None and start is None and end is None:
+            period = day
+        elif day is None and start is not None:
+            period = _convert_time(start), _convert_time(end or datetime.now(timezone.utc))
+        else:
+            raise ValueError("pass either day, or start and optionally end")
+        return self._terminal.export_statement(account_or_bank, period, with_remittances)
+
+    def read_closed_day(self, day: int) -> ClosedDay:
+        """Read the verified positions of `day`. This and the later methods need an admin key."""
+        return self._terminal.read_closed_day(day)
+
+    def sign_proposal(self, proposal_json: str, approval_jsons: Iterable[str]) -> Request:
+        """Sign the submission of the files that `wulan admin propose` and `approve` wrote."""
+        proposal, *approvals = [
+            json.loads(text.removeprefix("\ufeff")) for text in [proposal_json, *approval_jsons]
+        ]
+        request = {"proposal": proposal["proposal"], "approvals": approvals}
+        return self._terminal.sign_consortium_request(json.dumps(request))
+
+    def sign_enrolment(
+        self, enrolment: str, *, accounts: range | None = None, max_amount: int | None = None
+    ) -> Request:
+        """Sign the enrolment that `Key.request_enrolment` returned.
+
+        The key may read and debit the account numbers in `accounts`, by at most `max_amount` in
+        one transfer. A `max_amount` of 0 makes it read-only.
+        """
+        if accounts is None and max_amount is None:
+            return self._terminal.sign_enrolment(enrolment, None)
+        accounts = range(2**32) if accounts is None else accounts
+        if not accounts or accounts.step != 1:
+            raise ValueError(f"accounts is {accounts}, expected a non-empty range with step 1")
+        max_amount = 2**64 - 1 if max_amount is None else max_amount
+        return self._terminal.sign_enrolment(enrolment, (accounts[0], accounts[-1], max_amount))
+
+    def list_terminals(self) -> list[TerminalRow]:
+        """List the bank's terminal keys, unverified."""
+        rows = self._terminal.list_table("terminals")
+        return [
+            TerminalRow(key, is_revoked, range(first, last + 1), max_amount)
+            for key, is_revoked, (first, last), max_amount in rows
+        ]
+
+    def list_accounts(self) -> list[AccountRow]:
+        """List the bank's accounts, unverified."""
+        return [AccountRow(*row) for row in self._terminal.list_table("accounts")]
+
+    def list_caps(self) -> list[CapRow]:
+        """List every bank's debit cap and net position, unverified."""
+        return [CapRow(*row) for row in self._terminal.list_table("caps")]

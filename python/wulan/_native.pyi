@@ -1,11 +1,13 @@
 from collections.abc import Sequence
-from typing import TypeAlias, final
+from typing import Any, TypeAlias, final
+
+from wulan._results import Row
 
 _RawResult: TypeAlias = tuple[str, str | None, Receipt | None]
-_RawPage: TypeAlias = tuple[str, list[Receipt]]
+_RawPage: TypeAlias = tuple[list[tuple[Any, Receipt | None]], tuple[int, int], bool]
 
 class InvalidReceiptError(ValueError):
-    """A receipt failed verification."""
+    """A receipt, a statement or a business day failed verification."""
 
 class RefusedError(Exception):
     """The replicas refused a read. The arguments are the code and a message."""
@@ -25,6 +27,12 @@ class Cluster:
         Raises InvalidReceiptError. A valid receipt may prove a rejection: check `rejection`.
         """
 
+    def verify_statement(self, statement_json: str) -> Statement:
+        """Verify a statement offline. Raises InvalidReceiptError."""
+
+    def verify_closed_day(self, closed_day_json: str) -> ClosedDay:
+        """Verify a business day's positions offline. Raises InvalidReceiptError."""
+
 @final
 class Key:
     """A terminal's Ed25519 key."""
@@ -32,6 +40,8 @@ class Key:
     def __new__(cls, seed: bytes) -> Key: ...
     @property
     def public_key(self) -> str: ...
+    def request_enrolment(self, cluster: Cluster, bank: int) -> str:
+        """Sign this key's consent to join `bank`, for `Client.sign_enrolment`."""
 
 @final
 class Request:
@@ -79,6 +89,43 @@ class Receipt:
     def to_json(self) -> str: ...
 
 @final
+class Statement:
+    """A verified statement: the balances around a period, and all rows in it."""
+
+    @property
+    def account(self) -> str | None:
+        """None in the statement of a whole bank."""
+
+    @property
+    def bank(self) -> int: ...
+    @property
+    def day(self) -> int | None: ...
+    @property
+    def time_range_us(self) -> tuple[int, int] | None:
+        """The start and the excluded end, if `day` is None."""
+
+    @property
+    def opening_balance(self) -> int: ...
+    @property
+    def closing_balance(self) -> int: ...
+    def list_rows(self) -> list[Row]:
+        """The statement proves them, so they have no `receipt`."""
+
+    def to_json(self) -> str: ...
+
+@final
+class ClosedDay:
+    """The verified net positions of a business day, by bank. They sum to zero."""
+
+    @property
+    def day(self) -> int: ...
+    @property
+    def height(self) -> int: ...
+    @property
+    def positions(self) -> list[int]: ...
+    def to_json(self) -> str: ...
+
+@final
 class Terminal:
     def __new__(
         cls, cluster: Cluster, key: Key, replica: int | None, timeout_s: float | None
@@ -92,6 +139,15 @@ class Terminal:
         reference: str | None,
     ) -> Request: ...
     def sign_balance(self, account: str) -> Request: ...
+    def sign_enrolment(
+        self, enrolment: str, permissions: tuple[int, int, int] | None
+    ) -> Request: ...
+    def sign_consortium_request(self, request_json: str) -> Request: ...
+    def export_statement(
+        self, scope: str | int, period: int | tuple[int, int], with_remittances: bool
+    ) -> Statement: ...
+    def read_closed_day(self, day: int) -> ClosedDay: ...
+    def list_table(self, name: str) -> list[Any]: ...
     def submit_requests(self, requests: Sequence[Request]) -> list[_RawResult]: ...
     def look_up(self, request_id: str) -> _RawResult: ...
     def look_up_reference(self, reference: str, bank: int | None) -> Receipt | None: ...

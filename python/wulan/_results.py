@@ -3,7 +3,6 @@
 import json
 from dataclasses import dataclass
 from enum import Enum
-from itertools import zip_longest
 from typing import Any
 
 from wulan._native import Receipt
@@ -78,7 +77,7 @@ class Page:
 
 @dataclass(frozen=True, slots=True)
 class NetPositions:
-    """Each bank's credits minus debits after block `height`.
+    """Each bank's credits minus debits in the business day, after block `height`.
 
     Another bank's position is None, unless the client has an admin key.
     """
@@ -87,42 +86,42 @@ class NetPositions:
     positions: list[int | None]
 
 
+@dataclass(frozen=True, slots=True)
+class TerminalRow:
+    """A terminal key. It is read-only if `max_amount` is 0."""
+
+    public_key: str
+    is_revoked: bool
+    accounts: range
+    max_amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class AccountRow:
+    """An account in one replica's state."""
+
+    account: str
+    balance: int
+    is_frozen: bool
+
+
+@dataclass(frozen=True, slots=True)
+class CapRow:
+    """A bank's debit cap, and its net position in the open business `day`."""
+
+    bank: int
+    debit_cap: int | None
+    day: int
+    net_position: int
+
+
 def parse_net_positions(text: str) -> NetPositions:
     answer = json.loads(text)["net_positions"]
     positions = [None if value == _UNDISCLOSED_POSITION else value for value in answer["positions"]]
     return NetPositions(answer["height"], positions)
 
 
-def parse_page(answer_json: str, receipts: list[Receipt]) -> Page:
-    page = json.loads(answer_json)["page"]
-    rows = [_parse_row(row, receipt) for row, receipt in zip_longest(page["rows"], receipts)]
-    return Page(rows, _parse_position(page["next"]), page["is_complete"])
-
-
-def _parse_position(position: dict[str, int]) -> tuple[int, int]:
-    return position["height"], position["index"]
-
-
-def _parse_row(row: dict[str, Any], receipt: Receipt | None) -> Row:
-    id_fields, operation = row["entry"]["id"], row["entry"]["operation"]
-    names = ["terminal", "created_at", "nonce"]
-    return Row(
-        _parse_position(row["position"]),
-        row["ledger_time"],
-        ":".join(str(id_fields[name]) for name in names if name in id_fields),
-        *_parse_movement(operation),
-        reference=operation.get("referenced_transfer", {}).get("reference"),
-        remittance=receipt.remittance if receipt else None,
-        receipt=receipt,
-    )
-
-
-def _parse_movement(operation: dict[str, Any]) -> tuple[str | None, str | None, int]:
-    match operation:
-        case {"transfer": transfer} | {"referenced_transfer": transfer}:
-            return transfer["from"], transfer["to"], int(transfer["amount"])
-        case {"consortium": {"proposal": {"action": {"issue": issue}}}}:
-            return None, issue["account"], int(issue["amount"])
-        case {"consortium": {"proposal": {"action": {"withdraw": withdrawal}}}}:
-            return withdrawal["account"], None, int(withdrawal["amount"])
-    raise ValueError(f"the replica listed an operation that moves no money: {operation}")
+def create_page(
+    rows: list[tuple[Any, Any]], next_position: tuple[int, int], is_complete: bool
+) -> Page:
+    return Page([Row(*(*fields, receipt)) for fields, receipt in rows], next_position, is_complete)

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use wulan_types::{
-    AccountId, BankAction, Ed25519, Enrolment, Genesis, Operation, PublicKey, ReplicaId,
-    SignatureScheme,
+    AccountId, BankAction, Ed25519, Enrolment, Genesis, Operation, Permissions, PublicKey,
+    ReplicaId, SignatureScheme,
 };
 
 use crate::files::{GenesisFile, read_key_file};
@@ -15,7 +15,9 @@ use crate::output::{Exit, Printer};
 use crate::proposals::{
     ApproveArguments, ProposeCommand, SubmitArguments, run_approve, run_propose, run_submit,
 };
+use crate::tables::{ListArguments, run_list};
 use crate::terminal::{SubmissionArguments, check_bank};
+use crate::transfer::parse_amount;
 
 #[derive(Subcommand)]
 pub enum AdminCommand {
@@ -27,10 +29,12 @@ pub enum AdminCommand {
     Unfreeze(AccountArguments),
     /// Sign an enrolment with a terminal key, for the bank's admin to submit; offline
     RequestEnrolment(RequestEnrolmentArguments),
-    /// Let a terminal key debit and read the bank's accounts
+    /// Let a terminal key debit and read the bank's accounts, or replace its permissions
     Enrol(EnrolmentArguments),
     /// Withdraw a terminal key's rights
     Revoke(RevocationArguments),
+    /// List the bank's terminals or accounts, or every bank's debit cap; trusts one replica
+    List(ListArguments),
     /// Write a proposal for an action that a quorum of banks must approve; offline
     #[command(subcommand)]
     Propose(ProposeCommand),
@@ -64,8 +68,45 @@ pub struct RequestEnrolmentArguments {
 pub struct EnrolmentArguments {
     /// The line that `wulan admin request-enrolment` printed
     enrolment: Enrolment,
+    /// Let the key read, but not debit
+    #[arg(long, conflicts_with = "max_amount")]
+    read_only: bool,
+    /// Let the key read and debit only this account or inclusive range, such as 7-100..7-199
+    #[arg(long, value_name = "FIRST[..LAST]", value_parser = parse_account_range)]
+    accounts: Option<(AccountId, AccountId)>,
+    /// The largest amount of one transfer, in minor units
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
+    max_amount: Option<u64>,
     #[command(flatten)]
     submission: SubmissionArguments,
+}
+
+fn parse_account_range(text: &str) -> Result<(AccountId, AccountId)> {
+    let (first, last) = text.split_once("..").unwrap_or((text, text));
+    let (first, last) = (first.parse()?, last.parse()?);
+    ensure!(first <= last, "account {first} comes after {last}");
+    Ok((first, last))
+}
+
+impl EnrolmentArguments {
+    fn create_action(&self) -> Result<BankAction> {
+        let (enrolment, max_amount) =
+            (self.enrolment, self.read_only.then_some(0).or(self.max_amount));
+        if max_amount.is_none() && self.accounts.is_none() {
+            return Ok(BankAction::Enrol(enrolment));
+        }
+        let mut permissions =
+            Permissions { max_amount: max_amount.unwrap_or(u64::MAX), ..Permissions::UNRESTRICTED };
+        if let Some((first, last)) = self.accounts {
+            let bank = enrolment.bank;
+            ensure!(
+                first.bank == bank && last.bank == bank,
+                "--accounts is {first}..{last}, expected accounts of bank {bank}"
+            );
+            (permissions.first_account, permissions.last_account) = (first.number, last.number);
+        }
+        Ok(BankAction::EnrolRestricted { enrolment, permissions })
+    }
 }
 
 #[derive(Args)]
@@ -88,13 +129,17 @@ pub async fn run_admin(command: AdminCommand, printer: Printer) -> Result<Exit> 
             (BankAction::SetFrozen { account, is_frozen: false }, submission)
         }
         AdminCommand::RequestEnrolment(arguments) => return request_enrolment(arguments, printer),
-        AdminCommand::Enrol(EnrolmentArguments { enrolment, submission }) => {
-            check_enrolment(&enrolment, &submission.terminal.genesis.read_genesis()?)?;
-            (BankAction::Enrol(enrolment), submission)
+        AdminCommand::Enrol(arguments) => {
+            check_enrolment(
+                &arguments.enrolment,
+                &arguments.submission.terminal.genesis.read_genesis()?,
+            )?;
+            (arguments.create_action()?, arguments.submission)
         }
         AdminCommand::Revoke(RevocationArguments { public_key, submission }) => {
             (BankAction::RevokeTerminal { terminal: public_key }, submission)
         }
+        AdminCommand::List(arguments) => return run_list(arguments, printer).await,
         AdminCommand::Propose(command) => return run_propose(command, printer),
         AdminCommand::Approve(arguments) => return run_approve(arguments, printer),
         AdminCommand::Submit(arguments) => return run_submit(arguments, printer).await,

@@ -5,12 +5,16 @@ mod audit;
 mod files;
 mod output;
 mod payment_file;
+mod positions;
 mod proposals;
 mod queries;
 mod receipts;
 mod reference_search;
 mod setup;
+mod spreadsheet;
+mod statement;
 mod status;
+mod tables;
 mod terminal;
 mod testnet;
 mod transfer;
@@ -61,14 +65,18 @@ enum Command {
     Balance(transfer::BalanceArguments),
     /// Find a request, a credit or a reference; the answer carries a proof
     Lookup(queries::LookupArguments),
-    /// List an account's debits and credits, each with its remittance and receipt
+    /// List an account's debits and credits, or export the certified statement of a period
     Statement(queries::StatementArguments),
     /// List all debits and credits of a bank, resumably, each with its remittance and receipt
     Feed(queries::FeedArguments),
-    /// Show each bank's net position at a height; trusts one replica
-    NetPositions(queries::NetPositionsArguments),
+    /// Show each bank's net position at a height, or the certified ones of a business day
+    NetPositions(positions::NetPositionsArguments),
     /// Check a receipt offline, with the genesis alone
     VerifyReceipt(receipts::VerifyReceiptArguments),
+    /// Check a statement offline, with the genesis alone or against stored blocks
+    VerifyStatement(statement::VerifyArguments),
+    /// Check a business day's positions offline, with the genesis alone
+    VerifyPositions(positions::VerifyPositionsArguments),
     /// Show the state of a running replica and of its peers
     Status(status::StatusArguments),
     /// Show why an epoch ran its protocol
@@ -77,6 +85,8 @@ enum Command {
     Audit(audit::AuditArguments),
     /// Search a replica's history and archive for the payments with a reference
     FindPayment(reference_search::FindPaymentArguments),
+    /// Compute a statement offline, from a replica's history or an archive
+    RebuildStatement(statement::RebuildArguments),
     /// Administer a bank's accounts and terminals, or the consortium
     #[command(subcommand)]
     Admin(admin::AdminCommand),
@@ -114,9 +124,12 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
         Command::Statement(arguments) => run_async(queries::run_statement(arguments, printer)),
         Command::Feed(arguments) => run_async(queries::run_feed(arguments, printer)),
         Command::NetPositions(arguments) => {
-            run_async(queries::run_net_positions(arguments, printer))
+            run_async(positions::run_net_positions(arguments, printer))
         }
         Command::VerifyReceipt(arguments) => receipts::run_verify_receipt(arguments, printer),
+        Command::VerifyStatement(arguments) => statement::run_verify(arguments, printer),
+        Command::VerifyPositions(arguments) => positions::run_verify_positions(arguments, printer),
+        Command::RebuildStatement(arguments) => statement::run_rebuild(arguments, printer),
         Command::Status(arguments) => run_async(status::run_status(arguments, printer)),
         Command::Explain(arguments) => audit::run_explain(arguments, printer),
         Command::Audit(arguments) => audit::run_audit(arguments, printer),

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use anyhow::{Context, Result};
 use comfy_table::{Table, presets};
 use serde::Serialize;
 use wulan_types::Micros;
@@ -16,7 +17,7 @@ Exit codes:
   3  rejected: final, the request had no effect and never will
   4  refused: not final, the request may still execute; use `wulan lookup`
   5  unknown: not final, use `wulan lookup`
-  6  a receipt, an approval or the history failed verification
+  6  a receipt, a statement, an approval or the history failed verification
   7  the command took effect, like 0, but its output could not be written";
 
 const OUTPUT_BUFFER_BYTES: usize = 64 * 1024;
@@ -102,6 +103,14 @@ pub fn format_time(time: Micros) -> String {
         Some(Ok(timestamp)) => format!("{timestamp:.3}"),
         _ => format!("{time} µs after the Unix epoch"),
     }
+}
+
+/// Parses a time with its UTC offset, or a date, which stands for its start in UTC.
+pub fn parse_time(text: &str) -> Result<Micros> {
+    let timestamp = text.parse().or_else(|_| format!("{text}T00:00Z").parse()).ok();
+    timestamp.and_then(|time: jiff::Timestamp| time.as_microsecond().try_into().ok()).context(
+        "expected a date such as 2027-01-08, or a time with its offset such as 2027-01-08T09:00+01:00 or 2027-01-08T08:00Z, from 1970 on",
+    )
 }
 
 pub fn format_milliseconds(duration: Micros) -> String {

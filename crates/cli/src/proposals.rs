@@ -29,7 +29,7 @@ pub enum ProposeCommand {
     Issue(FundsArguments),
     /// Remove money from an account
     Withdraw(FundsArguments),
-    /// Limit how far a bank's net position may fall below zero
+    /// Limit how far a bank's net position may fall below zero during a business day
     DebitCap {
         #[arg(long, value_name = "INDEX")]
         bank: ReplicaId,
@@ -39,6 +39,17 @@ pub enum ProposeCommand {
         /// Remove the limit
         #[arg(long, conflicts_with = "cap")]
         remove: bool,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// End the open business day, so that net positions and debit caps count from zero
+    CloseDay {
+        /// The open business day, as `admin list caps` shows it
+        #[arg(long, value_name = "NUMBER", value_parser = crate::statement::parse_day)]
+        day: wulan_types::Day,
+        /// The earliest ledger time of the close, such as 2027-01-08T17:00+01:00 [default: at once]
+        #[arg(long, value_name = "TIME", value_parser = crate::output::parse_time)]
+        not_before: Option<Micros>,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -178,6 +189,14 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
             let limits = ReferenceLimits { window_us: Micros::from(window_hours) * HOUR, capacity };
             limits.validate_ranges().map_err(anyhow::Error::msg)?;
             (ConsortiumAction::SetReferenceLimits { bank, limits }, Some(bank), proposal)
+        }
+        ProposeCommand::CloseDay { day, not_before, proposal } => {
+            let not_before = not_before.unwrap_or(0);
+            ensure!(
+                not_before < get_unix_time() + Micros::from(proposal.valid_hours) * HOUR,
+                "the proposal would expire before --not-before; raise --valid-hours"
+            );
+            (ConsortiumAction::CloseDay { day, not_before }, None, proposal)
         }
         ProposeCommand::Rules { version, proposal } => {
             (ConsortiumAction::ActivateRules { version }, None, proposal)

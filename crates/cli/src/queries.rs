@@ -1,4 +1,4 @@
-//! Reads of history: `lookup`, `statement`, `feed` and `net-positions`.
+//! Reads of history: `lookup`, `statement` and `feed`.
 
 use std::time::Duration;
 
@@ -7,12 +7,13 @@ use clap::Args;
 use serde::Serialize;
 use wulan_client::{ClientError, Lookup};
 use wulan_types::{
-    AccountId, EntryPosition, Height, MAX_PAGE_ROWS, Page, QueryAnswer, QueryKind, Receipt,
-    Reference, Refusal, Remittance, ReplicaId, RequestId, StatementRow, UNDISCLOSED_POSITION,
+    EntryPosition, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, Receipt, Reference, Refusal,
+    Remittance, ReplicaId, RequestId, StatementRow,
 };
 
 use crate::output::{Exit, Printer, format_table, format_time};
 use crate::receipts::{RequestResult, Status, describe_operation, describe_remittance};
+use crate::statement::{ExportArguments, export_statement, parse_scope};
 use crate::terminal::{SubmissionArguments, Terminal, TerminalArguments};
 
 const DEFAULT_PAGE_ROWS: u32 = 100;
@@ -48,7 +49,8 @@ struct PageArguments {
     /// Keep printing pages as new rows appear
     #[arg(long, conflicts_with = "all")]
     follow: bool,
-    /// Omit each row's remittance and receipt, which is faster and leaves the rows unverified
+    /// Omit each row's remittance and receipt, which is faster. Only a statement of a period stays
+    /// verified
     #[arg(long)]
     without_receipts: bool,
     #[command(flatten)]
@@ -56,11 +58,15 @@ struct PageArguments {
 }
 
 #[derive(Args)]
+#[command(group = clap::ArgGroup::new("period").conflicts_with_all(["start", "limit", "all", "follow"]))]
 pub struct StatementArguments {
-    /// An account of the key's bank, such as 7-1042
-    account: AccountId,
+    /// An account of the key's bank such as 7-1042, or the whole bank, such as 7
+    #[arg(value_name = "ACCOUNT_OR_BANK", value_parser = parse_scope)]
+    scope: PageScope,
     #[command(flatten)]
     page: PageArguments,
+    #[command(flatten)]
+    export: ExportArguments,
 }
 
 #[derive(Args)]
@@ -69,15 +75,6 @@ pub struct FeedArguments {
     bank: ReplicaId,
     #[command(flatten)]
     page: PageArguments,
-}
-
-#[derive(Args)]
-pub struct NetPositionsArguments {
-    /// The block after which to read [default: the latest]
-    #[arg(long)]
-    height: Option<Height>,
-    #[command(flatten)]
-    terminal: TerminalArguments,
 }
 
 fn parse_position(text: &str) -> Result<EntryPosition> {
@@ -132,23 +129,27 @@ async fn look_up_request(terminal: &Terminal, id: RequestId) -> RequestResult {
 }
 
 pub async fn run_statement(arguments: StatementArguments, printer: Printer) -> Result<Exit> {
-    let StatementArguments { account, page } = arguments;
-    let terminal = page.terminal.create_terminal(Some(account.bank))?;
-    let create_query = |start, row_limit| QueryKind::Statement { account, start, row_limit };
-    print_pages(&terminal, &page, create_query, printer).await
+    let StatementArguments { scope, export, page } = arguments;
+    let terminal = page.terminal.create_terminal(Some(scope.get_bank()))?;
+    match export.get_period()? {
+        Some(period) => {
+            export_statement(&terminal, (scope, period), &export, !page.without_receipts, printer)
+                .await
+        }
+        None => print_pages(&terminal, &page, scope, printer).await,
+    }
 }
 
 pub async fn run_feed(arguments: FeedArguments, printer: Printer) -> Result<Exit> {
     let FeedArguments { bank, page } = arguments;
     let terminal = page.terminal.create_terminal(Some(bank))?;
-    let create_query = |start, row_limit| QueryKind::Feed { bank, start, row_limit };
-    print_pages(&terminal, &page, create_query, printer).await
+    print_pages(&terminal, &page, PageScope::Bank(bank), printer).await
 }
 
 async fn print_pages(
     terminal: &Terminal,
     arguments: &PageArguments,
-    create_query: impl Fn(EntryPosition, u32) -> QueryKind,
+    scope: PageScope,
     printer: Printer,
 ) -> Result<Exit> {
     let mut start = arguments.start.unwrap_or_default();
@@ -158,7 +159,7 @@ async fn print_pages(
     let row_limit = arguments.limit.unwrap_or(default_limit);
     let (mut oldest_position, mut has_oldest_risen) = (None, false);
     loop {
-        let page = match terminal.client.repeat_query(create_query(start, row_limit)).await {
+        let page = match terminal.client.repeat_query(scope.create_query(start, row_limit)).await {
             Ok(QueryAnswer::Page(page)) => page,
             Ok(_) => bail!("the replica's answer is not a page"),
             // The replica has pruned further since it named its oldest block.
@@ -268,38 +269,4 @@ fn print_page(page: &Page, receipts: &[Receipt], printer: Printer) -> bool {
         );
     }
     printer.print_result(&PageResult { rows, next, is_complete: page.is_complete }, &text)
-}
-
-pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printer) -> Result<Exit> {
-    #[derive(Serialize)]
-    struct PositionsResult {
-        height: Height,
-        positions: Vec<Option<i128>>,
-    }
-    let terminal = arguments.terminal.create_terminal(None)?;
-    let query = QueryKind::NetPositions { height: arguments.height };
-    let result = match terminal.client.send_query(query).await {
-        Ok(QueryAnswer::NetPositions { height, positions }) => {
-            let disclose_position =
-                |position| (position != UNDISCLOSED_POSITION).then_some(position);
-            PositionsResult {
-                height,
-                positions: positions.into_iter().map(disclose_position).collect(),
-            }
-        }
-        Ok(_) => bail!("the replica's answer holds no net positions"),
-        Err(error) => {
-            return Ok(RequestResult::from_error(None, error).print_with_advice("", printer));
-        }
-    };
-    let banks = terminal.genesis.members.iter().zip(&result.positions).enumerate();
-    let rows = banks.map(|(bank, (member, position))| {
-        let position =
-            position.map_or("needs an admin key".into(), |position| position.to_string());
-        [bank.to_string(), member.name.clone(), position]
-    });
-    let table = format_table(["Bank", "Name", "Credits minus debits"], rows);
-    printer
-        .print_result(&result, &format!("Net positions after height {}\n{table}", result.height));
-    Ok(Exit::Success)
 }

@@ -8,8 +8,8 @@ use clap::Args;
 use serde::Serialize;
 use wulan_client::ClientError;
 use wulan_types::{
-    Absence, BankAction, ConsortiumAction, Ed25519, Enrolment, Operation, Outcome, Receipt,
-    Reference, ReferencedTransfer, Refusal, Remittance, RequestId, Signed,
+    Absence, BankAction, ConsortiumAction, Ed25519, Enrolment, Operation, Outcome, Permissions,
+    Receipt, Reference, ReferencedTransfer, Refusal, Remittance, RequestId, Signed,
 };
 
 use crate::files::{GenesisFile, read_json_file};
@@ -97,7 +97,9 @@ impl RequestResult {
     pub fn from_error(id: Option<RequestId>, error: ClientError) -> Self {
         match error {
             ClientError::Refused(reason) => Self::from_refusal(id, reason),
-            ClientError::FalseRow(_) => Self::new(Status::Invalid, id, error),
+            ClientError::FalseRow(_) | ClientError::InvalidStatement(_) => {
+                Self::new(Status::Invalid, id, error)
+            }
             _ => Self::new(Status::Unknown, id, error),
         }
     }
@@ -201,9 +203,25 @@ pub fn describe_operation(operation: &Operation) -> String {
             BankAction::SetFrozen { account, .. } => format!("unfreeze account {account}"),
             BankAction::EnrolTerminal { terminal }
             | BankAction::Enrol(Enrolment { terminal, .. }) => format!("enrol terminal {terminal}"),
+            BankAction::EnrolRestricted { enrolment: Enrolment { terminal, .. }, permissions } => {
+                format!("enrol terminal {terminal} ({})", describe_permissions(permissions))
+            }
             BankAction::RevokeTerminal { terminal } => format!("revoke terminal {terminal}"),
         },
         Operation::Consortium(request) => describe_consortium_action(&request.proposal.action),
+    }
+}
+
+pub fn describe_permissions(permissions: Permissions) -> String {
+    let Permissions { first_account, last_account, max_amount } = permissions;
+    let accounts = match permissions.has_all_accounts() {
+        true => "all accounts".into(),
+        false => format!("account numbers {first_account} to {last_account}"),
+    };
+    match max_amount {
+        0 => format!("{accounts}, read-only"),
+        u64::MAX => format!("{accounts}, any amount"),
+        _ => format!("{accounts}, at most {max_amount} in one transfer"),
     }
 }
 
@@ -224,6 +242,12 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
             limits.capacity,
             limits.window_us as f64 / 3.6e9
         ),
+        ConsortiumAction::CloseDay { day, not_before: 0 } => {
+            format!("close business day {day} at once")
+        }
+        ConsortiumAction::CloseDay { day, not_before } => {
+            format!("close business day {day}, not before {}", format_time(*not_before))
+        }
         ConsortiumAction::ActivateRules { version } => format!("activate rules version {version}"),
         ConsortiumAction::PinReplication(Some(mode)) => format!("pin {mode} replication"),
         ConsortiumAction::PinReplication(None) => "unpin the replication mode".into(),

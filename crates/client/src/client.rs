@@ -228,7 +228,7 @@ impl Client {
     }
 
     pub(crate) async fn look_up_execution(&self, id: RequestId) -> Result<Lookup, ClientError> {
-        match self.run_query(QueryKind::Lookup { id }).await {
+        match self.run_query(QueryKind::Lookup { id }, None).await {
             Completion::Receipt(receipt) => Ok(Lookup::Executed(receipt)),
             Completion::Absent(absences) => Ok(Lookup::NeverExecuted(absences)),
             Completion::Refused(Refusal::Undecided) => Ok(Lookup::Undecided),
@@ -239,7 +239,15 @@ impl Client {
 
     /// Sends a query. Pages and net positions are one replica's word.
     pub async fn send_query(&self, kind: QueryKind) -> Result<QueryAnswer, ClientError> {
-        match self.run_query(kind).await {
+        self.send_query_to(kind, None).await
+    }
+
+    pub(crate) async fn send_query_to(
+        &self,
+        kind: QueryKind,
+        replica: Option<ReplicaId>,
+    ) -> Result<QueryAnswer, ClientError> {
+        match self.run_query(kind, replica).await {
             Completion::Answer(answer) => Ok(*answer),
             Completion::Receipt(receipt) => Ok(QueryAnswer::Receipt(receipt)),
             Completion::Absent(mut absences) => Ok(QueryAnswer::Absence(absences.swap_remove(0))),
@@ -269,10 +277,10 @@ impl Client {
         self.run_submission(submit).map(Resolution::from)
     }
 
-    async fn run_query(&self, kind: QueryKind) -> Completion {
+    async fn run_query(&self, kind: QueryKind, replica: Option<ReplicaId>) -> Completion {
         let timeout = self.0.options.timeout.map_or(DEFAULT_QUERY_TIMEOUT, convert_duration);
         self.run_submission(|terminal, now| {
-            terminal.submit_query(now, get_unix_time(), kind, timeout)
+            terminal.submit_query_to(now, get_unix_time(), kind, replica, timeout)
         })
         .await
     }

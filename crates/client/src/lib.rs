@@ -9,6 +9,7 @@ mod connection;
 mod health;
 mod payments;
 mod settlement;
+mod statements;
 mod terminal;
 mod verifier;
 
@@ -61,4 +62,8 @@ pub enum ClientError {
     Timeout,
     #[error("the replica's row at height {}, index {} differs from its receipt", .0.height, .0.index)]
     FalseRow(EntryPosition),
+    #[error("no replica served the rows of the statement: {0}")]
+    InvalidStatement(#[from] wulan_types::StatementError),
+    #[error("cannot read the remittances of the statement: {0}")]
+    Remittances(Box<ClientError>),
 }

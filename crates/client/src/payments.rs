@@ -40,11 +40,20 @@ pub struct ReferenceStatuses {
 impl Client {
     /// Like [`Self::send_query`], but waits out the refusals that pass by themselves.
     pub async fn repeat_query(&self, kind: QueryKind) -> Result<QueryAnswer, ClientError> {
+        self.repeat_query_to(kind, None).await
+    }
+
+    /// Like [`Self::repeat_query`]. With `replica`, no other replica is asked.
+    pub(crate) async fn repeat_query_to(
+        &self,
+        kind: QueryKind,
+        replica: Option<ReplicaId>,
+    ) -> Result<QueryAnswer, ClientError> {
         let timeout =
             self.0.options.timeout.unwrap_or(Duration::from_micros(DEFAULT_QUERY_TIMEOUT));
         let (started_at, mut backoff) = (Instant::now(), FIRST_BACKOFF);
         loop {
-            match self.send_query(kind.clone()).await {
+            match self.send_query_to(kind.clone(), replica).await {
                 Err(ClientError::Refused(
                     Refusal::Busy | Refusal::NotReady | Refusal::Undecided,
                 )) if started_at.elapsed() < timeout => {}

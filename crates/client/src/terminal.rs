@@ -150,10 +150,23 @@ impl Terminal {
         kind: QueryKind,
         timeout: Micros,
     ) -> Ticket {
+        self.submit_query_to(now, unix_time, kind, None, timeout)
+    }
+
+    /// Like [`Self::submit_query`]. With `replica`, its refusal or failure ends the submission.
+    pub fn submit_query_to(
+        &mut self,
+        now: Micros,
+        unix_time: Micros,
+        kind: QueryKind,
+        replica: Option<ReplicaId>,
+        timeout: Micros,
+    ) -> Ticket {
+        let routing = replica.map_or(Routing::Entry, Routing::Fixed);
         let created_at = self.allocate_creation_time(unix_time);
         let signed = SignedQuery::sign(&*self.signer, self.get_cluster_id(), created_at, kind);
         let digest = signed.query.compute_digest(self.get_cluster_id());
-        self.start_submission(now, digest, ClientMessage::Query(signed), Routing::Entry, timeout)
+        self.start_submission(now, digest, ClientMessage::Query(signed), routing, timeout)
     }
 
     fn create_ticket(&mut self, digest: Digest) -> Ticket {
@@ -188,7 +201,8 @@ impl Terminal {
     /// Returns when to call [`Self::handle_timer`], or `None` if the submission has ended.
     pub fn get_deadline(&self, ticket: Ticket) -> Option<Micros> {
         let submission = self.submissions.get(&ticket)?;
-        Some(submission.retry_at.min(submission.expires_at))
+        let retry_at = if submission.is_pinned() { Micros::MAX } else { submission.retry_at };
+        Some(retry_at.min(submission.expires_at))
     }
 
     /// Retries or ends the submission if its deadline has passed.
@@ -196,7 +210,7 @@ impl Terminal {
         let Some(submission) = self.submissions.get_mut(&ticket) else { return };
         if now >= submission.expires_at {
             self.complete_submission(ticket, Completion::Timeout);
-        } else if now >= submission.retry_at {
+        } else if now >= submission.retry_at && !submission.is_pinned() {
             self.router.hedge_submission(now, &mut self.cluster.lock_health(), submission);
         }
     }
@@ -403,6 +417,9 @@ impl Terminal {
             (QueryKind::NetPositions { .. }, positions @ QueryAnswer::NetPositions { .. }) => {
                 Completion::Answer(Box::new(positions))
             }
+            (kind, answer) if cluster.verifier.verify_report(replica, kind, &answer) => {
+                Completion::Answer(Box::new(answer))
+            }
             _ => return false,
         };
         self.complete_submission(ticket, completion);
@@ -424,6 +441,13 @@ impl Terminal {
         state: AttemptState,
     ) {
         let Some(submission) = self.submissions.get_mut(&ticket) else { return };
+        if submission.is_pinned() && submission.find_attempt(replica).is_some() {
+            let completion = match state {
+                AttemptState::Refused(reason) => Completion::Refused(reason),
+                _ => Completion::Timeout,
+            };
+            return self.complete_submission(ticket, completion);
+        }
         let is_lookup_answer = submission.get_lookup_id().is_some()
             && matches!(state, AttemptState::Absent(_) | AttemptState::Refused(Refusal::Undecided));
         let is_busy = state == AttemptState::Refused(Refusal::Busy) && submission.is_request();

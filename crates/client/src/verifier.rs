@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::RwLock;
 use wulan_types::{
-    BlockCertificate, BlockHeader, BlockReceipts, Committee, EntryPosition, Height, Receipt,
-    ReplicaId, Signable, Signature, SignatureSet,
+    BlockCertificate, BlockHeader, BlockReceipts, Committee, EntryPosition, Height, QueryAnswer,
+    QueryKind, Receipt, ReplicaId, Signable, Signature, SignatureSet,
 };
 
 const MAX_CACHED_HEADERS: usize = 1_024;
@@ -55,6 +55,40 @@ impl Verifier {
                 && self.verify_certificate(certificate)
         };
         !answer.is_empty() && answer.iter().all(verify_block)
+    }
+
+    /// Returns whether `answer` is a valid one of `replica` to a query for a closed day, a summary
+    /// or a table. A continuation must advance.
+    pub(crate) fn verify_report(
+        &self,
+        replica: ReplicaId,
+        kind: &QueryKind,
+        answer: &QueryAnswer,
+    ) -> bool {
+        match (kind, answer) {
+            (QueryKind::ClosedDay { day }, QueryAnswer::ClosedDay(closed)) => {
+                closed.day == *day
+                    && closed.verify_positions()
+                    && self.verify_receipt(&closed.receipt)
+            }
+            (
+                QueryKind::StatementSummary { scope, period, .. },
+                QueryAnswer::StatementSummary(signed),
+            ) => {
+                (signed.signer, signed.value.scope, signed.value.period)
+                    == (replica, *scope, *period)
+                    && (self.committee.create_signed_check(signed))
+                        .is_some_and(|check| self.committee.scheme.verify_strictly(&check))
+            }
+            (
+                QueryKind::StatementSummary { progress, .. },
+                QueryAnswer::StatementProgress(next),
+            ) => progress.as_ref().is_none_or(|previous| previous.value.next < next.value.next),
+            (QueryKind::Table { start, .. }, QueryAnswer::Table(page)) => {
+                page.next.is_none_or(|next| next > *start)
+            }
+            _ => false,
+        }
     }
 
     fn verify_certificate(&self, certificate: &BlockCertificate) -> bool {

@@ -1,6 +1,8 @@
 //! Balances in one dense array, whatever the account numbers are.
 
-use wulan_types::{AccountId, AccountRange, Genesis};
+use std::ops::Range;
+
+use wulan_types::{AccountId, AccountRange, Genesis, ReplicaId};
 
 use crate::paged_array::PagedArray;
 use crate::registry::Registry;
@@ -10,6 +12,10 @@ pub(crate) type AccountKey = u64;
 
 pub(crate) fn pack_account(account: AccountId) -> AccountKey {
     u64::from(account.bank) << 32 | u64::from(account.number)
+}
+
+fn unpack_account(key: AccountKey) -> AccountId {
+    AccountId { bank: (key >> 32) as ReplicaId, number: key as u32 }
 }
 
 /// An existing account, as it was when it was looked up.
@@ -94,6 +100,61 @@ impl Accounts {
 
     pub fn is_frozen(&self, account: AccountId) -> bool {
         self.frozen.find_row(&pack_account(account)).is_some_and(|(_, is_frozen)| is_frozen)
+    }
+
+    /// Returns the lowest index from `start` on that an account of `bank` may have.
+    pub fn find_next_index(&self, bank: ReplicaId, start: usize) -> usize {
+        (self.genesis_ranges.get(usize::from(bank)).into_iter().flatten())
+            .filter(|(range, first_index)| first_index + range.count as usize > start)
+            .map(|&(_, first_index)| first_index)
+            .fold(self.genesis_count, usize::min)
+            .max(start)
+    }
+
+    /// Returns the accounts of `bank` at `indexes`, which are below [`Self::count_accounts`].
+    pub fn iterate_accounts(
+        &self,
+        bank: ReplicaId,
+        indexes: Range<usize>,
+    ) -> impl Iterator<Item = AccountId> {
+        let Range { start, end } = indexes;
+        let get_offsets =
+            move |first_index| start.saturating_sub(first_index)..end.saturating_sub(first_index);
+        let ranges = self.genesis_ranges.get(usize::from(bank)).into_iter().flatten();
+        let genesis_accounts = ranges.flat_map(move |&(range, first_index)| {
+            (get_offsets(first_index).take_while(move |&offset| offset < range.count as usize))
+                .map(move |offset| AccountId { bank, number: range.first_number + offset as u32 })
+        });
+        let opened_accounts = get_offsets(self.genesis_count)
+            .map(|row| unpack_account(self.opened.get_row(row as u32).0))
+            .filter(move |account| account.bank == bank);
+        genesis_accounts.chain(opened_accounts)
+    }
+
+    /// Returns the sum of each bank's balances. Its time depends only on the touched accounts.
+    pub fn sum_balances(&self) -> Vec<u64> {
+        let (mut sums, mut end_indexes) = (Vec::new(), Vec::new());
+        for ranges in &self.genesis_ranges {
+            let (mut sum, mut end_index) = (0u64, end_indexes.last().copied().unwrap_or(0));
+            for (range, _) in ranges {
+                sum = sum.wrapping_add(range.balance.wrapping_mul(range.count.into()));
+                end_index += range.count as usize;
+            }
+            sums.push(sum);
+            end_indexes.push(end_index);
+        }
+        for (first_index, page) in self.balance_offsets.iterate_pages() {
+            for (index, &offset) in (first_index..).zip(page).filter(|(_, offset)| **offset != 0) {
+                let bank = match index.checked_sub(self.genesis_count) {
+                    Some(row) => unpack_account(self.opened.get_row(row as u32).0).bank.into(),
+                    None => end_indexes.partition_point(|&end_index| end_index <= index),
+                };
+                if let Some(sum) = sums.get_mut(bank) {
+                    *sum = sum.wrapping_add(offset);
+                }
+            }
+        }
+        sums
     }
 
     pub fn count_accounts(&self) -> usize {

@@ -4,11 +4,12 @@ use std::borrow::Borrow;
 use std::collections::VecDeque;
 
 use wulan_types::{
-    AccountId, CompactRequest, Digest, Entry, EntryPosition, Genesis, Height, Micros, Outcome,
-    Parameters, ProtocolRules, PublicKey, Reference, ReferenceLimits, ReferenceStatus,
+    Access, AccountId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height, Micros,
+    Outcome, Parameters, ProtocolRules, PublicKey, Reference, ReferenceLimits, ReferenceStatus,
     ReferencedTransfer, Refusal, Rejection, ReplicaId, RequestId, RulesVersion,
 };
 
+use crate::CommittedView;
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
 use crate::references::PaymentDigests;
 use crate::state::{Authority, Role, State, Totals, Undo};
@@ -115,11 +116,15 @@ impl Ledger {
             previous_totals,
             undo_log: std::mem::take(&mut self.state.undo_log),
         });
+        let net_positions = self.state.totals.banks.iter().map(|bank| bank.net_position).collect();
+        if self.state.is_day_end(height) {
+            self.state.reset_net_positions();
+        }
         let totals = &self.state.totals;
         BlockExecution {
             entries,
             refusals,
-            net_positions: totals.banks.iter().map(|bank| bank.net_position).collect(),
+            net_positions,
             protocol_rules: totals.protocol_rules.clone(),
             approved_rules_version: totals.approved_rules_version,
             pinned_replication: totals.pinned_replication,
@@ -264,10 +269,30 @@ impl Ledger {
         self.state.totals.approved_rules_version
     }
 
+    /// Returns the number of closed business days.
+    pub fn count_closed_days(&self) -> Day {
+        self.state.closed_days.get_row_count()
+    }
+
+    /// Returns the state without the uncommitted blocks.
+    pub fn view_committed(&self) -> CommittedView<'_> {
+        let blocks = &self.uncommitted_blocks;
+        CommittedView {
+            state: &self.state,
+            totals: blocks.front().map_or(&self.state.totals, |block| &block.previous_totals),
+            undo_logs: blocks.iter().map(|block| &block.undo_log[..]).collect(),
+        }
+    }
+
     /// Returns the bank of an enrolled terminal or an admin key.
     pub fn get_bank(&self, key: &PublicKey) -> Option<ReplicaId> {
+        self.get_access(key).map(|access| access.bank)
+    }
+
+    /// Returns the rights of an enrolled terminal or an admin key.
+    pub fn get_access(&self, key: &PublicKey) -> Option<Access> {
         let authority = self.state.find_authority(key)?;
-        (authority.role != Role::Revoked).then_some(authority.bank)
+        (authority.role != Role::Revoked).then_some(authority.get_access())
     }
 
     /// Returns the bank of a key, also after its revocation.

@@ -5,6 +5,7 @@
 //! they omit. So the random hash keys never reach an output.
 
 mod accounts;
+mod committed;
 mod duplicates;
 mod hash_index;
 mod ledger;
@@ -16,6 +17,7 @@ mod snapshot;
 mod state;
 mod version_1;
 
+pub use committed::CommittedView;
 pub use ledger::{Admission, BlockExecution, Ledger};
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
 pub use references::REFERENCE_PAGE_LENGTH;

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use wulan_types::{
     AccountId, BASE_RULES_VERSION, BankAction, ConsortiumAction, ConsortiumRequest, Enrolment,
-    EntryPosition, Leadership, Operation, Outcome, ProtocolKind, ProtocolRules, PublicKey,
-    ReferenceStatus, ReferencedTransfer, Rejection, ReplicaId, Signable, get_quorum,
+    EntryPosition, Height, Leadership, Operation, Outcome, Permissions, ProtocolKind,
+    ProtocolRules, PublicKey, ReferenceStatus, ReferencedTransfer, Rejection, ReplicaId, Signable,
+    get_quorum,
 };
 
 use crate::accounts::{Account, pack_account};
@@ -34,17 +35,22 @@ impl State {
         operation: &Operation,
         position: EntryPosition,
     ) -> Result<Outcome, Rejection> {
+        let access = authority.get_access();
+        let max_amount = access.permissions.max_amount;
         match operation {
             &Operation::Transfer { from, to, amount } => {
-                require_condition(from.bank == authority.bank, Rejection::NotAuthorized)?;
-                self.apply_transfer(from, to, amount).map(|()| Outcome::Settled)
+                require_condition(access.can_debit_account(from), Rejection::NotAuthorized)?;
+                self.apply_transfer(from, to, amount, max_amount).map(|()| Outcome::Settled)
             }
             Operation::ReferencedTransfer(transfer) => {
-                require_condition(transfer.from.bank == authority.bank, Rejection::NotAuthorized)?;
-                self.apply_referenced_transfer(transfer, position)
+                require_condition(
+                    access.can_debit_account(transfer.from),
+                    Rejection::NotAuthorized,
+                )?;
+                self.apply_referenced_transfer(transfer, max_amount, position)
             }
             &Operation::Balance { account } => {
-                require_condition(account.bank == authority.bank, Rejection::NotAuthorized)?;
+                require_condition(access.can_read_account(account), Rejection::NotAuthorized)?;
                 Ok(Outcome::Balance(self.get_account(account)?.balance))
             }
             _ if authority.role != Role::Admin => Err(Rejection::NotAuthorized),
@@ -52,7 +58,7 @@ impl State {
                 self.apply_bank_action(authority.bank, action).map(|()| Outcome::Applied)
             }
             Operation::Consortium(request) => {
-                self.apply_consortium_request(request).map(|()| Outcome::Applied)
+                self.apply_consortium_request(request, position.height).map(|()| Outcome::Applied)
             }
         }
     }
@@ -71,8 +77,10 @@ impl State {
         from: AccountId,
         to: AccountId,
         amount: u64,
+        max_amount: u64,
     ) -> Result<(), Rejection> {
         require_condition(amount > 0, Rejection::InvalidAmount)?;
+        require_condition(amount <= max_amount, Rejection::AmountLimitExceeded)?;
         require_condition(from != to, Rejection::SameAccount)?;
         let debited = self.get_account(from)?;
         require_condition(!self.accounts.is_frozen(from), Rejection::AccountFrozen)?;
@@ -101,6 +109,7 @@ impl State {
     fn apply_referenced_transfer(
         &mut self,
         transfer: &ReferencedTransfer,
+        max_amount: u64,
         position: EntryPosition,
     ) -> Result<Outcome, Rejection> {
         let (bank, ledger_time) = (transfer.from.bank, self.totals.ledger_time);
@@ -112,7 +121,7 @@ impl State {
             ReferenceStatus::Conflict(_) => Err(Rejection::ReferenceConflict),
             ReferenceStatus::Unused => {
                 require_condition(!table.is_full(ledger_time), Rejection::ReferenceTableFull)?;
-                self.apply_transfer(transfer.from, transfer.to, transfer.amount)?;
+                self.apply_transfer(transfer.from, transfer.to, transfer.amount, max_amount)?;
                 self.references[usize::from(bank)].insert_payment(payment, position, ledger_time);
                 self.undo_log.push(Undo::Reference(bank));
                 Ok(Outcome::Settled)
@@ -135,31 +144,47 @@ impl State {
                 Undo::Frozen(self.accounts.frozen.set_value(pack_account(account), is_frozen))
             }
             BankAction::EnrolTerminal { .. } => return Err(Rejection::ProofRequired),
-            // The proof was verified with the request's signature.
-            BankAction::Enrol(Enrolment { bank: named_bank, terminal, .. }) => {
-                require_condition(named_bank == bank, Rejection::NotAuthorized)?;
-                require_condition(!terminal.is_weak(), Rejection::InvalidArgument)?;
-                match self.find_authority(&terminal) {
-                    Some(authority) => require_condition(
-                        authority.bank == bank && authority.role == Role::Revoked,
-                        Rejection::AlreadyExists,
-                    )?,
-                    None => {
-                        let totals = self.get_bank_totals(bank)?;
-                        increment_count(&mut totals.enrolled_key_count, MAX_ENROLLED_KEYS)?;
-                    }
-                }
-                Undo::Key(self.keys.set_value(terminal, Authority { bank, role: Role::Terminal }))
+            BankAction::Enrol(enrolment) => self.enrol_terminal(bank, enrolment, None)?,
+            BankAction::EnrolRestricted { enrolment, permissions } => {
+                self.enrol_terminal(bank, enrolment, Some(permissions))?
             }
             BankAction::RevokeTerminal { terminal } => {
                 let authority = self.find_authority(&terminal).ok_or(Rejection::InvalidArgument)?;
                 let is_own_terminal = authority.bank == bank && authority.role != Role::Admin;
                 require_condition(is_own_terminal, Rejection::NotAuthorized)?;
-                Undo::Key(self.keys.set_value(terminal, Authority { bank, role: Role::Revoked }))
+                Undo::Key(
+                    self.keys.set_value(terminal, Authority { role: Role::Revoked, ..authority }),
+                )
             }
         };
         self.undo_log.push(undo);
         Ok(())
+    }
+
+    /// The proof was verified with the request's signature. Only explicit `permissions` replace
+    /// those of an enrolled key, so that a repeated `Enrol` cannot lift a restriction.
+    fn enrol_terminal(
+        &mut self,
+        bank: ReplicaId,
+        Enrolment { bank: named_bank, terminal, .. }: Enrolment,
+        permissions: Option<Permissions>,
+    ) -> Result<Undo, Rejection> {
+        let (is_explicit, permissions) = (permissions.is_some(), permissions.unwrap_or_default());
+        require_condition(named_bank == bank, Rejection::NotAuthorized)?;
+        let is_valid = !terminal.is_weak() && permissions.first_account <= permissions.last_account;
+        require_condition(is_valid, Rejection::InvalidArgument)?;
+        match self.find_authority(&terminal) {
+            Some(Authority { bank: owner, role, .. }) => require_condition(
+                owner == bank && (role == Role::Revoked || (role == Role::Terminal && is_explicit)),
+                Rejection::AlreadyExists,
+            )?,
+            None => {
+                let totals = self.get_bank_totals(bank)?;
+                increment_count(&mut totals.enrolled_key_count, MAX_ENROLLED_KEYS)?;
+            }
+        }
+        let authority = Authority { permissions, ..Authority::new(bank, Role::Terminal) };
+        Ok(Undo::Key(self.keys.set_value(terminal, authority)))
     }
 
     pub fn find_authority(&self, key: &PublicKey) -> Option<Authority> {
@@ -167,7 +192,11 @@ impl State {
     }
 
     /// The approvals' signatures were verified with the request's.
-    fn apply_consortium_request(&mut self, request: &ConsortiumRequest) -> Result<(), Rejection> {
+    fn apply_consortium_request(
+        &mut self,
+        request: &ConsortiumRequest,
+        height: Height,
+    ) -> Result<(), Rejection> {
         let approving_banks: BTreeSet<_> = (request.approvals.iter())
             .filter_map(|approval| self.find_authority(&approval.key))
             .filter(|authority| authority.role == Role::Admin)
@@ -180,27 +209,40 @@ impl State {
         require_condition(is_new, Rejection::AlreadyExists)?;
         let is_current = self.totals.ledger_time <= request.proposal.expires_at;
         require_condition(is_current, Rejection::ProposalExpired)?;
-        self.apply_consortium_action(&request.proposal.action)?;
+        self.apply_consortium_action(&request.proposal.action, height)?;
         self.undo_log.push(Undo::Proposal(self.applied_proposals.set_value(digest, ())));
         Ok(())
     }
 
     /// A freeze does not apply here, so that one bank cannot veto the consortium.
-    fn apply_consortium_action(&mut self, action: &ConsortiumAction) -> Result<(), Rejection> {
+    fn apply_consortium_action(
+        &mut self,
+        action: &ConsortiumAction,
+        height: Height,
+    ) -> Result<(), Rejection> {
         match *action {
             ConsortiumAction::Issue { account, amount } => {
                 require_condition(amount > 0, Rejection::InvalidAmount)?;
-                let account = self.get_account(account)?;
+                let (bank, account) = (account.bank, self.get_account(account)?);
                 self.totals.supply =
                     self.totals.supply.checked_add(amount).ok_or(Rejection::InvalidAmount)?;
+                self.get_bank_totals(bank)?.base_balance += i128::from(amount);
                 self.set_balance(account, account.balance + amount);
             }
             ConsortiumAction::Withdraw { account, amount } => {
                 require_condition(amount > 0, Rejection::InvalidAmount)?;
-                let account = self.get_account(account)?;
+                let (bank, account) = (account.bank, self.get_account(account)?);
                 require_condition(account.balance >= amount, Rejection::InsufficientFunds)?;
                 self.totals.supply -= amount;
+                self.get_bank_totals(bank)?.base_balance -= i128::from(amount);
                 self.set_balance(account, account.balance - amount);
+            }
+            ConsortiumAction::CloseDay { day, not_before } => {
+                let is_open =
+                    day == self.closed_days.get_row_count() + 1 && !self.is_day_end(height);
+                require_condition(is_open, Rejection::WrongDay)?;
+                require_condition(self.totals.ledger_time >= not_before, Rejection::CloseTooEarly)?;
+                self.undo_log.push(Undo::ClosedDay(self.closed_days.set_value(day, height)));
             }
             ConsortiumAction::SetDebitCap { bank, cap } => {
                 self.get_bank_totals(bank)?.debit_cap = cap;

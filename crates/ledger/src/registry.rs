@@ -20,8 +20,9 @@ impl<K: Copy + Default, V: Copy + Default> Rows<K, V> {
 
 /// What reverts one [`Registry::set_value`].
 pub(crate) struct Change<V> {
-    row: u32,
-    previous_value: Option<V>,
+    pub row: u32,
+    /// `None` if the change added the row.
+    pub previous_value: Option<V>,
 }
 
 /// A key keeps its row number for good. Only a rollback removes keys.
@@ -80,6 +81,10 @@ impl<K: Copy + Default + Eq + Hash, V: Copy + Default> Registry<K, V> {
                 self.rows.row_count -= 1;
             }
         }
+    }
+
+    pub fn get_row(&self, row: u32) -> (K, V) {
+        self.rows.array.get_element(row as usize)
     }
 
     pub fn get_row_count(&self) -> u32 {

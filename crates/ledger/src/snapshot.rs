@@ -3,8 +3,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Chunk, DecodeError, Digest, Genesis, MAX_CHUNK_BYTES, Micros, PublicKey, ReferenceLimits,
-    ReplicaId, RulesVersion, encode_into,
+    Chunk, Day, DecodeError, Digest, Genesis, Height, MAX_CHUNK_BYTES, Micros, Permissions,
+    PublicKey, ReferenceLimits, ReplicaId, RulesVersion, encode_into,
 };
 
 use crate::Ledger;
@@ -37,6 +37,8 @@ enum Item {
     ApprovedRulesVersion(RulesVersion),
     ExecutionWithNonce(Execution, u64),
     PinnedReplication(wulan_types::Replication),
+    RestrictedKey(PublicKey, Authority, Permissions),
+    ClosedDay(Day, Height),
 }
 
 /// The ledger at one height. It shares unchanged pages with the live ledger.
@@ -47,6 +49,7 @@ pub struct LedgerSnapshot {
     opened: Rows<AccountKey, ()>,
     frozen: Rows<AccountKey, bool>,
     applied_proposals: Rows<Digest, ()>,
+    closed_days: Rows<Day, Height>,
     balance_offsets: PagedArray<u64>,
     executions: ExecutionLog,
     references: Vec<(ReferenceLimits, ReferenceLog)>,
@@ -87,10 +90,16 @@ impl LedgerSnapshot {
                 0 => Item::Execution(*execution),
                 nonce => Item::ExecutionWithNonce(*execution, nonce),
             });
-        (self.keys.iterate_rows().map(|(key, authority)| Item::Key(key, authority)))
-            .chain(self.opened.iterate_rows().map(|(key, ())| Item::OpenedAccount(key)))
+        let keys = self.keys.iterate_rows().map(|(key, authority)| match authority.permissions {
+            Permissions::UNRESTRICTED => Item::Key(key, authority),
+            permissions => Item::RestrictedKey(key, authority, permissions),
+        });
+        keys.chain(self.opened.iterate_rows().map(|(key, ())| Item::OpenedAccount(key)))
             .chain(self.frozen.iterate_rows().map(|(key, is_frozen)| Item::Frozen(key, is_frozen)))
             .chain(self.applied_proposals.iterate_rows().map(|row| Item::AppliedProposal(row.0)))
+            .chain(
+                self.closed_days.iterate_rows().map(|(day, height)| Item::ClosedDay(day, height)),
+            )
             .chain(balances)
             .chain(executions)
             .chain(
@@ -113,6 +122,7 @@ impl Ledger {
             opened: state.accounts.opened.share_rows(),
             frozen: state.accounts.frozen.share_rows(),
             applied_proposals: state.applied_proposals.share_rows(),
+            closed_days: state.closed_days.share_rows(),
             balance_offsets: state.accounts.balance_offsets.clone(),
             executions: self.duplicates.share_log(),
             references: state
@@ -142,6 +152,7 @@ impl Ledger {
                 ledger.restore_item(item)?;
                 if is_last {
                     ledger.state.references.iter_mut().for_each(ReferenceTable::rebuild_index);
+                    ledger.state.derive_base_balances();
                     return Ok(ledger);
                 }
             }
@@ -159,6 +170,10 @@ impl Ledger {
         let state = &mut self.state;
         match item {
             Item::Key(key, authority) => _ = state.keys.set_value(key, authority),
+            Item::RestrictedKey(key, authority, permissions) => {
+                state.keys.set_value(key, Authority { permissions, ..authority });
+            }
+            Item::ClosedDay(day, height) => _ = state.closed_days.set_value(day, height),
             Item::OpenedAccount(key) => _ = state.accounts.opened.set_value(key, ()),
             Item::Frozen(key, is_frozen) => _ = state.accounts.frozen.set_value(key, is_frozen),
             Item::AppliedProposal(digest) => _ = state.applied_proposals.set_value(digest, ()),

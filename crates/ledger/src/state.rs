@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Digest, Genesis, Micros, ProtocolRules, PublicKey, ReferenceLimits, ReplicaId, RulesVersion,
+    Access, Day, Digest, Genesis, Height, Micros, Permissions, ProtocolRules, PublicKey,
+    ReferenceLimits, ReplicaId, RulesVersion,
 };
 
 use crate::accounts::{Account, Accounts};
@@ -22,11 +23,33 @@ pub(crate) enum Role {
 pub(crate) struct Authority {
     pub bank: ReplicaId,
     pub role: Role,
+    /// A snapshot item of its own, which version 1 lacks.
+    #[borsh(skip)]
+    pub permissions: Permissions,
+}
+
+impl Authority {
+    pub fn new(bank: ReplicaId, role: Role) -> Self {
+        Self { bank, role, permissions: Permissions::UNRESTRICTED }
+    }
+
+    /// Requires that the key is not revoked.
+    pub fn get_access(self) -> Access {
+        Access {
+            bank: self.bank,
+            is_admin: self.role == Role::Admin,
+            permissions: self.permissions,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BankTotals {
+    /// Credits minus debits against other banks during the open business day.
     pub net_position: i128,
+    /// The sum of the bank's balances minus `net_position`, so that no transfer changes it.
+    #[borsh(skip)]
+    pub base_balance: i128,
     pub debit_cap: Option<u64>,
     pub opened_account_count: u32,
     pub enrolled_key_count: u32,
@@ -54,6 +77,7 @@ pub(crate) enum Undo {
     Frozen(Change<bool>),
     Key(Change<Authority>),
     Proposal(Change<()>),
+    ClosedDay(Change<Height>),
     Reference(ReplicaId),
     ReferenceLimits(ReplicaId, ReferenceLimits),
 }
@@ -65,6 +89,8 @@ pub(crate) struct State {
     pub keys: Registry<PublicKey, Authority>,
     /// The digests of consortium proposals that took effect.
     pub applied_proposals: Registry<Digest, ()>,
+    /// The last block of each closed business day.
+    pub closed_days: Registry<Day, Height>,
     /// One table for each bank.
     pub references: Vec<ReferenceTable>,
     /// The changes of the block that is executing.
@@ -75,15 +101,15 @@ impl State {
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let mut keys = Registry::default();
         for (bank, member) in (0..).zip(&genesis.members) {
-            keys.set_value(member.admin_key, Authority { bank, role: Role::Admin });
+            keys.set_value(member.admin_key, Authority::new(bank, Role::Admin));
             for terminal in &member.terminals {
-                keys.set_value(*terminal, Authority { bank, role: Role::Terminal });
+                keys.set_value(*terminal, Authority::new(bank, Role::Terminal));
             }
         }
         let supply = (genesis.members.iter().flat_map(|member| &member.accounts))
             .map(|range| range.balance.saturating_mul(range.count.into()))
             .fold(0, u64::saturating_add);
-        Self {
+        let mut state = Self {
             cluster_id: genesis.compute_cluster_id(),
             totals: Totals {
                 ledger_time: 0,
@@ -96,10 +122,32 @@ impl State {
             accounts: Accounts::from_genesis(genesis),
             keys,
             applied_proposals: Registry::default(),
+            closed_days: Registry::default(),
             references: (0..genesis.members.len() as ReplicaId)
                 .map(|bank| ReferenceTable::new(bank, genesis.get_reference_limits()))
                 .collect(),
             undo_log: Vec::new(),
+        };
+        state.derive_base_balances();
+        state
+    }
+
+    /// Sets each `base_balance`, which snapshots omit, from the accounts.
+    pub fn derive_base_balances(&mut self) {
+        for (bank, sum) in self.totals.banks.iter_mut().zip(self.accounts.sum_balances()) {
+            bank.base_balance = i128::from(sum).wrapping_sub(bank.net_position);
+        }
+    }
+
+    /// Returns whether block `height` has closed a business day.
+    pub fn is_day_end(&self, height: Height) -> bool {
+        let latest_day = self.closed_days.find_row(&self.closed_days.get_row_count());
+        latest_day.is_some_and(|(_, last_height)| last_height == height)
+    }
+
+    pub fn reset_net_positions(&mut self) {
+        for bank in &mut self.totals.banks {
+            bank.base_balance += std::mem::take(&mut bank.net_position);
         }
     }
 
@@ -116,6 +164,7 @@ impl State {
                 Undo::Frozen(change) => self.accounts.frozen.revert_change(change),
                 Undo::Key(change) => self.keys.revert_change(change),
                 Undo::Proposal(change) => self.applied_proposals.revert_change(change),
+                Undo::ClosedDay(change) => self.closed_days.revert_change(change),
                 Undo::Reference(bank) => self.references[usize::from(bank)].revert_insertion(),
                 Undo::ReferenceLimits(bank, limits) => {
                     self.references[usize::from(bank)].limits = limits;

@@ -89,10 +89,10 @@ impl State {
             }
             BankAction::EnrolTerminal { terminal } => {
                 totals.enrolled_key_count += u32::from(self.keys.find_row(&terminal).is_none());
-                self.keys.set_value(terminal, Authority { bank, role: Role::Terminal });
+                self.keys.set_value(terminal, Authority::new(bank, Role::Terminal));
             }
             BankAction::RevokeTerminal { terminal } => {
-                self.keys.set_value(terminal, Authority { bank, role: Role::Revoked });
+                self.keys.set_value(terminal, Authority::new(bank, Role::Revoked));
             }
             _ => return None,
         }
@@ -104,10 +104,12 @@ impl State {
             ConsortiumAction::Issue { account, amount } => {
                 self.totals.supply = self.totals.supply.checked_add(amount)?;
                 self.change_balance(account, |balance| balance.checked_add(amount))?;
+                self.totals.banks[usize::from(account.bank)].base_balance += i128::from(amount);
             }
             ConsortiumAction::Withdraw { account, amount } => {
                 self.totals.supply = self.totals.supply.checked_sub(amount)?;
                 self.change_balance(account, |balance| balance.checked_sub(amount))?;
+                self.totals.banks[usize::from(account.bank)].base_balance -= i128::from(amount);
             }
             ConsortiumAction::SetDebitCap { bank, cap } => {
                 self.totals.banks.get_mut(usize::from(bank))?.debit_cap = cap;

@@ -65,6 +65,8 @@ pub(crate) struct Gateway {
 /// What the gateway needs to know of the rest of the replica.
 pub(crate) struct GatewayInputs<'a> {
     pub ledger: &'a Ledger,
+    /// The latest block that `ledger` has committed.
+    pub committed_height: Height,
     pub certified_height: Height,
     pub certified_at: Micros,
     /// Whether the replica's lane runs and its state is current.

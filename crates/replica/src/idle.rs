@@ -24,7 +24,7 @@ const BUSY_REQUEST_COUNT: usize = 5;
 const MAX_CLOCK_DRIFT: u64 = SECOND;
 const MAX_DEFERRED_LOOKUPS: usize = 1_024;
 
-/// A lookup of a request that has expired by the clock, but not yet by ledger time.
+/// A query about a request or a period that has expired by the clock, but not yet by ledger time.
 pub(crate) struct DeferredLookup {
     pub connection: ConnectionId,
     pub digest: Digest,

@@ -1,18 +1,20 @@
 //! Reads of history for terminals.
 
 mod receipts;
+mod statements;
 
 use std::ops::RangeInclusive;
 
 use wulan_types::{
-    Absence, Block, CertifiedBlock, Digest, EntryPosition, Height, Keyring, MAX_PAGE_ROWS,
-    MAX_STATUS_TRANSFERS, Micros, PageScope, Query, QueryAnswer, QueryKind, Receipt,
+    Absence, Access, Block, CertifiedBlock, ClosedDay, Day, Digest, EntryPosition, Height, Keyring,
+    MAX_PAGE_ROWS, MAX_STATUS_TRANSFERS, Micros, PageScope, Query, QueryAnswer, QueryKind, Receipt,
     ReferenceStatus, ReferencedTransfer, Refusal, ReplicaId, RequestId, RequestSearch, SECOND,
     ServerMessage, Store, UNDISCLOSED_POSITION,
 };
 
 pub(crate) use self::receipts::IncompleteReceipts;
 use self::receipts::plan_receipts;
+use self::statements::{SummaryRead, plan_summary};
 use crate::ConnectionId;
 use crate::context::Context;
 use crate::gateway::{Gateway, GatewayInputs};
@@ -51,14 +53,16 @@ pub(crate) enum ReadKind {
         only_bank: Option<ReplicaId>,
     },
     Receipts {
-        bank: ReplicaId,
+        access: Access,
         positions: Vec<EntryPosition>,
     },
-    /// A lookup of another bank's request, which `bank` may read only if it is the payee.
-    Credit {
-        bank: ReplicaId,
+    /// A lookup whose receipt is disclosed only if it moved money in an account of `access`.
+    Filtered {
+        access: Access,
         lookup: Box<ReadKind>,
     },
+    ClosedDay(Height),
+    Summary(SummaryRead),
 }
 
 /// How a query gets its answer.
@@ -77,6 +81,15 @@ fn create_positions_answer(block: &Block, only_bank: Option<ReplicaId>) -> Query
         if only_bank.is_none_or(|own| own == bank) { position } else { UNDISCLOSED_POSITION }
     });
     QueryAnswer::NetPositions { height: block.header.height, positions: positions.collect() }
+}
+
+/// Returns the height of the last block of `day`.
+fn find_certified_day_end(inputs: &GatewayInputs, day: Day) -> Result<Height, Refusal> {
+    match inputs.ledger.view_committed().find_day_end(day) {
+        Some(height) if height <= inputs.certified_height => Ok(height),
+        _ if day <= inputs.ledger.count_closed_days() => Err(Refusal::Undecided),
+        _ => Err(Refusal::PeriodOpen),
+    }
 }
 
 pub(crate) fn find_execution_index(block: &Block, id: &RequestId) -> Option<u32> {
@@ -129,20 +142,30 @@ impl Read {
             ReadKind::NetPositions { height, only_bank } => store
                 .read_block(height)
                 .map(|(block, _)| create_answer(create_positions_answer(&block, only_bank))),
-            ReadKind::Receipts { bank, positions } => {
+            ReadKind::ClosedDay(height) => store
+                .read_block(height)
+                .and_then(|(block, certificate)| {
+                    ClosedDay::from_block(&CertifiedBlock::new(block, certificate))
+                })
+                .map(|closed_day| create_answer(QueryAnswer::ClosedDay(closed_day.into()))),
+            ReadKind::Summary(read) => Some(match read.read_summary(store, keyring) {
+                Ok(answer) => create_answer(answer),
+                Err(reason) => ServerMessage::Refusal { digest, reason },
+            }),
+            ReadKind::Receipts { access, positions } => {
                 let mut receipts = IncompleteReceipts::new(connection, digest);
-                Some(match receipts.read_positions(store, bank, &positions) {
+                Some(match receipts.read_positions(store, access, &positions) {
                     Err(reason) => ServerMessage::Refusal { digest, reason },
                     Ok(()) if receipts.is_complete() => receipts.create_reply(&[], false),
                     Ok(()) => return TaskResult::IncompleteRead(receipts.into()),
                 })
             }
-            ReadKind::Credit { bank, lookup } => {
+            ReadKind::Filtered { access, lookup } => {
                 Some(match (Self { kind: *lookup, ..self }).run_read(store, keyring) {
                     TaskResult::Read {
                         message: ServerMessage::Answer { answer: QueryAnswer::Receipt(receipt), .. },
                         ..
-                    } if receipt.proof.entry.has_party(bank) => {
+                    } if access.can_read_entry(&receipt.proof.entry) => {
                         create_answer(QueryAnswer::Receipt(receipt))
                     }
                     TaskResult::Read {
@@ -194,7 +217,9 @@ impl Gateway {
             ReadKind::Search { .. }
             | ReadKind::Page { .. }
             | ReadKind::Receipts { .. }
-            | ReadKind::Credit { .. } => None,
+            | ReadKind::ClosedDay(_)
+            | ReadKind::Summary(_)
+            | ReadKind::Filtered { .. } => None,
         }
     }
 
@@ -208,7 +233,8 @@ impl Gateway {
         if !inputs.is_serving {
             return Err(Refusal::NotReady);
         }
-        let bank = inputs.ledger.get_bank(&query.terminal).ok_or(Refusal::UnknownTerminal)?;
+        let access = inputs.ledger.get_access(&query.terminal).ok_or(Refusal::UnknownTerminal)?;
+        let (bank, has_all_accounts) = (access.bank, access.permissions.has_all_accounts());
         let unix_time = context.get_unix_time();
         if query.created_at.abs_diff(unix_time) > QUERY_VALIDITY {
             return Err(if query.created_at > unix_time {
@@ -221,27 +247,48 @@ impl Gateway {
         let plan_page = |scope, start, row_limit: u32| {
             Ok(ReadKind::Page { scope, start, row_limit: row_limit.clamp(1, MAX_PAGE_ROWS) })
         };
+        let filter_lookup = |lookup| ReadKind::Filtered { access, lookup: Box::new(lookup) };
         let kind = match query.kind {
             // A bank that signed with a key that was never enrolled needs proof that nothing executed.
             QueryKind::Lookup { id }
-                if inputs.ledger.get_owner(&id.terminal).is_none_or(|owner| owner == bank) =>
+                if (has_all_accounts || id.terminal == query.terminal)
+                    && inputs.ledger.get_owner(&id.terminal).is_none_or(|owner| owner == bank) =>
             {
                 self.plan_lookup(context, inputs, id)
             }
-            // One refusal stands for every case but a credit, so it reveals nothing of the id.
+            // One refusal stands for every other case, so it reveals nothing of the id.
             QueryKind::Lookup { id } => (self.plan_lookup(context, inputs, id))
-                .map(|lookup| ReadKind::Credit { bank, lookup: Box::new(lookup) })
+                .map(filter_lookup)
                 .or(Err(Refusal::NotAuthorized)),
-            QueryKind::Receipts { ref positions } => plan_receipts(inputs, bank, positions),
-            QueryKind::Statement { account, start, row_limit } if account.bank == bank => {
+            QueryKind::Receipts { ref positions } => plan_receipts(inputs, access, positions),
+            QueryKind::Statement { account, start, row_limit }
+                if access.can_read_account(account) =>
+            {
                 if !inputs.ledger.has_account(account) {
                     return Err(Refusal::UnknownAccount);
                 }
                 plan_page(PageScope::Account(account), start, row_limit)
             }
-            QueryKind::Feed { bank: feed_bank, start, row_limit } if feed_bank == bank => {
+            QueryKind::Feed { bank: feed_bank, start, row_limit }
+                if access.can_read_scope(PageScope::Bank(feed_bank)) =>
+            {
                 plan_page(PageScope::Bank(bank), start, row_limit)
             }
+            QueryKind::StatementSummary { scope, period, ref progress }
+                if access.can_read_scope(scope) =>
+            {
+                plan_summary(context, inputs, scope, period, progress.as_deref())
+                    .map(ReadKind::Summary)
+            }
+            QueryKind::ClosedDay { day: 0 } => Err(Refusal::Malformed),
+            QueryKind::ClosedDay { day } if access.is_admin => {
+                find_certified_day_end(inputs, day).map(ReadKind::ClosedDay)
+            }
+            QueryKind::Table { table, start } if access.is_admin => {
+                let page = inputs.ledger.view_committed().list_rows(table, bank, start);
+                return Ok(Plan::Answer(QueryAnswer::Table(page)));
+            }
+            QueryKind::NetPositions { .. } if !has_all_accounts => Err(Refusal::NotAuthorized),
             QueryKind::NetPositions { height: Some(height) }
                 if height > inputs.certified_height =>
             {
@@ -249,9 +296,7 @@ impl Gateway {
             }
             QueryKind::NetPositions { height } => {
                 // An admin key belongs to a member, whose replica holds every block anyway.
-                let is_admin =
-                    context.genesis.members[usize::from(bank)].admin_key == query.terminal;
-                let only_bank = (!is_admin).then_some(bank);
+                let only_bank = (!access.is_admin).then_some(bank);
                 Ok(ReadKind::NetPositions {
                     height: height.unwrap_or(inputs.certified_height),
                     only_bank,
@@ -261,17 +306,21 @@ impl Gateway {
                 let height = inputs.certified_height;
                 match inputs.ledger.find_reference(bank, reference) {
                     Some(position) if position.height > height => Err(Refusal::Undecided),
-                    Some(position) => Ok(ReadKind::ReceiptAt(position)),
+                    Some(position) if has_all_accounts => Ok(ReadKind::ReceiptAt(position)),
+                    Some(position) => Ok(filter_lookup(ReadKind::ReceiptAt(position))),
                     None => return Ok(Plan::Answer(QueryAnswer::UnusedReference { height })),
                 }
             }
             QueryKind::ReferenceStatuses { ref transfers }
-                if transfers.iter().all(|transfer| transfer.from.bank == bank) =>
+                if transfers.iter().all(|transfer| access.can_read_account(transfer.from)) =>
             {
                 return list_reference_statuses(inputs, bank, transfers).map(Plan::Answer);
             }
             QueryKind::Statement { .. }
             | QueryKind::Feed { .. }
+            | QueryKind::StatementSummary { .. }
+            | QueryKind::ClosedDay { .. }
+            | QueryKind::Table { .. }
             | QueryKind::Reference { .. }
             | QueryKind::ReferenceStatuses { .. } => Err(Refusal::NotAuthorized),
         }?;

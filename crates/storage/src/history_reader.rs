@@ -14,13 +14,14 @@ use wulan_types::{
 
 use crate::StorageError;
 use crate::archive_file::{ArchiveFile, list_archived_buckets};
-use crate::catalog::Slot;
+use crate::catalog::{Slot, read_certificate};
 use crate::chunks::ChunkStore;
 use crate::error::{PathContext, create_data_error};
 use crate::frame::{FrameKind, StoredCertificate};
 use crate::full_block::FullBlock;
 use crate::layout::{FileId, Layout, Location, SegmentId, get_bucket, get_bucket_heights};
 use crate::manifest::Manifest;
+use crate::packed_block::read_block;
 use crate::payload_files::PayloadFiles;
 use crate::segment_scan::SegmentScan;
 
@@ -186,6 +187,20 @@ impl HistoryReader {
             Err(_) if !self.list_snapshots()?.contains(snapshot) => Ok(None),
             result => Ok(Some(result?)),
         }
+    }
+
+    /// Reads the data directory's copy of a block, without the full form of any batch.
+    pub(crate) fn read_block_only(
+        &self,
+        height: Height,
+    ) -> io::Result<(Arc<Block>, BlockCertificate)> {
+        let location = match self.recent_certificates.get(&height) {
+            Some(&location) if height > self.manifest.durable_height => location,
+            _ => Slot::read_file(&self.layout, height)?.certificate,
+        };
+        let mut stored = read_certificate(&self.layout, location)?;
+        let block = read_block(&self.layout, stored.take_locations()?.block, height)?.block;
+        Ok((block, stored.certificate))
     }
 
     fn read_live_frames(&self, height: Height) -> io::Result<StoredBlock> {

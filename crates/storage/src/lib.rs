@@ -7,6 +7,7 @@ mod allocator;
 mod archive;
 mod archive_file;
 mod background;
+mod block_reader;
 mod catalog;
 mod chunks;
 mod config;
@@ -35,6 +36,7 @@ mod storage;
 mod tracker;
 mod usage;
 
+pub use block_reader::BlockReader;
 pub use config::StorageConfig;
 pub use error::StorageError;
 pub use history_reader::{HistoryReader, StoredBlock};

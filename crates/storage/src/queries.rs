@@ -7,6 +7,7 @@ use wulan_types::{
     EntryPosition, Height, MAX_PAGE_ROWS, Micros, Page, PageScope, RequestId, RequestSearch,
 };
 
+use crate::archive::Archive;
 use crate::catalog::Coverage;
 use crate::history::History;
 use crate::key_index::KeyIndex;
@@ -19,6 +20,24 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn get_block_start(height: Height) -> EntryPosition {
     EntryPosition { height, index: 0 }
+}
+
+/// Like [`Queries::collect_page`]. The archive has no index, so this reads every block.
+pub(crate) fn collect_archived_page(
+    archive: &Archive,
+    scope: PageScope,
+    start: EntryPosition,
+    row_limit: u32,
+) -> Option<Page> {
+    let (start, started_at) = (start.max(get_block_start(1)), Instant::now());
+    let mut page = Page { next: start, ..Page::default() };
+    while (page.next == start || started_at.elapsed() < PAGE_TIMEOUT)
+        && let Some((block, _)) = archive.read_block(page.next.height)
+        && page.append_rows(&block, scope, row_limit.clamp(1, MAX_PAGE_ROWS) as usize)
+    {
+        page.next = get_block_start(page.next.height + 1);
+    }
+    (page.next != start).then_some(page)
 }
 
 pub(crate) struct Queries<'a> {

@@ -27,7 +27,7 @@ use crate::layout::Layout;
 use crate::log_queue::LogQueue;
 use crate::manifest::ManifestFile;
 use crate::payload_files::PayloadFiles;
-use crate::queries::Queries;
+use crate::queries::{Queries, collect_archived_page};
 use crate::retention::{PrunedParts, Pruner};
 use crate::scrub::Scrubber;
 use crate::snapshots::{CommittedParts, Snapshots};
@@ -258,7 +258,8 @@ impl Store for Storage {
     }
 
     fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page> {
-        self.start_query().collect_page(scope, start, row_limit)
+        (self.start_query().collect_page(scope, start, row_limit))
+            .or_else(|| collect_archived_page(self.archive.as_ref()?, scope, start, row_limit))
     }
 
     fn find_missing_heights(&self, max_height: Height) -> Option<RangeInclusive<Height>> {

@@ -30,6 +30,11 @@ pub enum BankAction {
         terminal: PublicKey,
     },
     Enrol(Enrolment),
+    /// Like `Enrol`, but it also replaces the permissions of a key that the bank has enrolled.
+    EnrolRestricted {
+        enrolment: Enrolment,
+        permissions: crate::Permissions,
+    },
 }
 
 /// A terminal key's signed request to belong to `bank`. Its text form is `BANK:KEY:PROOF`.
@@ -121,6 +126,12 @@ pub enum ConsortiumAction {
     },
     /// Makes every policy use this replication mode. `None` returns the choice to the policy.
     PinReplication(Option<crate::Replication>),
+    /// Ends the open business day with this block. Net positions count from zero in the next.
+    CloseDay {
+        day: crate::Day,
+        /// The earliest ledger time, so that no holder of the approvals can reset its cap early.
+        not_before: Micros,
+    },
 }
 
 /// The consortium's limits on the learner's choice.

@@ -76,6 +76,12 @@ pub enum Rejection {
     ReferenceConflict,
     #[error("the bank's reference table is full until its oldest reference expires")]
     ReferenceTableFull,
+    #[error("the amount exceeds the key's limit for one transfer")]
+    AmountLimitExceeded,
+    #[error("the day is not the open business day")]
+    WrongDay,
+    #[error("ledger time has not reached the earliest time of the close")]
+    CloseTooEarly,
 }
 
 /// One replica's reason for not answering. The same bytes may execute until a lookup proves otherwise.
@@ -113,6 +119,8 @@ pub enum Refusal {
     Undecided,
     #[error("the account does not exist")]
     UnknownAccount,
+    #[error("the business day is not closed, or the period has not ended")]
+    PeriodOpen,
 }
 
 /// An executed request: a leaf of its block's Merkle tree.

@@ -4,9 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, BlockReceipts, Digest, Entry, Height, Micros, PublicKey, Receipt, Reference,
-    ReferenceStatus, ReferencedTransfer, ReplicaId, RequestId, Signable, Signature, SignatureCheck,
-    Signed, Signer,
+    AccountId, BlockReceipts, ClosedDay, Day, Digest, Entry, Height, LedgerTable, Micros,
+    PageScope, Period, PublicKey, Receipt, Reference, ReferenceStatus, ReferencedTransfer,
+    ReplicaId, RequestId, Signable, Signature, SignatureCheck, Signed, Signer, StatementProgress,
+    StatementSummary, TablePage,
 };
 
 /// The most rows in one page.
@@ -56,6 +57,16 @@ pub enum QueryKind {
     ReferenceStatuses { transfers: Vec<ReferencedTransfer> },
     /// The receipts and remittances of up to [`MAX_PAGE_ROWS`] of the bank's debits and credits.
     Receipts { positions: Vec<EntryPosition> },
+    /// The certified positions of a business day. It needs an admin key.
+    ClosedDay { day: Day },
+    /// The replica's signed summary of a statement. `progress` is its previous answer, if any.
+    StatementSummary {
+        scope: PageScope,
+        period: Period,
+        progress: Option<Box<Signed<StatementProgress>>>,
+    },
+    /// The rows of a table from `start` on, which is zero at first. It needs an admin key.
+    Table { table: LedgerTable, start: u64 },
 }
 
 /// The signed part of a query.
@@ -131,7 +142,7 @@ pub struct Page {
     pub is_complete: bool,
 }
 
-/// The answer to a query. Only `Receipt`, `Receipts` and `Absence` can be verified.
+/// The answer to a query. Only one with a receipt or a signature can be verified.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum QueryAnswer {
@@ -155,4 +166,9 @@ pub enum QueryAnswer {
     },
     /// At least one of the receipts that the query names. Ask again for the others.
     Receipts(Vec<BlockReceipts>),
+    ClosedDay(Box<ClosedDay>),
+    StatementSummary(Box<Signed<StatementSummary>>),
+    /// Repeat the query with this value, at the same replica.
+    StatementProgress(Box<Signed<StatementProgress>>),
+    Table(TablePage),
 }

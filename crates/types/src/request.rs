@@ -141,6 +141,16 @@ impl Operation {
         Some(&transfer.reference)
     }
 
+    fn get_enrolment(&self) -> Option<&crate::Enrolment> {
+        let Self::Bank(action) = self else { return None };
+        match &**action {
+            BankAction::Enrol(enrolment) | BankAction::EnrolRestricted { enrolment, .. } => {
+                Some(enrolment)
+            }
+            _ => None,
+        }
+    }
+
     /// Execution trusts `remittance_digest`, so no `Request` exists without this check.
     fn check_remittance(&self, remittance: &[u8]) -> Result<(), DecodeError> {
         let Self::ReferencedTransfer(transfer) = self else { return Ok(()) };
@@ -204,8 +214,7 @@ impl CompactRequest {
     pub fn count_signatures(&self) -> usize {
         match &self.operation {
             Operation::Consortium(request) => 1 + request.approvals.len(),
-            Operation::Bank(action) if matches!(**action, BankAction::Enrol(_)) => 2,
-            _ => 1,
+            operation => 1 + usize::from(operation.get_enrolment().is_some()),
         }
     }
 
@@ -232,9 +241,7 @@ impl CompactRequest {
                 signature: approval.signature,
             }));
         }
-        if let Operation::Bank(action) = &self.operation
-            && let BankAction::Enrol(enrolment) = &**action
-        {
+        if let Some(enrolment) = self.operation.get_enrolment() {
             checks.push(enrolment.create_check(cluster_id));
         }
         true

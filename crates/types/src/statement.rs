@@ -2,39 +2,87 @@
 
 use crate::{
     AccountId, BankAction, Block, ConsortiumAction, Entry, EntryPosition, Operation, Outcome, Page,
-    PageScope, ReplicaId, StatementRow,
+    PageScope, QueryKind, ReplicaId, StatementRow,
 };
 
+/// The money that one entry moved.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Movement {
+    /// `None` for an issue.
+    pub from: Option<AccountId>,
+    /// `None` for a withdrawal.
+    pub to: Option<AccountId>,
+    pub amount: u64,
+}
+
+impl PageScope {
+    pub fn contains_account(self, account: AccountId) -> bool {
+        match self {
+            Self::Account(expected) => account == expected,
+            Self::Bank(bank) => account.bank == bank,
+        }
+    }
+
+    /// Returns the query for a page of this scope.
+    pub fn create_query(self, start: EntryPosition, row_limit: u32) -> QueryKind {
+        match self {
+            Self::Account(account) => QueryKind::Statement { account, start, row_limit },
+            Self::Bank(bank) => QueryKind::Feed { bank, start, row_limit },
+        }
+    }
+
+    pub fn get_bank(self) -> ReplicaId {
+        match self {
+            Self::Account(AccountId { bank, .. }) | Self::Bank(bank) => bank,
+        }
+    }
+}
+
 impl Entry {
-    /// Returns the accounts whose balance this entry changed, the debited one first.
+    /// Returns the money that this entry moved. Statements, feeds, their index, payload custody and
+    /// read permissions all derive from it.
     // No arm is a wildcard, so a new outcome, operation or action does not compile until it is here.
-    pub fn get_moved_accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
-        let has_effect = match self.outcome {
-            Outcome::Settled | Outcome::Applied => true,
-            Outcome::Balance(_) | Outcome::Rejected(_) | Outcome::AlreadySettled { .. } => false,
-        };
-        let (debited, credited) = match &self.operation {
-            &Operation::Transfer { from, to, .. } => (Some(from), Some(to)),
-            Operation::ReferencedTransfer(transfer) => (Some(transfer.from), Some(transfer.to)),
-            Operation::Balance { .. } => (None, None),
+    #[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+    pub fn get_movement(&self) -> Option<Movement> {
+        match self.outcome {
+            Outcome::Settled | Outcome::Applied => {}
+            Outcome::Balance(_) | Outcome::Rejected(_) | Outcome::AlreadySettled { .. } => {
+                return None;
+            }
+        }
+        let (from, to, amount) = match &self.operation {
+            &Operation::Transfer { from, to, amount } => (Some(from), Some(to), amount),
+            Operation::ReferencedTransfer(transfer) => {
+                (Some(transfer.from), Some(transfer.to), transfer.amount)
+            }
+            Operation::Balance { .. } => return None,
             Operation::Bank(action) => match **action {
                 BankAction::OpenAccount { .. }
                 | BankAction::SetFrozen { .. }
                 | BankAction::EnrolTerminal { .. }
                 | BankAction::RevokeTerminal { .. }
-                | BankAction::Enrol(_) => (None, None),
+                | BankAction::EnrolRestricted { .. }
+                | BankAction::Enrol(_) => return None,
             },
             Operation::Consortium(request) => match request.proposal.action {
-                ConsortiumAction::Issue { account, .. } => (None, Some(account)),
-                ConsortiumAction::Withdraw { account, .. } => (Some(account), None),
+                ConsortiumAction::Issue { account, amount } => (None, Some(account), amount),
+                ConsortiumAction::Withdraw { account, amount } => (Some(account), None, amount),
                 ConsortiumAction::SetDebitCap { .. }
+                | ConsortiumAction::CloseDay { .. }
                 | ConsortiumAction::SetProtocolRules(_)
                 | ConsortiumAction::PinReplication(_)
                 | ConsortiumAction::ActivateRules { .. }
-                | ConsortiumAction::SetReferenceLimits { .. } => (None, None),
+                | ConsortiumAction::SetReferenceLimits { .. } => return None,
             },
         };
-        [debited, credited].into_iter().flatten().filter(move |_| has_effect)
+        Some(Movement { from, to, amount })
+    }
+
+    /// Returns the accounts whose balance this entry changed, the debited one first.
+    pub fn get_moved_accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
+        let accounts =
+            self.get_movement().map_or([None; 2], |Movement { from, to, .. }| [from, to]);
+        accounts.into_iter().flatten()
     }
 
     /// Returns whether this entry debited or credited an account of `bank`.
@@ -43,10 +91,7 @@ impl Entry {
     }
 
     fn is_in_scope(&self, scope: PageScope) -> bool {
-        self.get_moved_accounts().any(|account| match scope {
-            PageScope::Account(expected) => account == expected,
-            PageScope::Bank(bank) => account.bank == bank,
-        })
+        self.get_moved_accounts().any(|account| scope.contains_account(account))
     }
 }
 

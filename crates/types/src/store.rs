@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Batch, BatchId, Block, BlockCertificate, BlockInventory, Chunk, Digest,
@@ -50,7 +51,10 @@ impl Record {
 }
 
 /// Whose debits and credits a page lists.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
 pub enum PageScope {
     Account(AccountId),
     Bank(ReplicaId),

@@ -1,6 +1,5 @@
 //! The results file and the summary of a run.
 
-use std::borrow::Cow;
 use std::collections::HashMap;
 use std::io::{ErrorKind, Write};
 use std::path::Path;
@@ -12,17 +11,13 @@ use wulan_types::{EntryPosition, Outcome, Receipt, Reference, RequestId};
 use super::sheet::{Sheet, SheetRow, find_columns};
 use super::table::{REQUEST_ID_COLUMN, Table};
 use crate::output::Exit;
+use crate::spreadsheet::{BYTE_ORDER_MARK, escape_cell};
 
-/// Makes spreadsheets read the file as UTF-8.
-const BYTE_ORDER_MARK: &str = "\u{feff}";
 const REFERENCE_COLUMN: &str = "wulan_reference";
 const RESULT_COLUMNS: [&str; 7] =
     ["line", "status", "code", "height", "index", REQUEST_ID_COLUMN, REFERENCE_COLUMN];
 /// The code of a row whose payment settled under the same batch id, but with other unsent cells.
 pub const BATCH_CONFLICT: &str = "batch_conflict";
-/// A spreadsheet may split a cell at any of these, whatever the file's delimiter is.
-const SEPARATORS: [char; 5] = [',', ';', '\t', '|', '\n'];
-const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -80,20 +75,6 @@ impl RowResult {
 /// Returns the stable name of a unit variant.
 pub fn format_code(variant: impl Serialize) -> String {
     serde_json::json!(variant).as_str().unwrap_or_default().into()
-}
-
-/// Inserts an apostrophe wherever a spreadsheet could start a formula.
-pub fn escape_cell(text: &str) -> Cow<'_, str> {
-    let (mut escaped, mut copied_length, mut is_at_start) = (String::new(), 0, true);
-    for (offset, symbol) in text.char_indices() {
-        if is_at_start && FORMULA_PREFIXES.contains(&symbol) {
-            escaped.extend([&text[copied_length..offset], "'"]);
-            copied_length = offset;
-        }
-        let is_padding = symbol.is_whitespace() || symbol == '"';
-        is_at_start = SEPARATORS.contains(&symbol) || (is_at_start && is_padding);
-    }
-    if escaped.is_empty() { text.into() } else { (escaped + &text[copied_length..]).into() }
 }
 
 /// Atomically replaces `path` with the table's cells, followed by each row's result.

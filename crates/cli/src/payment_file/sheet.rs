@@ -4,7 +4,8 @@ use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 use encoding_rs::{DecoderResult, UTF_8};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
+use crate::spreadsheet::DELIMITERS;
+
 /// The header is among this many first rows.
 const MAX_TITLE_ROWS: usize = 100;
 

@@ -7,8 +7,9 @@ use super::amount::AmountFormat;
 use super::batch::BatchId;
 use super::journal::Journal;
 use super::plan::compare_unsent_cells;
-use super::results::{PreviousResults, RowResult, RowStatus, escape_cell, write_results};
+use super::results::{PreviousResults, RowResult, RowStatus, write_results};
 use super::table::{Payment, Row, RowParser, Table};
+use crate::spreadsheet::escape_cell;
 
 /// Written by release 0.1.0: three settled rows, a rejected one, and two without a result.
 const SAMPLE_FILE: &str = include_str!("../../tests/samples/payment-journal/payments.csv");

@@ -69,6 +69,29 @@ pub fn expect_error(directory: &Path, arguments: &str, expected: &str) {
     assert!(result["error"].as_str().unwrap().contains(expected), "{result}");
 }
 
+/// Proposes `action`, has `banks` approve it, and submits it with the first one's admin key.
+#[track_caller]
+pub fn submit_proposal(
+    directory: &Path,
+    action: &str,
+    banks: impl IntoIterator<Item = usize>,
+    expected_code: i32,
+) -> Value {
+    let (name, banks) = (format!("proposal-{}", rand::random::<u64>()), Vec::from_iter(banks));
+    run_wulan(directory, &format!("admin propose {action} --output {name}.json"), 0);
+    let mut submit = format!("admin submit --key bank-{}/admin.key {name}.json", banks[0]);
+    for bank in banks {
+        let approval = format!("{name}-{bank}.json");
+        run_wulan(
+            directory,
+            &format!("admin approve {name}.json --key bank-{bank}/admin.key --output {approval}"),
+            0,
+        );
+        submit += &format!(" {approval}");
+    }
+    run_wulan(directory, &submit, expected_code)
+}
+
 #[derive(Deserialize)]
 pub struct TestnetDescription {
     pub operator_addresses: Vec<SocketAddr>,
@@ -93,6 +116,18 @@ impl Testnet {
         let line =
             BufReader::new(process.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         Self { process, description: serde_json::from_str(&line).expect(&line) }
+    }
+
+    /// Waits until every replica has certified the blocks that any has, since a query may go to any.
+    pub fn wait_for_equal_state(&self, directory: &Path) {
+        let list_heights = || {
+            (0..self.description.process_ids.len()).map(|bank| {
+                let output = create_command(directory, &format!("status --home bank-{bank}")).output();
+                serde_json::from_slice::<Value>(&output.unwrap().stdout).unwrap()["certified_height"].as_u64()
+            })
+        };
+        let height = list_heights().flatten().max().unwrap();
+        wait_until("every replica is current", || list_heights().all(|own| own >= Some(height)));
     }
 
     pub fn send_signal(&self, bank: usize, signal: Signal) {

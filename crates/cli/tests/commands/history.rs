@@ -3,10 +3,13 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use serde_json::Value;
 
-use crate::harness::{Testnet, create_command, expect_error, run_wulan, wait_until};
+use crate::harness::{
+    Testnet, create_command, expect_error, run_wulan, submit_proposal, wait_until,
+};
 
 const FRAME_HEADER_BYTES: usize = 29;
 
@@ -100,6 +103,8 @@ fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_prunin
     create_testnet(path);
     let testnet = Testnet::start_cluster(path);
     run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 7 --remittance Invoice-77", 0);
+    submit_proposal(path, "close-day --day 1", 0..3, 0);
+    let report = run_wulan(path, "statement 0-1 --day 1 --output day.csv", 0);
     wait_until("two snapshots exist", || run_wulan(path, "audit", 0)["snapshot_count"] == 2);
     testnet.stop_cluster();
     assert_audit_detects(path, "log", find_remittance, "does not match payload_digest");
@@ -118,13 +123,43 @@ fn audit_detects_altered_bytes_with_valid_checksums_and_statements_report_prunin
                 .all(|path| fs::read(path).is_ok_and(|bytes| find_remittance(&bytes).is_none()))
         })
     });
-    assert_eq!(run_wulan(path, "statement 0-1 --all", 4)["code"], "too_old");
-    assert_eq!(run_wulan(path, "feed 0", 4)["code"], "too_old");
-    assert_eq!(run_wulan(path, "statement 0-1 --all --start oldest", 0)["is_complete"], true);
+    // One archive serves pages, but a certificate needs two replicas.
+    assert_eq!(run_wulan(path, "statement 0-1 --day 1", 4)["code"], "too_old");
+    let verify = "verify-statement day.csv --archive-directory bank-0/archive";
+    wait_until("the day is archived", || {
+        create_command(path, verify).output().unwrap().status.success()
+    });
     testnet.stop_cluster();
+    let rebuild = "rebuild-statement 0-1 --day 1 --output rebuilt.json --home";
+    expect_error(path, &format!("{rebuild} bank-1"), "block 1 is pruned");
+    assert_eq!(run_wulan(path, &format!("{rebuild} bank-0"), 0)["summary"], report["summary"]);
     assert_audit_detects(path, "archive", find_remittance, "does not match payload_digest");
     assert_audit_detects(path, "archive", find_last_byte, "lacks a valid certificate");
     assert_eq!(run_wulan(path, "audit --home bank-1", 5)["missing_heights"][0]["start"], 1);
+
+    let copy_archive = ["-r", "bank-0/archive", "bank-1/archive"];
+    assert!(Command::new("cp").args(copy_archive).current_dir(path).status().unwrap().success());
+    set_storage_key(path, 1, "archive_directory", "archive".into());
+    let testnet = Testnet::start_cluster(path);
+    wait_until("two archives certify the day", || {
+        create_command(path, "statement 0-1 --day 1 --output archived.csv")
+            .output()
+            .unwrap()
+            .status
+            .success()
+    });
+    testnet.stop_cluster();
+    assert_eq!(run_wulan(path, "verify-statement archived.csv", 0), report);
+
+    for bank in 0..2 {
+        edit_config(path, bank, |config| {
+            config["storage"].as_table_mut().unwrap().remove("archive_directory");
+        });
+    }
+    let _testnet = Testnet::start_cluster(path);
+    assert_eq!(run_wulan(path, "statement 0-1 --all", 4)["code"], "too_old");
+    assert_eq!(run_wulan(path, "feed 0", 4)["code"], "too_old");
+    assert_eq!(run_wulan(path, "statement 0-1 --all --start oldest", 0)["is_complete"], true);
 }
 
 #[test]

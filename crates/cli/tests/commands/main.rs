@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod business_day;
 mod custody;
 mod deployment;
 mod harness;

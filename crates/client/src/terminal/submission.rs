@@ -52,6 +52,11 @@ impl Submission {
         matches!(self.message, ClientMessage::Request(_))
     }
 
+    /// Returns whether this is a query that only one replica can answer.
+    pub(super) fn is_pinned(&self) -> bool {
+        !self.is_request() && matches!(self.routing, Routing::Fixed(_))
+    }
+
     pub(super) fn get_last_send_time(&self) -> Micros {
         self.attempts.last().map_or(self.submitted_at, |attempt| attempt.sent_at)
     }

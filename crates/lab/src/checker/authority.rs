@@ -3,8 +3,8 @@
 use std::collections::{HashMap, HashSet};
 
 use wulan_types::{
-    AccountId, BankAction, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Genesis,
-    Micros, Operation, PublicKey, Rejection, ReplicaId, get_quorum,
+    AccountId, BankAction, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Day, Genesis,
+    Micros, Operation, Permissions, PublicKey, Rejection, ReplicaId, get_quorum,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -16,6 +16,10 @@ enum Role {
 
 pub(super) struct AuthorityModel {
     keys: HashMap<PublicKey, (ReplicaId, Role)>,
+    restrictions: HashMap<PublicKey, Permissions>,
+    open_day: Day,
+    /// Whether the current block has closed `open_day`.
+    is_day_ending: bool,
     quorum: usize,
     applied_proposals: Vec<ConsortiumProposal>,
 }
@@ -27,12 +31,29 @@ impl AuthorityModel {
             terminals.chain([(member.admin_key, (bank, Role::Admin))])
         });
         let quorum = get_quorum(genesis.members.len());
-        Self { keys: keys.collect(), quorum, applied_proposals: Vec::new() }
+        Self {
+            keys: keys.collect(),
+            restrictions: HashMap::new(),
+            open_day: 1,
+            is_day_ending: false,
+            quorum,
+            applied_proposals: Vec::new(),
+        }
     }
 
     /// Returns the bank of `key`, unless the key is unknown or revoked.
     pub fn get_bank(&self, key: &PublicKey) -> Option<ReplicaId> {
         self.keys.get(key).filter(|(_, role)| *role != Role::Revoked).map(|&(bank, _)| bank)
+    }
+
+    pub fn get_permissions(&self, key: &PublicKey) -> Permissions {
+        self.restrictions.get(key).copied().unwrap_or(Permissions::UNRESTRICTED)
+    }
+
+    /// Returns whether a business day ends with the current block.
+    pub fn finish_block(&mut self) -> bool {
+        self.open_day += Day::from(self.is_day_ending);
+        std::mem::take(&mut self.is_day_ending)
     }
 
     /// Returns every reason to reject the administrative `operation`.
@@ -64,7 +85,12 @@ impl AuthorityModel {
         let Some(bank) = self.get_bank(signer) else { return };
         match operation {
             Operation::Bank(action) => match **action {
+                BankAction::EnrolRestricted { enrolment, permissions } => {
+                    self.keys.insert(enrolment.terminal, (bank, Role::Terminal));
+                    self.restrictions.insert(enrolment.terminal, permissions);
+                }
                 BankAction::Enrol(enrolment) => {
+                    self.restrictions.remove(&enrolment.terminal);
                     _ = self.keys.insert(enrolment.terminal, (bank, Role::Terminal))
                 }
                 BankAction::RevokeTerminal { terminal } => {
@@ -72,7 +98,11 @@ impl AuthorityModel {
                 }
                 _ => {}
             },
-            Operation::Consortium(request) => self.applied_proposals.push(request.proposal.clone()),
+            Operation::Consortium(request) => {
+                self.is_day_ending |=
+                    matches!(request.proposal.action, ConsortiumAction::CloseDay { .. });
+                self.applied_proposals.push(request.proposal.clone());
+            }
             _ => {}
         }
     }
@@ -103,6 +133,20 @@ impl AuthorityModel {
                     ),
                 ]
             }
+            BankAction::EnrolRestricted { enrolment, permissions } => {
+                let known = self.keys.get(&enrolment.terminal);
+                vec![
+                    (enrolment.bank != bank, Rejection::NotAuthorized),
+                    (
+                        permissions.first_account > permissions.last_account,
+                        Rejection::InvalidArgument,
+                    ),
+                    (
+                        known.is_some_and(|&(owner, role)| owner != bank || role == Role::Admin),
+                        Rejection::AlreadyExists,
+                    ),
+                ]
+            }
             BankAction::RevokeTerminal { terminal } => match self.keys.get(&terminal) {
                 Some(&(owner, role)) => {
                     vec![(owner != bank || role == Role::Admin, Rejection::NotAuthorized)]
@@ -127,6 +171,12 @@ impl AuthorityModel {
             (self.applied_proposals.contains(proposal), Rejection::AlreadyExists),
             (ledger_time > proposal.expires_at, Rejection::ProposalExpired),
         ];
+        if let ConsortiumAction::CloseDay { day, not_before } = proposal.action {
+            defects.extend([
+                (day != self.open_day || self.is_day_ending, Rejection::WrongDay),
+                (ledger_time < not_before, Rejection::CloseTooEarly),
+            ]);
+        }
         if let ConsortiumAction::Issue { account, amount }
         | ConsortiumAction::Withdraw { account, amount } = proposal.action
         {

@@ -1,17 +1,19 @@
-//! A simple ledger that shares no code with the product's. It judges every operation except debit
-//! caps.
+//! A simple ledger that shares no code with the product's. It judges every operation.
 
 use std::collections::{HashMap, HashSet};
 
 use rayon::prelude::*;
 use wulan_types::{
     AccountId, BankAction, ConsortiumAction, Entry, EntryPosition, Genesis, Height, Micros,
-    Operation, Outcome, PublicKey, Rejection, ReplicaId, RequestId,
+    Operation, Outcome, Permissions, PublicKey, Rejection, ReplicaId, RequestId,
 };
 
 use super::authority::AuthorityModel;
 use super::references::ReferenceModel;
 use super::{ViolationKind, Violations};
+
+/// The most outcomes that can be right for one request.
+const OUTCOME_COUNT: usize = 8;
 
 pub(super) struct LedgerModel<'a> {
     genesis: &'a Genesis,
@@ -23,10 +25,21 @@ pub(super) struct LedgerModel<'a> {
     opened_balances: HashMap<AccountId, u64>,
     frozen_accounts: HashSet<AccountId>,
     net_positions: Vec<i128>,
+    debit_caps: Vec<Option<u64>>,
     /// By bank.
     references: Vec<ReferenceModel>,
     /// Conflicts and expiries, each with whether its id must have executed.
     claims: Vec<(RequestId, bool)>,
+}
+
+fn is_permitted(
+    (bank, permissions): (ReplicaId, Permissions),
+    account: AccountId,
+    is_debit: bool,
+) -> bool {
+    account.bank == bank
+        && (permissions.first_account..=permissions.last_account).contains(&account.number)
+        && !(is_debit && permissions.max_amount == 0)
 }
 
 impl<'a> LedgerModel<'a> {
@@ -51,6 +64,7 @@ impl<'a> LedgerModel<'a> {
             opened_balances: HashMap::new(),
             frozen_accounts: HashSet::new(),
             net_positions,
+            debit_caps: vec![None; genesis.members.len()],
             references: (genesis.members.iter())
                 .map(|_| ReferenceModel::new(genesis.get_reference_limits()))
                 .collect(),
@@ -81,7 +95,8 @@ impl<'a> LedgerModel<'a> {
                         self.execute_administration(ledger_time, entry)
                     }
                     operation => {
-                        self.execute_referenced_operation(bank, ledger_time, position, operation)
+                        let signer = (bank, self.authority.get_permissions(&terminal));
+                        self.execute_referenced_operation(signer, ledger_time, position, operation)
                     }
                 };
                 if !window.contains(&ledger_time) {
@@ -118,7 +133,7 @@ impl<'a> LedgerModel<'a> {
         &mut self,
         ledger_time: Micros,
         entry: &Entry,
-    ) -> [Option<Outcome>; 6] {
+    ) -> [Option<Outcome>; OUTCOME_COUNT] {
         let (signer, operation) = (&entry.id.terminal, &entry.operation);
         let rejections =
             self.authority.list_rejections(ledger_time, signer, operation, |account| {
@@ -126,7 +141,7 @@ impl<'a> LedgerModel<'a> {
             });
         if rejections.is_empty() {
             self.authority.apply_operation(signer, operation);
-            return [self.apply_administration(operation); 6];
+            return [self.apply_administration(operation); OUTCOME_COUNT];
         }
         std::array::from_fn(|index| rejections.get(index).copied().map(Outcome::Rejected))
     }
@@ -144,7 +159,10 @@ impl<'a> LedgerModel<'a> {
                 BankAction::SetFrozen { account, is_frozen: false } => {
                     self.frozen_accounts.remove(&account);
                 }
-                _ => {}
+                BankAction::EnrolTerminal { .. }
+                | BankAction::Enrol(_)
+                | BankAction::EnrolRestricted { .. }
+                | BankAction::RevokeTerminal { .. } => {}
             },
             Operation::Consortium(request) => match request.proposal.action {
                 ConsortiumAction::Issue { account, amount } => {
@@ -156,12 +174,17 @@ impl<'a> LedgerModel<'a> {
                 ConsortiumAction::SetReferenceLimits { bank, limits } => {
                     self.references.get_mut(usize::from(bank))?.limits = limits;
                 }
+                ConsortiumAction::SetDebitCap { bank, cap } => {
+                    *self.debit_caps.get_mut(usize::from(bank))? = cap;
+                }
                 ConsortiumAction::SetProtocolRules(_)
+                | ConsortiumAction::CloseDay { .. }
                 | ConsortiumAction::PinReplication(_)
                 | ConsortiumAction::ActivateRules { .. } => {}
-                _ => return None,
             },
-            _ => return None,
+            Operation::Transfer { .. }
+            | Operation::ReferencedTransfer(_)
+            | Operation::Balance { .. } => return None,
         }
         Some(Outcome::Applied)
     }
@@ -169,21 +192,25 @@ impl<'a> LedgerModel<'a> {
     /// Applies the rule of references, if `operation` has one, around [`Self::execute_operation`].
     fn execute_referenced_operation(
         &mut self,
-        bank: ReplicaId,
+        signer @ (bank, _): (ReplicaId, Permissions),
         ledger_time: Micros,
         position: EntryPosition,
         operation: &Operation,
-    ) -> [Option<Outcome>; 6] {
+    ) -> [Option<Outcome>; OUTCOME_COUNT] {
         let transfer = match operation {
-            Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => transfer,
-            _ => return self.execute_operation(bank, operation),
+            Operation::ReferencedTransfer(transfer)
+                if is_permitted(signer, transfer.from, true) =>
+            {
+                transfer
+            }
+            _ => return self.execute_operation(signer, operation),
         };
         if let Some(outcome) =
             self.references[usize::from(bank)].find_outcome(ledger_time, transfer)
         {
-            return [Some(outcome); 6];
+            return [Some(outcome); OUTCOME_COUNT];
         }
-        let outcomes = self.execute_operation(bank, operation);
+        let outcomes = self.execute_operation(signer, operation);
         if outcomes[0] == Some(Outcome::Settled) {
             self.references[usize::from(bank)].add_settlement(ledger_time, transfer, position);
         }
@@ -193,16 +220,16 @@ impl<'a> LedgerModel<'a> {
     /// Returns every outcome that is right: a request with several defects may be rejected for any.
     fn execute_operation(
         &mut self,
-        bank: ReplicaId,
+        signer @ (bank, permissions): (ReplicaId, Permissions),
         operation: &Operation,
-    ) -> [Option<Outcome>; 6] {
+    ) -> [Option<Outcome>; OUTCOME_COUNT] {
         let (from, transfer) = match *operation {
             Operation::Transfer { from, to, amount } => (from, Some((to, amount))),
             Operation::ReferencedTransfer(ref transfer) => {
                 (transfer.from, Some((transfer.to, transfer.amount)))
             }
             Operation::Balance { account } => (account, None),
-            Operation::Bank(_) | Operation::Consortium(_) => return [None; 6],
+            Operation::Bank(_) | Operation::Consortium(_) => return [None; OUTCOME_COUNT],
         };
         let balance = self.get_balance(from);
         let (to, amount) = transfer.unzip();
@@ -210,8 +237,15 @@ impl<'a> LedgerModel<'a> {
         let is_frozen = to.is_some_and(|to| {
             [from, to].iter().any(|account| self.frozen_accounts.contains(account))
         });
+        let cap = self.debit_caps[usize::from(bank)];
+        let exceeds_cap = cap.zip(transfer).is_some_and(|(cap, (to, amount))| {
+            to.bank != bank
+                && i128::from(amount) - self.net_positions[usize::from(bank)] > cap.into()
+        });
         let mut outcomes = [
-            (from.bank != bank, Rejection::NotAuthorized),
+            (!is_permitted(signer, from, to.is_some()), Rejection::NotAuthorized),
+            (amount > Some(permissions.max_amount), Rejection::AmountLimitExceeded),
+            (exceeds_cap, Rejection::DebitCapExceeded),
             (balance.is_none() || has_unknown_payee, Rejection::UnknownAccount),
             (to == Some(from), Rejection::SameAccount),
             (amount == Some(0), Rejection::InvalidAmount),
@@ -219,7 +253,7 @@ impl<'a> LedgerModel<'a> {
             (balance.is_some() && amount > balance, Rejection::InsufficientFunds),
         ]
         .map(|(applies, rejection)| applies.then_some(Outcome::Rejected(rejection)));
-        if outcomes == [None; 6] {
+        if outcomes == [None; OUTCOME_COUNT] {
             outcomes[0] = balance.map(Outcome::Balance);
             if let Some((to, amount)) = transfer {
                 self.change_balance(from, -i128::from(amount));
@@ -244,6 +278,12 @@ impl<'a> LedgerModel<'a> {
                 let expected = &self.net_positions;
                 format!("block {height} has net positions {actual:?}, expected {expected:?}")
             });
+        }
+    }
+
+    pub fn finish_block(&mut self) {
+        if self.authority.finish_block() {
+            self.net_positions.fill(0);
         }
     }
 

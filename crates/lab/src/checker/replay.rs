@@ -142,4 +142,5 @@ fn execute_block(model: &mut LedgerModel, block: &BlockRecord, violations: &mut 
     if let Some(net_positions) = &block.net_positions {
         model.check_net_positions(height, net_positions, violations);
     }
+    model.finish_block();
 }

@@ -10,12 +10,14 @@ use wulan_types::*;
 pub struct Model {
     parameters: Parameters,
     pub balances: BTreeMap<AccountId, u64>,
-    frozen: BTreeSet<AccountId>,
-    admins: BTreeMap<PublicKey, ReplicaId>,
+    pub frozen: BTreeSet<AccountId>,
+    pub admins: BTreeMap<PublicKey, ReplicaId>,
     pub owners: BTreeMap<PublicKey, ReplicaId>,
     pub revoked: BTreeSet<PublicKey>,
-    net_positions: Vec<i128>,
-    caps: BTreeMap<ReplicaId, Option<u64>>,
+    pub permissions: BTreeMap<PublicKey, Permissions>,
+    pub day_ends: Vec<Height>,
+    pub net_positions: Vec<i128>,
+    pub caps: BTreeMap<ReplicaId, Option<u64>>,
     proposals: Vec<ConsortiumProposal>,
     rules: ProtocolRules,
     approved_rules_version: RulesVersion,
@@ -26,6 +28,8 @@ pub struct Model {
     /// Each settled transfer with its position and its expiry.
     payments: Vec<(ReferencedTransfer, EntryPosition, Micros)>,
     next_position: EntryPosition,
+    /// Of the request that is executing.
+    max_amount: u64,
 }
 
 fn find_rejection(checks: &[(bool, Rejection)]) -> Result<(), Rejection> {
@@ -77,6 +81,9 @@ impl Model {
             }
         }
         let (net_positions, protocol_rules) = (self.net_positions.clone(), self.rules.clone());
+        if self.day_ends.contains(&height) {
+            self.net_positions.fill(0);
+        }
         let approved_rules_version = self.approved_rules_version;
         BlockExecution {
             entries,
@@ -115,6 +122,15 @@ impl Model {
     }
 
     fn apply_request(&mut self, bank: ReplicaId, request: &Request) -> Result<Outcome, Rejection> {
+        let permissions = self.permissions.get(&request.id.terminal).copied().unwrap_or_default();
+        let numbers = permissions.first_account..=permissions.last_account;
+        self.max_amount = permissions.max_amount;
+        if let Some((from, ..)) = request.operation.get_transfer() {
+            find_rejection(&[(
+                !numbers.contains(&from.number) || self.max_amount == 0,
+                NotAuthorized,
+            )])?;
+        }
         match &request.operation {
             &Operation::Transfer { from, to, amount } => {
                 self.apply_transfer(bank, from, to, amount)
@@ -122,7 +138,9 @@ impl Model {
             Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => {
                 self.apply_referenced_transfer(bank, transfer)
             }
-            Operation::Balance { account } if account.bank == bank => {
+            Operation::Balance { account }
+                if account.bank == bank && numbers.contains(&account.number) =>
+            {
                 Ok(Outcome::Balance(*self.balances.get(account).ok_or(UnknownAccount)?))
             }
             Operation::Bank(action) if self.admins.contains_key(&request.id.terminal) => {
@@ -147,6 +165,7 @@ impl Model {
         find_rejection(&[
             (from.bank != bank, NotAuthorized),
             (amount == 0, InvalidAmount),
+            (amount > self.max_amount, AmountLimitExceeded),
             (from == to, SameAccount),
             (!self.balances.contains_key(&from), UnknownAccount),
             (self.frozen.contains(&from), AccountFrozen),
@@ -223,6 +242,19 @@ impl Model {
                 find_rejection(&[(named_bank != bank, NotAuthorized), (is_taken, AlreadyExists)])?;
                 self.owners.insert(terminal, bank);
                 self.revoked.remove(&terminal);
+                self.permissions.remove(&terminal);
+            }
+            BankAction::EnrolRestricted { enrolment, permissions } => {
+                let terminal = enrolment.terminal;
+                find_rejection(&[
+                    (enrolment.bank != bank, NotAuthorized),
+                    (permissions.first_account > permissions.last_account, InvalidArgument),
+                    (self.owners.get(&terminal).is_some_and(|&owner| owner != bank), AlreadyExists),
+                    (self.admins.contains_key(&terminal), AlreadyExists),
+                ])?;
+                self.owners.insert(terminal, bank);
+                self.revoked.remove(&terminal);
+                self.permissions.insert(terminal, permissions);
             }
             BankAction::RevokeTerminal { terminal } => {
                 let owner = *self.owners.get(&terminal).ok_or(InvalidArgument)?;
@@ -259,6 +291,15 @@ impl Model {
                 find_rejection(&[(amount == 0, InvalidAmount)])?;
                 let balance = self.balances.get_mut(&account).ok_or(UnknownAccount)?;
                 *balance = balance.checked_sub(amount).ok_or(InsufficientFunds)?;
+            }
+            ConsortiumAction::CloseDay { day, not_before } => {
+                let height = self.next_position.height;
+                find_rejection(&[
+                    (day as usize != self.day_ends.len() + 1, WrongDay),
+                    (self.day_ends.contains(&height), WrongDay),
+                    (self.time < not_before, CloseTooEarly),
+                ])?;
+                self.day_ends.push(height);
             }
             ConsortiumAction::SetDebitCap { bank, cap } => {
                 find_rejection(&[(usize::from(bank) >= self.admins.len(), InvalidArgument)])?;

@@ -55,7 +55,17 @@ impl Generator<'_> {
             0 => BankAction::OpenAccount { account },
             1 => BankAction::SetFrozen { account, is_frozen: self.random.random_bool(0.3) },
             2 | 3 if self.random.random_bool(0.1) => BankAction::EnrolTerminal { terminal },
-            2 | 3 => self.fixture.create_enrolment(key, self.sample_bank(bank)),
+            2 | 3 => match self.fixture.create_enrolment(key, self.sample_bank(bank)) {
+                BankAction::Enrol(enrolment) if self.random.random() => {
+                    let permissions = Permissions {
+                        first_account: self.sample_item(&[0, 0, 1, 7]),
+                        last_account: self.sample_item(&[0, 7, u32::MAX]),
+                        max_amount: self.sample_item(&[0, 1, 999, u64::MAX]),
+                    };
+                    BankAction::EnrolRestricted { enrolment, permissions }
+                }
+                action => action,
+            },
             4 => BankAction::RevokeTerminal { terminal },
             5..8 => return self.sample_consortium_request(account, amount),
             8 => return Operation::Balance { account },
@@ -88,7 +98,11 @@ impl Generator<'_> {
             window_us: self.sample_item(&[0, 5, 60]) * SECOND,
             capacity: self.sample_item(&[0, 2, 10]),
         };
+        let not_before = self.sample_item(&[0, START_TIME + 40 * SECOND]);
+        let day = self.random.random_range(0..4);
         let action = self.sample_item(&[
+            ConsortiumAction::CloseDay { day, not_before },
+            ConsortiumAction::CloseDay { day: day + 1, not_before },
             ConsortiumAction::SetReferenceLimits { bank: account.bank, limits },
             ConsortiumAction::Issue { account, amount },
             ConsortiumAction::Withdraw { account, amount },
@@ -148,6 +162,43 @@ fn assert_same_reads(ledger: &Ledger, model: &Model, requests: &[Request]) {
     }
 }
 
+fn assert_same_committed_state(ledger: &Ledger, model: &Model) {
+    let view = ledger.view_committed();
+    let day_ends: Vec<_> = (1..).map_while(|day| view.find_day_end(day)).collect();
+    assert_eq!(day_ends, model.day_ends);
+    for bank in 0..BANK_COUNT {
+        let assert_rows = |table, expected: Vec<TableRow>| {
+            let rows = view.list_rows(table, bank, 0).rows;
+            let is_equal =
+                rows.len() == expected.len() && expected.iter().all(|row| rows.contains(row));
+            assert!(is_equal, "the rows are {rows:?}, expected {expected:?}");
+        };
+        let balances = model.balances.iter().filter(|(account, _)| account.bank == bank);
+        let total = balances.clone().map(|(_, balance)| balance).sum();
+        assert_eq!(view.find_balance(PageScope::Bank(bank)), Some(total));
+        let accounts = balances.map(|(&account, &balance)| {
+            assert_eq!(view.find_balance(PageScope::Account(account)), Some(balance));
+            TableRow::Account { account, balance, is_frozen: model.frozen.contains(&account) }
+        });
+        assert_rows(LedgerTable::Accounts, accounts.collect());
+        let terminals = (model.owners.iter())
+            .filter(|&(key, &owner)| owner == bank && !model.admins.contains_key(key))
+            .map(|(&key, _)| TableRow::Terminal {
+                key,
+                is_revoked: model.revoked.contains(&key),
+                permissions: model.permissions.get(&key).copied().unwrap_or_default(),
+            });
+        assert_rows(LedgerTable::Terminals, terminals.collect());
+        let caps = (0..).zip(&model.net_positions).map(|(bank, &net_position)| TableRow::Cap {
+            bank,
+            debit_cap: model.caps.get(&bank).copied().flatten(),
+            day: day_ends.len() as Day + 1,
+            net_position,
+        });
+        assert_rows(LedgerTable::Caps, caps.collect());
+    }
+}
+
 fn run_history(seed: u64) {
     let fixture = Fixture::with_reference_limits(30 * SECOND, 3);
     let genesis = &fixture.cluster.genesis;
@@ -164,6 +215,7 @@ fn run_history(seed: u64) {
     };
     let mut uncommitted = VecDeque::<ModelBlock>::new();
     for _ in 0..150 {
+        assert_same_committed_state(&ledger, &committed.model);
         match generator.random.random_range(0..10) {
             0..4 => {
                 let parent = uncommitted.back().unwrap_or(&committed);

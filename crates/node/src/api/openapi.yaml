@@ -159,6 +159,10 @@ components:
         - $ref: "#/components/schemas/UnusedReference"
         - $ref: "#/components/schemas/ReferenceStatuses"
         - $ref: "#/components/schemas/NetPositions"
+        - $ref: "#/components/schemas/ClosedDay"
+        - $ref: "#/components/schemas/StatementSummary"
+        - $ref: "#/components/schemas/StatementProgress"
+        - $ref: "#/components/schemas/Table"
         - $ref: "#/components/schemas/Refused"
         - $ref: "#/components/schemas/Unknown"
     Settled:
@@ -190,7 +194,7 @@ components:
         status: {const: refused}
         code:
           enum: [busy, not_ready, too_early, unknown_terminal, too_old, invalid_signature, malformed,
-                 not_authorized, undecided, unknown_account]
+                 not_authorized, undecided, unknown_account, period_open]
         message: {type: string}
     Unknown:
       description: Not final. The timeout passed.
@@ -267,6 +271,56 @@ components:
             other bank's element is -2^127, which means undisclosed.
           type: array
           items: {type: string, pattern: "^-?[0-9]+$"}
+    ClosedDay:
+      type: object
+      required: [status, closed_day]
+      properties:
+        status: {const: closed_day}
+        closed_day:
+          description: "`wulan verify-positions` verifies this object as it is."
+          type: object
+          required: [day, positions, batches, receipt]
+          properties:
+            day: {type: integer}
+            positions: {type: array, items: {type: string, pattern: "^-?[0-9]+$"}}
+            batches: {type: array, items: {type: object, required: [lane, position, digest]}}
+            receipt: {$ref: "#/components/schemas/Receipt"}
+    StatementSummary:
+      description: This replica's signed summary of a statement. Proof needs equal ones from f + 1 replicas.
+      type: object
+      required: [status, summary]
+      properties:
+        status: {const: statement_summary}
+        summary:
+          type: object
+          required: [value, signer, signature]
+          properties:
+            value:
+              description: A `Summary` of the wire format.
+              type: object
+              required: [scope, period, opening_height, closing_height, opening_balance, closing_balance,
+                         row_count, rows_digest]
+            signer: {type: integer}
+            signature: {$ref: "#/components/schemas/Signature"}
+    StatementProgress:
+      description: Repeat the query at this replica, with these bytes as its `progress`.
+      type: object
+      required: [status, progress]
+      properties: {status: {const: statement_progress}, progress: {type: string, pattern: "^[0-9a-f]+$"}}
+    Table:
+      description: Rows of this replica's terminals, accounts or caps, without a proof.
+      type: object
+      required: [status, rows, next]
+      properties:
+        status: {const: table}
+        rows:
+          type: array
+          items:
+            oneOf:
+              - {type: object, required: [key, is_revoked, permissions]}
+              - {type: object, required: [account, balance, is_frozen]}
+              - {type: object, required: [bank, debit_cap, day, net_position]}
+        next: {type: [integer, "null"], description: "The `start` of the next page, if there is one."}
     Position:
       type: object
       required: [height, index]
@@ -282,7 +336,8 @@ components:
       enum: [insufficient_funds, unknown_account, not_authorized, account_frozen, invalid_amount,
              same_account, debit_cap_exceeded, conflict, expired, already_exists,
              insufficient_approvals, invalid_argument, proposal_expired, limit_reached, proof_required,
-             reference_conflict, reference_table_full]
+             reference_conflict, reference_table_full, amount_limit_exceeded, wrong_day,
+             close_too_early]
     Operation:
       type: object
       minProperties: 1

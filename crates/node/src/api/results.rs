@@ -2,8 +2,9 @@
 
 use serde::Serialize;
 use wulan_types::{
-    Absence, BlockReceipts, EntryPosition, Height, Micros, Outcome, Page, QueryAnswer, Receipt,
-    ReferenceStatus, Refusal, Rejection, ServerMessage, Signed,
+    Absence, BlockReceipts, ClosedDay, EntryPosition, Height, Micros, Outcome, Page, QueryAnswer,
+    Receipt, ReferenceStatus, Refusal, Rejection, ServerMessage, Signed, StatementSummary,
+    TablePage, encode,
 };
 
 /// The reply to one request or query.
@@ -47,6 +48,17 @@ pub(super) enum ApiResult {
     Receipts {
         receipts: Vec<Receipt>,
     },
+    ClosedDay {
+        closed_day: Box<ClosedDay>,
+    },
+    StatementSummary {
+        summary: Box<Signed<StatementSummary>>,
+    },
+    StatementProgress {
+        /// The hexadecimal encoding, which the next query holds unchanged.
+        progress: String,
+    },
+    Table(TablePage),
 }
 
 impl ApiResult {
@@ -87,6 +99,12 @@ impl ApiResult {
             QueryAnswer::Receipts(blocks) => Self::Receipts {
                 receipts: blocks.into_iter().flat_map(BlockReceipts::into_receipts).collect(),
             },
+            QueryAnswer::ClosedDay(closed_day) => Self::ClosedDay { closed_day },
+            QueryAnswer::StatementSummary(summary) => Self::StatementSummary { summary },
+            QueryAnswer::StatementProgress(progress) => {
+                Self::StatementProgress { progress: hex::encode(encode(&progress)) }
+            }
+            QueryAnswer::Table(page) => Self::Table(page),
             QueryAnswer::Page(page) => Self::Page(page),
             QueryAnswer::NetPositions { height, positions } => Self::NetPositions {
                 height,

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_types::{
-    BlockCertificate, BlockInventory, BlockReceipts, CertifiedBlock, Digest, EntryPosition,
-    EntryProof, MAX_PAGE_ROWS, MAX_SERVER_MESSAGE_BYTES, QueryAnswer, Refusal, Remittance,
-    ReplicaId, Request, ServerMessage, Store,
+    Access, BlockCertificate, BlockInventory, BlockReceipts, CertifiedBlock, Digest, EntryPosition,
+    EntryProof, MAX_PAGE_ROWS, MAX_SERVER_MESSAGE_BYTES, QueryAnswer, Refusal, Remittance, Request,
+    ServerMessage, Store,
 };
 
 use super::ReadKind;
@@ -25,7 +25,7 @@ const MAX_PROOF_BYTES: usize = MAX_SERVER_MESSAGE_BYTES / 4;
 
 pub(super) fn plan_receipts(
     inputs: &GatewayInputs,
-    bank: ReplicaId,
+    access: Access,
     positions: &[EntryPosition],
 ) -> Result<ReadKind, Refusal> {
     if !(1..=MAX_PAGE_ROWS as usize).contains(&positions.len()) {
@@ -36,7 +36,7 @@ pub(super) fn plan_receipts(
     if positions.is_empty() {
         return Err(Refusal::Undecided);
     }
-    Ok(ReadKind::Receipts { bank, positions: positions.into_iter().collect() })
+    Ok(ReadKind::Receipts { access, positions: positions.into_iter().collect() })
 }
 
 /// The answer to a `Receipts` query, while other replicas may have some of its remittances.
@@ -69,7 +69,7 @@ impl IncompleteReceipts {
     pub(super) fn read_positions(
         &mut self,
         store: &dyn Store,
-        bank: ReplicaId,
+        access: Access,
         positions: &[EntryPosition],
     ) -> Result<(), Refusal> {
         let (mut entry_count, mut byte_count) = (0, 0);
@@ -82,7 +82,7 @@ impl IncompleteReceipts {
             let Some((block, certificate)) = store.read_block(height) else { continue };
             let get_digest = |position: &EntryPosition| {
                 let entry = block.entries.get(position.index as usize);
-                entry.filter(|entry| entry.has_party(bank)).map(|entry| entry.request_digest)
+                entry.filter(|entry| access.can_read_entry(entry)).map(|entry| entry.request_digest)
             };
             let digests: Option<Vec<_>> = group.iter().map(get_digest).collect();
             let digests = digests.ok_or(Refusal::NotAuthorized)?;

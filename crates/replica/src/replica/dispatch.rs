@@ -3,8 +3,8 @@
 use wulan_ledger::Admission;
 use wulan_mempool::Message as MempoolMessage;
 use wulan_types::{
-    Control, Digest, MILLISECOND, Micros, Observation, Query, QueryKind, Recipients, ReplicaId,
-    Replication, Request,
+    Control, Digest, MILLISECOND, Micros, Observation, Period, Query, QueryKind, Recipients,
+    ReplicaId, Replication, Request,
 };
 
 use crate::certifier::Certifier;
@@ -30,7 +30,13 @@ pub(super) fn create_gateway_inputs<'a>(
     is_serving: bool,
 ) -> GatewayInputs<'a> {
     let (certified_height, certified_at) = (certifier.certified_height, certifier.certified_at);
-    GatewayInputs { ledger: &executor.ledger, certified_height, certified_at, is_serving }
+    GatewayInputs {
+        ledger: &executor.ledger,
+        committed_height: executor.state.height,
+        certified_height,
+        certified_at,
+        is_serving,
+    }
 }
 
 impl Replica {
@@ -88,12 +94,18 @@ impl Replica {
     }
 
     fn handle_query(&mut self, connection: ConnectionId, digest: Digest, query: Query) {
-        let (QueryKind::Lookup { id }, Some(_)) =
-            (&query.kind, self.executor.ledger.get_bank(&query.terminal))
-        else {
-            return self.answer_query(connection, digest, &query);
+        let is_enrolled = self.executor.ledger.get_bank(&query.terminal).is_some();
+        let expires_at = match query.kind {
+            QueryKind::Lookup { id } if is_enrolled => {
+                *self.context.genesis.parameters.get_validity_window(id.created_at).end()
+            }
+            QueryKind::StatementSummary { period: Period::Time { until, .. }, .. }
+                if is_enrolled =>
+            {
+                until
+            }
+            _ => return self.answer_query(connection, digest, &query),
         };
-        let expires_at = *self.context.genesis.parameters.get_validity_window(id.created_at).end();
         let lookup =
             DeferredLookup { connection, digest, query, expires_at, received_at: self.context.now };
         if let Some(lookup) = self.idle.defer_lookup(&self.context, lookup) {

@@ -8,8 +8,8 @@ use rand::seq::IndexedRandom;
 use wulan_replica::PeerMessage;
 use wulan_types::{
     AccountId, Approval, BankAction, ConsortiumAction, ConsortiumProposal, ConsortiumRequest,
-    Enrolment, Micros, Operation, ProtocolKind, ProtocolRules, Reference, ReplicaId, Request,
-    SECOND, Signable, Signer,
+    Enrolment, Micros, Operation, Permissions, ProtocolKind, ProtocolRules, Reference, ReplicaId,
+    Request, SECOND, Signable, Signer,
 };
 
 use super::Context;
@@ -153,13 +153,18 @@ impl Sampler<'_, '_> {
     fn sample_bank_action(&mut self, account: AccountId) -> BankAction {
         let (keys, owner) = (self.context.keys, account.bank);
         let signer = self.sample_extra_signer(owner);
+        let enrolment = Enrolment::sign(&*signer, &keys.committee.cluster_id, owner);
         match self.context.rng.random_range(0..7) {
             0 => BankAction::OpenAccount { account },
             1 => BankAction::SetFrozen { account, is_frozen: self.context.rng.random() },
             2 => BankAction::EnrolTerminal { terminal: signer.get_public_key() },
             // With another owner, this repeats an enrolment that the other bank's lane has shown.
-            3 | 4 => {
-                BankAction::Enrol(Enrolment::sign(&*signer, &keys.committee.cluster_id, owner))
+            3 => BankAction::Enrol(enrolment),
+            4 => {
+                let (last_account, max_amount) =
+                    self.choose_item(&[(0, u64::MAX), (u32::MAX, 0), (u32::MAX, 1)]);
+                let permissions = Permissions { first_account: 0, last_account, max_amount };
+                BankAction::EnrolRestricted { enrolment, permissions }
             }
             5 => BankAction::RevokeTerminal { terminal: signer.get_public_key() },
             _ => {
@@ -174,9 +179,14 @@ impl Sampler<'_, '_> {
     /// Returns a proposal that a quorum has approved, or that only the controlled banks have.
     fn sample_consortium_request(&mut self, account: AccountId) -> ConsortiumRequest {
         let (keys, amount) = (self.context.keys, self.choose_item(&[0, 5, 5, 1 << 50]));
-        let action = match self.context.rng.random_range(0..4) {
+        let action = match self.context.rng.random_range(0..7) {
             0 => ConsortiumAction::Issue { account, amount },
             1 => ConsortiumAction::Withdraw { account, amount },
+            2 => ConsortiumAction::SetDebitCap { bank: self.bank, cap: Some(amount) },
+            3 | 4 => {
+                let not_before = self.choose_item(&[0, 0, 0, Micros::MAX]);
+                ConsortiumAction::CloseDay { day: self.choose_item(&[1, 1, 2, 3]), not_before }
+            }
             _ => {
                 let protocol = Some(self.choose_item(&ProtocolKind::ALL));
                 let pinned = self.choose_item(&[protocol, None]);

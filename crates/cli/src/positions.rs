@@ -1,0 +1,123 @@
+//! `net-positions` and `verify-positions`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use clap::Args;
+use serde::Serialize;
+use wulan_client::ClientError;
+use wulan_types::{
+    ClosedDay, Day, Ed25519, Genesis, Height, QueryAnswer, QueryKind, Refusal, UNDISCLOSED_POSITION,
+};
+
+use crate::files::{GenesisFile, read_json_file, write_json_file};
+use crate::output::{Exit, Printer, format_table, format_time};
+use crate::receipts::{RequestResult, Status};
+use crate::statement::parse_day;
+use crate::terminal::TerminalArguments;
+
+#[derive(Args)]
+pub struct NetPositionsArguments {
+    /// The block after which to read, unverified [default: the latest]
+    #[arg(long)]
+    height: Option<Height>,
+    /// Read the certified positions of this closed business day; it needs an admin key
+    #[arg(long, value_name = "NUMBER", conflicts_with = "height", value_parser = parse_day)]
+    day: Option<Day>,
+    /// Write the day's positions with their proof to this new JSON file
+    #[arg(long, value_name = "FILE", requires = "day", conflicts_with = "height")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    terminal: TerminalArguments,
+}
+
+#[derive(Args)]
+pub struct VerifyPositionsArguments {
+    /// A file that `net-positions --day --output` wrote
+    #[arg(value_name = "POSITIONS_FILE")]
+    path: PathBuf,
+    #[command(flatten)]
+    genesis: GenesisFile,
+}
+
+#[derive(Serialize)]
+struct PositionsResult {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    day: Option<Day>,
+    height: Height,
+    positions: Vec<Option<i128>>,
+}
+
+impl PositionsResult {
+    fn new(day: Option<Day>, height: Height, positions: &[i128]) -> Self {
+        let disclose_position = |&position| (position != UNDISCLOSED_POSITION).then_some(position);
+        Self { day, height, positions: positions.iter().map(disclose_position).collect() }
+    }
+
+    fn print_table(&self, genesis: &Genesis, title: &str, printer: Printer) -> Exit {
+        let banks = genesis.members.iter().zip(&self.positions).enumerate();
+        let rows = banks.map(|(bank, (member, position))| {
+            let position =
+                position.map_or("needs an admin key".into(), |position| position.to_string());
+            [bank.to_string(), member.name.clone(), position]
+        });
+        let table = format_table(["Bank", "Name", "Credits minus debits"], rows);
+        printer.print_result(self, &format!("{title}\n{table}"));
+        Exit::Success
+    }
+}
+
+/// `closed` is verified.
+fn print_closed_day(closed: &ClosedDay, genesis: &Genesis, printer: Printer) -> Exit {
+    let certificate = &closed.receipt.certificate;
+    let title = format!(
+        "verified: business day {} ended with block {} at {}; {} replicas signed its positions, which sum to zero",
+        closed.day,
+        certificate.header.height,
+        format_time(certificate.header.ledger_time),
+        certificate.signatures.len()
+    );
+    PositionsResult::new(Some(closed.day), certificate.header.height, &closed.positions)
+        .print_table(genesis, &title, printer)
+}
+
+pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printer) -> Result<Exit> {
+    let NetPositionsArguments { height, day, output, terminal } = arguments;
+    let terminal = terminal.create_terminal(None)?;
+    let query = day.map_or(QueryKind::NetPositions { height }, |day| QueryKind::ClosedDay { day });
+    match terminal.client.repeat_query(query).await {
+        Ok(QueryAnswer::NetPositions { height, positions }) => {
+            let title = format!("Net positions after height {height}");
+            let result = PositionsResult::new(None, height, &positions);
+            Ok(result.print_table(&terminal.genesis, &title, printer))
+        }
+        Ok(QueryAnswer::ClosedDay(closed)) => {
+            output.map(|path| write_json_file(&path, &closed)).transpose()?;
+            Ok(print_closed_day(&closed, &terminal.genesis, printer))
+        }
+        Ok(_) => bail!("the replica's answer holds no net positions"),
+        Err(error) => {
+            let advice = match error {
+                ClientError::Refused(Refusal::NotAuthorized) if day.is_some() => {
+                    "--day needs an admin key. `wulan statement BANK --day` proves one bank's position."
+                }
+                _ => "",
+            };
+            Ok(RequestResult::from_error(None, error).print_with_advice(advice, printer))
+        }
+    }
+}
+
+pub fn run_verify_positions(arguments: VerifyPositionsArguments, printer: Printer) -> Result<Exit> {
+    let genesis = arguments.genesis.read_genesis()?;
+    let closed: ClosedDay = read_json_file(&arguments.path, "a business day's positions")?;
+    let message = if !closed.receipt.verify_proof(&genesis.create_committee(Arc::new(Ed25519))) {
+        "the receipt of the close is not valid in this cluster"
+    } else if !closed.verify_positions() {
+        "the day or the positions are not those of the receipt"
+    } else {
+        return Ok(print_closed_day(&closed, &genesis, printer));
+    };
+    Ok(RequestResult::new(Status::Invalid, None, message).print_with_advice("", printer))
+}

@@ -1,0 +1,273 @@
+//! A statement as one table: an opening row that holds the proof, the postings, and a closing row.
+//!
+//! The reader formats each parsed row again and compares the cells, so no cell is unverified.
+
+use std::io::{BufRead, Write};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use csv::StringRecord;
+use wulan_types::{
+    AccountId, EntryPosition, Genesis, Posting, Remittance, StatementCertificate, StatementSummary,
+    decode, encode,
+};
+
+use super::{StatementCheck, describe_subject};
+use crate::output::parse_time;
+use crate::spreadsheet::{BYTE_ORDER_MARK, DELIMITERS, decode_text_cell, encode_text_cell};
+
+const HEADER: [&str; 16] = [
+    "type",
+    "height",
+    "index",
+    "ledger_time",
+    "from_bank",
+    "from_account",
+    "to_bank",
+    "to_account",
+    "debit",
+    "credit",
+    "balance",
+    "reference",
+    "remittance",
+    "request_id",
+    "request_digest",
+    "proof",
+];
+/// Marks a remittance that is not UTF-8.
+const HEX_PREFIX: &str = "hex:";
+
+type Cells<T> = [T; HEADER.len()];
+
+/// Formats the rows of one statement, in order.
+struct RowFormatter {
+    summary: StatementSummary,
+    balance: i128,
+}
+
+fn format_optional(value: Option<impl ToString>) -> String {
+    value.map(|value| value.to_string()).unwrap_or_default()
+}
+
+fn format_hex(bytes: &[u8]) -> String {
+    format!("{HEX_PREFIX}{}", hex::encode(bytes))
+}
+
+fn parse_hex(cell: &str) -> Option<Vec<u8>> {
+    hex::decode(cell.strip_prefix(HEX_PREFIX)?).ok()
+}
+
+impl RowFormatter {
+    fn new(summary: &StatementSummary) -> Self {
+        Self { summary: summary.clone(), balance: summary.opening_balance.into() }
+    }
+
+    fn format_boundary(&self, kind: &str, height: u64, balance: u64, proof: &str) -> Cells<String> {
+        HEADER.map(|column| match column {
+            "type" => kind.into(),
+            "height" => height.to_string(),
+            "balance" => balance.to_string(),
+            "remittance" => describe_subject(&self.summary),
+            "proof" => proof.into(),
+            _ => String::new(),
+        })
+    }
+
+    fn format_opening(&self, certificate: &StatementCertificate) -> Cells<String> {
+        let (summary, proof) = (&self.summary, format_hex(&encode(certificate)));
+        self.format_boundary("opening", summary.opening_height, summary.opening_balance, &proof)
+    }
+
+    fn format_closing(&self) -> Cells<String> {
+        let summary = &self.summary;
+        self.format_boundary("closing", summary.closing_height, summary.closing_balance, "")
+    }
+
+    fn format_posting(&mut self, posting: &Posting) -> Result<Cells<String>> {
+        let (debit, credit) = posting.get_debit_and_credit(self.summary.scope);
+        self.balance += posting.get_change(self.summary.scope);
+        let kind = match (debit, credit) {
+            (0, _) => "credit",
+            (_, 0) => "debit",
+            _ => "internal",
+        };
+        let remittance = posting.remittance.as_ref().map(|remittance| {
+            remittance.get_text().map_or_else(|| format_hex(&remittance.0), encode_text_cell)
+        });
+        Ok([
+            kind.into(),
+            posting.position.height.to_string(),
+            posting.position.index.to_string(),
+            format!("{:.6}", jiff::Timestamp::from_microsecond(posting.ledger_time.try_into()?)?),
+            format_optional(posting.from.map(|account| account.bank)),
+            format_optional(posting.from.map(|account| account.number)),
+            format_optional(posting.to.map(|account| account.bank)),
+            format_optional(posting.to.map(|account| account.number)),
+            debit.to_string(),
+            credit.to_string(),
+            self.balance.to_string(),
+            posting
+                .reference
+                .as_ref()
+                .map(|text| encode_text_cell(text.as_str()))
+                .unwrap_or_default(),
+            remittance.unwrap_or_default(),
+            posting.request_id.to_string(),
+            posting.request_digest.to_string(),
+            String::new(),
+        ])
+    }
+}
+
+pub(super) struct CsvWriter<W: Write> {
+    writer: csv::Writer<W>,
+    formatter: RowFormatter,
+}
+
+impl<W: Write> CsvWriter<W> {
+    pub fn new(mut output: W, certificate: &StatementCertificate) -> Result<Self> {
+        output.write_all(BYTE_ORDER_MARK.as_bytes())?;
+        let mut writer = csv::Writer::from_writer(output);
+        let formatter = RowFormatter::new(&certificate.summary);
+        writer.write_record(HEADER)?;
+        writer.write_record(formatter.format_opening(certificate))?;
+        Ok(Self { writer, formatter })
+    }
+
+    pub fn write_posting(&mut self, posting: &Posting) -> Result<()> {
+        Ok(self.writer.write_record(self.formatter.format_posting(posting)?)?)
+    }
+
+    pub fn write_closing(mut self) -> Result<()> {
+        self.writer.write_record(self.formatter.format_closing())?;
+        Ok(self.writer.flush()?)
+    }
+}
+
+/// A row with one cell for each column.
+struct Row(StringRecord);
+
+impl Row {
+    fn get_cell(&self, column: &str) -> &str {
+        let index = HEADER.iter().position(|&name| name == column);
+        index.and_then(|index| self.0.get(index)).unwrap_or_default()
+    }
+
+    fn decode_cell<T>(&self, column: &str, decode: impl FnOnce(&str) -> Option<T>) -> Result<T> {
+        let cell = self.get_cell(column);
+        decode(cell).with_context(|| format!("{column} is {cell:?}, which no export contains"))
+    }
+
+    fn parse_cell<T: FromStr>(&self, column: &str) -> Result<T> {
+        self.decode_cell(column, |cell| cell.parse().ok())
+    }
+
+    fn decode_optional<T>(
+        &self,
+        column: &str,
+        decode: impl FnOnce(&str) -> Option<T>,
+    ) -> Result<Option<T>> {
+        self.decode_cell(
+            column,
+            |cell| if cell.is_empty() { Some(None) } else { decode(cell).map(Some) },
+        )
+    }
+
+    fn parse_account(&self, bank_column: &str, number_column: &str) -> Result<Option<AccountId>> {
+        let bank = self.decode_optional(bank_column, |cell| cell.parse().ok())?;
+        bank.map(|bank| Ok(AccountId { bank, number: self.parse_cell(number_column)? })).transpose()
+    }
+
+    fn parse_posting(&self) -> Result<Posting> {
+        let (height, index) = (self.parse_cell("height")?, self.parse_cell("index")?);
+        Ok(Posting {
+            position: EntryPosition { height, index },
+            ledger_time: self.decode_cell("ledger_time", |cell| parse_time(cell).ok())?,
+            request_id: self.parse_cell("request_id")?,
+            request_digest: self.parse_cell("request_digest")?,
+            from: self.parse_account("from_bank", "from_account")?,
+            to: self.parse_account("to_bank", "to_account")?,
+            amount: u64::max(self.parse_cell("debit")?, self.parse_cell("credit")?),
+            reference: self
+                .decode_optional("reference", |cell| decode_text_cell(cell)?.try_into().ok())?,
+            remittance: self.decode_optional("remittance", |cell| {
+                decode_text_cell(cell)
+                    .map(String::into_bytes)
+                    .or_else(|| parse_hex(cell))
+                    .map(Remittance)
+            })?,
+        })
+    }
+
+    fn compare_cells(&self, expected_cells: Cells<String>) -> Result<()> {
+        for ((column, actual), expected) in HEADER.iter().zip(&self.0).zip(expected_cells) {
+            ensure!(actual == expected, "{column} is {actual:?}, expected {expected:?}");
+        }
+        Ok(())
+    }
+}
+
+struct CsvReader<R> {
+    reader: csv::Reader<R>,
+    row: Row,
+}
+
+impl<R: BufRead> CsvReader<R> {
+    /// Reads the next row that is not empty. Returns false at the end of the file.
+    fn advance_row(&mut self) -> Result<bool> {
+        let (cells, expected) = (&mut self.row.0, HEADER.len());
+        while self.reader.read_record(cells)? {
+            if cells.iter().any(|cell| !cell.trim().is_empty()) {
+                let has_columns =
+                    cells.len() >= expected && cells.iter().skip(expected).all(str::is_empty);
+                ensure!(has_columns, "the row has {} cells, expected {expected}", cells.len());
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn read_rows(&mut self, genesis: &Genesis) -> Result<StatementCheck> {
+        let has_header = self.advance_row().unwrap_or(false)
+            && self
+                .row
+                .0
+                .iter()
+                .zip(HEADER)
+                .all(|(cell, name)| cell.trim().eq_ignore_ascii_case(name));
+        ensure!(
+            has_header,
+            "expected a statement in UTF-8: JSON, or the header {}",
+            HEADER.join(",")
+        );
+        let is_opening = self.advance_row()? && self.row.get_cell("type") == "opening";
+        ensure!(is_opening, "expected the row of type \"opening\"");
+        let certificate: StatementCertificate =
+            self.row.decode_cell("proof", |cell| decode(&parse_hex(cell)?).ok())?;
+        let mut formatter = RowFormatter::new(&certificate.summary);
+        self.row.compare_cells(formatter.format_opening(&certificate))?;
+        let mut check = StatementCheck::new(genesis, certificate);
+        while self.advance_row()? {
+            if self.row.get_cell("type") == "closing" {
+                self.row.compare_cells(formatter.format_closing())?;
+                ensure!(!self.advance_row()?, "expected no row after the closing row");
+                return Ok(check);
+            }
+            let posting = self.row.parse_posting()?;
+            self.row.compare_cells(formatter.format_posting(&posting)?)?;
+            check.add_posting(&posting)?;
+        }
+        bail!("the file ends without the row of type \"closing\"")
+    }
+}
+
+pub(super) fn read_csv(mut input: impl BufRead, genesis: &Genesis) -> Result<StatementCheck> {
+    let delimiter = input.fill_buf()?.iter().copied().find(|byte| DELIMITERS.contains(byte));
+    let mut builder = csv::ReaderBuilder::new();
+    builder.delimiter(delimiter.unwrap_or(b',')).has_headers(false).flexible(true);
+    let mut reader =
+        CsvReader { reader: builder.from_reader(input), row: Row(StringRecord::new()) };
+    let result = reader.read_rows(genesis);
+    result
+        .with_context(|| format!("line {}", reader.row.0.position().map_or(1, csv::Position::line)))
+}

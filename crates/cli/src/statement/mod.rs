@@ -1,0 +1,271 @@
+//! Statements of a period: `statement --day`, `rebuild-statement` and `verify-statement`.
+
+mod csv_format;
+mod file;
+mod json_format;
+mod replay;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde_json::json;
+use wulan_client::ClientError;
+use wulan_node::get_unix_time;
+use wulan_types::{
+    Day, Ed25519, Genesis, Micros, PageScope, Period, Posting, PostingVerifier, Refusal,
+    StatementCertificate, StatementSummary,
+};
+
+use self::file::{StatementWriter, read_statement_file};
+use self::replay::{HistoryArguments, InvalidHistory};
+use crate::files::GenesisFile;
+use crate::output::{Exit, Printer, format_time, parse_time};
+use crate::receipts::{RequestResult, Status};
+use crate::terminal::{Terminal, check_bank};
+
+#[derive(Args)]
+#[command(next_help_heading = "Certified statement")]
+pub struct ExportArguments {
+    /// Select this closed business day; the first is 1
+    #[arg(long, value_name = "NUMBER", group = "period", value_parser = parse_day)]
+    day: Option<Day>,
+    /// Select from this ledger time on: 2027-01-08T09:00+01:00, or a date for its start in UTC
+    #[arg(long, value_name = "TIME", group = "period", value_parser = parse_time)]
+    from: Option<Micros>,
+    /// Select up to this ledger time, which is excluded [default: now]
+    #[arg(long, value_name = "TIME", requires = "from", conflicts_with = "day", value_parser = parse_time)]
+    before: Option<Micros>,
+    /// The new file, which ends in .csv or .json [default: standard output, as CSV without --json]
+    #[arg(long, value_name = "FILE", requires = "period")]
+    output: Option<PathBuf>,
+}
+
+impl ExportArguments {
+    pub fn get_period(&self) -> Result<Option<Period>> {
+        let Some(from) = self.from else { return Ok(self.day.map(Period::Day)) };
+        let until = self.before.unwrap_or_else(get_unix_time);
+        ensure!(from <= until, "--from is later than the period's end, {}", format_time(until));
+        Ok(Some(Period::Time { from, until }))
+    }
+}
+
+#[derive(Args)]
+pub struct RebuildArguments {
+    /// An account such as 7-1042, or a bank such as 7
+    #[arg(value_name = "ACCOUNT_OR_BANK", value_parser = parse_scope, requires_all = ["period", "history"])]
+    scope: PageScope,
+    #[command(flatten)]
+    genesis: GenesisFile,
+    #[command(flatten)]
+    history: HistoryArguments,
+    #[command(flatten)]
+    export: ExportArguments,
+}
+
+#[derive(Args)]
+pub struct VerifyArguments {
+    /// A CSV or JSON file that `statement` or `rebuild-statement` wrote
+    #[arg(value_name = "STATEMENT_FILE")]
+    path: PathBuf,
+    #[command(flatten)]
+    genesis: GenesisFile,
+    #[command(flatten)]
+    history: HistoryArguments,
+}
+
+pub fn parse_scope(text: &str) -> Result<PageScope> {
+    let scope = text.parse().map(PageScope::Bank).or_else(|_| text.parse().map(PageScope::Account));
+    scope.ok().context("expected an account of the form BANK-NUMBER, such as 7-1042, or a bank")
+}
+
+pub fn parse_day(text: &str) -> Result<Day> {
+    (text.parse().ok().filter(|&day| day > 0)).context(
+        "expected the number of a business day, from 1; `admin list caps` shows the open one",
+    )
+}
+
+fn describe_subject(summary: &StatementSummary) -> String {
+    let scope = match summary.scope {
+        PageScope::Account(account) => format!("account {account}"),
+        PageScope::Bank(bank) => format!("bank {bank}"),
+    };
+    match summary.period {
+        Period::Day(day) => format!("{scope} on business day {day}"),
+        Period::Time { from, until } => {
+            format!("{scope} from {} to before {}", format_time(from), format_time(until))
+        }
+    }
+}
+
+/// The sums over a statement's rows.
+#[derive(Default)]
+struct Turnover {
+    debits: u128,
+    credits: u128,
+    /// Credits minus debits against other banks.
+    net_position: i128,
+    /// Of the transfers whose row omits the remittance.
+    missing_remittance_count: u64,
+}
+
+impl Turnover {
+    fn add_posting(&mut self, scope: PageScope, posting: &Posting) {
+        let (debit, credit) = posting.get_debit_and_credit(scope);
+        self.debits += u128::from(debit);
+        self.credits += u128::from(credit);
+        if posting.from.and(posting.to).is_some() {
+            self.net_position += posting.get_change(PageScope::Bank(scope.get_bank()));
+            self.missing_remittance_count += u64::from(posting.remittance.is_none());
+        }
+    }
+
+    fn print_report(&self, summary: &StatementSummary, proof: &str, printer: Printer) -> Exit {
+        let Self { debits, credits, net_position, missing_remittance_count } = self;
+        let StatementSummary { opening_balance, closing_balance, row_count, .. } = summary;
+        let mut text = format!(
+            "verified: statement of {}\n  opening   {opening_balance} after block {}\n  credits   {credits}\n  debits    {debits}\n  closing   {closing_balance} after block {}\n  net       {net_position} against other banks\n  proof     {proof}\n  rows      {row_count}",
+            describe_subject(summary),
+            summary.opening_height,
+            summary.closing_height,
+        );
+        if *missing_remittance_count > 0 {
+            text += &format!(", of which {missing_remittance_count} omit their remittance");
+        }
+        let result = json!({
+            "status": "verified",
+            "summary": summary,
+            "credits": credits.to_string(),
+            "debits": debits.to_string(),
+            "net_position": net_position.to_string(),
+            "missing_remittance_count": missing_remittance_count,
+        });
+        printer.print_result(&result, &text);
+        Exit::Success
+    }
+}
+
+fn describe_signatures(certificate: &StatementCertificate) -> String {
+    format!("{} replica signatures", certificate.signatures.len())
+}
+
+const REPLAY_PROOF: &str = "every certified block since the genesis";
+
+pub async fn export_statement(
+    terminal: &Terminal,
+    (scope, period): (PageScope, Period),
+    arguments: &ExportArguments,
+    with_remittances: bool,
+    printer: Printer,
+) -> Result<Exit> {
+    let create_writer = || StatementWriter::new(arguments.output.as_deref(), printer);
+    // An unusable --output fails before the replicas do any work.
+    create_writer()?;
+    let export = async {
+        let certificate = terminal.client.certify_statement(scope, period).await?;
+        let start_writer = || create_writer()?.write_opening(&certificate);
+        let append_rows = |writer: &mut file::RowWriter, postings: Vec<Posting>| {
+            postings.iter().try_for_each(|posting| writer.write_posting(posting))
+        };
+        let rows = terminal.client.stream_postings(
+            &certificate,
+            with_remittances,
+            start_writer,
+            append_rows,
+        );
+        rows.await?.finish_statement(&describe_signatures(&certificate))
+    };
+    export.await.or_else(|error: anyhow::Error| {
+        let error = error.downcast::<ClientError>()?;
+        let advice = match error {
+            ClientError::Refused(Refusal::TooOld) => {
+                "Too few replicas hold every block since the start of the period. `wulan rebuild-statement` needs only one complete archive."
+            }
+            ClientError::Remittances(_) => "--without-receipts omits the remittances.",
+            _ => "",
+        };
+        Ok(RequestResult::from_error(None, error).print_with_advice(advice, printer))
+    })
+}
+
+fn print_invalid(error: &anyhow::Error, printer: Printer) -> Exit {
+    RequestResult::new(Status::Invalid, None, format!("{error:#}")).print_with_advice("", printer)
+}
+
+/// Separates a history that fails verification from one that cannot be read.
+fn report_replay_error(error: anyhow::Error, printer: Printer) -> Result<Exit> {
+    if error.is::<InvalidHistory>() { Ok(print_invalid(&error, printer)) } else { Err(error) }
+}
+
+pub fn run_rebuild(arguments: RebuildArguments, printer: Printer) -> Result<Exit> {
+    let RebuildArguments { scope, genesis, history, export } = arguments;
+    let period = export.get_period()?.context("--day or --from is required")?;
+    let genesis = genesis.read_genesis()?;
+    check_bank(&genesis, scope.get_bank())?;
+    let writer = StatementWriter::new(export.output.as_deref(), printer)?;
+    let mut replay = history.open_replay(&genesis)?.context("--home is required")?;
+    let rebuild = || {
+        let summary = replay.compute_summary(scope, period)?;
+        let certificate = StatementCertificate { summary, signatures: Vec::new() };
+        let mut writer = writer.write_opening(&certificate)?;
+        replay.read_postings(&certificate.summary, |posting| writer.write_posting(posting))?;
+        writer.finish_statement(REPLAY_PROOF)
+    };
+    rebuild().or_else(|error| report_replay_error(error, printer))
+}
+
+/// What a statement file claims, and the checks of its rows.
+struct StatementCheck {
+    certificate: StatementCertificate,
+    verifier: PostingVerifier,
+    turnover: Turnover,
+}
+
+impl StatementCheck {
+    fn new(genesis: &Genesis, certificate: StatementCertificate) -> Self {
+        let verifier = PostingVerifier::new(genesis.compute_cluster_id(), &certificate.summary);
+        Self { certificate, verifier, turnover: Turnover::default() }
+    }
+
+    fn add_posting(&mut self, posting: &Posting) -> Result<()> {
+        self.turnover.add_posting(self.certificate.summary.scope, posting);
+        Ok(self.verifier.add_posting(posting)?)
+    }
+
+    fn verify_signatures(&self, genesis: &Genesis) -> Result<()> {
+        ensure!(
+            !self.certificate.signatures.is_empty(),
+            "the statement has no signatures; verify a rebuilt one with --home or --archive-directory"
+        );
+        Ok(self.certificate.verify_signatures(&genesis.create_committee(Arc::new(Ed25519)))?)
+    }
+}
+
+pub fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<Exit> {
+    let VerifyArguments { path, genesis, history } = arguments;
+    let genesis = genesis.read_genesis()?;
+    let replay = history.open_replay(&genesis)?;
+    let file =
+        std::fs::File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let verify_file = || {
+        let check = read_statement_file(file, &genesis)?;
+        if replay.is_none() {
+            check.verify_signatures(&genesis)?;
+        }
+        check.verifier.verify_totals()?;
+        anyhow::Ok(check)
+    };
+    let StatementCheck { certificate, turnover, .. } = match verify_file() {
+        Ok(check) => check,
+        Err(error) => return Ok(print_invalid(&error, printer)),
+    };
+    let summary = &certificate.summary;
+    let Some(mut replay) = replay else {
+        return Ok(turnover.print_report(summary, &describe_signatures(&certificate), printer));
+    };
+    match replay.verify_summary(summary) {
+        Ok(()) => Ok(turnover.print_report(summary, REPLAY_PROOF, printer)),
+        Err(error) => report_replay_error(error, printer),
+    }
+}

@@ -1,0 +1,177 @@
+//! Computes a statement from stored blocks. It trusts only the genesis, so it starts at block 1.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use wulan_node::Home;
+use wulan_storage::BlockReader;
+use wulan_types::{
+    BankAction, Block, BlockCertificate, Committee, Digest, Ed25519, Genesis, Height, Operation,
+    Outcome, Page, PageScope, Period, Posting, PostingVerifier, Signable, StatementSummary,
+};
+
+#[derive(Args)]
+#[group(id = "history", multiple = true)]
+pub struct HistoryArguments {
+    /// Replay the blocks in this replica's data directory and archive
+    #[arg(long, value_name = "DIRECTORY")]
+    home: Option<PathBuf>,
+    /// Replay the blocks in this archive; it needs no --home
+    #[arg(long, value_name = "DIRECTORY")]
+    archive_directory: Option<PathBuf>,
+}
+
+/// The context of an error that is a failed verification.
+#[derive(Debug)]
+pub(super) struct InvalidHistory;
+
+impl std::fmt::Display for InvalidHistory {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the replay of the history failed")
+    }
+}
+
+pub(super) struct Replay<'a> {
+    genesis: &'a Genesis,
+    committee: Committee,
+    reader: BlockReader,
+}
+
+impl HistoryArguments {
+    pub(super) fn open_replay<'a>(&self, genesis: &'a Genesis) -> Result<Option<Replay<'a>>> {
+        let (mut data_directory, mut archive_directory) = (None, self.archive_directory.clone());
+        if let Some(home) = &self.home {
+            let (config, _) = Home::read_public_files(home)?;
+            data_directory = config.data_directory;
+            archive_directory = archive_directory.or(config.storage.archive_directory);
+        } else if archive_directory.is_none() {
+            return Ok(None);
+        }
+        let reader = BlockReader::open(data_directory.as_deref(), archive_directory.as_deref())?;
+        Ok(Some(Replay { genesis, committee: genesis.create_committee(Arc::new(Ed25519)), reader }))
+    }
+}
+
+fn list_postings(block: &Block, scope: PageScope) -> Vec<Posting> {
+    let mut page = Page::default();
+    page.append_rows(block, scope, usize::MAX);
+    page.rows.iter().filter_map(Posting::from_row).collect()
+}
+
+fn opens_account(block: &Block, scope: PageScope) -> bool {
+    block.entries.iter().filter(|entry| entry.outcome == Outcome::Applied).any(|entry| {
+        matches!(&entry.operation, Operation::Bank(action)
+            if matches!(**action, BankAction::OpenAccount { account } if scope.contains_account(account)))
+    })
+}
+
+fn verify_link(block: &Block, parent: Digest) -> Result<()> {
+    let height = block.header.height;
+    ensure!(block.header.parent == parent, "block {height} does not descend from the genesis");
+    ensure!(block.verify_contents(), "the contents of block {height} do not match its header");
+    Ok(())
+}
+
+impl Replay<'_> {
+    /// Returns `None` for an account that the genesis lacks.
+    fn find_genesis_balance(&self, scope: PageScope) -> Option<u64> {
+        let mut ranges = self.genesis.members.get(usize::from(scope.get_bank()))?.accounts.iter();
+        match scope {
+            PageScope::Bank(_) => {
+                Some(ranges.map(|range| range.balance * u64::from(range.count)).sum())
+            }
+            PageScope::Account(account) => ranges.find_map(|range| {
+                (account.number.checked_sub(range.first_number)? < range.count)
+                    .then_some(range.balance)
+            }),
+        }
+    }
+
+    fn read_block(&mut self, height: Height) -> Result<(Arc<Block>, BlockCertificate)> {
+        let last_height = self.reader.get_last_height();
+        ensure!(
+            height <= last_height,
+            "the history ends at block {last_height}, before the period does"
+        );
+        self.reader.read_block(height).with_context(|| format!(
+            "block {height} is pruned or damaged; a replay needs every block since the genesis, so name a complete archive with --archive-directory"
+        ))
+    }
+
+    /// The certificate of the last block proves all earlier ones, through their digests.
+    pub fn compute_summary(
+        &mut self,
+        scope: PageScope,
+        period: Period,
+    ) -> Result<StatementSummary> {
+        let genesis_balance = self.find_genesis_balance(scope);
+        let mut is_known = genesis_balance.is_some();
+        let mut summary =
+            StatementSummary::new(scope, period, (0, 0), genesis_balance.unwrap_or(0));
+        let (mut parent, mut open_day) = (self.committee.cluster_id, 1);
+        let certificate = loop {
+            let height = summary.closing_height + 1;
+            let (block, certificate) = self.read_block(height)?;
+            verify_link(&block, parent).context(InvalidHistory)?;
+            parent = block.header.compute_digest(&self.committee.cluster_id);
+            let is_before_period = match period {
+                Period::Day(day) => open_day < day,
+                Period::Time { until, .. } if block.header.ledger_time >= until => {
+                    break certificate;
+                }
+                Period::Time { from, .. } => block.header.ledger_time < from,
+            };
+            is_known = is_known || opens_account(&block, scope);
+            list_postings(&block, scope).iter().for_each(|posting| summary.append_posting(posting));
+            summary.closing_height = height;
+            if is_before_period {
+                summary =
+                    StatementSummary::new(scope, period, (height, height), summary.closing_balance);
+            }
+            match block.entries.iter().find_map(|entry| entry.get_closed_day()) {
+                Some(day) if period == Period::Day(day) => break certificate,
+                Some(_) => open_day += 1,
+                None => {}
+            }
+        };
+        let is_certified = certificate.header.compute_digest(&self.committee.cluster_id) == parent
+            && certificate.verify_signatures(&self.committee);
+        if !is_certified {
+            let error =
+                anyhow::anyhow!("block {} lacks a valid certificate", certificate.header.height);
+            return Err(error.context(InvalidHistory));
+        }
+        ensure!(is_known, "the account did not exist at the end of the period");
+        Ok(summary)
+    }
+
+    pub fn verify_summary(&mut self, summary: &StatementSummary) -> Result<()> {
+        let expected = self.compute_summary(summary.scope, summary.period)?;
+        if *summary != expected {
+            let error = anyhow::anyhow!(
+                "the blocks yield another summary: {}",
+                serde_json::json!(expected)
+            );
+            return Err(error.context(InvalidHistory));
+        }
+        Ok(())
+    }
+
+    /// Reads the rows of a computed `summary` again, without remittances.
+    pub fn read_postings(
+        &mut self,
+        summary: &StatementSummary,
+        mut write_posting: impl FnMut(&Posting) -> Result<()>,
+    ) -> Result<()> {
+        let mut verifier = PostingVerifier::new(self.committee.cluster_id, summary);
+        for height in summary.opening_height + 1..=summary.closing_height {
+            for posting in list_postings(&self.read_block(height)?.0, summary.scope) {
+                verifier.add_posting(&posting).context(InvalidHistory)?;
+                write_posting(&posting)?;
+            }
+        }
+        verifier.verify_totals().context(InvalidHistory)
+    }
+}

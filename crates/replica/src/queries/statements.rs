@@ -1,0 +1,155 @@
+//! Computes and signs the summary of a statement, a bounded part for each query.
+//!
+//! The ledger holds only current balances. So the replica reads the rows from the period's start to
+//! its committed block, the anchor, and subtracts them from the balance there.
+
+use wulan_types::{
+    Height, Keyring, MAX_PAGE_ROWS, Micros, PageScope, Period, Posting, QueryAnswer, Refusal,
+    SECOND, Signed, StatementProgress, StatementSummary, Store,
+};
+
+use crate::context::Context;
+use crate::gateway::GatewayInputs;
+
+/// Bounds the time of one query. A full page costs 1.
+const READ_BUDGET: usize = 64;
+/// A page that is not full has run into the store's time limit, and took about this many times as long.
+const SHORT_PAGE_COST: usize = 16;
+/// A period that ends at most this long after the replica's clock is refused as `Undecided`.
+const CLOCK_TOLERANCE: Micros = 2 * SECOND;
+
+pub(crate) enum SummaryRead {
+    Start {
+        scope: PageScope,
+        period: Period,
+        bounds: Bounds,
+        anchor: (Height, u64),
+    },
+    /// The signature is not verified yet.
+    Continue(Box<Signed<StatementProgress>>),
+}
+
+/// What is known of a period's blocks without the disk.
+pub(crate) enum Bounds {
+    Heights(Height, Height),
+    Times { from: Micros, until: Micros, certified_height: Height },
+}
+
+pub(super) fn plan_summary(
+    context: &Context,
+    inputs: &GatewayInputs,
+    scope: PageScope,
+    period: Period,
+    progress: Option<&Signed<StatementProgress>>,
+) -> Result<SummaryRead, Refusal> {
+    if let Some(progress) = progress {
+        let summary = &progress.value.summary;
+        return if (summary.scope, summary.period) != (scope, period) {
+            Err(Refusal::Malformed)
+        } else if progress.value.next.height > inputs.certified_height {
+            Err(Refusal::Undecided)
+        } else {
+            Ok(SummaryRead::Continue(progress.clone().into()))
+        };
+    }
+    let ledger = inputs.ledger.view_committed();
+    let balance = ledger.find_balance(scope).ok_or(Refusal::UnknownAccount)?;
+    let bounds = match period {
+        Period::Day(day) => {
+            let previous_day = day.checked_sub(1).ok_or(Refusal::Malformed)?;
+            let find_end = |day| super::find_certified_day_end(inputs, day);
+            Bounds::Heights(find_end(previous_day)?, find_end(day)?)
+        }
+        Period::Time { from, until } if from > until => return Err(Refusal::Malformed),
+        Period::Time { until, .. } if until > context.get_unix_time() + CLOCK_TOLERANCE => {
+            return Err(Refusal::PeriodOpen);
+        }
+        Period::Time { from, until } => {
+            Bounds::Times { from, until, certified_height: inputs.certified_height }
+        }
+    };
+    Ok(SummaryRead::Start { scope, period, bounds, anchor: (inputs.committed_height, balance) })
+}
+
+/// Returns the height of the last block whose ledger time is less than `time`, or zero.
+fn find_height_before(
+    store: &dyn Store,
+    time: Micros,
+    certified_height: Height,
+) -> Result<Height, Refusal> {
+    let (mut low, mut high, mut is_low_stored) = (0, certified_height + 1, true);
+    while high - low > 1 {
+        let middle = low.midpoint(high);
+        match store.read_block(middle).map(|(block, _)| block.header.ledger_time) {
+            Some(block_time) if block_time >= time => high = middle,
+            // A statement needs every later block, so nothing below a missing one is of use.
+            block_time => (low, is_low_stored) = (middle, block_time.is_some()),
+        }
+    }
+    match (is_low_stored, low < certified_height) {
+        (false, _) => Err(Refusal::TooOld),
+        (true, false) => Err(Refusal::Undecided),
+        (true, true) => Ok(low),
+    }
+}
+
+impl SummaryRead {
+    fn load_progress(
+        self,
+        store: &dyn Store,
+        keyring: &Keyring,
+    ) -> Result<StatementProgress, Refusal> {
+        match self {
+            Self::Continue(signed) => {
+                let is_own =
+                    signed.signer == keyring.own_id && keyring.committee.verify_signed(&signed);
+                is_own.then_some(signed.value).ok_or(Refusal::InvalidSignature)
+            }
+            Self::Start { scope, period, bounds, anchor: (anchor_height, remaining_balance) } => {
+                let heights = match bounds {
+                    Bounds::Heights(opening, closing) => (opening, closing),
+                    Bounds::Times { from, until, certified_height } => {
+                        let closing = find_height_before(store, until, certified_height)?;
+                        (find_height_before(store, from, closing + 1)?, closing)
+                    }
+                };
+                let summary = StatementSummary::new(scope, period, heights, 0);
+                let next = summary.get_start();
+                Ok(StatementProgress { summary, next, anchor_height, remaining_balance })
+            }
+        }
+    }
+
+    /// Returns the signed summary, or the signed progress towards it.
+    pub(super) fn read_summary(
+        self,
+        store: &dyn Store,
+        keyring: &Keyring,
+    ) -> Result<QueryAnswer, Refusal> {
+        let mut progress = self.load_progress(store, keyring)?;
+        let StatementProgress { summary, next, anchor_height, remaining_balance } = &mut progress;
+        let (start, mut cost) = (*next, 0);
+        while next.height <= *anchor_height {
+            if cost >= READ_BUDGET && *next == start {
+                return Err(Refusal::Undecided);
+            } else if cost >= READ_BUDGET {
+                return Ok(QueryAnswer::StatementProgress(keyring.sign_value(progress).into()));
+            }
+            let page =
+                store.read_page(summary.scope, *next, MAX_PAGE_ROWS).ok_or(Refusal::TooOld)?;
+            let rows = page.rows.iter().take_while(|row| row.position.height <= *anchor_height);
+            for posting in rows.filter_map(Posting::from_row) {
+                let change = posting.get_change(summary.scope);
+                *remaining_balance = remaining_balance.wrapping_sub(change as u64);
+                if posting.position.height <= summary.closing_height {
+                    summary.append_posting(&posting);
+                }
+            }
+            cost += if page.rows.len() == MAX_PAGE_ROWS as usize { 1 } else { SHORT_PAGE_COST };
+            *next = page.next;
+        }
+        summary.opening_balance = *remaining_balance;
+        summary.closing_balance = summary.closing_balance.wrapping_add(*remaining_balance);
+        Ok(QueryAnswer::StatementSummary(keyring.sign_value(progress.summary).into()))
+    }
+}

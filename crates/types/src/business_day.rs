@@ -1,0 +1,54 @@
+//! The proof of a business day's net positions.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BatchId, CertifiedBlock, ConsortiumAction, Entry, Operation, Outcome, Receipt,
+    compute_summary_digest,
+};
+
+/// The number of a business day. Day 1 starts at the genesis.
+pub type Day = u32;
+
+impl Entry {
+    /// Returns the business day that ends with this entry's block, if this entry closed one.
+    pub fn get_closed_day(&self) -> Option<Day> {
+        let Operation::Consortium(request) = &self.operation else { return None };
+        let ConsortiumAction::CloseDay { day, .. } = request.proposal.action else { return None };
+        (self.outcome == Outcome::Applied).then_some(day)
+    }
+}
+
+/// The receipt of a `CloseDay`, with the values that its header's `summary_digest` covers.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClosedDay {
+    pub day: Day,
+    /// Each bank's credits minus debits against other banks during the day.
+    #[serde(with = "crate::decimal::signed_list")]
+    pub positions: Vec<i128>,
+    pub batches: Vec<BatchId>,
+    pub receipt: Receipt,
+}
+
+impl ClosedDay {
+    /// Returns `None` unless `block` closed a day.
+    pub fn from_block(certified: &CertifiedBlock) -> Option<Self> {
+        let block = &certified.block;
+        let mut entries = (0..).zip(&block.entries);
+        let (index, day) =
+            entries.find_map(|(index, entry)| Some((index, entry.get_closed_day()?)))?;
+        let (positions, batches) = (block.net_positions.clone(), block.batches.clone());
+        Some(Self { day, positions, batches, receipt: certified.create_receipt(index)? })
+    }
+
+    /// Returns whether `receipt` closes `day` with `positions`, and those sum to zero. The caller
+    /// verifies `receipt`.
+    pub fn verify_positions(&self) -> bool {
+        let summary_digest = compute_summary_digest(&self.batches, &self.positions);
+        self.receipt.proof.entry.get_closed_day() == Some(self.day)
+            && self.receipt.certificate.header.summary_digest == summary_digest
+            && self.positions.iter().copied().try_fold(0, i128::checked_add) == Some(0)
+    }
+}

@@ -1,0 +1,66 @@
+//! The limits that a bank sets on one of its terminal keys.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Entry, PageScope, ReplicaId};
+
+/// Which accounts of its bank a key may read and debit, and by how much.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Permissions {
+    pub first_account: u32,
+    /// Inclusive.
+    pub last_account: u32,
+    /// The largest amount of one transfer. Zero makes the key read-only.
+    #[serde(with = "crate::decimal")]
+    pub max_amount: u64,
+}
+
+impl Permissions {
+    pub const UNRESTRICTED: Self =
+        Self { first_account: 0, last_account: u32::MAX, max_amount: u64::MAX };
+
+    /// Returns whether the account range is every account of the bank.
+    pub fn has_all_accounts(&self) -> bool {
+        (self.first_account, self.last_account) == (0, u32::MAX)
+    }
+}
+
+impl Default for Permissions {
+    fn default() -> Self {
+        Self::UNRESTRICTED
+    }
+}
+
+/// The bank and the rights of a key that is not revoked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Access {
+    pub bank: ReplicaId,
+    pub is_admin: bool,
+    pub permissions: Permissions,
+}
+
+impl Access {
+    pub fn can_read_account(&self, account: AccountId) -> bool {
+        let Permissions { first_account, last_account, .. } = self.permissions;
+        account.bank == self.bank && (first_account..=last_account).contains(&account.number)
+    }
+
+    pub fn can_debit_account(&self, account: AccountId) -> bool {
+        self.can_read_account(account) && self.permissions.max_amount > 0
+    }
+
+    pub fn can_read_scope(&self, scope: PageScope) -> bool {
+        match scope {
+            PageScope::Account(account) => self.can_read_account(account),
+            PageScope::Bank(bank) => bank == self.bank && self.permissions.has_all_accounts(),
+        }
+    }
+
+    /// Returns whether `entry` debited or credited an account that the key may read.
+    pub fn can_read_entry(&self, entry: &Entry) -> bool {
+        entry.get_moved_accounts().any(|account| self.can_read_account(account))
+    }
+}

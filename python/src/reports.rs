@@ -1,0 +1,100 @@
+//! Verified statements and business days, and the conversion of their rows.
+
+use pyo3::prelude::*;
+use wulan_types::{PageScope, Period, Posting};
+
+use crate::create_value_error;
+
+/// The fields of `wulan.Row` but the receipt.
+pub type RawRow =
+    ((u64, u32), u64, String, Option<String>, Option<String>, u64, Option<String>, Option<Vec<u8>>);
+
+pub fn convert_posting(posting: &Posting) -> RawRow {
+    (
+        (posting.position.height, posting.position.index),
+        posting.ledger_time,
+        posting.request_id.to_string(),
+        posting.from.map(String::from),
+        posting.to.map(String::from),
+        posting.amount,
+        posting.reference.as_ref().map(ToString::to_string),
+        posting.remittance.clone().map(|remittance| remittance.0),
+    )
+}
+
+/// Python can obtain one only through verification.
+#[pyclass(frozen, module = "wulan")]
+pub struct Statement(pub wulan_types::Statement);
+
+#[pymethods]
+impl Statement {
+    #[getter]
+    fn get_account(&self) -> Option<String> {
+        match self.0.certificate.summary.scope {
+            PageScope::Account(account) => Some(account.into()),
+            PageScope::Bank(_) => None,
+        }
+    }
+
+    #[getter]
+    fn get_bank(&self) -> u16 {
+        self.0.certificate.summary.scope.get_bank()
+    }
+
+    #[getter]
+    fn get_day(&self) -> Option<u32> {
+        let Period::Day(day) = self.0.certificate.summary.period else { return None };
+        Some(day)
+    }
+
+    #[getter]
+    fn get_time_range_us(&self) -> Option<(u64, u64)> {
+        let Period::Time { from, until } = self.0.certificate.summary.period else { return None };
+        Some((from, until))
+    }
+
+    #[getter]
+    fn get_opening_balance(&self) -> u64 {
+        self.0.certificate.summary.opening_balance
+    }
+
+    #[getter]
+    fn get_closing_balance(&self) -> u64 {
+        self.0.certificate.summary.closing_balance
+    }
+
+    fn list_rows<'a>(&self, python: Python<'a>) -> PyResult<Vec<Bound<'a, PyAny>>> {
+        let row_class = python.import("wulan")?.getattr("Row")?;
+        self.0.rows.iter().map(|posting| row_class.call1(convert_posting(posting))).collect()
+    }
+
+    fn to_json(&self) -> PyResult<String> {
+        serde_json::to_string(&self.0).map_err(create_value_error)
+    }
+}
+
+/// Python can obtain one only through verification.
+#[pyclass(frozen, module = "wulan")]
+pub struct ClosedDay(pub wulan_types::ClosedDay);
+
+#[pymethods]
+impl ClosedDay {
+    #[getter]
+    fn get_day(&self) -> u32 {
+        self.0.day
+    }
+
+    #[getter]
+    fn get_height(&self) -> u64 {
+        self.0.receipt.certificate.header.height
+    }
+
+    #[getter]
+    fn get_positions(&self) -> Vec<i128> {
+        self.0.positions.clone()
+    }
+
+    fn to_json(&self) -> PyResult<String> {
+        serde_json::to_string(&self.0).map_err(create_value_error)
+    }
+}
