@@ -1,23 +1,11 @@
 //! Runs the `sh` blocks of `docs/deployment.md`.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::Path;
 use std::process::Command;
 
 use crate::harness::{BINARY, ProcessGroup};
-
-const PORT_COUNT: u16 = 12;
-
-/// Stays below the ports that `testnet` and the kernel choose.
-fn find_first_port() -> u16 {
-    let is_free = |port| {
-        let address = (Ipv4Addr::LOCALHOST, port);
-        TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
-    };
-    let mut candidates = std::iter::repeat_with(|| rand::random_range(8_000..9_900));
-    candidates.find(|&first| (first..first + PORT_COUNT).all(is_free)).unwrap()
-}
+use crate::ports::reserve_ports;
 
 #[test]
 fn four_banks_follow_the_deployment_page() {
@@ -32,7 +20,7 @@ fn four_banks_follow_the_deployment_page() {
             .args(["-euc", &script])
             .current_dir(&directory)
             .env("PATH", format!("{binary_directory}:{}", std::env::var("PATH").unwrap()))
-            .env("FIRST_PORT", find_first_port().to_string())
+            .env("FIRST_PORT", reserve_ports(directory.path()).to_string())
             .stdout(output_file.try_clone().unwrap())
             .stderr(output_file),
     );

@@ -111,7 +111,9 @@ impl Testnet {
     }
 
     pub fn start_with_options(directory: &Path, options: &str) -> Self {
-        let mut command = create_command(directory, &format!("testnet --directory . {options}"));
+        let base_port = crate::ports::reserve_ports(directory);
+        let arguments = format!("testnet --directory . --base-port {base_port} {options}");
+        let mut command = create_command(directory, &arguments);
         let mut process = ProcessGroup::spawn_command(command.stdout(Stdio::piped()));
         let line =
             BufReader::new(process.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();

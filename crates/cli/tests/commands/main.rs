@@ -10,6 +10,7 @@ mod history;
 mod idle;
 mod operator;
 mod payments;
+mod ports;
 mod process;
 mod recovery;
 mod references;
