@@ -6,8 +6,8 @@ use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
 use wulan_client::{Client, ClientError, ClientOptions, Lookup, Settlement};
 use wulan_types::{
-    BankAction, EntryPosition, Operation, PageScope, Period, Permissions, Posting, QueryAnswer,
-    QueryKind, ReplicaId, TableRow,
+    BankAction, EntryPosition, Operation, PageScope, Period, Permissions, Posting, QueryKind,
+    ReplicaId, TableRow,
 };
 
 use crate::reports::{ClosedDay, RawRow, Statement, convert_posting};
@@ -105,10 +105,6 @@ impl Terminal {
         self.client.sign_request(operation, remittance).map(Request).map_err(create_value_error)
     }
 
-    fn send_query(&self, python: Python<'_>, kind: QueryKind) -> PyResult<QueryAnswer> {
-        self.run_read(python, self.client.send_query(kind))
-    }
-
     fn run_read<T: Send>(
         &self,
         python: Python<'_>,
@@ -120,12 +116,13 @@ impl Terminal {
     fn read_page(
         &self,
         python: Python<'_>,
-        kind: QueryKind,
+        scope: PageScope,
+        (height, index): (u64, u32),
+        row_limit: u32,
         with_receipts: bool,
     ) -> PyResult<RawPage> {
-        let QueryAnswer::Page(page) = self.send_query(python, kind)? else {
-            return Err(convert_read_error(ClientError::Timeout));
-        };
+        let start = EntryPosition { height, index };
+        let page = self.run_read(python, self.client.read_page(scope, start, row_limit))?;
         let proven_rows = if with_receipts { &page.rows[..] } else { &[] };
         let receipts = self.run_read(python, self.client.prove_rows(proven_rows))?;
         let mut receipts = receipts.into_iter();
@@ -281,9 +278,13 @@ impl Terminal {
         row_limit: u32,
         with_receipts: bool,
     ) -> PyResult<RawPage> {
-        let start = EntryPosition { height: start.0, index: start.1 };
-        let kind = QueryKind::Statement { account: parse_text(account)?, start, row_limit };
-        self.read_page(python, kind, with_receipts)
+        self.read_page(
+            python,
+            PageScope::Account(parse_text(account)?),
+            start,
+            row_limit,
+            with_receipts,
+        )
     }
 
     fn read_feed(
@@ -294,12 +295,12 @@ impl Terminal {
         row_limit: u32,
         with_receipts: bool,
     ) -> PyResult<RawPage> {
-        let start = EntryPosition { height: start.0, index: start.1 };
-        self.read_page(python, QueryKind::Feed { bank, start, row_limit }, with_receipts)
+        self.read_page(python, PageScope::Bank(bank), start, row_limit, with_receipts)
     }
 
     fn read_net_positions(&self, python: Python<'_>, height: Option<u64>) -> PyResult<String> {
-        let answer = self.send_query(python, QueryKind::NetPositions { height })?;
+        let answer =
+            self.run_read(python, self.client.send_query(QueryKind::NetPositions { height }))?;
         serde_json::to_string(&answer).map_err(create_value_error)
     }
 }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use clap::Args;
 use serde::Serialize;
 use wulan_client::{ClientError, Lookup};
 use wulan_types::{
-    EntryPosition, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, Receipt, Reference, Refusal,
-    Remittance, ReplicaId, RequestId, StatementRow,
+    EntryPosition, MAX_PAGE_ROWS, Page, PageScope, Receipt, Reference, Refusal, Remittance,
+    ReplicaId, RequestId, StatementRow,
 };
 
 use crate::output::{Exit, Printer, format_table, format_time};
@@ -159,9 +159,8 @@ async fn print_pages(
     let row_limit = arguments.limit.unwrap_or(default_limit);
     let (mut oldest_position, mut has_oldest_risen) = (None, false);
     loop {
-        let page = match terminal.client.repeat_query(scope.create_query(start, row_limit)).await {
-            Ok(QueryAnswer::Page(page)) => page,
-            Ok(_) => bail!("the replica's answer is not a page"),
+        let page = match terminal.client.read_page(scope, start, row_limit).await {
+            Ok(page) => page,
             // The replica has pruned further since it named its oldest block.
             Err(ClientError::Refused(Refusal::TooOld))
                 if has_oldest_risen && oldest_position == Some(start) =>

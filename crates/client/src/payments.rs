@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use wulan_types::{
-    BlockReceipts, EntryPosition, MAX_PAGE_ROWS, MAX_STATUS_TRANSFERS, Outcome, QueryAnswer,
-    QueryKind, Receipt, Reference, ReferenceStatus, ReferencedTransfer, Refusal, ReplicaId,
-    StatementRow,
+    BlockReceipts, EntryPosition, MAX_PAGE_ROWS, MAX_STATUS_TRANSFERS, Outcome, Page, PageScope,
+    QueryAnswer, QueryKind, Receipt, Reference, ReferenceStatus, ReferencedTransfer, Refusal,
+    ReplicaId, StatementRow,
 };
 
 use crate::client::DEFAULT_QUERY_TIMEOUT;
@@ -38,6 +38,10 @@ pub struct ReferenceStatuses {
 }
 
 impl Client {
+    fn get_query_timeout(&self) -> Duration {
+        self.0.options.timeout.unwrap_or(Duration::from_micros(DEFAULT_QUERY_TIMEOUT))
+    }
+
     /// Like [`Self::send_query`], but waits out the refusals that pass by themselves.
     pub async fn repeat_query(&self, kind: QueryKind) -> Result<QueryAnswer, ClientError> {
         self.repeat_query_to(kind, None).await
@@ -49,8 +53,7 @@ impl Client {
         kind: QueryKind,
         replica: Option<ReplicaId>,
     ) -> Result<QueryAnswer, ClientError> {
-        let timeout =
-            self.0.options.timeout.unwrap_or(Duration::from_micros(DEFAULT_QUERY_TIMEOUT));
+        let timeout = self.get_query_timeout();
         let (started_at, mut backoff) = (Instant::now(), FIRST_BACKOFF);
         loop {
             match self.send_query_to(kind.clone(), replica).await {
@@ -94,6 +97,37 @@ impl Client {
             result.statuses.extend(statuses);
         }
         Ok(result)
+    }
+
+    /// Reads up to `row_limit` unverified rows. A replica ends a page after a few milliseconds, so
+    /// this continues until the page is full or complete, or the query timeout has passed.
+    pub async fn read_page(
+        &self,
+        scope: PageScope,
+        start: EntryPosition,
+        row_limit: u32,
+    ) -> Result<Page, ClientError> {
+        let (mut page, started_at) = (Page { next: start, ..Page::default() }, Instant::now());
+        let mut missing_count = row_limit.clamp(1, MAX_PAGE_ROWS);
+        loop {
+            let part = match self.repeat_query(scope.create_query(page.next, missing_count)).await {
+                Ok(QueryAnswer::Page(part)) => part,
+                // The next call reports the error.
+                _ if page.next != start => return Ok(page),
+                result => return Err(result.err().unwrap_or(ClientError::Timeout)),
+            };
+            missing_count = missing_count.saturating_sub(part.rows.len() as u32);
+            let is_last = part.is_complete
+                || missing_count == 0
+                || part.next <= page.next
+                || start == EntryPosition::OLDEST_RETAINED
+                || started_at.elapsed() > self.get_query_timeout();
+            page.rows.extend(part.rows);
+            (page.next, page.is_complete) = (part.next, part.is_complete);
+            if is_last {
+                return Ok(page);
+            }
+        }
     }
 
     /// Returns the receipt of each of a page's `rows`, with its remittance. That proves every row,

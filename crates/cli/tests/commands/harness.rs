@@ -69,6 +69,20 @@ pub fn expect_error(directory: &Path, arguments: &str, expected: &str) {
     assert!(result["error"].as_str().unwrap().contains(expected), "{result}");
 }
 
+/// Waits until the replicas of `banks` have certified every request that has a receipt.
+pub fn wait_for_replicas(directory: &Path, banks: impl IntoIterator<Item = usize>) {
+    let height =
+        run_wulan(directory, "balance 0-1", 0)["receipt"]["certificate"]["header"]["height"]
+            .as_u64();
+    for bank in banks {
+        wait_until("the replica is current", || {
+            let output = create_command(directory, &format!("status --home bank-{bank}")).output();
+            let status: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+            status["certified_height"].as_u64() >= height
+        });
+    }
+}
+
 /// Proposes `action`, has `banks` approve it, and submits it with the first one's admin key.
 #[track_caller]
 pub fn submit_proposal(
@@ -120,16 +134,9 @@ impl Testnet {
         Self { process, description: serde_json::from_str(&line).expect(&line) }
     }
 
-    /// Waits until every replica has certified the blocks that any has, since a query may go to any.
+    /// Waits until every replica has certified all earlier requests, since a query may go to any.
     pub fn wait_for_equal_state(&self, directory: &Path) {
-        let list_heights = || {
-            (0..self.description.process_ids.len()).map(|bank| {
-                let output = create_command(directory, &format!("status --home bank-{bank}")).output();
-                serde_json::from_slice::<Value>(&output.unwrap().stdout).unwrap()["certified_height"].as_u64()
-            })
-        };
-        let height = list_heights().flatten().max().unwrap();
-        wait_until("every replica is current", || list_heights().all(|own| own >= Some(height)));
+        wait_for_replicas(directory, 0..self.description.process_ids.len());
     }
 
     pub fn send_signal(&self, bank: usize, signal: Signal) {
