@@ -1,69 +1,90 @@
-"""`record` sends traffic to a `wulan lab` cluster; `check` judges the record."""
+"""`record` sends traffic to a `wulan lab` cluster, and `check` checks the record.
+
+`run` does both beside a lab that it starts on this machine.
+"""
 
 import argparse
 import asyncio
 import json
 import sys
 import time
+import tomllib
 from pathlib import Path
 
 from .checker import check_record
-from .genesis import Genesis
+from .conditions import SECOND_US
+from .lab import load_conditions, start_lab, wait_for_genesis
 from .record import load_record, save_record
 from .traffic import record_traffic
 
 
-def parse_replicas(text: str) -> frozenset[int]:
-    return frozenset(int(index) for index in text.split(",") if index)
-
-
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m outside", description=__doc__)
+    recording = argparse.ArgumentParser(add_help=False)
+    recording.add_argument("scenario", type=Path, help="its last phase is for the verification")
+    recording.add_argument("--output-directory", type=Path, required=True)
+    recording.add_argument("--rate", type=float, default=20, help="actions a second")
+    recording.add_argument("--timeout", type=float, default=60, help="seconds for each other stage")
+    options = {"parents": [recording], "formatter_class": argparse.ArgumentDefaultsHelpFormatter}
     commands = parser.add_subparsers(dest="command", required=True)
-    record = commands.add_parser("record", formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    run = commands.add_parser("run", epilog="Other options go to `wulan lab run`.", **options)
+    run.add_argument("--binary", default="wulan")
+    record = commands.add_parser("record", **options)
     record.add_argument("--genesis", type=Path, required=True, help="awaited if it is missing")
-    record.add_argument("--output-directory", type=Path, required=True)
     record.add_argument("--start-at", type=float, default=0, help="Unix seconds; 0 is at once")
-    record.add_argument("--duration", type=float, required=True, help="seconds of traffic")
-    record.add_argument("--rate", type=float, default=20, help="actions a second")
-    record.add_argument("--timeout", type=float, default=60, help="seconds for each other stage")
     check = commands.add_parser("check")
-    check.add_argument("directory", type=Path, help="the output directory of `record`")
     check.add_argument(
-        "--audit", type=Path, nargs="+", default=[], help="outputs of `wulan audit --json`"
+        "directory", type=Path, help="has record.xz, summary.json, run.json and audit-*.json"
     )
-    check.add_argument(
-        "--liars", type=parse_replicas, default=frozenset(), help="replicas that lied, such as 1,4"
+    check.add_argument("--host-faults", type=Path, help="the faults that the lab did not cause")
+    arguments, lab_options = parser.parse_known_args()
+    if lab_options and arguments.command != "run":
+        parser.error(f"unrecognized arguments: {' '.join(lab_options)}")
+    arguments.lab_options = lab_options
+    return arguments
+
+
+def write_record(arguments: argparse.Namespace, genesis_path: Path, start_s: float = 0) -> None:
+    phases = tomllib.loads(arguments.scenario.read_text())["phase"]
+    duration_s = sum(phase["duration_s"] for phase in phases[:-1])
+    genesis = wait_for_genesis(genesis_path, max(time.time(), start_s) + arguments.timeout)
+    recording = record_traffic(
+        genesis, int(start_s * SECOND_US), duration_s, arguments.rate, arguments.timeout
     )
-    return parser.parse_args()
+    save_record(asyncio.run(recording), arguments.output_directory)
 
 
-def wait_for_genesis(path: Path, deadline_s: float) -> Genesis:
-    """Waits until the lab, which may start at the same time, has written the whole file."""
-    while True:
-        try:
-            return Genesis(path.read_text())
-        except (FileNotFoundError, json.JSONDecodeError) as error:
-            if time.time() > deadline_s:
-                sys.exit(f"cannot read the genesis {path}: {error}")
-            time.sleep(0.1)
+def check_directory(directory: Path, host_faults_path: Path | None = None) -> bool:
+    audits = {path.stem: json.loads(path.read_text()) for path in directory.rglob("audit-*.json")}
+    host_faults = json.loads(host_faults_path.read_text()) if host_faults_path else []
+    result = check_record(load_record(directory), load_conditions(directory, audits, host_faults))
+    print(result.format_text())
+    return result.has_passed()
 
 
-def run_command(arguments: argparse.Namespace) -> int:
-    if arguments.command == "record":
-        deadline_s = max(time.time(), arguments.start_at) + arguments.timeout
-        genesis = wait_for_genesis(arguments.genesis, deadline_s)
-        start_us = int(arguments.start_at * 1e6)
-        recording = record_traffic(
-            genesis, start_us, arguments.duration, arguments.rate, arguments.timeout
-        )
-        save_record(asyncio.run(recording), arguments.output_directory)
-        return 0
-    audits = {str(path): json.loads(path.read_text()) for path in arguments.audit}
-    verdict = check_record(load_record(arguments.directory), audits, arguments.liars)
-    print(verdict.format_text())
-    return 0 if verdict.has_passed() else 1
+def run_on_this_machine(arguments: argparse.Namespace) -> bool:
+    directory = arguments.output_directory
+    # The genesis of an earlier run would name other ports.
+    directory.mkdir(parents=True)
+    lab_arguments = [str(arguments.scenario), "--keep-data", *arguments.lab_options]
+    with start_lab(arguments.binary, directory, lab_arguments) as lab:
+        write_record(arguments, lab.get_genesis_path())
+        lab.process.wait()
+    for name, audit in lab.audit_replicas().items():
+        (directory / f"audit-{name}.json").write_text(json.dumps(audit))
+    return check_directory(directory)
+
+
+def run_command(arguments: argparse.Namespace) -> bool:
+    match arguments.command:
+        case "run":
+            return run_on_this_machine(arguments)
+        case "record":
+            write_record(arguments, arguments.genesis, arguments.start_at)
+            return True
+        case _:
+            return check_directory(arguments.directory, arguments.host_faults)
 
 
 if __name__ == "__main__":
-    sys.exit(run_command(parse_arguments()))
+    sys.exit(0 if run_command(parse_arguments()) else 1)

@@ -5,10 +5,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 
-from . import promises
+from . import payment_promises, promises
+from .conditions import Conditions
 from .history import History
 from .messages import Refusal
-from .operations import ReadBalance
+from .operations import ReadBalance, Transfer
 from .record import EventKind, Record
 
 MINIMUM_COUNTS = {
@@ -23,13 +24,17 @@ MINIMUM_COUNTS = {
     "found_at_end": 30,
     "rows_sharing_a_block": 10,
     "statements": 6,
+    "already_settled": 3,
+    "reference_conflict": 3,
+    "references_found": 3,
+    "remittances_from_third_parties": 10,
     "epochs": 3,
 }
 MAX_PRINTED_VIOLATIONS = 3
 
 
 @dataclass(frozen=True)
-class Verdict:
+class CheckResult:
     violations: dict[str, list[str]]
     """The messages of each check, by the name of its promise."""
     counts: Counter[str]
@@ -62,7 +67,17 @@ def count_evidence(history: History) -> Counter[str]:
         counts["found_at_end"] += bool(final_replicas)
         counts["pruned_at_end"] += is_missing and history.is_pruned(row.entry.id)
         counts["rows_sharing_a_block"] += rows_by_height[row.position.height] > 1
+        counts["references_found"] += bool(history.get_replicas(row, EventKind.REFERENCE_RECEIPT))
+        if isinstance(transfer := row.entry.operation, Transfer):
+            sources = history.get_replicas(row, EventKind.FINAL_REMITTANCE)
+            parties = {transfer.source.bank, transfer.target.bank}
+            counts["remittances_from_payees"] += transfer.target.bank in sources
+            counts["remittances_from_third_parties"] += bool(sources - parties)
+    probes = list(payment_promises.measure_probes(history))
     counts.update(
+        probes=len(probes),
+        served_banks=len({event.replica for event, latency_us in probes if latency_us}),
+        slowest_probe_ms=max((latency_us or 0 for _, latency_us in probes), default=0) // 1000,
         too_early_refusals=history.refusal_counts[Refusal.TOO_EARLY],
         absence_proofs=sum(map(history.is_proven_absent, history.absence_signers)),
         statements=sum(bool(statement.rows) for statement in history.statements),
@@ -77,17 +92,26 @@ def count_evidence(history: History) -> Counter[str]:
         longest_gap_ms=max((end - start for start, end in pairwise(saved_times)), default=0)
         // 1000,
     )
+    counts.update(f"{fault.kind}_faults" for fault in history.conditions.faults)
+    for epoch in (history.conditions.summary or {}).get("epochs", []):
+        if epoch["requests"]:
+            counts[f"{epoch['replication']}_epochs"] += 1
     return counts
 
 
 def check_coverage(history: History, counts: Counter[str]) -> Iterator[str]:
     """The record has enough of each kind of evidence, and the fate of every request."""
-    minimum_counts = MINIMUM_COUNTS | {"protocols": 6 if history.genesis.policy == "rotate" else 1}
+    minimum_counts = MINIMUM_COUNTS | {
+        "protocols": 6 if history.genesis.policy == "rotate" else 1,
+        "served_banks": len(history.genesis.members) - len(history.byzantine_members),
+    }
+    if history.conditions.summary is not None:
+        minimum_counts |= {"full_epochs": 3, "partial_epochs": 3}
     for name, minimum in minimum_counts.items():
         if counts[name] < minimum:
             yield f"{name}={counts[name]} is below the minimum of {minimum}"
-    if len(history.liars) > history.genesis.fault_limit:
-        yield f"{len(history.liars)} liars exceed f={history.genesis.fault_limit}"
+    if len(history.byzantine_members) > history.genesis.fault_limit:
+        yield f"the Byzantine members {sorted(history.byzantine_members)} are more than f"
     last_ledger_time = max((header.ledger_time for header in history.headers), default=0)
     answered_digests = {row.entry.request_digest for row in history.rows}
     for digest, request in history.requests.items():
@@ -108,8 +132,8 @@ def check_coverage(history: History, counts: Counter[str]) -> Iterator[str]:
         yield f"{len(unread_accounts)} accounts have no balance read after the last transfer"
 
 
-def check_record(record: Record, audits: promises.AuditResults, liars: frozenset[int]) -> Verdict:
-    history = History(record, liars)
+def check_record(record: Record, conditions: Conditions) -> CheckResult:
+    history = History(record, conditions)
     counts = count_evidence(history)
     checks = {
         "signatures": promises.check_signatures(history),
@@ -118,7 +142,11 @@ def check_record(record: Record, audits: promises.AuditResults, liars: frozenset
         "single_execution": promises.check_single_execution(history),
         "finality": promises.check_finality(history),
         "headers": promises.check_headers(history),
-        "audit": promises.check_audits(history, audits),
+        "references": payment_promises.check_references(history),
+        "remittances": payment_promises.check_remittances(history),
+        "service": payment_promises.check_service(history),
+        "audit": promises.check_audits(history),
+        "lab": promises.check_lab(history),
         "coverage": check_coverage(history, counts),
     }
-    return Verdict({promise: list(messages) for promise, messages in checks.items()}, counts)
+    return CheckResult({promise: list(messages) for promise, messages in checks.items()}, counts)

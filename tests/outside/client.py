@@ -10,13 +10,17 @@ from dataclasses import replace
 from functools import partial
 
 from .connection import Connection
-from .encoding import Signer, compute_hash, encode_list
+from .encoding import Signer, compute_hash, encode_bytes, encode_integer, encode_list
 from .genesis import Genesis
 from .messages import (
     Page,
     Refusal,
+    Remittances,
     Reply,
+    UnusedReference,
     encode_lookup,
+    encode_receipts_query,
+    encode_reference_query,
     encode_request_message,
     encode_statement_query,
     sign_query,
@@ -24,10 +28,12 @@ from .messages import (
 from .operations import (
     Account,
     Operation,
+    ReferenceKey,
     Request,
     RequestId,
     Transfer,
     encode_account,
+    encode_reference_key,
     encode_request_id,
 )
 from .operations import sign_request as sign_request_body
@@ -35,12 +41,14 @@ from .receipts import (
     Absence,
     Position,
     Receipt,
+    RemittanceProof,
     Row,
     encode_absence,
     encode_receipt,
     encode_row,
     find_receipt_error,
     verify_absence,
+    verify_remittance,
 )
 from .record import Event, EventKind, Record
 
@@ -50,6 +58,7 @@ FIRST_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 2.0
 MAX_STATEMENT_PAGES = 1000
 REMITTANCE_PREFIX = b"confidential invoice "
+REMITTANCE_PADDING_BYTES = (0, 0, 100, 850, 850, 5000)
 
 
 def iterate_retry_delays() -> Iterator[float]:
@@ -59,9 +68,15 @@ def iterate_retry_delays() -> Iterator[float]:
         delay_s = min(1.5 * delay_s, MAX_RETRY_DELAY_S)
 
 
+def create_remittance(text: bytes) -> bytes:
+    """Pads `text` to a size that depends on it. The padding compresses well in the record."""
+    padding_bytes = REMITTANCE_PADDING_BYTES[text[0] % len(REMITTANCE_PADDING_BYTES)]
+    return REMITTANCE_PREFIX + text * (1 + padding_bytes // len(text))
+
+
 def add_reference(transfer: Transfer, reference: bytes) -> Transfer:
     """Commits to the remittance that `Client.sign_under_id` sends with `reference`."""
-    digest = compute_hash("remittance", REMITTANCE_PREFIX + reference)
+    digest = compute_hash("remittance", create_remittance(reference))
     return replace(transfer, reference=reference, remittance_digest=digest)
 
 
@@ -82,6 +97,8 @@ class Client:
         self.requests: dict[bytes, Request] = {}
         self.request_ids: set[RequestId] = set()
         self.lookups: dict[bytes, tuple[RequestId, EventKind]] = {}
+        self.reference_queries: dict[bytes, ReferenceKey] = {}
+        self.remittance_kinds: dict[bytes, EventKind] = {}
         self.waiters: dict[tuple[int, bytes], list[asyncio.Future[Reply]]] = defaultdict(list)
         self.answered_digests: set[bytes] = set()
         self.executions: dict[RequestId, Receipt] = {}
@@ -127,7 +144,7 @@ class Client:
     def sign_under_id(self, request_id: RequestId, operation: Operation) -> Request:
         signer = self.signers[request_id.terminal]
         reference = operation.reference if isinstance(operation, Transfer) else b""
-        remittance = REMITTANCE_PREFIX + (reference or self.generator.randbytes(4))
+        remittance = create_remittance(reference or self.generator.randbytes(4))
         request = sign_request_body(
             self.genesis.cluster_id,
             signer,
@@ -150,7 +167,20 @@ class Client:
         """Records a reply, also a late one, and passes it to its waiters if it is valid."""
         lookup_id, receipt_kind = self.lookups.get(digest, (None, EventKind.RECEIPT))
         is_accepted = True
+        reference_key = self.reference_queries.get(digest)
         match reply:
+            case Receipt() if reference_key is not None:
+                is_settlement = reply.proof.entry.get_settled_reference() == reference_key
+                is_accepted = is_settlement and self.accept_receipt(reply)
+                data = encode_reference_key(reference_key) + encode_receipt(reply)
+                self.append_event(EventKind.REFERENCE_RECEIPT, replica, data, is_accepted)
+            case UnusedReference(height) if reference_key is not None:
+                data = encode_reference_key(reference_key) + encode_integer(height, 8)
+                self.append_event(EventKind.UNUSED_REFERENCE, replica, data, True)
+            case Remittances(proofs):
+                kind = self.remittance_kinds.get(digest, EventKind.REMITTANCE)
+                results = [self.accept_remittance(kind, replica, proof) for proof in proofs]
+                is_accepted = all(results)
             case Receipt():
                 is_accepted = self.accept_receipt(reply, lookup_id)
                 self.append_event(receipt_kind, replica, encode_receipt(reply), is_accepted)
@@ -169,7 +199,14 @@ class Client:
                 if not waiter.done():
                     waiter.set_result(reply)
 
-    def accept_receipt(self, receipt: Receipt, lookup_id: RequestId | None) -> bool:
+    def accept_remittance(self, kind: EventKind, replica: int, proof: RemittanceProof) -> bool:
+        is_matching = verify_remittance(self.genesis, proof.receipt.proof.entry, proof.remittance)
+        is_accepted = is_matching and self.accept_receipt(proof.receipt)
+        data = encode_receipt(proof.receipt) + encode_bytes(proof.remittance)
+        self.append_event(kind, replica, data, is_accepted)
+        return is_accepted
+
+    def accept_receipt(self, receipt: Receipt, lookup_id: RequestId | None = None) -> bool:
         entry = receipt.proof.entry
         if entry.request_digest not in self.requests or lookup_id not in (None, entry.id):
             return False
@@ -212,6 +249,40 @@ class Client:
             await asyncio.sleep(delay_s)
         await self.resolve_id(request.id)
 
+    async def submit_probe(self, request: Request, replica: int) -> None:
+        """Like `submit_request`, but only `replica` ever gets `request`."""
+        message = encode_request_message(request)
+        while self.get_time_us() <= self.get_expiry(request.id):
+            self.append_event(EventKind.SENT_PROBE, replica, request.encoding, True)
+            await self.exchange_message(replica, request.digest, message, FIRST_RETRY_DELAY_S)
+            await asyncio.sleep(FIRST_RETRY_DELAY_S)
+            if request.digest in self.answered_digests:
+                break
+        await self.resolve_id(request.id)
+
+    def sign_query(self, signer: Signer, query_kind: bytes) -> tuple[bytes, bytes]:
+        return sign_query(self.genesis.cluster_id, signer, self.get_time_us(), query_kind)
+
+    async def look_up_reference(self, replica: int, signer: Signer, key: ReferenceKey) -> None:
+        digest, message = self.sign_query(signer, encode_reference_query(key))
+        self.reference_queries[digest] = key
+        await self.exchange_message(replica, digest, message)
+
+    async def fetch_remittances(
+        self, replica: int, signer: Signer, positions: set[Position], kind: EventKind
+    ) -> set[Position]:
+        """Asks `replica` until it proves no further position. Returns those that it did not."""
+        while positions:
+            digest, message = self.sign_query(signer, encode_receipts_query(sorted(positions)))
+            self.remittance_kinds[digest] = kind
+            reply = await self.exchange_message(replica, digest, message, PAGE_TIMEOUT_S)
+            proofs = reply.proofs if isinstance(reply, Remittances) else ()
+            proven_positions = {proof.receipt.get_position() for proof in proofs}
+            if positions.isdisjoint(proven_positions):
+                break
+            positions = positions - proven_positions
+        return positions
+
     def is_resolved(self, request_id: RequestId) -> bool:
         is_absent = len(self.absence_signers[request_id]) > self.genesis.fault_limit
         return is_absent or request_id in self.executions
@@ -230,9 +301,7 @@ class Client:
         self, request_id: RequestId, replicas: list[int], kind: EventKind = EventKind.LOOKUP_RECEIPT
     ) -> list[Reply | None]:
         signer = self.signers[request_id.terminal]
-        digest, message = sign_query(
-            self.genesis.cluster_id, signer, self.get_time_us(), encode_lookup(request_id)
-        )
+        digest, message = self.sign_query(signer, encode_lookup(request_id))
         self.lookups[digest] = request_id, kind
         return await asyncio.gather(
             *(self.exchange_message(replica, digest, message) for replica in replicas)
@@ -243,8 +312,7 @@ class Client:
         rows: list[Row] = []
         start = Position(0, 0)
         for _ in range(MAX_STATEMENT_PAGES):
-            query = encode_statement_query(account, start)
-            digest, message = sign_query(self.genesis.cluster_id, signer, self.get_time_us(), query)
+            digest, message = self.sign_query(signer, encode_statement_query(account, start))
             page = await self.exchange_message(replica, digest, message, PAGE_TIMEOUT_S)
             if not isinstance(page, Page):
                 return

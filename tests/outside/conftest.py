@@ -1,20 +1,22 @@
 """One run of real replica processes under faults, shared by all tests."""
 
-import json
+import asyncio
 import os
-import subprocess
-import sys
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
 
-from .promises import AuditResults
-from .record import Record, load_record
+from .conditions import Conditions, Fault
+from .lab import Lab, start_lab, wait_for_genesis
+from .record import Record, load_record, save_record
+from .traffic import record_traffic
 
 PACKAGE_DIRECTORY = Path(__file__).parent
-LIARS = frozenset({2})
+BYZANTINE_MEMBERS = frozenset({2})
+ROUND_US = 20_000
 # A short validity window makes ids expire, and leave the duplicate table, within the run.
 PARAMETERS = {
     "validity_before_us": 2_000_000,
@@ -24,52 +26,27 @@ PARAMETERS = {
 
 
 @dataclass(frozen=True)
-class Lab:
-    """A running `wulan lab run` of faults.toml."""
-
-    binary: str
-    directory: Path
-    process: subprocess.Popen[bytes]
-
-    def get_log_directory(self) -> Path:
-        return self.directory / "history" / "host-0"
-
-    def get_genesis_path(self) -> Path:
-        return self.get_log_directory() / "genesis.json"
-
-
-@dataclass(frozen=True)
 class Run:
     record: Record
-    audits: AuditResults
-
-
-def audit_replicas(lab: Lab) -> AuditResults:
-    audits = {}
-    for config in lab.directory.glob("data/*/*/config.toml"):
-        command = [lab.binary, "audit", "--json", "--home", str(config.parent)]
-        output = subprocess.run(command, stdout=subprocess.PIPE, timeout=120).stdout
-        audits[config.parent.name] = json.loads(output)
-    return audits
+    conditions: Conditions
 
 
 @pytest.fixture(scope="package")
 def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
     binary = os.environ.get("WULAN_BINARY") or pytest.fail("WULAN_BINARY must name `wulan`")
-    directory = tmp_path_factory.mktemp("outside")
-    command = [binary, "lab", "run", str(PACKAGE_DIRECTORY / "faults.toml"), "--policy=rotate"]
-    command += [f"--output-directory={directory}", f"--data-directory={directory}/data"]
-    command += [f"--set=parameters.{name}={value}" for name, value in PARAMETERS.items()]
+    arguments = [str(PACKAGE_DIRECTORY / "faults.toml"), "--policy=rotate"]
+    arguments += [f"--set=parameters.{name}={value}" for name, value in PARAMETERS.items()]
     environment = os.environ | {"WULAN_LOG": "debug"}
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL, env=environment) as process:
-        yield Lab(binary, directory, process)
-        process.terminate()
+    with start_lab(binary, tmp_path_factory.mktemp("outside"), arguments, environment) as lab:
+        yield lab
 
 
 @pytest.fixture(scope="package")
 def run(lab: Lab) -> Run:
-    command = [sys.executable, "-m", "outside", "record", "--duration=30"]
-    command += [f"--genesis={lab.get_genesis_path()}", f"--output-directory={lab.directory}"]
-    subprocess.run(command, cwd=PACKAGE_DIRECTORY.parent, check=True, timeout=300)
+    genesis = wait_for_genesis(lab.get_genesis_path(), time.time() + 60)
+    record = asyncio.run(record_traffic(genesis, start_us=0, duration_s=30, rate=20, timeout_s=60))
+    save_record(record, lab.directory)
     assert lab.process.poll() is None, f"the lab exited early with code {lab.process.returncode}"
-    return Run(load_record(lab.directory), audit_replicas(lab))
+    # The lab reports the times of its faults only when it ends.
+    faults = tuple(Fault("wrong_replies", member, 0, 0) for member in BYZANTINE_MEMBERS)
+    return Run(load_record(lab.directory), Conditions(lab.audit_replicas(), faults, ROUND_US))

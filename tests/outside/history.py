@@ -3,17 +3,29 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from .encoding import Reader, decode_value
+from .conditions import Conditions
+from .encoding import Reader
 from .messages import Refusal
-from .operations import Account, Request, RequestId, read_account, read_request, read_request_id
+from .operations import (
+    Account,
+    ReferenceKey,
+    Request,
+    RequestId,
+    read_account,
+    read_reference_key,
+    read_request,
+    read_request_id,
+)
 from .receipts import (
     Header,
+    Receipt,
     Row,
     find_receipt_error,
     read_absence,
     read_receipt,
     read_row,
     verify_absence,
+    verify_remittance,
 )
 from .record import Event, EventKind, Record
 
@@ -26,11 +38,14 @@ class Statement:
 
 
 class History:
-    """All that a record proves. `liars` may send anything; other replicas must be right."""
+    """All that a record proves. Byzantine members may send anything; others must be right."""
 
-    def __init__(self, record: Record, liars: frozenset[int]) -> None:
+    def __init__(self, record: Record, conditions: Conditions) -> None:
         self.genesis = record.genesis
-        self.liars = liars
+        self.conditions = conditions
+        self.byzantine_members = conditions.get_byzantine_members()
+        self.probes: dict[RequestId, Event] = {}
+        self.unused_references: list[tuple[int, ReferenceKey, int]] = []
         self.requests: dict[bytes, Request] = {}
         self.first_sent_at: dict[bytes, int] = {}
         self.receipt_events: dict[Row, list[Event]] = defaultdict(list)
@@ -45,7 +60,10 @@ class History:
                 self.invalid_replies.append((event, error))
         self.rows = sorted(self.receipt_events, key=lambda row: row.position)
         self.executions: dict[RequestId, list[Row]] = {}
+        self.settlements: dict[ReferenceKey, list[Row]] = {}
         for row in self.rows:
+            if key := row.entry.get_settled_reference():
+                self.settlements.setdefault(key, []).append(row)
             if row.entry.is_execution():
                 self.executions.setdefault(row.entry.id, []).append(row)
 
@@ -53,12 +71,27 @@ class History:
         """Returns why the event's reply is invalid, or None."""
         reader = Reader(event.data)
         match event.kind:
-            case EventKind.SENT_REQUEST:
+            case EventKind.SENT_REQUEST | EventKind.SENT_PROBE:
                 request = read_request(reader)
                 self.requests[request.digest] = request
                 self.first_sent_at.setdefault(request.digest, event.time_us)
+                if event.kind == EventKind.SENT_PROBE:
+                    self.probes.setdefault(request.id, event)
             case EventKind.RECEIPT | EventKind.LOOKUP_RECEIPT | EventKind.FINAL_RECEIPT:
-                return self.add_receipt(event)
+                return self.add_receipt(event, read_receipt(reader))
+            case EventKind.REMITTANCE | EventKind.FINAL_REMITTANCE:
+                receipt = read_receipt(reader)
+                if not verify_remittance(self.genesis, receipt.proof.entry, reader.read_bytes()):
+                    return "the remittance does not match request_digest"
+                return self.add_receipt(event, receipt)
+            case EventKind.REFERENCE_RECEIPT:
+                key, receipt = read_reference_key(reader), read_receipt(reader)
+                if receipt.proof.entry.get_settled_reference() != key:
+                    return f"the receipt is not a settlement of {key}"
+                return self.add_receipt(event, receipt)
+            case EventKind.UNUSED_REFERENCE:
+                key, height = read_reference_key(reader), reader.read_integer(8)
+                self.unused_references.append((event.replica, key, height))
             case EventKind.ABSENCE:
                 absence = read_absence(reader)
                 if not verify_absence(self.genesis, absence):
@@ -78,8 +111,7 @@ class History:
                 return event.data.decode()
         return None if event.is_accepted else "the reply does not answer its query"
 
-    def add_receipt(self, event: Event) -> str | None:
-        receipt = decode_value(event.data, read_receipt)
+    def add_receipt(self, event: Event, receipt: Receipt) -> str | None:
         if error := find_receipt_error(self.genesis, receipt):
             return error
         header, entry = receipt.certificate.header, receipt.proof.entry
@@ -95,7 +127,10 @@ class History:
 
     def is_pruned(self, request_id: RequestId) -> bool:
         """Whether f + 1 correct replicas have refused its lookup as `too_old`."""
-        return len(self.pruning_replicas[request_id] - self.liars) > self.genesis.fault_limit
+        return (
+            len(self.pruning_replicas[request_id] - self.byzantine_members)
+            > self.genesis.fault_limit
+        )
 
     def get_saved_at(self, row: Row) -> int:
         return min(event.time_us for event in self.receipt_events[row])

@@ -3,16 +3,34 @@
 from dataclasses import dataclass
 from enum import IntEnum
 
-from .encoding import DecodeError, Reader, Signer, compute_hash, encode_bytes, encode_integer
-from .operations import Account, Request, RequestId, encode_account, encode_request_id
+from .encoding import (
+    DecodeError,
+    Reader,
+    Signer,
+    compute_hash,
+    encode_bytes,
+    encode_integer,
+    encode_list,
+)
+from .operations import (
+    Account,
+    ReferenceKey,
+    Request,
+    RequestId,
+    encode_account,
+    encode_reference_key,
+    encode_request_id,
+)
 from .receipts import (
     Absence,
     Certificate,
     Position,
     Receipt,
+    RemittanceProof,
     Row,
     encode_position,
     read_absence,
+    read_certificate,
     read_position,
     read_proof,
     read_receipt,
@@ -20,6 +38,7 @@ from .receipts import (
 )
 
 PAGE_ROW_LIMIT = 200
+MAX_QUERIED_POSITIONS = 1000
 
 
 class Refusal(IntEnum):
@@ -32,6 +51,7 @@ class Refusal(IntEnum):
     MALFORMED = 6
     NOT_AUTHORIZED = 7
     UNDECIDED = 8
+    UNKNOWN_ACCOUNT = 9
 
 
 @dataclass(frozen=True)
@@ -41,7 +61,17 @@ class Page:
     is_complete: bool
 
 
-Reply = Receipt | Refusal | Absence | Page
+@dataclass(frozen=True)
+class UnusedReference:
+    height: int
+
+
+@dataclass(frozen=True)
+class Remittances:
+    proofs: tuple[RemittanceProof, ...]
+
+
+Reply = Receipt | Refusal | Absence | Page | UnusedReference | Remittances
 
 
 def encode_request_message(request: Request) -> bytes:
@@ -55,6 +85,14 @@ def encode_lookup(request_id: RequestId) -> bytes:
 def encode_statement_query(account: Account, start: Position) -> bytes:
     limit = encode_integer(PAGE_ROW_LIMIT, 4)
     return b"\x01" + encode_account(account) + encode_position(start) + limit
+
+
+def encode_reference_query(key: ReferenceKey) -> bytes:
+    return b"\x04" + encode_reference_key(key)
+
+
+def encode_receipts_query(positions: list[Position]) -> bytes:
+    return b"\x06" + encode_list(list(map(encode_position, positions[:MAX_QUERIED_POSITIONS])))
 
 
 def sign_query(
@@ -92,6 +130,13 @@ class ReplyDecoder:
         return receipt.proof.entry.request_digest, receipt
 
 
+def read_block_remittances(reader: Reader) -> tuple[RemittanceProof, ...]:
+    certificate = read_certificate(reader)
+    return reader.read_list(
+        lambda _: RemittanceProof(Receipt(read_proof(reader), certificate), reader.read_bytes())
+    )
+
+
 def read_answer(reader: Reader) -> Reply:
     match reader.read_integer(1):
         case 0:
@@ -100,5 +145,9 @@ def read_answer(reader: Reader) -> Reply:
             return read_absence(reader)
         case 2:
             return Page(reader.read_list(read_row), read_position(reader), reader.read_bool())
+        case 4:
+            return UnusedReference(reader.read_integer(8))
+        case 6:
+            return Remittances(sum(reader.read_list(read_block_remittances), ()))
         case tag:
             raise DecodeError(f"this client sends no query with answer {tag}")

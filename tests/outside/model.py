@@ -6,6 +6,7 @@ from .operations import (
     EnrolTerminal,
     Issue,
     OpenAccount,
+    Proposal,
     ReadBalance,
     RequestId,
     SetFrozen,
@@ -105,7 +106,7 @@ class Ledger:
                     self.settlements[source.bank, reference] = entry.operation, position
                 self.credit_account(source, -amount)
                 self.credit_account(target, amount)
-            case Issue(account, amount):
+            case Proposal(Issue(account, amount)):
                 self.credit_account(account, amount)
             case OpenAccount(account):
                 self.credit_account(account, 0)

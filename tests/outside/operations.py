@@ -25,6 +25,11 @@ class RequestId(NamedTuple):
     nonce: int = 0
 
 
+class ReferenceKey(NamedTuple):
+    bank: int
+    reference: bytes
+
+
 @dataclass(frozen=True)
 class Transfer:
     source: Account
@@ -33,6 +38,9 @@ class Transfer:
     reference: bytes = b""
     remittance_digest: bytes = b""
     """Present only with a reference."""
+
+    def get_reference_key(self) -> ReferenceKey:
+        return ReferenceKey(self.source.bank, self.reference)
 
 
 @dataclass(frozen=True)
@@ -60,21 +68,34 @@ class EnrolTerminal:
 
 @dataclass(frozen=True)
 class Issue:
-    """A consortium proposal that creates money. Each approval is a key and its signature."""
-
     account: Account
     amount: int
+
+
+@dataclass(frozen=True)
+class PinReplication:
+    mode: int | None
+    """An index in `REPLICATION_MODES`. None leaves the choice to the policy."""
+
+
+ConsortiumAction = Issue | PinReplication
+
+
+@dataclass(frozen=True)
+class Proposal:
+    """Each approval is an admin key and its signature."""
+
+    action: ConsortiumAction
     nonce: int
     expires_at: int
     approvals: tuple[bytes, ...] = ()
 
-    def encode_proposal(self) -> bytes:
-        integers = (self.amount, self.nonce, self.expires_at)
-        encoded_integers = b"".join(encode_integer(value, 8) for value in integers)
-        return b"\x00" + encode_account(self.account) + encoded_integers
+    def encode_body(self) -> bytes:
+        integers = encode_integer(self.nonce, 8) + encode_integer(self.expires_at, 8)
+        return encode_action(self.action) + integers
 
 
-Operation = Transfer | ReadBalance | OpenAccount | SetFrozen | EnrolTerminal | Issue
+Operation = Transfer | ReadBalance | OpenAccount | SetFrozen | EnrolTerminal | Proposal
 
 
 @dataclass(frozen=True)
@@ -93,6 +114,14 @@ def read_account(reader: Reader) -> Account:
     return Account(reader.read_integer(2), reader.read_integer(4))
 
 
+def encode_reference_key(key: ReferenceKey) -> bytes:
+    return encode_integer(key.bank, 2) + encode_bytes(key.reference)
+
+
+def read_reference_key(reader: Reader) -> ReferenceKey:
+    return ReferenceKey(reader.read_integer(2), reader.read_bytes())
+
+
 def encode_request_id(request_id: RequestId) -> bytes:
     terminal, created_at, nonce = request_id
     if nonce == 0:
@@ -105,6 +134,24 @@ def read_request_id(reader: Reader) -> RequestId:
     if time >> 56 != 0x80:
         return RequestId(terminal, time)
     return RequestId(terminal, time - 2**63, reader.read_integer(8))
+
+
+def encode_action(action: ConsortiumAction) -> bytes:
+    match action:
+        case Issue(account, amount):
+            return b"\x00" + encode_account(account) + encode_integer(amount, 8)
+        case PinReplication(mode):
+            return bytes([6, 0] if mode is None else [6, 1, mode])
+
+
+def read_action(reader: Reader) -> ConsortiumAction:
+    match reader.read_integer(1):
+        case 0:
+            return Issue(read_account(reader), reader.read_integer(8))
+        case 6:
+            return PinReplication(reader.read_integer(1) if reader.read_bool() else None)
+        case tag:
+            raise DecodeError(f"this client proposes no action with tag {tag}")
 
 
 def encode_operation(operation: Operation) -> bytes:
@@ -122,13 +169,13 @@ def encode_operation(operation: Operation) -> bytes:
             return b"\x02\x01" + encode_account(account) + bytes([is_frozen])
         case EnrolTerminal(bank, key, proof):
             return b"\x02\x04" + encode_integer(bank, 2) + key + proof
-        case Issue():
-            return b"\x03" + operation.encode_proposal() + encode_list(list(operation.approvals))
+        case Proposal():
+            return b"\x03" + operation.encode_body() + encode_list(list(operation.approvals))
 
 
 def read_operation(reader: Reader) -> Operation:
     tags = [reader.read_integer(1)]
-    if tags[0] in (2, 3):
+    if tags == [2]:
         tags.append(reader.read_integer(1))
     match tags:
         case [0]:
@@ -142,11 +189,9 @@ def read_operation(reader: Reader) -> Operation:
         case [2, 4]:
             bank = reader.read_integer(2)
             return EnrolTerminal(bank, reader.read_fixed(32), reader.read_fixed(64))
-        case [3, 0]:
-            account = read_account(reader)
-            amount, nonce, expires_at = (reader.read_integer(8) for _ in range(3))
-            approvals = reader.read_list(lambda source: source.read_fixed(96))
-            return Issue(account, amount, nonce, expires_at, approvals)
+        case [3]:
+            fields = read_action(reader), reader.read_integer(8), reader.read_integer(8)
+            return Proposal(*fields, reader.read_list(lambda _: reader.read_fixed(96)))
         case [4]:
             fields = read_account(reader), read_account(reader), reader.read_integer(8)
             return Transfer(*fields, reader.read_bytes(), reader.read_digest())
@@ -158,6 +203,18 @@ def sign_enrolment(cluster_id: bytes, signer: Signer, bank: int) -> EnrolTermina
     return EnrolTerminal(bank, signer.public_key, signer.sign_digest(digest))
 
 
+def encode_request_body(
+    cluster_id: bytes, request_id: RequestId, operation: Operation, remittance: bytes
+) -> bytes:
+    return (
+        (b"\x02" if request_id.nonce else b"\x01")
+        + cluster_id
+        + encode_request_id(request_id)
+        + encode_operation(operation)
+        + encode_bytes(remittance)
+    )
+
+
 def sign_request(
     cluster_id: bytes,
     signer: Signer,
@@ -167,13 +224,7 @@ def sign_request(
     nonce: int = 0,
 ) -> Request:
     request_id = RequestId(signer.public_key, created_at, nonce)
-    body = (
-        (b"\x02" if nonce else b"\x01")
-        + cluster_id
-        + encode_request_id(request_id)
-        + encode_operation(operation)
-        + encode_bytes(remittance)
-    )
+    body = encode_request_body(cluster_id, request_id, operation, remittance)
     digest = compute_hash("request", body)
     return Request(request_id, operation, digest, body + signer.sign_digest(digest))
 

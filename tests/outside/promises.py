@@ -3,17 +3,13 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
-from typing import Any
 
 from .genesis import PROTOCOLS
 from .history import History
 from .model import Ledger
-from .operations import Account, Issue, Transfer
+from .operations import Account, Issue, Proposal, Transfer
 from .receipts import APPLIED, SETTLED, Header, Row, compute_header_digest
 from .record import EventKind
-
-AuditResults = dict[str, dict[str, Any]]
-"""The output of `wulan audit --json`, by file name."""
 
 
 def describe_row(row: Row) -> str:
@@ -23,11 +19,11 @@ def describe_row(row: Row) -> str:
 
 
 def check_signatures(history: History) -> Iterator[str]:
-    """Every accepted reply has its proof, and only a liar sends a reply without one."""
+    """Every accepted reply has its proof, and only a Byzantine member sends one without."""
     for event, error in history.invalid_replies:
         if event.is_accepted:
             yield f"the client accepted an invalid reply of replica {event.replica}: {error}"
-        elif event.replica not in history.liars:
+        elif event.replica not in history.byzantine_members:
             yield f"correct replica {event.replica} sent an invalid reply: {error}"
 
 
@@ -48,12 +44,12 @@ def check_durability(history: History) -> Iterator[str]:
 def collect_statement_rows(history: History) -> dict[Account, tuple[Row, ...]]:
     rows: dict[Account, list[Row]] = defaultdict(list)
     for row in history.rows:
-        operation = row.entry.operation
-        if isinstance(operation, Transfer) and row.entry.outcome == SETTLED:
-            rows[operation.source].append(row)
-            rows[operation.target].append(row)
-        elif isinstance(operation, Issue) and row.entry.outcome == APPLIED:
-            rows[operation.account].append(row)
+        match row.entry.operation:
+            case Transfer(source, target) if row.entry.outcome == SETTLED:
+                rows[source].append(row)
+                rows[target].append(row)
+            case Proposal(Issue(account)) if row.entry.outcome == APPLIED:
+                rows[account].append(row)
     return {account: tuple(account_rows) for account, account_rows in rows.items()}
 
 
@@ -61,7 +57,7 @@ def check_statements(history: History) -> Iterator[str]:
     """A correct replica may have pruned old rows or lack new ones, but has no gap or extra row."""
     rows_by_account = collect_statement_rows(history)
     for statement in history.statements:
-        if statement.replica in history.liars or not statement.rows:
+        if statement.replica in history.byzantine_members or not statement.rows:
             continue
         expected_rows = rows_by_account.get(statement.account, ())
         start = sum(row.position < statement.rows[0].position for row in expected_rows)
@@ -110,7 +106,7 @@ def check_finality(history: History) -> Iterator[str]:
         if len(outcomes) > 1 and any(row.entry.is_execution() for row in rows):
             yield f"contradicting outcomes: {', '.join(map(describe_row, rows))}"
     for request_id, rows in history.executions.items():
-        if signers := history.absence_signers[request_id] - history.liars:
+        if signers := history.absence_signers[request_id] - history.byzantine_members:
             yield f"correct members {sorted(signers)} signed the absence of {describe_row(rows[0])}"
 
 
@@ -147,14 +143,14 @@ def find_chain_error(history: History, header: Header, later: Header) -> str | N
     return None
 
 
-def check_audits(history: History, audits: AuditResults) -> Iterator[str]:
+def check_audits(history: History) -> Iterator[str]:
     """No audit finds a fault, and one covers every decision up to the last receipt.
 
     A replica that was wiped or has pruned lacks blocks. Its audit proves nothing.
     """
     last_height = max((header.height for header in history.headers), default=0)
     last_epoch = max((header.epoch for header in history.headers), default=0)
-    is_covered = False
+    audits, is_covered = history.conditions.audits, False
     for name, audit in audits.items():
         if audit.get("status") == "passed":
             is_covered |= (
@@ -164,3 +160,10 @@ def check_audits(history: History, audits: AuditResults) -> Iterator[str]:
             yield f"{name}: {audit}"
     if not is_covered:
         yield f"none of {len(audits)} audits passed up to height {last_height}, epoch {last_epoch}"
+
+
+def check_lab(history: History) -> Iterator[str]:
+    """The lab's own checker, which covers all other traffic, found no violation."""
+    summary = history.conditions.summary
+    if summary is not None and not summary["check"]["passed"]:
+        yield from summary["check"]["violations"] or ["the lab's check did not pass"]

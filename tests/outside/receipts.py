@@ -8,8 +8,11 @@ from .encoding import Reader, compute_hash, encode_integer, encode_list, verify_
 from .genesis import Genesis
 from .operations import (
     Operation,
+    ReferenceKey,
     RequestId,
+    Transfer,
     encode_operation,
+    encode_request_body,
     encode_request_id,
     read_operation,
     read_request_id,
@@ -77,6 +80,11 @@ class Entry:
         """Whether the entry consumed its request id."""
         return self.outcome not in (CONFLICT, EXPIRED)
 
+    def get_settled_reference(self) -> ReferenceKey | None:
+        if isinstance(self.operation, Transfer) and self.operation.reference:
+            return self.operation.get_reference_key() if self.outcome == SETTLED else None
+        return None
+
 
 @dataclass(frozen=True)
 class Header:
@@ -114,6 +122,12 @@ class Receipt:
 
     def get_position(self) -> Position:
         return Position(self.certificate.header.height, self.proof.index)
+
+
+@dataclass(frozen=True)
+class RemittanceProof:
+    receipt: Receipt
+    remittance: bytes
 
 
 @dataclass(frozen=True)
@@ -195,9 +209,12 @@ def read_proof(reader: Reader) -> Proof:
     return Proof(read_entry(reader), reader.read_integer(4), reader.read_list(Reader.read_digest))
 
 
+def read_certificate(reader: Reader) -> Certificate:
+    return Certificate(read_header(reader), reader.read_list(read_signature))
+
+
 def read_receipt(reader: Reader) -> Receipt:
-    proof = read_proof(reader)
-    return Receipt(proof, Certificate(read_header(reader), reader.read_list(read_signature)))
+    return Receipt(read_proof(reader), read_certificate(reader))
 
 
 def encode_receipt(receipt: Receipt) -> bytes:
@@ -282,6 +299,11 @@ def find_receipt_error(genesis: Genesis, receipt: Receipt) -> str | None:
         if not is_signed_by(genesis, signer, digest, signature):
             return f"the signature of member {signer} is invalid"
     return None
+
+
+def verify_remittance(genesis: Genesis, entry: Entry, remittance: bytes) -> bool:
+    body = encode_request_body(genesis.cluster_id, entry.id, entry.operation, remittance)
+    return compute_hash("request", body) == entry.request_digest
 
 
 def verify_absence(genesis: Genesis, absence: Absence) -> bool:

@@ -23,6 +23,11 @@ class EventKind(IntEnum):
     LOOKUP_REFUSAL = 6  # RequestId and Refusal
     STATEMENT = 7  # Account and [Row]: all pages
     PROTOCOL_ERROR = 8  # UTF-8 text
+    SENT_PROBE = 9  # Request, which goes only to the replica of its bank
+    REMITTANCE = 10  # Receipt and remittance, in reply to a `receipts` query
+    FINAL_REMITTANCE = 11  # The same, after the traffic has ended
+    REFERENCE_RECEIPT = 12  # The bank and reference of a `reference` query, and its Receipt
+    UNUSED_REFERENCE = 13  # The same bank and reference, and the height of the answer
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from .checker import check_record
-from .conftest import LIARS, Run
+from .conftest import Run
 from .encoding import compute_hash, derive_lab_signer
 from .history import History
 from .operations import Operation, RequestId, sign_request
@@ -35,12 +35,14 @@ class TamperedRun:
         self.genesis = run.record.genesis
         self.history = history
         self.events = list(run.record.events)
-        self.audits = dict(run.audits)
+        self.audits = dict(run.conditions.audits)
+        self.conditions = run.conditions
         self.last_header = max(history.headers, key=lambda header: header.height)
 
     def find_violations(self, promise: str) -> str:
-        verdict = check_record(Record(self.genesis, self.events), self.audits, LIARS)
-        return "\n".join(verdict.violations[promise])
+        conditions = replace(self.conditions, audits=self.audits)
+        result = check_record(Record(self.genesis, self.events), conditions)
+        return "\n".join(result.violations[promise])
 
     def find_row(self, outcome_name: str) -> Row:
         rows = reversed(self.history.rows)

@@ -5,10 +5,12 @@ from dataclasses import replace
 import pytest
 
 from .client import add_reference
-from .conftest import LIARS, Run
-from .encoding import encode_list
+from .conditions import Fault
+from .conftest import BYZANTINE_MEMBERS, Run
+from .encoding import encode_integer, encode_list
 from .history import History
-from .operations import Account, ReadBalance, Transfer, encode_account
+from .operations import Account, ReadBalance, Transfer, encode_account, encode_reference_key
+from .payment_promises import compute_service_bound_us
 from .promises import collect_statement_rows
 from .receipts import (
     EXPIRED,
@@ -28,7 +30,7 @@ UNKNOWN_ACCOUNT = Outcome(OutcomeKind.REJECTED, Rejection.UNKNOWN_ACCOUNT)
 
 @pytest.fixture(scope="module")
 def history(run: Run) -> History:
-    return History(run.record, LIARS)
+    return History(run.record, run.conditions)
 
 
 @pytest.fixture
@@ -47,7 +49,14 @@ def get_accounts(tampered: TamperedRun) -> list[Account]:
 def test_accepts_consistent_forgery(tampered: TamperedRun) -> None:
     """The tests below fail because of their change, and not because of how they forge."""
     tampered.append_receipt(append_harmless_request(tampered))
-    for promise in ("signatures", "durability", "linearizability", "finality", "headers"):
+    for promise in (
+        "signatures",
+        "durability",
+        "linearizability",
+        "finality",
+        "headers",
+        "references",
+    ):
         assert tampered.find_violations(promise) == ""
 
 
@@ -145,7 +154,7 @@ def test_rejects_contradicted_outcome(
 
 def test_rejects_contradicted_absence(tampered: TamperedRun) -> None:
     request_id = tampered.find_row("settled").entry.id
-    tampered.append_absence(request_id, min(LIARS))
+    tampered.append_absence(request_id, min(BYZANTINE_MEMBERS))
     assert tampered.find_violations("finality") == ""
     tampered.append_absence(request_id, 1)
     assert "members [1] signed the absence" in tampered.find_violations("finality")
@@ -209,3 +218,85 @@ def test_rejects_second_settlement_of_a_reference(
         operation = replace(transfer, amount=amount)
         tampered.append_receipt(tampered.append_request(operation, SETTLED, age_us))
     assert expected in tampered.find_violations("linearizability").partition("model allows")[2]
+    assert "b'INV-1' of bank 0 paid 2 times" in tampered.find_violations("references")
+
+
+def test_rejects_forgotten_reference(tampered: TamperedRun) -> None:
+    key, (row,) = next(iter(tampered.history.settlements.items()))
+    for height in (row.position.height - 1, row.position.height):
+        assert tampered.find_violations("references") == ""
+        data = encode_reference_key(key) + encode_integer(height, 8)
+        tampered.append_event(EventKind.UNUSED_REFERENCE, data)
+    assert "is unused" in tampered.find_violations("references")
+
+
+def test_rejects_lost_remittance(tampered: TamperedRun) -> None:
+    digest = tampered.find_row("settled").entry.request_digest
+    tampered.remove_events(
+        lambda event: event.kind == EventKind.FINAL_REMITTANCE and digest in event.data
+    )
+    assert f"remittance of request {digest.hex()[:12]}" in tampered.find_violations("remittances")
+
+
+def test_rejects_altered_remittance(tampered: TamperedRun) -> None:
+    tampered.events = [
+        replace(event, data=event.data[:-1] + bytes([event.data[-1] ^ 1]))
+        if event.kind == EventKind.FINAL_REMITTANCE
+        else event
+        for event in tampered.events
+    ]
+    assert "does not match request_digest" in tampered.find_violations("signatures")
+    assert "no replica proved the remittance" in tampered.find_violations("remittances")
+
+
+def test_rejects_audits_that_leave_payloads_unchecked(tampered: TamperedRun) -> None:
+    tampered.audits = {name: {"status": "incomplete"} for name in tampered.audits}
+    assert "0 audits passed" in tampered.find_violations("remittances")
+
+
+def append_probe(tampered: TamperedRun, excess_us: int | None) -> int:
+    """Replaces all probes by one that takes `excess_us` over the bound. Returns its start."""
+    tampered.remove_events(lambda event: event.kind == EventKind.SENT_PROBE)
+    entry = append_harmless_request(tampered)
+    probe = tampered.events[-1] = replace(tampered.events[-1], kind=EventKind.SENT_PROBE)
+    if excess_us is not None:
+        tampered.append_receipt(entry)
+        time_us = probe.time_us + compute_service_bound_us(tampered.history) + excess_us
+        tampered.events[-1] = replace(tampered.events[-1], kind=EventKind.RECEIPT, time_us=time_us)
+    return probe.time_us
+
+
+def test_rejects_service_beyond_the_bound(tampered: TamperedRun) -> None:
+    append_probe(tampered, excess_us=1000)
+    assert "took 3801 ms; the bound is 3800 ms" in tampered.find_violations("service")
+
+
+def test_accepts_service_at_the_bound(tampered: TamperedRun) -> None:
+    append_probe(tampered, excess_us=0)
+    assert tampered.find_violations("service") == ""
+
+
+@pytest.mark.parametrize(
+    ("crashed_replicas", "delay_us", "is_violation"),
+    [
+        ((), 0, True),
+        ((1,), 0, True),
+        ((1, 3), 0, False),
+        ((0,), 3_800_000, False),
+        ((0,), 3_800_001, True),
+    ],
+)
+def test_rejects_unserved_bank_unless_it_or_more_than_f_are_faulty(
+    tampered: TamperedRun, crashed_replicas: tuple[int, ...], delay_us: int, is_violation: bool
+) -> None:
+    time_us = append_probe(tampered, excess_us=None) + delay_us
+    faults = tuple(Fault("crash", replica, time_us, time_us + 1) for replica in crashed_replicas)
+    tampered.conditions = replace(tampered.conditions, faults=faults)
+    assert ("was not served" in tampered.find_violations("service")) == is_violation
+
+
+def test_rejects_violation_that_the_lab_found(tampered: TamperedRun) -> None:
+    summary = {"check": {"passed": False, "violations": ["Fork at height 7"]}, "epochs": []}
+    tampered.conditions = replace(tampered.conditions, summary=summary)
+    assert "Fork at height 7" in tampered.find_violations("lab")
+    assert "partial_epochs=0 is below the minimum" in tampered.find_violations("coverage")

@@ -2,19 +2,24 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 import sys
 from collections.abc import Iterator
 from dataclasses import replace
 
 from .client import Client, add_reference
+from .conditions import SECOND_US
 from .encoding import Signer, compute_hash, derive_lab_signer
-from .genesis import Genesis
+from .genesis import REPLICATION_MODES, Genesis
 from .operations import (
     Account,
+    ConsortiumAction,
     Issue,
     OpenAccount,
     Operation,
+    PinReplication,
+    Proposal,
     ReadBalance,
     Request,
     RequestId,
@@ -22,14 +27,31 @@ from .operations import (
     Transfer,
     sign_enrolment,
 )
-from .receipts import Receipt
+from .receipts import SETTLED, Receipt
 from .record import EventKind, Record
 
 INITIAL_BALANCE = 1_000_000
 BURST_SIZE = 6
 FINAL_LOOKUP_REPLICA_COUNT = 3
 FINAL_LOOKUP_CONCURRENCY = 64
-SECOND_US = 1_000_000
+PROBE_INTERVAL_S = 1.0
+FULL, PARTIAL = map(REPLICATION_MODES.index, ("full", "partial"))
+# Each action starts at its fraction of the traffic's duration. In scenarios/outside-check.toml,
+# replication is partial during the wipes, the power loss and the first Byzantine phase.
+ADMINISTRATION_SCHEDULE: list[tuple[float, ConsortiumAction]] = [
+    (0.0, PinReplication(PARTIAL)),
+    (0.33, PinReplication(FULL)),
+    (0.42, PinReplication(None)),
+    (0.62, PinReplication(PARTIAL)),
+    (0.85, PinReplication(None)),
+]
+
+
+def find_payee_bank(receipt: Receipt) -> int | None:
+    entry = receipt.proof.entry
+    if isinstance(entry.operation, Transfer) and entry.outcome == SETTLED:
+        return entry.operation.target.bank
+    return None
 
 
 class Traffic:
@@ -72,19 +94,36 @@ class Traffic:
         await self.execute_operations(
             [(admins[account.bank], OpenAccount(account)) for account in self.accounts]
         )
-        await self.execute_operations(
-            [(admins[account.bank], self.approve_issue(account)) for account in self.accounts]
+        await asyncio.gather(
+            *(self.execute_action(Issue(account, INITIAL_BALANCE)) for account in self.accounts)
         )
 
-    def approve_issue(self, account: Account) -> Issue:
+    async def execute_action(self, action: ConsortiumAction) -> None:
+        """Proposes `action` with the approvals of a quorum."""
         expires_at = self.client.get_time_us() + 3600 * SECOND_US
-        issue = Issue(account, INITIAL_BALANCE, self.generator.getrandbits(64), expires_at)
-        digest = compute_hash("proposal", self.genesis.cluster_id + issue.encode_proposal())
+        proposal = Proposal(action, self.generator.getrandbits(64), expires_at)
+        digest = compute_hash("proposal", self.genesis.cluster_id + proposal.encode_body())
         approvers = self.admins[: self.genesis.quorum_size]
         approvals = tuple(admin.public_key + admin.sign_digest(digest) for admin in approvers)
-        return replace(issue, approvals=approvals)
+        await self.execute_operation(approvers[0], replace(proposal, approvals=approvals))
 
-    def draw_transfer(self, source: Account) -> Transfer:
+    async def run_administration(self) -> None:
+        start_us = self.client.get_time_us()
+        for fraction, action in ADMINISTRATION_SCHEDULE:
+            await self.client.sleep_until(start_us + int(fraction * (self.end_us - start_us)))
+            await self.execute_action(action)
+
+    async def send_probes(self, tasks: asyncio.TaskGroup) -> None:
+        """Sends a balance read for each bank in turn, to that bank's replica alone."""
+        for bank in itertools.cycle(range(len(self.admins))):
+            if self.client.get_time_us() >= self.end_us:
+                return
+            operation = ReadBalance(self.unopened_account._replace(bank=bank))
+            request = self.client.sign_request(self.admins[bank], operation)
+            tasks.create_task(self.client.submit_probe(request, bank))
+            await asyncio.sleep(PROBE_INTERVAL_S / len(self.admins))
+
+    def generate_transfer(self, source: Account) -> Transfer:
         """About a third of these exceed the balance, so the order decides their outcomes."""
         target = self.generator.choice([other for other in self.accounts if other != source])
         return Transfer(source, target, self.generator.randint(1, INITIAL_BALANCE))
@@ -92,13 +131,19 @@ class Traffic:
     def sign_transfer(self, offset_us: int = 0) -> Request:
         source = self.generator.choice(self.accounts)
         signer = self.terminals[source.bank]
-        return self.client.sign_request(signer, self.draw_transfer(source), offset_us)
+        return self.client.sign_request(signer, self.generate_transfer(source), offset_us)
 
     async def send_transfer(self) -> None:
-        """Sends a transfer, and looks it up elsewhere as soon as it is saved."""
+        """Sends a transfer, and as soon as it is saved looks it up and reads it as its payee."""
         request = self.sign_transfer()
         await self.client.submit_request(request)
         await self.client.look_up_id(request.id, self.client.shuffle_replicas()[:1])
+        receipt = self.client.executions.get(request.id)
+        if receipt is not None and (bank := find_payee_bank(receipt)) is not None:
+            for replica in self.client.shuffle_replicas()[:1]:
+                await self.client.fetch_remittances(
+                    replica, self.terminals[bank], {receipt.get_position()}, EventKind.REMITTANCE
+                )
 
     async def read_balance(self) -> None:
         account = self.generator.choice(self.accounts)
@@ -107,13 +152,13 @@ class Traffic:
 
     async def send_invalid_transfer(self) -> None:
         source = self.accounts[0]
-        transfer = self.draw_transfer(source)
+        transfer = self.generate_transfer(source)
         invalid_transfers = [
             replace(transfer, amount=0),
             replace(transfer, amount=len(self.accounts) * INITIAL_BALANCE + 1),
             replace(transfer, target=source),
             replace(transfer, target=self.unopened_account),
-            self.draw_transfer(self.accounts[-1]),
+            self.generate_transfer(self.accounts[-1]),
         ]
         operation = self.generator.choice(invalid_transfers)
         await self.execute_operation(self.terminals[source.bank], operation)
@@ -126,11 +171,11 @@ class Traffic:
 
     async def retry_transfer(self) -> None:
         """Sends the same bytes to three replicas at once, and again later."""
-        request = self.sign_transfer(self.draw_age_us())
+        request = self.sign_transfer(self.generate_age_us())
         await self.client.submit_request(request, 3)
         await self.send_later(request)
 
-    def draw_age_us(self) -> int:
+    def generate_age_us(self) -> int:
         """Backdates a request, so that a retry within this run can come after its expiry."""
         return -self.generator.randrange(self.genesis.validity_after_us * 9 // 10)
 
@@ -145,24 +190,30 @@ class Traffic:
 
     async def reuse_id(self) -> None:
         """Sends two bodies under one id, concurrently or one after the other."""
-        first = self.sign_transfer(self.draw_age_us())
+        first = self.sign_transfer(self.generate_age_us())
         assert isinstance(first.operation, Transfer)
-        second = self.client.sign_under_id(first.id, self.draw_transfer(first.operation.source))
+        second = self.client.sign_under_id(first.id, self.generate_transfer(first.operation.source))
         if self.generator.random() < 0.5:
             await self.client.submit_request(first)
         await asyncio.gather(*map(self.client.submit_request, (first, second)))
         await asyncio.gather(*map(self.send_later, (first, second)))
 
     async def repeat_payment(self) -> None:
-        """Sends a new and an earlier reference, each under two keys and for another amount."""
-        transfer = self.draw_transfer(self.generator.choice(self.accounts))
+        """Sends a new and an earlier reference."""
+        transfer = self.generate_transfer(self.generator.choice(self.accounts))
         self.payments.append(add_reference(transfer, self.generator.randbytes(16).hex().encode()))
-        operations: list[tuple[Signer, Operation]] = []
-        for payment in (self.payments[-1], self.generator.choice(self.payments)):
-            terminal, admin = self.terminals[payment.source.bank], self.admins[payment.source.bank]
-            other_payment = replace(payment, amount=payment.amount + 1)
-            operations += [(terminal, payment), (admin, payment), (terminal, other_payment)]
-        await self.execute_operations(operations)
+        payments = self.payments[-1], self.generator.choice(self.payments)
+        await asyncio.gather(*map(self.race_reference, payments))
+
+    async def race_reference(self, payment: Transfer) -> None:
+        """Sends `payment` under two keys and for another amount at once, then looks it up."""
+        terminal, admin = self.terminals[payment.source.bank], self.admins[payment.source.bank]
+        other_payment = replace(payment, amount=payment.amount + 1)
+        await self.execute_operations(
+            [(terminal, payment), (admin, payment), (terminal, other_payment)]
+        )
+        for replica in self.client.shuffle_replicas()[:FINAL_LOOKUP_REPLICA_COUNT]:
+            await self.client.look_up_reference(replica, terminal, payment.get_reference_key())
 
     async def race_expiry(self) -> None:
         """Sends a request at about its expiry while lookups ask for its absence, then resends."""
@@ -194,8 +245,7 @@ class Traffic:
             *[self.send_transfer] * 12,
             *[self.read_balance] * 8,
             *[self.retry_transfer] * 3,
-            *[self.reuse_id, self.race_expiry] * 2,
-            self.repeat_payment,
+            *[self.reuse_id, self.race_expiry, self.repeat_payment] * 2,
             self.send_invalid_transfer,
             self.send_expired,
             self.send_too_early,
@@ -219,15 +269,32 @@ class Traffic:
                     break
                 missing_count -= sum(isinstance(reply, Receipt) for reply in replies)
 
+    async def fetch_credits(self, bank: int) -> None:
+        """Asks the bank's replica and one other for all its remittances, and more for the rest."""
+        receipts = self.client.executions.values()
+        positions = {item.get_position() for item in receipts if find_payee_bank(item) == bank}
+
+        async def fetch_in_turn(replicas: list[int]) -> None:
+            missing_positions = positions
+            for replica in replicas:
+                missing_positions = await self.client.fetch_remittances(
+                    replica, self.terminals[bank], missing_positions, EventKind.FINAL_REMITTANCE
+                )
+
+        others = [replica for replica in self.client.shuffle_replicas() if replica != bank]
+        await asyncio.gather(fetch_in_turn([bank]), fetch_in_turn(others))
+
     async def verify_history(self) -> None:
-        """Reads every balance, looks up every id again, and fetches every replica's statements."""
+        """Repeats every reference, then reads every balance, id, remittance and statement."""
         client, terminals = self.client, self.terminals
+        await asyncio.gather(*map(self.race_reference, self.payments))
         await self.execute_operations(
             [(terminals[account.bank], ReadBalance(account)) for account in self.accounts]
         )
         request_ids = iter(sorted(client.request_ids, key=lambda request: request.created_at))
         await asyncio.gather(
-            *(self.repeat_lookups(request_ids) for _ in range(FINAL_LOOKUP_CONCURRENCY))
+            *(self.repeat_lookups(request_ids) for _ in range(FINAL_LOOKUP_CONCURRENCY)),
+            *map(self.fetch_credits, terminals),
         )
         await asyncio.gather(
             *(
@@ -254,6 +321,8 @@ async def record_traffic(
         traffic.end_us = (start_us or client.get_time_us()) + int(duration_s * SECOND_US)
         with log_stage(client, "traffic"):
             async with asyncio.timeout(duration_s + timeout_s), asyncio.TaskGroup() as tasks:
+                tasks.create_task(traffic.run_administration())
+                tasks.create_task(traffic.send_probes(tasks))
                 await traffic.send_bursts(tasks, rate)
         with log_stage(client, "verification"):
             await asyncio.wait_for(traffic.verify_history(), timeout_s)
