@@ -29,6 +29,13 @@ Only the chosen rule was built: a hold that grows with the jump, and a terminal'
   the ledger, which had worked before. Ledger time is now the plain median, capped by what f + 1 trusted lanes have reached.
 - Steps of up to 60 s pass unchecked. Their cost, once corrected, is the step minus the 30 s of validity.
 
+## The first block
+
+The first rule took the first block's median as it was, with 0 for lanes without a batch. A review found that with 16 of 31 lanes
+executed, the median is their lowest timestamp. One faulty member, or one clock in 1970, then set ledger time to 1 µs, and the true
+time was a jump with a hold of 25 hours. Ledger time now stays 0 until half of the clocks agree. Treating the start as a jump would
+also cover a wrong majority, but a cluster without terminals would then never end an epoch, and an empty ledger is cheap to create again.
+
 ## Back-dating
 
 After a stall, the lanes that were down held the median in the past. Taking the (f + 1)-th highest timestamp fixes that, but

@@ -160,7 +160,7 @@ impl LaneClocks {
             elapsed[lane] += self.0[lane].record_batch(batch);
         }
         if previous == 0 {
-            return self.get_median().into();
+            return self.find_first_time().into();
         }
         let mut has_readings = false;
         for batch in batches {
@@ -201,6 +201,15 @@ impl LaneClocks {
             let is_hold_complete = held_count.count() > get_fault_bound(self.0.len());
             PendingJump { size_us, is_hold_complete }
         })
+    }
+
+    /// Returns the median if half of the clocks agree with it, and otherwise zero. While lanes lack
+    /// a batch, one early timestamp can be the median, and the true time would then be a jump.
+    fn find_first_time(&self) -> Micros {
+        let median = self.get_median();
+        let is_near = |lane: &&LaneClock| lane.timestamp.abs_diff(median) <= MAX_CLOCK_STEP / 2;
+        let near_count = self.0.iter().filter(|lane| lane.timestamp > 0).filter(is_near).count();
+        if 2 * near_count >= self.0.len() { median } else { 0 }
     }
 
     fn is_trusted(&self, lane: &LaneClock, ledger_time: Micros) -> bool {

@@ -128,3 +128,13 @@ fn only_valid_readings_of_the_latest_batches_advance_ledger_time() {
     lanes.run_block(|_| START_TIME + 21 * SECOND, None);
     assert_eq!(lanes.carry_readings(1, &later_readings), 0);
 }
+
+/// A leader chooses the first cut. With 16 of 31 lanes in it, the median is their lowest timestamp.
+#[test]
+fn one_early_timestamp_in_the_first_block_does_not_stop_a_new_cluster() {
+    let clocks = LaneClocks::new([0; 31].into_iter());
+    let mut lanes = Lanes { clocks, ledger_time: 0, ..Lanes::new() };
+    lanes.run_block(|lane| [1, START_TIME, 0][usize::from(lane).div_ceil(15)], None);
+    lanes.run_block(|lane| if lane == 0 { 1 } else { START_TIME + SECOND }, None);
+    assert_eq!(lanes.ledger_time, START_TIME + SECOND);
+}
