@@ -60,7 +60,7 @@ groups:
         expr: wulan_replicated_height < wulan_certified_height offset 1m
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "Some payloads above height {{ $value }} have fewer than f + 3 acknowledged copies."}
+        annotations: {summary: "Some payloads above height {{ $value }} have fewer than f + 3 acknowledged copies. The status names the late_substitutes."}
       - alert: WulanMemberClockSkewed
         expr: abs(wulan_member_clock_offset_seconds) > 2
         for: 2m

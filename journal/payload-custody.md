@@ -57,11 +57,17 @@ fragments need a commitment of their own, since a faulty owner's would prove not
   seed in 77,000 then acknowledged a share that it had not finished fetching. An ack that the log later lowers is now checked again.
 - **Replaced members as substitutes.** Ten members that restart together would copy each other's shares seconds before all
   are reinstated. A replaced member now postpones that duty.
+- **Repair can start at execution.** A review lost a saved payload at n = 13 with never more than four faults. Three faulty members
+  showed a batch in full to two correct ones, and used those acks to make two more ack its compact form. They kept it uncertified until
+  both holders had been wiped in turn, and then released it. Fetching every batch that stays uncertified would add load in a
+  stall, so the fetch starts only at a rejoin. It costs nothing otherwise.
+- **The guarantee lasts until f + 1 members prune.** Ten that prune and three faulty holders suffice. The manual now counts a pruned
+  copy as a fault. Substitutes for pruned copies would copy blocks just before their own retention ends.
 
 ## Known weaknesses
 
-- A faulty substitute that never acknowledges holds `replicated_height` back while any member is replaced, and is not named. A deadline
-  would also catch correct members that have hours of history to copy.
+- A faulty substitute that never acknowledges holds `replicated_height` back while any member is replaced. The status names it, and
+  it no longer keeps the cluster from idling. A deadline would also catch correct members that have hours of history to copy.
 - Substitute copies are never deleted. Ten faulty members can thereby raise a correct member's share from 13/31 to 13/21.
 - With ten members down and the rest saturated, substitutes yield: in the simulator they finished only after the burst.
 - Faults must not move faster than repair: about a second after a faulty owner's batch, and a whole rebuild after a wipe.

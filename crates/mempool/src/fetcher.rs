@@ -123,11 +123,11 @@ impl Fetcher {
             lane.missing.values().map(|entry| entry.fetch.due_at).fold(full_form_at, Micros::min);
     }
 
-    /// Fetches the full forms of the compact ones that still lack weak certification. Returns when the next
-    /// is due.
+    /// Fetches the full forms that are needed. Returns when the next is due.
     fn request_full_forms(&mut self, context: &Context, lane: &mut Lane) -> Micros {
         let mut next_due_at = Micros::MAX;
-        for pending in lane.batches.values_mut().filter(|pending| pending.is_unverifiable()) {
+        for pending in lane.batches.values_mut().filter(|pending| pending.needs_full_form(context))
+        {
             let (id, fetch) = (pending.batch.id, &mut pending.full_form_fetch);
             if fetch.due_at <= context.now {
                 let holders = pending.batch.header.value.partial.map(|partial| partial.holders);

@@ -49,7 +49,9 @@ pub struct PendingBatch {
     is_admitted: bool,
     /// Whether a vote waits for it.
     is_awaited: bool,
-    /// The fetch of the full form, which starts if the compact one gets no weak certification.
+    /// Whether a member has lost its disk since the batch was weakly certified.
+    has_outlived_disk: bool,
+    /// Runs while [`Self::needs_full_form`] holds.
     pub full_form_fetch: FetchAttempts,
     acked_at: Option<Micros>,
 }
@@ -204,6 +206,7 @@ impl Lane {
             is_acked: false,
             is_admitted: false,
             is_awaited: false,
+            has_outlived_disk: false,
             full_form_fetch: FetchAttempts::default(),
             acked_at: None,
         };
@@ -268,7 +271,9 @@ impl Lane {
     /// Drops every ack of `acker`, which may have lost the batches. What its acks proved valid stays
     /// so, but a tip that loses its quorum is no longer due.
     pub fn retract_acks(&mut self, context: &Context, acker: ReplicaId) {
-        self.batches.values_mut().for_each(|pending| pending.acks.remove(acker));
+        for pending in self.batches.values_mut() {
+            self.fetch_at = self.fetch_at.min(pending.retract_ack(context, acker));
+        }
         self.retract_missing_acks(context, acker);
         self.ordering.retain_certified(|tip| {
             let acks = self.batches.get(&tip).map(|pending| pending.acks);

@@ -11,16 +11,6 @@ use wulan_types::*;
 
 use crate::support::*;
 
-fn create_ack(id: BatchId) -> PeerMessage {
-    let (acks, incarnation, accepts_forwards) = (vec![id], 0, false);
-    PeerMessage::Mempool(wulan_mempool::Message::Acks {
-        acks,
-        incarnation,
-        deliveries: Vec::new(),
-        lane_status: wulan_mempool::LaneStatus { accepts_forwards, is_queueing: false },
-    })
-}
-
 /// A leader that a script replaces after its first proposal, together with its accomplices.
 struct Takeover<'a, 'b> {
     transit: &'a mut Transit<'b>,

@@ -1,13 +1,17 @@
 //! Payloads under partial replication: repair, acks, substitutes and spot checks.
 
+use std::sync::Arc;
+
 use wulan_lab::scenario::{FaultKind, Rate};
 use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, Transit, run_scripted_plan};
 use wulan_replica::{MemberHealth, PeerMessage, ReplicaStatus, TransferRequest, TransferResponse};
 use wulan_types::{
-    Control, Micros, Payload, Policy, ProtocolKind, ReplicaId, Replication, Request, SECOND,
+    Batch, Control, Micros, Payload, Policy, ProtocolKind, ReplicaId, Replication, Request, SECOND,
 };
 
-use crate::support::{add_disruption, create_fault, create_plan, mark_byzantine, run_scripted};
+use crate::support::{
+    add_disruption, create_ack, create_fault, create_plan, mark_byzantine, run_scripted,
+};
 
 /// Ten members tolerate three faults, and six of them hold each batch.
 fn create_partial_plan(duration: Micros) -> Plan {
@@ -16,6 +20,12 @@ fn create_partial_plan(duration: Micros) -> Plan {
     plan.parameters.epoch_duration_us = SECOND;
     plan.scenario.phases[0].rate = Rate::Constant(20.0);
     plan
+}
+
+fn add_idle_phase(plan: &mut Plan, duration_s: f64) {
+    let mut phase = plan.scenario.phases[0].clone();
+    (phase.name, phase.rate, phase.duration_s) = ("idle".into(), Rate::Constant(0.0), duration_s);
+    plan.scenario.phases.push(phase);
 }
 
 /// Returns the status of `member` in each whole second.
@@ -155,10 +165,7 @@ fn requests_with_a_forged_signature_or_remittance_are_fetched_again() {
 #[test]
 fn without_faults_no_batch_is_fetched_and_an_idle_cluster_orders_no_ack() {
     let mut plan = create_partial_plan(4 * SECOND);
-    let mut idle_phase = plan.scenario.phases[0].clone();
-    (idle_phase.name, idle_phase.rate, idle_phase.duration_s) =
-        ("idle".into(), Rate::Constant(0.0), 10.0);
-    plan.scenario.phases.push(idle_phase);
+    add_idle_phase(&mut plan, 10.0);
     let mut ack_times = Vec::new();
     let statuses = record_statuses(&plan, 9, |transit| match &transit.message {
         PeerMessage::Batch(batch)
@@ -239,4 +246,65 @@ fn a_wiped_member_counts_as_faulty_until_it_has_its_share_also_across_a_restart(
         );
     }
     assert_eq!(statuses[28].fault_margin, 3);
+}
+
+/// Members 10 to 12 of 13 are Byzantine. They show a batch in full to members 3 and 4, and with their
+/// acks make members 5 and 6 ack its compact form. They release it once 3 and 4 were wiped in turn.
+#[test]
+fn uncertified_batch_keeps_a_payload_while_its_holders_are_wiped_in_turn() {
+    let mut plan = create_partial_plan(20 * SECOND);
+    plan.scenario.replicas = 13;
+    let (byzantine_members, owner) = ([10, 11, 12], 12);
+    mark_byzantine(&mut plan, &byzantine_members);
+    for (start, member) in [(3 * SECOND, 3), (11 * SECOND, 4)] {
+        let wipe = create_fault(FaultKind::Wipe, &[member]);
+        add_disruption(&mut plan, start..start + SECOND / 10, wipe);
+    }
+    let (mut hidden, mut is_released) = (None::<Arc<Batch>>, false);
+    let outcome = run_scripted(&plan, |transit| {
+        let send_compact_form = |transit: &mut Transit, batch: &Batch, receivers| {
+            for to in receivers {
+                let message = PeerMessage::Batch(batch.create_compact_form().unwrap().into());
+                transit.injections.push((owner, to, message));
+                let acks = byzantine_members.map(|from| (from, to, create_ack(batch.id)));
+                transit.injections.extend(acks);
+            }
+        };
+        match (&hidden, transit.message.clone()) {
+            (None, PeerMessage::Batch(batch))
+                if batch.id.lane == owner && batch.is_full() && !batch.requests.is_empty() =>
+            {
+                let full_forms = [3, 4].map(|to| (owner, to, PeerMessage::Batch(batch.clone())));
+                transit.injections.extend(full_forms);
+                send_compact_form(transit, &batch, 5..7);
+                hidden = Some(batch);
+            }
+            (Some(batch), _) if transit.time >= 18 * SECOND && !is_released => {
+                send_compact_form(transit, batch, 0..10);
+                is_released = true;
+            }
+            _ => {}
+        }
+        transit.drop_if(hidden.is_some() && transit.from == owner);
+    });
+    let id = hidden.unwrap().id;
+    assert!(outcome.chain.iter().any(|block| block.batches.contains(&id)));
+}
+
+#[test]
+fn substitute_that_never_acknowledges_is_named_and_does_not_prevent_idleness() {
+    let mut plan = create_partial_plan(4 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(200.0);
+    add_idle_phase(&mut plan, 40.0);
+    mark_byzantine(&mut plan, &[2]);
+    add_disruption(&mut plan, 3 * SECOND..NEVER, create_fault(FaultKind::Crash, &[1]));
+    let statuses = record_statuses(&plan, 9, |transit| {
+        if transit.to == 2 {
+            remove_payloads(transit);
+        }
+    });
+    let status = &statuses[42];
+    assert!(status.replicated_height < statuses[4].certified_height);
+    assert!(status.is_idle);
+    assert_eq!(status.late_substitutes, (2..=2).collect());
 }

@@ -8,7 +8,9 @@ use wulan_lab::simulation::{
     Disruption, DisruptionKind, Plan, RunOutcome, Traffic, Transit, run_plan, run_scripted_plan,
 };
 use wulan_replica::PeerMessage;
-use wulan_types::{BlockHeader, Cut, MILLISECOND, Micros, Policy, ReplicaId, SECOND, Vote};
+use wulan_types::{
+    BatchId, BlockHeader, Cut, MILLISECOND, Micros, Policy, ReplicaId, SECOND, Vote,
+};
 
 /// Plans 100 requests a second on links with a round trip of 10 ms, and epochs of 100 ms.
 pub fn create_plan(replica_count: usize, policy: Policy, duration: Micros) -> Plan {
@@ -37,6 +39,16 @@ pub fn create_partition(
     traffic: Traffic,
 ) -> DisruptionKind {
     DisruptionKind::Partition { sources: sources.to_vec(), targets: targets.to_vec(), traffic }
+}
+
+pub fn create_ack(id: BatchId) -> PeerMessage {
+    let (acks, incarnation, accepts_forwards) = (vec![id], 0, false);
+    PeerMessage::Mempool(wulan_mempool::Message::Acks {
+        acks,
+        incarnation,
+        deliveries: Vec::new(),
+        lane_status: wulan_mempool::LaneStatus { accepts_forwards, is_queueing: false },
+    })
 }
 
 pub fn add_disruption(plan: &mut Plan, interval: std::ops::Range<Micros>, kind: DisruptionKind) {

@@ -3,7 +3,7 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchId, Micros, Tip};
+use wulan_types::{Batch, BatchId, Micros, ReplicaId, Tip};
 
 use super::{Lane, Need, PendingBatch, get_parent_tip, has_payload};
 use crate::Output;
@@ -77,8 +77,29 @@ impl PendingBatch {
     }
 
     /// Returns whether its ack needs either more acks or the full form.
-    pub fn is_unverifiable(&self) -> bool {
+    fn is_unverifiable(&self) -> bool {
         !self.is_weakly_certified && !self.batch.is_full()
+    }
+
+    /// Returns whether to fetch the full form.
+    ///
+    /// The ack of a compact form relies on another member's copy, and custody repairs only executed
+    /// batches. A faulty owner could keep one uncertified until all correct holders were wiped in
+    /// turn. A certified one soon executes, because f + 1 correct members have acked it to all.
+    pub fn needs_full_form(&self, context: &Context) -> bool {
+        let is_at_risk = self.has_outlived_disk && self.acks.get_count() < context.quorum;
+        self.is_unverifiable() || (is_at_risk && !self.batch.is_full())
+    }
+
+    /// Drops the ack of `acker`, which has lost its disk. Returns when to fetch the full form.
+    pub(super) fn retract_ack(&mut self, context: &Context, acker: ReplicaId) -> Micros {
+        self.acks.remove(acker);
+        if !self.is_weakly_certified {
+            return Micros::MAX;
+        }
+        self.has_outlived_disk = true;
+        self.full_form_fetch.due_at = context.now + context.timing.get_hedge_loss_timeout();
+        self.full_form_fetch.due_at
     }
 
     fn start_verification(&mut self, context: &mut Context) {

@@ -65,7 +65,7 @@ impl Mempool {
             // Otherwise faulty holders could make every replica store and verify a correct lane.
             let is_expected = batch.get_assigned_form(self.context.keyring.own_id)
                 == BatchForm::Full
-                || (!pending.is_weakly_certified
+                || (pending.needs_full_form(&self.context)
                     && (from == id.lane || pending.full_form_fetch.attempt_count > 0));
             if is_expected && batch.get_form() > pending.batch.get_form() {
                 if from != id.lane {

@@ -160,13 +160,35 @@ impl CustodyState {
         if height >= self.last_height { executed_height } else { height.max(self.first_height - 1) }
     }
 
+    /// Returns the height up to which the sender of `ack` lacks no copy as a substitute.
+    fn get_substitute_height(&self, ack: CustodyAck) -> Height {
+        let first_replaced = self.replacements.0.values().min();
+        ack.substitute_height.max(first_replaced.map_or(Height::MAX, |first| first - 1))
+    }
+
+    /// Returns the substitutes that hold back the replicated height. They are not replaced, because
+    /// a correct one may have hours of history to copy, and a faulty one could acknowledge falsely.
+    pub fn list_late_substitutes(&self) -> ReplicaSet {
+        let is_late = |id, ack| {
+            !self.replacements.0.contains_key(&id)
+                && self.get_substitute_height(ack) < self.due_height
+        };
+        (0..)
+            .zip(&self.holders)
+            .filter(|(id, holder)| is_late(*id, holder.ack))
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    /// Returns whether a review may yet replace a member that has not acknowledged its share.
+    pub fn needs_review(&self) -> bool {
+        self.find_lowest_ack(|ack| ack.named_height) < self.last_height
+    }
+
     /// Returns the height up to which f + 3 members have acknowledged each batch.
     pub fn get_replicated_height(&self, executed_height: Height) -> Height {
-        let unreplaced_height =
-            self.replacements.0.values().min().map_or(Height::MAX, |first| first - 1);
-        let height = self.find_lowest_ack(|ack| {
-            ack.named_height.min(ack.substitute_height.max(unreplaced_height))
-        });
+        let height =
+            self.find_lowest_ack(|ack| ack.named_height.min(self.get_substitute_height(ack)));
         // A replaced member still counts as a copy below its first replaced height.
         let replaced = self.replacements.0.iter();
         let shortfalls = replaced.filter_map(|(&id, &first)| {

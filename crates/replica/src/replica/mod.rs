@@ -332,7 +332,7 @@ impl Replica {
                     self.has_stalled_lane(context.now)
                 },
             needs_time: !self.is_serving()
-                || state.custody.get_replicated_height(height) < height
+                || state.custody.needs_review()
                 || heard_ids().any(|id| self.get_claim(id).standing != Standing::Voting)
                 || state.members.iter().any(|member| member.closed_until > state.ledger_time)
                 || state.clocks.find_pending_jump(state.ledger_time).is_some(),

@@ -87,6 +87,8 @@ pub struct ReplicaStatus {
     pub payload_backlog_blocks: u64,
     /// The members for whose payloads others are substitutes.
     pub replaced_holders: ReplicaSet,
+    /// The substitutes that hold `replicated_height` back.
+    pub late_substitutes: ReplicaSet,
     pub ledger_time: Micros,
     pub pending_jump: Option<PendingJump>,
     /// Views entered since this start.
@@ -181,6 +183,7 @@ impl Replica {
             replicated_height: state.custody.get_replicated_height(self.certifier.certified_height),
             payload_backlog_blocks: self.custody.count_backlog(),
             replaced_holders: state.custody.get_replacements().get_members(Height::MAX),
+            late_substitutes: state.custody.list_late_substitutes(),
             ledger_time: state.ledger_time,
             pending_jump: state.clocks.find_pending_jump(state.ledger_time),
             view_change_count: self.view_change_count,
