@@ -12,7 +12,7 @@ use crate::rate::{RateMeter, compute_median, update_average};
 
 /// The processing delay that the window permits, beyond two round trips.
 const TARGET_QUEUEING_DELAY: Micros = 300 * MILLISECOND;
-/// A certification delay of this much beyond two round trips shows a queue.
+/// A certification delay of this much beyond two round trips and four syncs shows a queue.
 const MIN_QUEUEING_DELAY: Micros = 30 * MILLISECOND;
 /// How long the delay must exceed a threshold. A pause of a host or a retransmission ends sooner.
 const DETECTION_INTERVAL: Micros = 200 * MILLISECOND;
@@ -159,7 +159,9 @@ impl LaneWindow {
     ) -> Option<Micros> {
         let now = context.now;
         self.executed_memory.add_amount(now, memory_bytes as u64);
-        let queued_delay = (2 * context.timing.round_trip + MIN_QUEUEING_DELAY)
+        let queued_delay = (2 * context.timing.round_trip
+            + 4 * context.environment.sync_us
+            + MIN_QUEUEING_DELAY)
             .min(self.base_round_trip.map_or(Micros::MAX, |base| 2 * base + TARGET_QUEUEING_DELAY));
         if (self.batches.front())
             .is_none_or(|batch| batch.certified_at.unwrap_or(now) < batch.sealed_at + queued_delay)
