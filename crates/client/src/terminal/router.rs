@@ -291,13 +291,19 @@ impl Router {
         submission: &Submission,
     ) -> Option<ReplicaId> {
         let standby_replica = self.find_standby_replica(now, health);
+        // While later requests are saved, its replicas may report a delay that no other one sees.
+        let is_overdue = now >= submission.get_last_send_time() + DELAYED_ROUND_INTERVAL_RANGE.0
+            && health.get_overtaking_time(submission.submitted_at) > 0;
         let is_usable = |&replica: &ReplicaId| {
             let state = health.get_replica(replica);
             let is_connected = replica == self.get_home_replica()
                 || standby_replica == Some(replica)
                 || state.has_answered_after(submission.submitted_at);
             let is_waiting = submission.list_waiting().any(|attempt| attempt.replica == replica);
-            is_connected && !is_waiting && !state.is_avoided(now) && !state.has_reported_delay(now)
+            is_connected
+                && !is_waiting
+                && (is_overdue || !state.is_avoided(now))
+                && !state.has_reported_delay(now)
         };
         let replicas = self.order.iter().copied().filter(is_usable);
         let replica =
@@ -308,6 +314,7 @@ impl Router {
             .count()
         {
             0 => true,
+            _ if is_overdue && !health.overload.is_ongoing(now) => true,
             1 => {
                 now >= submission.submitted_at
                     + self.get_hedge_delay(health, self.get_home_replica())
