@@ -38,17 +38,19 @@ loses its view and is barred. That costs one more view change.
 | A longer timeout for a leader that reports a low height | Each Byzantine leader would report one |
 | No bar for a first lost view | Silent leaders would stay at the front of the order, and the check would only see less |
 
-## Seeds that still fail
+## The last failures
 
-At a45576a, 13 of 51,772. Only the last row is traced. Each is `--replicas` and the seed.
+At a45576a, 13 of 51,772 seeds failed. We had attributed most to the unsolved case above without tracing them. None was that case.
 
-| Failure | Seeds |
-|---|---|
-| A correct member is barred after a view change | 4: 76960, 77385, 79137. 7: 51237, 56200, 61644, 69643 |
-| A correct member is barred after complaints | 7: 54023 |
-| A request does not settle within its bound | 4: 63540, 64030. Two earlier ones each had a member with `wrong_replies`, while blocks kept executing, so we suspect the terminal's failover. |
-| A bank's latency stays high | 7: 57088 |
-| "Sent a batch before its sync", an error of the checker: a wiped member relays its own old batch, which it has just fetched by catch-up | 4: 57437, 75160 |
+| Cause | Evidence | Change |
+|---|---|---|
+| The simulator kept reporting the queue of a 0.3 Mbit/s phase for many seconds after the cap ended. Replicas then served one batch for each fetch. | Traced in one seed. Six more had such a phase. | The queue ends with the cap |
+| A repaired member's links were still suspended when the next member was compromised, which made f + 1 faults | One seed | The stable stage begins after the suspensions |
+| A replica only waited for a retried request that was in an equivocating lane's batch, which never committed | One seed | It orders the request itself after 2 s, unless the ledger stalls |
+| With syncs of 20 ms, idle lanes counted as queueing. Every replica told its terminals of a delay, so none hedged. | Four seeds | The threshold allows for four syncs |
+| A terminal that had used its search budget left a request at a faulty replica for 9.5 s | Three seeds | It hedges after 4 s if later requests were saved, and searches after 1 s if that replica answers nothing |
+| A replica that Byzantine members had kept behind read 64 blocks at a time from its peers' disks, at 100 ms a read. The leader lacked its vote meanwhile. | Three seeds | Peers serve the metadata of recent blocks from memory |
+| The checker took a wiped member's relay of its own committed batch for a first, unsynced sending | Two seeds | Executed batches are exempt |
 
-Not explained, from earlier commits: with `flood`, seed 28337 at n = 7 and 16a7324 stalls for 4 s. So does seed 2652 at n = 7 and 03b5f60
-under `leaderless`, where link suspensions seem to outlast a member's repair.
+Lowering the terminal's limit on overtaking from 8 s to 2 or 4 s was simpler, but raised the duplicates in the test of a 7 s stall to
+1,136 and 820. Hedging every request after 4 s caused 2,162 retries in a stall with 10,000 requests.

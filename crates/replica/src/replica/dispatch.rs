@@ -218,6 +218,7 @@ impl Replica {
                     snapshot: self.snapshots.committed.as_deref(),
                     recent_blocks: self.custody.get_recent_blocks(),
                     certifier: &self.certifier,
+                    certified_blocks: self.gateway.get_recent_blocks(),
                 };
                 self.transfer_server.handle_request(context, sources, from, id, request);
             }

@@ -1,11 +1,11 @@
 //! Serves stored blocks and snapshots to peers, which share one byte rate evenly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, Block, BlockCertificate, Payload, RateLimiter, ReplicaId, SnapshotCertificate, Store,
-    compute_cost,
+    Batch, Block, BlockCertificate, CertifiedBlock, Height, Payload, RateLimiter, ReplicaId,
+    SnapshotCertificate, Store, compute_cost,
 };
 
 use super::{MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};
@@ -27,6 +27,8 @@ const REQUEST_COST_BYTES: usize = 32 * 1024;
 /// long as serving this many bytes of batches.
 const ENTRY_BYTES: usize = 100;
 const METADATA_BYTES: usize = 16 * 1024;
+/// The same for a block in memory.
+const RECENT_METADATA_BYTES: usize = 4 * 1024;
 /// What it costs to find a batch on the disk, and to pass over one request of a batch in memory.
 const BATCH_LOOKUP_BYTES: usize = 4 * 1024;
 const SKIPPED_REQUEST_BYTES: usize = 8;
@@ -38,6 +40,21 @@ pub(crate) struct MemorySources<'a> {
     pub snapshot: Option<&'a SnapshotCertificate>,
     pub recent_blocks: &'a RecentBlocks,
     pub certifier: &'a Certifier,
+    /// The latest certified blocks, in order.
+    pub certified_blocks: &'a VecDeque<Arc<CertifiedBlock>>,
+}
+
+impl MemorySources<'_> {
+    fn list_metadata(&self, first_height: Height, count: u32) -> Option<Vec<BlockMetadata>> {
+        let blocks = self.certified_blocks;
+        let start = blocks.partition_point(|block| block.certificate.header.height < first_height);
+        let metadata_list: Vec<_> = (blocks.range(start..).zip(first_height..))
+            .take_while(|(block, height)| block.certificate.header.height == *height)
+            .take(MAX_ITEM_COUNT.min(count as usize))
+            .map(|(block, _)| create_metadata(&block.block, block.certificate.clone(), false))
+            .collect();
+        (!metadata_list.is_empty()).then_some(metadata_list)
+    }
 }
 
 #[derive(Default)]
@@ -84,6 +101,13 @@ impl TransferServer {
                     METADATA_BYTES * blocks.as_ref().map_or(0, Vec::len),
                 );
                 blocks.map(TransferResponse::Ancestors)
+            }
+            // A replica that was kept behind must follow within a view's timeout, also on slow disks.
+            TransferRequest::Metadata { first_height, count, with_results: false }
+                if let Some(metadata_list) = sources.list_metadata(first_height, count) =>
+            {
+                self.charge_request(context, peer, RECENT_METADATA_BYTES * metadata_list.len());
+                Some(TransferResponse::Metadata(metadata_list))
             }
             request => {
                 quota.job_count += 1;
