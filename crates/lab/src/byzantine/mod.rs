@@ -77,6 +77,11 @@ impl Core for ByzantineReplica {
         if attacker.has_fault(FaultKind::Censor) && is_request(&event) {
             return;
         }
+        if attacker.has_fault(FaultKind::SkipAdmission)
+            && let Event::Request { request, .. } = &event
+        {
+            self.replica.submit_unchecked_request(now, request.clone());
+        }
         if let Event::Peer { message, .. } = &event {
             if attacker.has_fault(FaultKind::WithholdData) && withholding::is_fetch(message) {
                 return;

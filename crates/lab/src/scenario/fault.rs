@@ -91,6 +91,7 @@ pub enum FaultKind {
     SlowHost,
     WithholdFullForms,
     SlowRounds,
+    SkipAdmission,
 }
 
 impl FaultKind {

@@ -143,6 +143,12 @@ impl Choices {
         self.epochs.get(&epoch)?.cuts.get(digest).map(Arc::as_ref)
     }
 
+    /// Like [`Self::find_cut`], but also for a vote that names a block of HotStuff-2.
+    pub fn find_voted_cut(&self, vote: &Vote) -> Option<&Cut> {
+        let link = self.epochs.get(&vote.epoch)?.links.get(&vote.digest);
+        self.find_cut(vote.epoch, link.map_or(&vote.digest, |link| &link.cut_digest))
+    }
+
     pub fn find_chosen_cut(&self, epoch: Epoch, slot: Slot) -> Option<&Cut> {
         let votes = self.epochs.get(&epoch)?;
         Some(votes.cuts.get(votes.choices.get(&slot)?)?)

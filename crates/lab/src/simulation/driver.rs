@@ -5,7 +5,7 @@ use std::rc::Rc;
 use rand::RngExt;
 use wulan_node::MemberWork;
 use wulan_replica::{Action, Event};
-use wulan_types::{ClientMessage, Record, ServerMessage};
+use wulan_types::{ClientMessage, Record, ServerMessage, decode, encode};
 
 use super::check::{CheckResult, require};
 use super::cpu::{EVENT_COST, JOB_COST, PACKET_COST};
@@ -36,11 +36,12 @@ pub(super) fn handle_process_event(
                 .charge_background(world.plan.hardware.count_packets(&message) * PACKET_COST);
             Event::Peer { from, message: Rc::unwrap_or_clone(message) }
         }
-        ProcessEvent::Submit { terminal, message } => match *message {
-            ClientMessage::Request(request) => {
+        ProcessEvent::Submit { terminal, message } => match ClientMessage::decode(message) {
+            Err(_) => return Ok(()),
+            Ok(ClientMessage::Request(request)) => {
                 Event::Request { connection: terminal.into(), request }
             }
-            ClientMessage::Query(signed) => {
+            Ok(ClientMessage::Query(signed)) => {
                 let digest = signed.create_check(&world.keys.committee.cluster_id).digest;
                 Event::Query { connection: terminal.into(), digest, query: signed.query }
             }
@@ -137,14 +138,14 @@ fn perform_action(
                 usize::from(!world.machines[usize::from(from)].is_byzantine);
             start_verification(world, index, MemberWork::Forward { from, requests });
         }
-        Action::Reply { connection, message } => send_reply(world, index, connection, message),
+        Action::Reply { connection, message } => send_reply(world, index, connection, message)?,
         Action::SetAdmission(state) => {
             world.machines[index].process.iter_mut().for_each(|own| own.admission = state)
         }
         Action::Receipts { block, recipients } => {
             for (connection, entry_index) in recipients {
                 let receipt = block.create_receipt(entry_index).ok_or("names a missing entry")?;
-                send_reply(world, index, connection, ServerMessage::Receipt(Box::new(receipt)));
+                send_reply(world, index, connection, ServerMessage::Receipt(Box::new(receipt)))?;
             }
         }
         Action::Certified(certified) => {
@@ -218,14 +219,26 @@ fn append_record(world: &mut World, index: MachineIndex, mut record: Record) -> 
     })
 }
 
-fn send_reply(world: &mut World, index: MachineIndex, connection: u64, message: ServerMessage) {
+fn send_reply(
+    world: &mut World,
+    index: MachineIndex,
+    connection: u64,
+    message: ServerMessage,
+) -> CheckResult {
     let machine = &world.machines[index];
     if machine.isolation_count == 0 && connection < world.plan.scenario.terminals.into() {
         let from = machine.id;
         if let ServerMessage::Refusal { reason, .. } = &message {
             world.trace_event(index, format_args!("refuses terminal {connection}: {reason}"));
         }
+        let decoded = decode(&encode(&message));
+        require!(
+            machine.is_byzantine || decoded.as_ref() == Ok(&message),
+            "replied {message:?}, which decodes to {decoded:?}"
+        );
+        let Ok(message) = decoded else { return Ok(()) };
         let event = TerminalEvent::Receive { from, message: Box::new(message) };
         world.send_to_terminal(from, connection as TerminalIndex, event);
     }
+    Ok(())
 }

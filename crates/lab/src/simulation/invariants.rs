@@ -13,9 +13,11 @@ use wulan_types::{
     VoteKind,
 };
 
+use super::acks::AckCheck;
 use super::check::require;
 use super::choices::{Choices, ReplicaSet};
 use super::disk::DiskContents;
+use super::wire::check_entry_encoding;
 
 /// Statements are forgotten this many epochs, or batches, after the signer's latest.
 const KEPT_EPOCH_COUNT: Epoch = 8;
@@ -50,6 +52,7 @@ pub(super) struct Invariants {
     /// The decision slot of the chain's last epoch.
     decision_slot: Option<Slot>,
     statements: Vec<Statements>,
+    acks: AckCheck,
     /// The members that may ever have signed conflicting or invalid statements.
     past_faulty_members: ReplicaSet,
 }
@@ -74,6 +77,7 @@ impl Invariants {
         Self {
             statements: committee.get_ids().map(|_| Statements::default()).collect(),
             suspected_at: vec![None; committee.get_size()],
+            acks: AckCheck::new(committee.get_size()),
             choices: Choices::new(committee.get_size()),
             committee,
             chain: Vec::new(),
@@ -140,6 +144,7 @@ impl Invariants {
             return Ok(known.clone());
         }
         self.check_successor(block)?;
+        check_entry_encoding(block)?;
         self.choices.check_header(header)?;
         for (index, entry) in (0..).zip(&block.entries).filter(|(_, entry)| entry.is_execution()) {
             let position = EntryPosition { height: header.height, index };
@@ -290,17 +295,8 @@ impl Invariants {
                 Ok(())
             }
             PeerMessage::Mempool(wulan_mempool::Message::Acks { acks, .. }) => {
-                // An ack promises either form, so it may be repeated while the full one is written.
-                let is_acked = |record: &Record| {
-                    let Record::Batch(batch) = record else { return false };
-                    acks.contains(&batch.id)
-                        && !(batch.is_full() && disk.has_synced_compact_form(&batch.id))
-                };
-                require!(
-                    !disk.has_unsynced_record(is_acked),
-                    "acked one of {acks:?} before its sync"
-                );
-                Ok(())
+                let faulty_members = self.past_faulty_members;
+                self.acks.check_acks(sender, disk, acks, |member| faulty_members >> member & 1 == 1)
             }
             PeerMessage::SnapshotSignature(signature) => {
                 let height = signature.height;
@@ -369,6 +365,9 @@ impl Invariants {
             && (vote.view, vote.kind) == (0, VoteKind::Proposal)
         {
             return Ok(());
+        }
+        if let Some(cut) = self.choices.find_voted_cut(vote) {
+            self.acks.record_vote(signer, cut);
         }
         self.choices.add_vote(signer, vote, configuration.protocol)
     }

@@ -1,6 +1,7 @@
 //! The deterministic simulator: the production replica and terminal on virtual time, network and
 //! disk. A [`Plan`] determines a run exactly. `docs/simulator.md` describes the model.
 
+mod acks;
 pub mod adversary;
 mod attack;
 mod availability;
@@ -28,6 +29,7 @@ mod stability;
 mod stage;
 mod sweep;
 mod terminals;
+mod wire;
 mod world;
 
 pub use command::{SimulateArguments, run_simulate, simulate_scenario};

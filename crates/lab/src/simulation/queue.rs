@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use wulan_client::{ConnectionFailure, Ticket};
 use wulan_node::MemberWork;
 use wulan_replica::{Event, Job, PeerMessage};
-use wulan_types::{ClientMessage, Micros, ReplicaId, SECOND, ServerMessage};
+use wulan_types::{Micros, ReplicaId, SECOND, ServerMessage};
 
 use crate::workload::{Arrival, TerminalIndex};
 
@@ -24,7 +25,8 @@ pub(super) enum ProcessEvent {
     },
     Submit {
         terminal: TerminalIndex,
-        message: Box<ClientMessage>,
+        /// An encoded [`wulan_types::ClientMessage`].
+        message: Bytes,
     },
     Pass(Box<Event>),
     FinishSync {

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use rand::RngExt;
 use wulan_replica::PeerMessage;
-use wulan_types::{ClientMessage, Micros, Recipients, ReplicaId, SECOND};
+use wulan_types::{ClientMessage, Micros, Recipients, ReplicaId, SECOND, encode};
 
 use super::adversary::{Adversary, Context, Injection};
 use super::check::CheckResult;
@@ -12,6 +12,7 @@ use super::plan::Plan;
 use super::queue::{MachineIndex, ProcessEvent, UNIX_START, WorldEvent};
 use super::script::{Script, Transit};
 use super::stage::Stage;
+use super::wire::Transcoder;
 use super::world::World;
 
 const MAX_STRAGGLER_DELAY: Micros = SECOND / 2;
@@ -20,6 +21,7 @@ pub(super) struct Router<'a> {
     script: Option<Script<'a>>,
     adversary: Option<Adversary<'a>>,
     adversary_wakes_at: Micros,
+    transcoder: Transcoder,
 }
 
 impl<'a> Router<'a> {
@@ -29,6 +31,7 @@ impl<'a> Router<'a> {
             script,
             adversary: plan.adversary.as_ref().map(create_adversary),
             adversary_wakes_at: 0,
+            transcoder: Transcoder::default(),
         }
     }
 
@@ -67,7 +70,11 @@ impl<'a> Router<'a> {
         if machine.isolation_count > 0 {
             return Ok(());
         }
-        let (message, ids) = (Rc::new(message), world.keys.committee.get_ids());
+        let Some(message) = self.transcoder.transcode_message(message, !machine.is_byzantine)?
+        else {
+            return Ok(());
+        };
+        let ids = world.keys.committee.get_ids();
         let mut send_copy = |peer| {
             if peer != from && ids.contains(&peer) {
                 self.route_message(world, index, peer, &message);
@@ -106,13 +113,16 @@ impl<'a> Router<'a> {
         };
         script(&mut transit);
         let Transit { message, delay, injections, .. } = transit;
-        if let Some(delay) = delay {
-            self.transmit_message(world, index, to, &Rc::new(message), delay);
+        if let Some(delay) = delay
+            && let Some(message) = self.transcoder.transcode_forgery(message)
+        {
+            self.transmit_message(world, index, to, &message, delay);
         }
         for (from, to, message) in injections {
             // The script may have signed for this member.
             world.invariants.allow_evidence(from);
-            self.transmit_message(world, from.into(), to, &Rc::new(message), 0);
+            let Some(message) = self.transcoder.transcode_forgery(message) else { continue };
+            self.transmit_message(world, from.into(), to, &message, 0);
         }
     }
 
@@ -183,7 +193,7 @@ impl<'a> Router<'a> {
             // No terminal has this index, so the replies go nowhere.
             let terminal =
                 world.plan.scenario.terminals + world.counts.adversary_request_count as u32;
-            let message = Box::new(ClientMessage::Request(request));
+            let message = encode(&ClientMessage::Request(request)).into();
             world.counts.adversary_request_count += 1;
             world.schedule_for_process(
                 0,
@@ -194,7 +204,8 @@ impl<'a> Router<'a> {
         for Injection { from, to, message, delay } in injections {
             world.trace_event(from.into(), format_args!("is made to send to {to:?}: {message:?}"));
             world.invariants.observe_message(world.queue.now, &message);
-            let (message, ids) = (Rc::new(message), world.keys.committee.get_ids());
+            let Some(message) = self.transcoder.transcode_forgery(message) else { continue };
+            let ids = world.keys.committee.get_ids();
             for peer in ids.filter(|&peer| peer != from && to.is_none_or(|to| to == peer)) {
                 self.transmit_message(world, from.into(), peer, &message, delay);
             }

@@ -7,7 +7,7 @@ use wulan_client::{Cluster, Completion, ConnectionFailure, Output, Terminal, Tic
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
     AccountId, ClientMessage, EntryPosition, Micros, Notice, Operation, QueryKind, Refusal,
-    ReplicaId, Request, RequestId, SECOND, ServerMessage,
+    ReplicaId, Request, RequestId, SECOND, ServerMessage, encode,
 };
 
 use super::check::{CheckResult, require};
@@ -316,7 +316,7 @@ fn send_to_replica(
                 return;
             }
             let delay = delay + machine.cpu.charge_verification(now, 1);
-            let event = ProcessEvent::Submit { terminal, message: Box::new(message) };
+            let event = ProcessEvent::Submit { terminal, message: encode(&message).into() };
             world.schedule_for_process(ready_at.saturating_sub(now) + delay, target, event);
         }
         None => {

@@ -139,6 +139,11 @@ impl Replica {
         self.epochs.hooks = hooks;
     }
 
+    /// Queues `request` for the own lane without any admission check, as a Byzantine member can.
+    pub fn submit_unchecked_request(&mut self, now: Micros, request: wulan_types::Request) {
+        _ = self.mempool.submit_request(now, self.context.keyring.own_id, request);
+    }
+
     /// Returns the replica's keys.
     pub fn get_keyring(&self) -> &Keyring {
         &self.context.keyring

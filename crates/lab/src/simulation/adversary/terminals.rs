@@ -21,6 +21,10 @@ const REPLAY_COUNT: usize = 10;
 /// Keys from this index on are in no genesis, so revoking them harms no terminal of the workload.
 const FIRST_EXTRA_KEY_INDEX: u32 = 1 << 20;
 
+/// The limits of integer widths, and values whose top byte an encoding may use as a flag.
+const EXTREME_VALUES: [u64; 8] =
+    [0, 1, 1 << 32, (1 << 56) - 1, 1 << 56, 1 << 63, 0xff << 56, u64::MAX];
+
 pub(super) struct Terminals {
     interval: Micros,
     next_at: Micros,
@@ -51,7 +55,7 @@ impl Terminals {
         let Some(&bank) = context.list_controlled().choose(context.rng) else { return };
         let mut sampler = Sampler { context, bank };
         let (created_at, replica) = (sampler.sample_creation_time(), sampler.sample_bank());
-        let submissions = match sampler.context.rng.random_range(0..6) {
+        let submissions = match sampler.context.rng.random_range(0..8) {
             0 => {
                 let request = self.observed_requests.make_contiguous().choose(sampler.context.rng);
                 let replay = request.map(|request| (replica, request.clone()));
@@ -65,6 +69,11 @@ impl Terminals {
                     (sampler.sample_bank(), sampler.sign_request(&*signer, created_at, operation))
                 };
                 (0..2).map(create_submission).collect()
+            }
+            // A replica with the fault `skip_admission` orders it unchecked.
+            2 | 3 => {
+                let request = sampler.sample_extreme_request();
+                vec![(bank, request.clone()), (replica, request)]
             }
             _ => {
                 let (signer, operation) = (sampler.sample_signer(), sampler.sample_operation());
@@ -132,6 +141,17 @@ impl Sampler<'_, '_> {
     ) -> Request {
         let cluster_id = &self.context.keys.committee.cluster_id;
         Request::sign(signer, cluster_id, created_at, operation, &[])
+            .expect("a request without remittance is within the size limit")
+    }
+
+    /// Returns a validly signed request, which need not decode.
+    fn sample_extreme_request(&mut self) -> Request {
+        let (signer, operation) = (self.sample_signer(), self.sample_operation());
+        let low_bits = self.choose_item(&[0, UNIX_START + self.context.now]);
+        let created_at = self.choose_item(&EXTREME_VALUES) | low_bits;
+        let nonce = self.choose_item(&EXTREME_VALUES) * self.choose_item(&[0, 1]);
+        let cluster_id = &self.context.keys.committee.cluster_id;
+        Request::sign_with_nonce(&*signer, cluster_id, created_at, nonce, operation, &[])
             .expect("a request without remittance is within the size limit")
     }
 

@@ -4,7 +4,7 @@ use rand::RngExt;
 use wulan_types::{MILLISECOND, Micros, ReplicaId, get_fault_bound, get_quorum};
 
 use super::{BYZANTINE_FAULTS, PlanSampler, TRAFFIC_CLASSES};
-use crate::scenario::{FaultTargets, Rate, Scenario};
+use crate::scenario::{FaultKind, FaultTargets, Rate, Scenario};
 use crate::simulation::Traffic;
 use crate::simulation::adversary::{
     Closing, DeliveryRule, Group, LeaderStrategy, RoundAttack, RoundStrategy, Step, StepAction,
@@ -23,7 +23,7 @@ impl PlanSampler {
             let kind = self.choose_item(&BYZANTINE_FAULTS);
             self.sample_fault(kind, FaultTargets::Leader)
         };
-        Strategy {
+        let mut strategy = Strategy {
             faults: (0..fault_count).map(sample_fault).collect(),
             steps: self.sample_steps(uses_fault_bound),
             leader: self.rng.random_bool(0.85).then(|| self.sample_leader()),
@@ -33,7 +33,11 @@ impl PlanSampler {
                 .random_bool(0.3)
                 .then(|| self.choose_item(&[20, 100]) * MILLISECOND),
             rounds: self.rng.random_bool(0.85).then(|| self.sample_rounds()),
+        };
+        if strategy.request_interval_us.is_some() && self.rng.random_bool(0.7) {
+            strategy.faults.push(self.sample_fault(FaultKind::SkipAdmission, FaultTargets::Leader));
         }
+        strategy
     }
 
     /// Appends a phase of light load in which the wiped members of `strategy` can rejoin in turn.
