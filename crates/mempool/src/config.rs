@@ -16,8 +16,8 @@ pub(crate) const MIN_QUEUE_MEMORY: usize = 64 * 1024;
 /// The memory charged for a batch beside its payload. It also bounds the count of empty batches.
 const BATCH_OVERHEAD_BYTES: usize = 1024;
 
-/// Settings of the mempool. The `cluster_` limits are divided evenly among the lanes, and should
-/// be the same on all replicas.
+/// The lanes. The `cluster_` limits are divided evenly among them, and should be the same on
+/// all replicas.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct MempoolConfig {
@@ -27,10 +27,13 @@ pub struct MempoolConfig {
     pub ack_interval_us: Micros,
     /// The payload size at which a batch is sealed before its interval ends.
     pub batch_bytes: usize,
+    /// The byte rate limit of all lanes together.
     pub cluster_bytes_per_s: u64,
+    /// The request rate limit of all lanes together.
     pub cluster_requests_per_s: u64,
     /// The memory of all sealed, unexecuted batches of correct lanes.
     pub cluster_window_bytes: usize,
+    /// The batch rate limit of one lane.
     pub lane_batches_per_s: u64,
     /// How long a request may wait for a lane while blocks execute. Then its bank is overloaded.
     pub max_queueing_delay_us: Micros,
@@ -40,6 +43,7 @@ pub struct MempoolConfig {
     pub holding_leader_bytes_per_s: usize,
     /// From this round trip on, `holding_leader_bytes_per_s` does not apply.
     pub holding_leader_round_trip_us: Micros,
+    /// Whether a replica passes requests above its share to other lanes.
     pub is_forwarding_enabled: bool,
     /// A replica forwards once its egress exceeds this share of the mean over all live lanes.
     pub egress_share_percent: u64,
@@ -49,6 +53,7 @@ pub struct MempoolConfig {
     pub fetch_bytes_per_s: u64,
     /// How long executed batches stay available to fetches.
     pub retention_us: Micros,
+    /// The memory limit of the executed batches that stay available to fetches.
     pub retention_bytes: usize,
 }
 

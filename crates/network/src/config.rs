@@ -59,14 +59,18 @@ pub enum Transport {
     QuicAndTcp,
 }
 
-/// The `[network]` table of `config.toml`.
+/// The links between replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NetworkOptions {
-    /// Upper bound of the UDP payload. Each link discovers how much of it its path carries.
+    /// Upper bound of the UDP payload, 1,200 to 65,000. Each link discovers how much of it its path
+    /// carries. Use 8900 if some paths have jumbo frames.
     pub packet_bytes: u16,
-    /// Number of threads that share the peers. See [`Self::select_thread_count`].
+    /// Threads that share the peers and one port. The default is 2 with at least 6 cores and 16
+    /// members, and otherwise 1. More than one needs Linux.
     pub thread_count: Option<usize>,
+    /// `"quic"`, `"udp"`, `"tcp"` or `"quic_and_tcp"`; `docs/links.md` compares them. The last two
+    /// must be set on all replicas.
     pub transport: Transport,
     /// Whether lossy links add parity packets.
     pub redundancy: bool,
@@ -74,7 +78,7 @@ pub struct NetworkOptions {
     /// of the first round trip of loss a retransmission (`journal/erasure-coding.md`). It is off
     /// because it always costs 15% more bytes. Turn it on where loss comes and goes.
     pub preventive_redundancy: bool,
-    /// The least mean interval between the wake-ups of a busy thread.
+    /// The least mean interval between the wake-ups of a busy thread. It grows to 500 under load.
     pub poll_interval_us: u64,
     /// Packets a second, over all links, up to which a message that does not fill a packet leaves
     /// at once. Full packets count too, but a fifth of the rate always remains for the others.
@@ -83,7 +87,7 @@ pub struct NetworkOptions {
     pub max_coalescing_us: u64,
     /// Limit on the unsent bytes of each peer and priority.
     pub queue_bytes: usize,
-    /// Limit on the rate of each link, enforced by both ends.
+    /// Limit on the rate of each UDP link, enforced by both ends. Set it alike on all replicas.
     pub max_link_mbit: u32,
     /// Requested size of each kernel socket buffer. The kernel may grant less.
     pub socket_buffer_bytes: usize,

@@ -1,4 +1,4 @@
-//! Local settings. Nothing here affects agreement; `deploy/config.toml` explains each key.
+//! Local settings. `docs/configuration.md` and `deploy/config.toml` are generated from their doc comments.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -8,8 +8,6 @@ use wulan_network::NetworkOptions;
 use wulan_replica::ReplicaConfig;
 use wulan_storage::StorageConfig;
 use wulan_types::Digest;
-
-use crate::{ApiConfig, ClientPortConfig};
 
 /// The format of the log lines on standard error.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,20 +20,26 @@ pub enum LogFormat {
     Json,
 }
 
-/// The contents of `config.toml`. Relative paths start at the home directory.
+/// Relative paths start at the home directory.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NodeConfig {
-    /// If set, the replica refuses to start with a genesis that has another digest.
+    /// The digest of `genesis.json`. If it is set, the replica refuses to start with another
+    /// genesis.
     pub cluster_id: Option<Digest>,
+    /// Other replicas connect here, with mutual TLS.
     pub peer_listen_address: SocketAddr,
+    /// Terminals connect here, with TLS.
     pub client_listen_address: SocketAddr,
-    /// Metrics, health checks and the dashboard. It has no authentication.
+    /// Metrics, health checks and the dashboard. They have no authentication, so keep this on
+    /// loopback or on a management network.
     pub operator_listen_address: SocketAddr,
-    /// Defaults to `data`.
+    /// Defaults to `data`. It must exist, so that a replica never starts on a volume that failed to
+    /// mount.
     pub data_directory: Option<PathBuf>,
     /// The cores to size thread pools for. Defaults to all cores of the machine.
     pub thread_count: Option<usize>,
+    /// `"text"` or `"json"`. The variable `WULAN_LOG` sets the level, such as `WULAN_LOG=debug`.
     pub log_format: LogFormat,
     /// Turns on link emulation, for tests of a slow or lossy network. It is off because it delays
     /// and drops real packets. See `journal/driver.md`.
@@ -85,4 +89,46 @@ impl NodeConfig {
         let count_cores = || std::thread::available_parallelism().map_or(1, usize::from);
         self.thread_count.unwrap_or_else(count_cores).max(1)
     }
+}
+
+/// The limits of the client port.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientPortConfig {
+    /// At this limit, a new connection evicts the oldest one that has shown no enrolled key, or
+    /// else the one that has been idle for longest. The limit on open files lowers it.
+    pub max_connections: usize,
+    /// The time allowed for a TLS handshake, for the rest of a started message, and for a write.
+    pub io_timeout_ms: u64,
+    /// Above this rate, in both directions together, the replica redirects terminals to other
+    /// replicas. It still serves every request.
+    pub max_packets_per_s: u32,
+    /// Also listens for UDP on the client port, which halves the packets of a request. It is off
+    /// because those datagrams use this project's own record layer. Turn it on where the host's
+    /// packet rate limits a large bank. See `journal/client-datagrams.md`.
+    pub accepts_datagrams: bool,
+}
+
+impl Default for ClientPortConfig {
+    fn default() -> Self {
+        Self {
+            max_connections: 18_000,
+            io_timeout_ms: 10_000,
+            max_packets_per_s: 64_000,
+            accepts_datagrams: false,
+        }
+    }
+}
+
+/// The HTTP and JSON API for terminals.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    /// Serves terminals that have an HTTP library but no SDK. It is off so that a replica opens no
+    /// port that its bank does not use. See `journal/http-api.md`.
+    pub listen_address: Option<SocketAddr>,
+    /// A PEM certificate chain. Any address but loopback requires it.
+    pub tls_certificate_file: Option<PathBuf>,
+    /// The PEM key of the certificate.
+    pub tls_key_file: Option<PathBuf>,
 }

@@ -36,9 +36,8 @@ pub mod trace;
 mod verifier;
 mod workers;
 
-pub use api::ApiConfig;
 pub use clock::get_unix_time;
-pub use config::{LogFormat, NodeConfig};
+pub use config::{ApiConfig, ClientPortConfig, LogFormat, NodeConfig};
 pub use home::{
     Home, ReplicaSecrets, create_home, create_home_with_config_text, read_genesis_file,
     read_private_file, write_new_file,
@@ -48,6 +47,6 @@ pub use process::{TerminationSignals, raise_file_limit};
 pub use run::run_node;
 pub use status::{NodeStatus, fetch_status};
 pub use summary::get_code;
-pub use terminals::{ClientPortConfig, Gateway};
+pub use terminals::Gateway;
 pub use verifier::MemberWork;
 pub use wulan_replica::Problem;

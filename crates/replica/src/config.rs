@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wulan_mempool::MempoolConfig;
 use wulan_types::{LATEST_RULES_VERSION, Micros, ReplicaId, RulesVersion, SECOND};
 
-/// The `[replica]` table of a replica's configuration.
+/// Admission, catch-up and upgrades.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReplicaConfig {

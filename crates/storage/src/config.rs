@@ -25,12 +25,13 @@ pub struct StorageConfig {
     pub scrub_bytes_per_s: u64,
     /// The least time between the starts of two passes of the scrub.
     pub scrub_interval_s: u64,
-    /// The size at which the log starts a new segment. Small retentions reduce it.
+    /// The size at which the log starts a new segment, 4 KiB to 1 GiB. It is reduced to an eighth
+    /// of `retention_bytes`, but not below 1 MiB.
     pub segment_bytes: u64,
     /// The disk counts as full below this much free space. The default is 4 GiB, or a tenth of the
     /// disk if that is less.
     pub reserve_bytes: Option<u64>,
-    /// Writes the log past the page cache where the file system supports that.
+    /// Writes the log with `O_DIRECT` on Linux, except on tmpfs.
     pub direct_io: bool,
 }
 

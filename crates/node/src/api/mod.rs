@@ -7,11 +7,9 @@ mod results;
 mod routes;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use serde::{Deserialize, Serialize};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -20,53 +18,36 @@ use tokio_rustls::rustls::{ServerConfig, version};
 
 pub(crate) use self::listener::{accept_socket, serve_listener, serve_socket};
 use crate::terminals::bind_listener;
-use crate::{Gateway, Home, read_private_file};
+use crate::{ApiConfig, Gateway, Home, read_private_file};
 
-/// The `[api]` table of `config.toml`.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ApiConfig {
-    /// Serves terminals that have an HTTP library but no SDK. It is off so that a replica opens no
-    /// port that its bank does not use. See `journal/http-api.md`.
-    pub listen_address: Option<SocketAddr>,
-    /// A PEM certificate chain. Any address but loopback requires it.
-    pub tls_certificate_file: Option<PathBuf>,
-    /// The PEM key of the certificate.
-    pub tls_key_file: Option<PathBuf>,
-}
-
-impl ApiConfig {
-    fn create_acceptor(&self, address: SocketAddr) -> Result<Option<TlsAcceptor>> {
-        let (certificate_path, key_path) = match (&self.tls_certificate_file, &self.tls_key_file) {
-            (Some(certificate_path), Some(key_path)) => (certificate_path, key_path),
-            (None, None) if address.ip().is_loopback() => return Ok(None),
-            (None, None) => bail!(
-                "api.listen_address {address} is not on loopback, so it needs api.tls_certificate_file and api.tls_key_file"
-            ),
-            _ => bail!("api.tls_certificate_file and api.tls_key_file must be set together"),
-        };
-        let certificates = CertificateDer::pem_file_iter(certificate_path)
-            .and_then(Iterator::collect)
-            .with_context(|| {
-                format!("cannot read certificates from {}", certificate_path.display())
-            })?;
-        let key = PrivateKeyDer::from_pem_slice(read_private_file(key_path)?.as_bytes())
-            .ok()
-            .with_context(|| format!("{} holds no PEM private key", key_path.display()))?;
-        let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-            .with_protocol_versions(&[&version::TLS13])?
-            .with_no_client_auth()
-            .with_single_cert(certificates, key)
-            .context("api.tls_key_file and api.tls_certificate_file are not a valid pair")?;
-        Ok(Some(Arc::new(config).into()))
-    }
+fn create_acceptor(config: &ApiConfig, address: SocketAddr) -> Result<Option<TlsAcceptor>> {
+    let (certificate_path, key_path) = match (&config.tls_certificate_file, &config.tls_key_file) {
+        (Some(certificate_path), Some(key_path)) => (certificate_path, key_path),
+        (None, None) if address.ip().is_loopback() => return Ok(None),
+        (None, None) => bail!(
+            "api.listen_address {address} is not on loopback, so it needs api.tls_certificate_file and api.tls_key_file"
+        ),
+        _ => bail!("api.tls_certificate_file and api.tls_key_file must be set together"),
+    };
+    let certificates = CertificateDer::pem_file_iter(certificate_path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read certificates from {}", certificate_path.display()))?;
+    let key = PrivateKeyDer::from_pem_slice(read_private_file(key_path)?.as_bytes())
+        .ok()
+        .with_context(|| format!("{} holds no PEM private key", key_path.display()))?;
+    let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_protocol_versions(&[&version::TLS13])?
+        .with_no_client_auth()
+        .with_single_cert(certificates, key)
+        .context("api.tls_key_file and api.tls_certificate_file are not a valid pair")?;
+    Ok(Some(Arc::new(config).into()))
 }
 
 /// Starts the API on the current runtime, if the config enables it.
 pub(crate) fn start_api(home: &Home, gateway: Arc<Gateway>, max_connections: usize) -> Result<()> {
     let config = &home.config.api;
     let Some(address) = config.listen_address else { return Ok(()) };
-    let acceptor = config.create_acceptor(address)?;
+    let acceptor = create_acceptor(config, address)?;
     let listener = bind_listener(address)
         .with_context(|| format!("cannot listen on api.listen_address {address}"))?;
     tracing::info!(%address, has_tls = acceptor.is_some(), "serving the HTTP API");
@@ -81,7 +62,7 @@ pub(crate) fn start_api(home: &Home, gateway: Arc<Gateway>, max_connections: usi
 
 #[test]
 fn plain_http_is_limited_to_loopback() {
-    let create_acceptor = |address: &str| ApiConfig::default().create_acceptor(address.parse()?);
+    let create_acceptor = |address: &str| create_acceptor(&ApiConfig::default(), address.parse()?);
     assert!(create_acceptor("127.0.0.1:7403").is_ok_and(|acceptor| acceptor.is_none()));
     assert!(create_acceptor("0.0.0.0:7403").is_err_and(|error| error.to_string().contains("tls")));
 }

@@ -23,7 +23,8 @@ use super::datagram_port::DatagramPort;
 use super::framing::{FrameReader, append_frame};
 use super::monitor::{DELAYED_AGE, PortMonitor};
 use super::session::Delivery;
-use super::{ClientPortConfig, Gateway, Session};
+use super::{Gateway, Session};
+use crate::ClientPortConfig;
 use crate::api::accept_socket;
 use crate::clock::Clock;
 

@@ -63,19 +63,6 @@ fn a_home_refuses_a_wrong_genesis_and_a_readable_key() {
 }
 
 #[test]
-fn every_key_of_the_example_config_exists() {
-    let lines = include_str!("../../../../deploy/config.toml").lines();
-    let uncomment_key =
-        |line: &'static str| line.strip_prefix("# ").filter(|rest| rest.contains(" = "));
-    let lines: Vec<_> = lines.map(|line| uncomment_key(line).unwrap_or(line)).collect();
-    let config: NodeConfig = toml::from_str(&lines.join("\n")).unwrap();
-    assert!(config.storage.retention_bytes.is_some());
-    let mut network = NodeConfig::default().network;
-    network.select_thread_count(1, 4);
-    assert_eq!(config.network, network);
-}
-
-#[test]
 fn the_history_survives_a_torn_tail_of_any_length() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("history");

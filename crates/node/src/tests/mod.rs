@@ -1,6 +1,7 @@
 //! Tests of the driver's parts. They play the core by reading the inbox.
 
 mod client_port;
+mod config_reference;
 mod cpu;
 mod files;
 mod http_limits;
