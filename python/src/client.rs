@@ -150,7 +150,7 @@ impl Terminal {
         timeout_s: Option<f64>,
     ) -> PyResult<Self> {
         let genesis = cluster.0.get_genesis();
-        let bank = genesis.find_bank(&key.0.get_public_key());
+        let bank = cluster.0.find_bank(&key.0.get_public_key());
         let replica = replica.or(bank).unwrap_or(0);
         let replica_count = genesis.members.len();
         if usize::from(replica) >= replica_count {
@@ -197,6 +197,11 @@ impl Terminal {
             },
         );
         self.sign_operation(Operation::Bank(action.into()), &[])
+    }
+
+    fn sign_addresses(&self, peer_address: String, client_address: String) -> PyResult<Request> {
+        let addresses = wulan_types::Addresses { peer_address, client_address };
+        self.sign_operation(Operation::Bank(BankAction::SetAddresses(addresses).into()), &[])
     }
 
     fn sign_consortium_request(&self, request_json: &str) -> PyResult<Request> {
@@ -296,6 +301,11 @@ impl Terminal {
         with_receipts: bool,
     ) -> PyResult<RawPage> {
         self.read_page(python, PageScope::Bank(bank), start, row_limit, with_receipts)
+    }
+
+    fn refresh_keys(&self, python: Python<'_>) -> PyResult<u32> {
+        let history = self.runtime.run_future(python, self.client.refresh_key_history())?;
+        Ok(history.map_err(convert_read_error)?.get_change_count())
     }
 
     fn read_net_positions(&self, python: Python<'_>, height: Option<u64>) -> PyResult<String> {

@@ -28,7 +28,16 @@ impl Cluster {
 
     #[getter]
     fn get_id(&self) -> String {
-        self.0.get_committee().cluster_id.to_string()
+        self.0.get_id().to_string()
+    }
+
+    #[getter]
+    fn get_key_change_count(&self) -> u32 {
+        self.0.get_key_history().get_change_count()
+    }
+
+    fn attach_change_file(&self, path: std::path::PathBuf) -> PyResult<()> {
+        self.0.attach_change_file(wulan_client::ChangeFile(path)).map_err(create_value_error)
     }
 
     #[pyo3(signature = (receipt_json, request=None))]
@@ -53,7 +62,7 @@ impl Cluster {
     fn verify_statement(&self, python: Python<'_>, statement_json: &str) -> PyResult<Statement> {
         python.detach(|| {
             let statement: wulan_types::Statement = parse_proof(statement_json, "a statement")?;
-            let result = statement.verify_proof(self.0.get_committee());
+            let result = statement.verify_proof(&self.0.get_committee());
             result.map_err(|error| InvalidReceiptError::new_err(error.to_string()))?;
             Ok(Statement(statement))
         })

@@ -126,6 +126,10 @@ class Client:
         """Like `read_statement`, for all accounts of `bank`."""
         return create_page(*self._terminal.read_feed(bank, start, row_limit, with_receipts))
 
+    def refresh_keys(self) -> int:
+        """Fetch the certified changes of the members' keys now, and return their total count."""
+        return self._terminal.refresh_keys()
+
     def read_net_positions(self, height: int | None = None) -> NetPositions:
         """Read the net positions after block `height` or the newest, on one replica's word."""
         return parse_net_positions(self._terminal.read_net_positions(height))
@@ -180,6 +184,10 @@ class Client:
             raise ValueError(f"accounts is {accounts}, expected a non-empty range with step 1")
         max_amount = 2**64 - 1 if max_amount is None else max_amount
         return self._terminal.sign_enrolment(enrolment, (accounts[0], accounts[-1], max_amount))
+
+    def sign_addresses(self, peer_address: str, client_address: str) -> Request:
+        """Sign the move of the bank's replica. Each address is HOST:PORT."""
+        return self._terminal.sign_addresses(peer_address, client_address)
 
     def list_terminals(self) -> list[TerminalRow]:
         """List the bank's terminal keys, unverified."""

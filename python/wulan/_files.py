@@ -7,8 +7,10 @@ from wulan._native import Cluster, Key
 
 
 def read_cluster(genesis_path: str | os.PathLike[str]) -> Cluster:
-    """Read and validate a genesis file."""
-    return Cluster(Path(genesis_path).read_text(encoding="utf-8-sig"))
+    """Read and validate a genesis file, and follow its key changes in NAME.changes.json."""
+    cluster = Cluster(Path(genesis_path).read_text(encoding="utf-8-sig"))
+    cluster.attach_change_file(Path(genesis_path).with_suffix(".changes.json"))
+    return cluster
 
 
 def read_key(path: str | os.PathLike[str]) -> Key:

@@ -1,4 +1,5 @@
 from collections.abc import Sequence
+from os import PathLike
 from typing import Any, TypeAlias, final
 
 from wulan._results import Row
@@ -20,6 +21,13 @@ class Cluster:
     @property
     def id(self) -> str:
         """The digest of the genesis."""
+
+    @property
+    def key_change_count(self) -> int:
+        """How many certified changes of the members' keys and addresses are known."""
+
+    def attach_change_file(self, path: str | PathLike[str]) -> None:
+        """Load and verify the key changes in `path`, and store later ones there."""
 
     def verify_receipt(self, receipt_json: str, request: Request | None = None) -> Receipt:
         """Verify a receipt offline, and that it is the result of `request` if one is given.
@@ -138,6 +146,7 @@ class Terminal:
         remittance: bytes,
         reference: str | None,
     ) -> Request: ...
+    def sign_addresses(self, peer_address: str, client_address: str) -> Request: ...
     def sign_balance(self, account: str) -> Request: ...
     def sign_enrolment(
         self, enrolment: str, permissions: tuple[int, int, int] | None
@@ -157,4 +166,5 @@ class Terminal:
     def read_feed(
         self, bank: int, start: tuple[int, int], row_limit: int, with_receipts: bool
     ) -> _RawPage: ...
+    def refresh_keys(self) -> int: ...
     def read_net_positions(self, height: int | None) -> str: ...

@@ -5,18 +5,20 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
+use wulan_client::Cluster;
 use wulan_types::{
-    AccountId, BankAction, Ed25519, Enrolment, Genesis, Operation, Permissions, PublicKey,
+    AccountId, BankAction, Ed25519, Enrolment, Genesis, KeyRole, Operation, Permissions, PublicKey,
     ReplicaId, SignatureScheme,
 };
 
 use crate::files::{GenesisFile, read_key_file};
+use crate::members::{AddressArguments, wait_for_change};
 use crate::output::{Exit, Printer};
 use crate::proposals::{
     ApproveArguments, ProposeCommand, SubmitArguments, run_approve, run_propose, run_submit,
 };
 use crate::tables::{ListArguments, run_list};
-use crate::terminal::{SubmissionArguments, check_bank};
+use crate::terminal::{SubmissionArguments, Terminal, check_bank};
 use crate::transfer::parse_amount;
 
 #[derive(Subcommand)]
@@ -35,6 +37,13 @@ pub enum AdminCommand {
     Revoke(RevocationArguments),
     /// List the bank's terminals or accounts, or every bank's debit cap; trusts one replica
     List(ListArguments),
+    /// Announce that the bank's replica moves
+    SetAddresses {
+        #[command(flatten)]
+        addresses: AddressArguments,
+        #[command(flatten)]
+        submission: SubmissionArguments,
+    },
     /// Write a proposal for an action that a quorum of banks must approve; offline
     #[command(subcommand)]
     Propose(ProposeCommand),
@@ -140,11 +149,15 @@ pub async fn run_admin(command: AdminCommand, printer: Printer) -> Result<Exit> 
             (BankAction::RevokeTerminal { terminal: public_key }, submission)
         }
         AdminCommand::List(arguments) => return run_list(arguments, printer).await,
+        AdminCommand::SetAddresses { addresses, submission } => {
+            (BankAction::SetAddresses(addresses.into_addresses()?), submission)
+        }
         AdminCommand::Propose(command) => return run_propose(command, printer),
         AdminCommand::Approve(arguments) => return run_approve(arguments, printer),
         AdminCommand::Submit(arguments) => return run_submit(arguments, printer).await,
     };
-    submit_admin_operation(&submission, Operation::Bank(Box::new(action)), printer).await
+    let terminal = submission.terminal.create_terminal(None)?;
+    submit_admin_operation(&submission, &terminal, Operation::Bank(Box::new(action)), printer).await
 }
 
 fn request_enrolment(arguments: RequestEnrolmentArguments, printer: Printer) -> Result<Exit> {
@@ -170,18 +183,32 @@ fn check_enrolment(enrolment: &Enrolment, genesis: &Genesis) -> Result<()> {
 
 pub async fn submit_admin_operation(
     submission: &SubmissionArguments,
+    terminal: &Terminal,
     operation: Operation,
     printer: Printer,
 ) -> Result<Exit> {
-    let terminal = submission.terminal.create_terminal(None)?;
-    find_admin_bank(&terminal.genesis, terminal.public_key)?;
-    submission.submit_operation(&terminal, operation, &[], printer).await
+    let bank = resolve_admin_key(terminal, terminal.public_key).await?;
+    let exit = submission.submit_operation(terminal, operation.clone(), &[], printer).await?;
+    if exit == Exit::Success {
+        let file = submission.terminal.genesis.get_change_file();
+        wait_for_change(terminal, &file, bank, &operation, printer).await;
+    }
+    Ok(exit)
 }
 
-pub fn find_admin_bank(genesis: &Genesis, key: PublicKey) -> Result<ReplicaId> {
-    let bank = genesis.members.iter().position(|member| member.admin_key == key);
-    let bank = bank.with_context(|| {
-        format!("key {key} is not the admin key of any bank in cluster {:?}", genesis.name)
-    })?;
-    Ok(bank as ReplicaId)
+/// Like [`find_admin_bank`], but first asks the cluster about a key that is not known.
+pub async fn resolve_admin_key(terminal: &Terminal, key: PublicKey) -> Result<ReplicaId> {
+    if terminal.cluster.find_bank(&key).is_none() {
+        _ = terminal.client.refresh_key_history().await;
+    }
+    find_admin_bank(&terminal.cluster, key)
+}
+
+pub fn find_admin_bank(cluster: &Cluster, key: PublicKey) -> Result<ReplicaId> {
+    cluster.get_key_history().find_member(KeyRole::Admin, &key).with_context(|| {
+        format!(
+            "key {key} is not the admin key of any bank in cluster {:?}; `wulan members` fetches and lists the current keys",
+            cluster.get_genesis().name
+        )
+    })
 }

@@ -7,12 +7,13 @@ use anyhow::{Context, Result};
 use clap::Args;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use wulan_client::{ChangeFile, Cluster};
 use wulan_node::{read_genesis_file, read_private_file, write_new_file};
 use wulan_types::{Ed25519, Genesis, PublicKey, SignatureScheme, Signer};
 
 #[derive(Args)]
 pub struct GenesisFile {
-    /// The cluster's genesis
+    /// The cluster's genesis; later changes of keys are kept beside it, in NAME.changes.json
     #[arg(long = "genesis", env = "WULAN_GENESIS", value_name = "FILE")]
     genesis_path: PathBuf,
 }
@@ -20,6 +21,17 @@ pub struct GenesisFile {
 impl GenesisFile {
     pub fn read_genesis(&self) -> Result<Genesis> {
         read_genesis_file(&self.genesis_path)
+    }
+
+    pub fn get_change_file(&self) -> ChangeFile {
+        ChangeFile::for_genesis(&self.genesis_path)
+    }
+
+    /// Reads the genesis and verifies its key changes.
+    pub fn open_cluster(&self) -> Result<Arc<Cluster>> {
+        let cluster = Cluster::new(self.read_genesis()?.into())?;
+        cluster.attach_change_file(self.get_change_file())?;
+        Ok(cluster)
     }
 }
 

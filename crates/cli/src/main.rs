@@ -3,6 +3,7 @@
 mod admin;
 mod audit;
 mod files;
+mod members;
 mod output;
 mod payment_file;
 mod positions;
@@ -71,12 +72,14 @@ enum Command {
     Feed(queries::FeedArguments),
     /// Show each bank's net position at a height, or the certified ones of a business day
     NetPositions(positions::NetPositionsArguments),
-    /// Check a receipt offline, with the genesis alone
+    /// Check a receipt offline, with the genesis and its key changes
     VerifyReceipt(receipts::VerifyReceiptArguments),
     /// Check a statement offline, with the genesis alone or against stored blocks
     VerifyStatement(statement::VerifyArguments),
     /// Check a business day's positions offline, with the genesis alone
     VerifyPositions(positions::VerifyPositionsArguments),
+    /// Fetch the certified changes of keys and addresses, store them beside the genesis, and list the members
+    Members(terminal::TerminalArguments),
     /// Show the state of a running replica and of its peers
     Status(status::StatusArguments),
     /// Show why an epoch ran its protocol
@@ -130,6 +133,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
         Command::VerifyStatement(arguments) => statement::run_verify(arguments, printer),
         Command::VerifyPositions(arguments) => positions::run_verify_positions(arguments, printer),
         Command::RebuildStatement(arguments) => statement::run_rebuild(arguments, printer),
+        Command::Members(arguments) => run_async(members::run_members(arguments, printer)),
         Command::Status(arguments) => run_async(status::run_status(arguments, printer)),
         Command::Explain(arguments) => audit::run_explain(arguments, printer),
         Command::Audit(arguments) => audit::run_audit(arguments, printer),

@@ -1,14 +1,13 @@
 //! `net-positions` and `verify-positions`.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use clap::Args;
 use serde::Serialize;
 use wulan_client::ClientError;
 use wulan_types::{
-    ClosedDay, Day, Ed25519, Genesis, Height, QueryAnswer, QueryKind, Refusal, UNDISCLOSED_POSITION,
+    ClosedDay, Day, Genesis, Height, QueryAnswer, QueryKind, Refusal, UNDISCLOSED_POSITION,
 };
 
 use crate::files::{GenesisFile, read_json_file, write_json_file};
@@ -110,14 +109,14 @@ pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printe
 }
 
 pub fn run_verify_positions(arguments: VerifyPositionsArguments, printer: Printer) -> Result<Exit> {
-    let genesis = arguments.genesis.read_genesis()?;
+    let cluster = arguments.genesis.open_cluster()?;
     let closed: ClosedDay = read_json_file(&arguments.path, "a business day's positions")?;
-    let message = if !closed.receipt.verify_proof(&genesis.create_committee(Arc::new(Ed25519))) {
-        "the receipt of the close is not valid in this cluster"
+    let message = if !cluster.verify_receipt(&closed.receipt) {
+        "the receipt of the close is not valid in this cluster; `wulan members` fetches new keys"
     } else if !closed.verify_positions() {
         "the day or the positions are not those of the receipt"
     } else {
-        return Ok(print_closed_day(&closed, &genesis, printer));
+        return Ok(print_closed_day(&closed, cluster.get_genesis(), printer));
     };
     Ok(RequestResult::new(Status::Invalid, None, message).print_with_advice("", printer))
 }

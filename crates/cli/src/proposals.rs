@@ -14,8 +14,9 @@ use wulan_types::{
     get_quorum,
 };
 
-use crate::admin::{find_admin_bank, submit_admin_operation};
+use crate::admin::{find_admin_bank, resolve_admin_key, submit_admin_operation};
 use crate::files::{GenesisFile, read_json_file, read_key_file, write_json_file};
+use crate::members::{ReplacementArguments, check_replacement};
 use crate::output::{Exit, Printer, format_time};
 use crate::receipts::{RequestResult, Status, describe_consortium_action};
 use crate::terminal::{SubmissionArguments, check_bank};
@@ -85,6 +86,17 @@ pub enum ProposeCommand {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
+    /// Replace a bank's admin key, its replica's keys, or both
+    ReplaceKeys {
+        #[command(flatten)]
+        keys: ReplacementArguments,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Stop all payments from and to a bank
+    Suspend(SuspensionArguments),
+    /// End a bank's suspension
+    Reinstate(SuspensionArguments),
     /// Activate a rules version, as soon as a quorum of replicas supports it
     Rules {
         /// Replicas that lack this version stop. The active version withdraws a waiting proposal
@@ -93,6 +105,14 @@ pub enum ProposeCommand {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
+}
+
+#[derive(Args)]
+pub struct SuspensionArguments {
+    #[arg(long, value_name = "INDEX")]
+    bank: ReplicaId,
+    #[command(flatten)]
+    proposal: ProposalArguments,
 }
 
 #[derive(Args)]
@@ -198,6 +218,18 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
             );
             (ConsortiumAction::CloseDay { day, not_before }, None, proposal)
         }
+        ProposeCommand::ReplaceKeys { keys, proposal } => {
+            let cluster = proposal.genesis.open_cluster()?;
+            check_bank(cluster.get_genesis(), keys.bank)?;
+            let replacement = keys.create_replacement(&cluster.get_key_history())?;
+            (ConsortiumAction::ReplaceKeys(Box::new(replacement)), None, proposal)
+        }
+        ProposeCommand::Suspend(SuspensionArguments { bank, proposal }) => {
+            (ConsortiumAction::SetSuspended { bank, is_suspended: true }, Some(bank), proposal)
+        }
+        ProposeCommand::Reinstate(SuspensionArguments { bank, proposal }) => {
+            (ConsortiumAction::SetSuspended { bank, is_suspended: false }, Some(bank), proposal)
+        }
         ProposeCommand::Rules { version, proposal } => {
             (ConsortiumAction::ActivateRules { version }, None, proposal)
         }
@@ -230,12 +262,16 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
 }
 
 pub fn run_approve(arguments: ApproveArguments, printer: Printer) -> Result<Exit> {
-    let genesis = arguments.genesis.read_genesis()?;
-    let file = ProposalFile::read_file(&arguments.proposal_file, &genesis)?;
+    let cluster = arguments.genesis.open_cluster()?;
+    let file = ProposalFile::read_file(&arguments.proposal_file, cluster.get_genesis())?;
     let signer = read_key_file(&arguments.key)?;
     let key = signer.get_public_key();
-    let bank = find_admin_bank(&genesis, key)?;
-    let description = file.describe_proposal();
+    let bank = find_admin_bank(&cluster, key)?;
+    let mut description = file.describe_proposal();
+    if let ConsortiumAction::ReplaceKeys(replacement) = &file.proposal.action {
+        check_replacement(replacement, &cluster.get_key_history())?;
+        description += "\nAnyone can write such a proposal. Confirm its digest with that bank by another channel.";
+    }
     let Some(path) = &arguments.output else {
         printer.print_result(
             &file,
@@ -251,13 +287,14 @@ pub fn run_approve(arguments: ApproveArguments, printer: Printer) -> Result<Exit
 }
 
 pub async fn run_submit(arguments: SubmitArguments, printer: Printer) -> Result<Exit> {
-    let genesis = arguments.submission.terminal.genesis.read_genesis()?;
-    let file = ProposalFile::read_file(&arguments.proposal_file, &genesis)?;
+    let terminal = arguments.submission.terminal.create_terminal(None)?;
+    let genesis = &terminal.genesis;
+    let file = ProposalFile::read_file(&arguments.proposal_file, genesis)?;
     let digest = file.compute_digest();
     let mut approvals = BTreeMap::new();
     for path in &arguments.approval_files {
         let approval @ Approval { key, signature } = read_json_file(path, "an approval")?;
-        let bank = find_admin_bank(&genesis, key).ok();
+        let bank = resolve_admin_key(&terminal, key).await.ok();
         let Some(bank) =
             bank.filter(|_| Ed25519.verify_all(&[SignatureCheck { key, digest, signature }]))
         else {
@@ -276,6 +313,11 @@ pub async fn run_submit(arguments: SubmitArguments, printer: Printer) -> Result<
     );
     let request =
         ConsortiumRequest { proposal: file.proposal, approvals: approvals.into_values().collect() };
-    submit_admin_operation(&arguments.submission, Operation::Consortium(Box::new(request)), printer)
-        .await
+    submit_admin_operation(
+        &arguments.submission,
+        &terminal,
+        Operation::Consortium(Box::new(request)),
+        printer,
+    )
+    .await
 }

@@ -1,15 +1,14 @@
 //! The presentation of a request's result, and `verify-receipt`.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Args;
 use serde::Serialize;
 use wulan_client::ClientError;
 use wulan_types::{
-    Absence, BankAction, ConsortiumAction, Ed25519, Enrolment, Operation, Outcome, Permissions,
-    Receipt, Reference, ReferencedTransfer, Refusal, Remittance, RequestId, Signed,
+    Absence, BankAction, BlockCertificate, ConsortiumAction, Enrolment, Operation, Outcome,
+    Permissions, Receipt, Reference, ReferencedTransfer, Refusal, Remittance, RequestId, Signed,
 };
 
 use crate::files::{GenesisFile, read_json_file};
@@ -206,6 +205,10 @@ pub fn describe_operation(operation: &Operation) -> String {
             BankAction::EnrolRestricted { enrolment: Enrolment { terminal, .. }, permissions } => {
                 format!("enrol terminal {terminal} ({})", describe_permissions(permissions))
             }
+            BankAction::SetAddresses(ref new) => format!(
+                "move the replica to peer address {:?} and client address {:?}",
+                new.peer_address, new.client_address
+            ),
             BankAction::RevokeTerminal { terminal } => format!("revoke terminal {terminal}"),
         },
         Operation::Consortium(request) => describe_consortium_action(&request.proposal.action),
@@ -248,6 +251,11 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
         ConsortiumAction::CloseDay { day, not_before } => {
             format!("close business day {day}, not before {}", format_time(*not_before))
         }
+        ConsortiumAction::ReplaceKeys(keys) => crate::members::describe_replacement(keys),
+        ConsortiumAction::SetSuspended { bank, is_suspended: true } => {
+            format!("suspend bank {bank}")
+        }
+        ConsortiumAction::SetSuspended { bank, .. } => format!("reinstate bank {bank}"),
         ConsortiumAction::ActivateRules { version } => format!("activate rules version {version}"),
         ConsortiumAction::PinReplication(Some(mode)) => format!("pin {mode} replication"),
         ConsortiumAction::PinReplication(None) => "unpin the replication mode".into(),
@@ -260,7 +268,7 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
 }
 
 pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -> Result<Exit> {
-    let committee = arguments.genesis.read_genesis()?.create_committee(Arc::new(Ed25519));
+    let committee = arguments.genesis.open_cluster()?.get_committee();
     let receipt: Receipt = read_json_file(&arguments.path, "a receipt")?;
     let result = if !receipt.proof.verify_inclusion(&receipt.certificate.header) {
         RequestResult::new(
@@ -273,12 +281,28 @@ pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -
         RequestResult::new(Status::Invalid, None, message)
     } else if !receipt.certificate.verify_signatures(&committee) {
         let message = format!(
-            "the header lacks {} valid signatures of cluster {}",
+            "the header lacks {} valid signatures of cluster {} after the {} key changes in {}; `wulan members` fetches later ones",
             committee.get_weak_quorum(),
-            committee.cluster_id
+            committee.cluster_id,
+            committee.get_change_count(),
+            arguments.genesis.get_change_file().0.display()
         );
         RequestResult::new(Status::Invalid, None, message)
+    } else if committee.is_backdated(&receipt.proof.entry, &receipt.certificate.header) {
+        RequestResult::new(
+            Status::Invalid,
+            None,
+            "the request is newer than the block that holds it",
+        )
     } else {
+        let BlockCertificate { header, signatures } = &receipt.certificate;
+        let keys = &committee.get_at_epoch(header.epoch).keys;
+        if signatures
+            .iter()
+            .any(|&(bank, _)| committee.is_retired_key(bank, &keys[usize::from(bank)]))
+        {
+            printer.print_note("note: a key that signed this receipt has since been replaced; if you got the receipt after that, confirm it with a new `wulan statement --day`");
+        }
         RequestResult::from_receipt(receipt)
     };
     Ok(result.print_with_advice("", printer))

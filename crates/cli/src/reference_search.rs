@@ -56,11 +56,13 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
     let start = since.map_or(Ok(0), |date| convert_date(date, Time::MIN))?;
     let end = until.map_or(Ok(Micros::MAX), |date| convert_date(date, Time::MAX))?;
     ensure!(start <= end, "--since is later than --until");
-    let (genesis, committee, mut reader) = source.open_history()?;
+    let (genesis, history, mut reader) = source.open_history()?;
     check_bank(&genesis, bank)?;
     let ReferenceSearch { receipts, missing_heights } =
         reader.search_reference(bank, &reference, start..=end)?;
-    if let Some(invalid) = receipts.iter().find(|receipt| !receipt.verify_proof(&committee)) {
+    if let Some(invalid) =
+        receipts.iter().find(|receipt| !receipt.verify_proof(history.get_committee()))
+    {
         let height = invalid.certificate.header.height;
         let message = format!("the matching entry in block {height} lacks a valid proof");
         return Ok(

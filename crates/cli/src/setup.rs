@@ -7,8 +7,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args};
 use serde_json::json;
-use wulan_node::{NodeConfig, ReplicaSecrets, create_home_with_config_text};
-use wulan_types::{Digest, Genesis, Member, Parameters, Policy, get_fault_bound, get_quorum};
+use wulan_node::{Home, NodeConfig, ReplicaSecrets, create_home_with_config_text};
+use wulan_types::{
+    Addresses, Digest, Genesis, Member, Parameters, Policy, get_fault_bound, get_quorum,
+    parse_address,
+};
 
 use crate::HomeArguments;
 use crate::files::{GenesisFile, create_key_file, read_json_file, write_json_file};
@@ -113,7 +116,7 @@ pub fn create_member(
     for path in [REPLICA_KEY_FILE, ADMIN_KEY_FILE, MEMBER_FILE].map(|file| directory.join(file)) {
         ensure!(!path.exists(), "{} exists, and is never overwritten", path.display());
     }
-    let secrets = ReplicaSecrets { signing_seed: rand::random(), transport_seed: rand::random() };
+    let secrets = ReplicaSecrets::generate_keys(None);
     secrets.write_file(&directory.join(REPLICA_KEY_FILE))?;
     let (signing_key, transport_key) = secrets.derive_public_keys();
     let member = Member {
@@ -139,27 +142,19 @@ fn check_member_fields(name: &str, addresses: [&str; 2]) -> Result<()> {
 
 /// Returns the address to bind so that `address` reaches it. A public address may belong to a
 /// router, so only a loopback address is bound as it is.
-fn derive_listen_address(address: &str) -> Result<SocketAddr> {
-    let parse_parts = || {
-        let (host, port) = address.rsplit_once(':')?;
-        let port: u16 = port.parse().ok().filter(|&port| port != 0)?;
-        let is_host_name = !host.is_empty()
-            && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
-        let ip = match address.parse::<SocketAddr>().map(|address| address.ip()) {
-            Ok(ip) if ip.is_unspecified() => return None,
-            Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ if is_host_name => Ipv4Addr::UNSPECIFIED.into(),
-            _ => return None,
-        };
-        Some(SocketAddr::new(ip, port))
-    };
-    parse_parts().with_context(|| {
+pub fn derive_listen_address(address: &str) -> Result<SocketAddr> {
+    let (host, port) = parse_address(address).with_context(|| {
         format!(
             "address {address:?} is not a reachable HOST:PORT, such as replica.bank.example:7400"
         )
-    })
+    })?;
+    let ip = match address.parse::<SocketAddr>().map(|address| address.ip()) {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    Ok(SocketAddr::new(ip, port))
 }
 
 pub fn run_genesis(arguments: GenesisArguments, printer: Printer) -> Result<Exit> {
@@ -211,17 +206,23 @@ fn print_genesis(genesis: &Genesis, path: &Path, printer: Printer) {
 
 pub fn run_init(arguments: InitArguments, printer: Printer) -> Result<Exit> {
     let home_directory = &arguments.home.home_directory;
-    let genesis = arguments.genesis.read_genesis()?;
-    let cluster_id = genesis.compute_cluster_id();
+    let cluster = arguments.genesis.open_cluster()?;
+    let (genesis, history, cluster_id) =
+        (cluster.get_genesis(), cluster.get_key_history(), *cluster.get_id());
     if let Some(expected) = arguments.cluster_id {
         ensure!(cluster_id == expected, "the genesis has digest {cluster_id}, expected {expected}");
     }
     let key_path = arguments.replica_key.unwrap_or_else(|| home_directory.join(REPLICA_KEY_FILE));
     let secrets = ReplicaSecrets::read_file(&key_path)?;
-    let bank = secrets.find_member(&genesis)?;
+    let bank = secrets.find_member(genesis)?;
     let member = &genesis.members[usize::from(bank)];
-    let config_text = render_config(cluster_id, member, arguments.operator_address)?;
-    create_home_with_config_text(home_directory, &genesis, &secrets, &config_text)?;
+    let config_text = render_config(
+        cluster_id,
+        &history.get_identities()[usize::from(bank)].addresses,
+        arguments.operator_address,
+    )?;
+    create_home_with_config_text(home_directory, genesis, &secrets, &config_text)?;
+    Home::get_public_change_file(home_directory).store_history(&history)?;
     let text = format!(
         "{0} is the home of bank {bank} ({1}) in cluster {cluster_id}.\nRun: wulan start --home {0}",
         home_directory.display(),
@@ -235,13 +236,13 @@ pub fn run_init(arguments: InitArguments, printer: Printer) -> Result<Exit> {
 /// Returns the commented config with this member's values in place of the examples.
 pub fn render_config(
     cluster_id: Digest,
-    member: &Member,
+    addresses: &Addresses,
     operator_address: SocketAddr,
 ) -> Result<String> {
     let values = [
         ("cluster_id", cluster_id.to_string()),
-        ("peer_listen_address", derive_listen_address(&member.peer_address)?.to_string()),
-        ("client_listen_address", derive_listen_address(&member.client_address)?.to_string()),
+        ("peer_listen_address", derive_listen_address(&addresses.peer_address)?.to_string()),
+        ("client_listen_address", derive_listen_address(&addresses.client_address)?.to_string()),
         ("operator_listen_address", operator_address.to_string()),
     ];
     let render_line = |line: &str| match values.iter().find(|(key, _)| line.starts_with(key)) {

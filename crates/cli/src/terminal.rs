@@ -45,6 +45,7 @@ pub struct SubmissionArguments {
 /// A client with the genesis and the key that it was made from.
 pub struct Terminal {
     pub client: Client,
+    pub cluster: Arc<Cluster>,
     pub genesis: Arc<Genesis>,
     pub public_key: PublicKey,
 }
@@ -52,17 +53,17 @@ pub struct Terminal {
 impl TerminalArguments {
     /// Creates the client. `likely_bank` chooses the replica if the genesis does not list the key.
     pub fn create_terminal(&self, likely_bank: Option<ReplicaId>) -> Result<Terminal> {
-        let genesis = Arc::new(self.genesis.read_genesis()?);
+        let cluster = self.genesis.open_cluster()?;
+        let genesis = cluster.get_genesis().clone();
         let signer = read_key_file(&self.key)?;
         let public_key = signer.get_public_key();
         for bank in self.replica.into_iter().chain(likely_bank) {
             check_bank(&genesis, bank)?;
         }
-        let replica = self.replica.or(genesis.find_bank(&public_key)).or(likely_bank);
+        let replica = self.replica.or(cluster.find_bank(&public_key)).or(likely_bank);
         let options = ClientOptions { timeout: self.timeout, ..ClientOptions::default() };
-        let cluster = Cluster::new(genesis.clone())?;
-        let client = Client::new(cluster, signer, replica.unwrap_or(0), options);
-        Ok(Terminal { client, genesis, public_key })
+        let client = Client::new(cluster.clone(), signer, replica.unwrap_or(0), options);
+        Ok(Terminal { client, cluster, genesis, public_key })
     }
 }
 

@@ -8,8 +8,8 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wulan_types::{
-    Micros, Operation, QueryAnswer, QueryKind, Refusal, ReplicaId, Request, RequestId, SECOND,
-    Signer,
+    KeyHistory, Micros, Operation, QueryAnswer, QueryKind, Refusal, ReplicaId, Request, RequestId,
+    SECOND, Signer,
 };
 
 use crate::connection::{Command, Connection};
@@ -171,10 +171,10 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         let command = Command::ReportStatus(sender);
         self.0.queue_command(&mut self.0.state.lock().home_connection, replica, command);
-        let address = &self.0.cluster.get_genesis().members[usize::from(replica)].client_address;
-        (receiver.await.unwrap_or_else(|_| Err("the connection closed".into()))).map_err(
-            |reason| ClientError::Connection { replica, address: address.clone(), reason },
-        )?;
+        let address =
+            self.0.cluster.read_identity(replica, |own| own.addresses.client_address.clone());
+        (receiver.await.unwrap_or_else(|_| Err("the connection closed".into())))
+            .map_err(|reason| ClientError::Connection { replica, address, reason })?;
         self.0.update_state(|state, now| self.0.connect_standby(state, now));
         Ok(())
     }
@@ -197,7 +197,7 @@ impl Client {
         remittance: &[u8],
     ) -> Result<Request, ClientError> {
         let created_at = self.0.state.lock().terminal.allocate_creation_time(get_unix_time());
-        let cluster_id = &self.0.cluster.get_committee().cluster_id;
+        let cluster_id = self.0.cluster.get_id();
         Ok(Request::sign_with_nonce(
             &*self.0.signer,
             cluster_id,
@@ -285,13 +285,37 @@ impl Client {
         .await
     }
 
+    /// Fetches the key changes that one replica knows and this process does not.
+    pub async fn refresh_key_history(&self) -> Result<Arc<KeyHistory>, ClientError> {
+        loop {
+            let known_count = self.0.cluster.get_change_count();
+            self.send_query(QueryKind::KeyChanges { known_count }).await?;
+            if self.0.cluster.get_change_count() == known_count {
+                return Ok(self.0.cluster.get_key_history());
+            }
+        }
+    }
+
+    /// The query leaves before the caller's message, so a short-lived process gets its answer.
+    fn start_due_refresh(&self) {
+        if self.0.cluster.claim_key_refresh(self.0.cluster.get_time()) {
+            let client = self.clone();
+            let mut refresh = async move { drop(client.refresh_key_history().await) }.boxed();
+            if (&mut refresh).now_or_never().is_none() {
+                tokio::spawn(refresh);
+            }
+        }
+    }
+
     /// Starts a submission, and returns the future that serves its timer until it completes.
     fn run_submission<F: FnOnce(&mut Terminal, Micros) -> Ticket>(
         &self,
         submit: F,
     ) -> impl Future<Output = Completion> + use<F> {
+        self.start_due_refresh();
         let (sender, mut receiver) = oneshot::channel();
         let (ticket, mut deadline) = self.0.update_state(|state, now| {
+            state.terminal.set_unix_time(now, get_unix_time());
             let ticket = submit(&mut state.terminal, now);
             state.waiters.insert(ticket, sender);
             if now >= state.standby_renewed_at + STANDBY_RENEWAL_INTERVAL {

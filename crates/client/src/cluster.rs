@@ -1,24 +1,34 @@
 //! The state that all terminals of a process share.
 
+use std::collections::HashMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
-use wulan_types::{Committee, Ed25519, Genesis, Micros, Receipt, SignatureScheme};
+use wulan_types::{
+    CertifiedChange, Committee, Digest, Ed25519, Genesis, Identity, KeyHistory, KeyRole, Micros,
+    PublicKey, Receipt, ReplicaId, SignatureScheme,
+};
 
-use crate::ClientError;
 use crate::connection::ConnectionPool;
 use crate::health::Health;
 use crate::verifier::Verifier;
+use crate::{ChangeFile, ChangeFileError, ClientError};
 
-type TlsConfigCell = OnceLock<Result<Arc<rustls::ClientConfig>, String>>;
+/// How often an active process asks for key changes that no failure has revealed.
+const KEY_REFRESH_INTERVAL: Micros = 60 * wulan_types::SECOND;
 
 /// The genesis, the verified signatures, and what the process has learnt about each replica.
 pub struct Cluster {
     genesis: Arc<Genesis>,
     health: Mutex<Health>,
     pub(crate) verifier: Arc<Verifier>,
-    pub(crate) tls_configs: Arc<[TlsConfigCell]>,
+    change_file: OnceLock<ChangeFile>,
+    key_refresh_at: Arc<AtomicU64>,
+    /// By transport key.
+    pub(crate) tls_configs: Arc<Mutex<HashMap<PublicKey, Arc<rustls::ClientConfig>>>>,
     pub(crate) connection_pool: Arc<ConnectionPool>,
     pub(crate) started_at: Instant,
 }
@@ -37,9 +47,11 @@ impl Cluster {
         genesis.validate_contents()?;
         let replica_count = genesis.members.len();
         Ok(Arc::new(Self {
-            verifier: Arc::new(Verifier::new(genesis.create_committee(scheme))),
+            verifier: Arc::new(Verifier::new(KeyHistory::new(&genesis, scheme))),
             health: Health::new(replica_count).into(),
-            tls_configs: vec![OnceLock::new(); replica_count].into(),
+            change_file: OnceLock::new(),
+            key_refresh_at: Arc::new(KEY_REFRESH_INTERVAL.into()),
+            tls_configs: Arc::default(),
             connection_pool: Arc::default(),
             started_at: Instant::now(),
             genesis,
@@ -53,6 +65,8 @@ impl Cluster {
             genesis: self.genesis.clone(),
             health: Health::new(self.get_committee().get_size()).into(),
             verifier: self.verifier.clone(),
+            change_file: self.change_file.clone(),
+            key_refresh_at: self.key_refresh_at.clone(),
             tls_configs: self.tls_configs.clone(),
             connection_pool: self.connection_pool.clone(),
             started_at: self.started_at,
@@ -68,9 +82,63 @@ impl Cluster {
         &self.genesis
     }
 
-    /// Returns the cluster id and the members' keys.
-    pub fn get_committee(&self) -> &Committee {
-        &self.verifier.committee
+    pub fn get_id(&self) -> &Digest {
+        &self.verifier.cluster_id
+    }
+
+    /// Returns the members' signing keys, as far as their changes are known.
+    pub fn get_committee(&self) -> Arc<Committee> {
+        self.verifier.get_committee()
+    }
+
+    /// Returns the known changes, and the keys and addresses after them.
+    pub fn get_key_history(&self) -> Arc<KeyHistory> {
+        self.verifier.read_history(Arc::clone)
+    }
+
+    pub(crate) fn get_change_count(&self) -> u32 {
+        self.verifier.read_history(|history| history.get_change_count())
+    }
+
+    pub(crate) fn read_identity<T>(
+        &self,
+        replica: ReplicaId,
+        read: impl FnOnce(&Identity) -> T,
+    ) -> T {
+        self.verifier.read_history(|history| read(&history.get_identities()[usize::from(replica)]))
+    }
+
+    /// Returns the bank of an admin key, or of a terminal that the genesis lists.
+    pub fn find_bank(&self, key: &PublicKey) -> Option<ReplicaId> {
+        (self.get_key_history().find_member(KeyRole::Admin, key)).or(self.genesis.find_bank(key))
+    }
+
+    /// Loads the changes in `file`, asks for later ones with the next request, and stores those
+    /// there too, so that no later process trusts keys that this one knew to be retired.
+    pub fn attach_change_file(&self, file: ChangeFile) -> Result<(), ChangeFileError> {
+        let mut history = KeyHistory::clone(&self.get_key_history());
+        file.extend_history(&mut history)?;
+        self.verifier.adopt_history(history);
+        self.change_file.get_or_init(|| file);
+        self.key_refresh_at.store(0, Relaxed);
+        Ok(())
+    }
+
+    /// Adopts the valid prefix of `changes`. Returns whether that added any.
+    pub fn add_key_changes(&self, changes: &[CertifiedChange]) -> bool {
+        let extension = self.get_key_history().create_extension(changes);
+        let is_extended = extension.is_some_and(|history| self.verifier.adopt_history(history));
+        if let Some(file) = self.change_file.get().filter(|_| is_extended) {
+            // A read-only directory must not stop payments. The next process fetches them again.
+            _ = file.store_history(&self.get_key_history());
+        }
+        is_extended
+    }
+
+    /// Returns whether the caller is to ask for key changes now.
+    pub(crate) fn claim_key_refresh(&self, now: Micros) -> bool {
+        let postpone = |time| (now >= time).then_some(now + KEY_REFRESH_INTERVAL);
+        self.key_refresh_at.fetch_update(Relaxed, Relaxed, postpone).is_ok()
     }
 
     /// Verifies the Merkle path and f + 1 signatures. The caller compares the entry with its request.

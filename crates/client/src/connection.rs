@@ -24,7 +24,7 @@ use wulan_network::client_datagram::DatagramCipher;
 use wulan_network::tls;
 use wulan_types::{
     CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Digest, MAX_SERVER_MESSAGE_BYTES,
-    Micros, ReplicaId, ServerMessage, decode, encode_client_message,
+    Micros, PublicKey, ReplicaId, ServerMessage, decode, encode_client_message,
 };
 
 use self::datagram_path::DatagramPath;
@@ -90,6 +90,7 @@ impl Connection {
         let (commands, receiver) = mpsc::unbounded_channel();
         let task = Arc::new(Task {
             link,
+            transport_key: shared.cluster.read_identity(replica, |identity| identity.transport_key),
             is_home: replica == shared.home_replica,
             cluster: shared.cluster.clone(),
             routes: Mutex::default(),
@@ -102,7 +103,7 @@ impl Connection {
     }
 
     pub(crate) fn is_open(&self) -> bool {
-        !self.commands.is_closed()
+        !self.commands.is_closed() && self.task.upgrade().is_some_and(|task| task.has_current_key())
     }
 
     pub(crate) fn queue_command(&self, command: Command) {
@@ -121,6 +122,7 @@ impl Connection {
 
 struct Task {
     link: Link,
+    transport_key: PublicKey,
     is_home: bool,
     cluster: Arc<Cluster>,
     routes: Mutex<RouteTable>,
@@ -197,19 +199,27 @@ impl Task {
         }
     }
 
+    fn has_current_key(&self) -> bool {
+        self.cluster.read_identity(self.link.replica, |own| own.transport_key == self.transport_key)
+    }
+
+    fn get_tls_config(&self) -> io::Result<Arc<rustls::ClientConfig>> {
+        let mut configs = self.cluster.tls_configs.lock();
+        if let Some(config) = configs.get(&self.transport_key) {
+            return Ok(config.clone());
+        }
+        let mut config =
+            tls::create_client_config(&self.transport_key.0).map_err(io::Error::other)?;
+        config.alpn_protocols = vec![DATAGRAM_CLIENT_PROTOCOL.to_vec(), CLIENT_PROTOCOL.to_vec()];
+        Ok(configs.entry(self.transport_key).or_insert(Arc::new(config)).clone())
+    }
+
     async fn connect_stream(&self) -> io::Result<Box<TlsStream<TcpStream>>> {
         self.link.emulate_delays(2).await;
-        let index = usize::from(self.link.replica);
-        let member = &self.cluster.get_genesis().members[index];
-        let config = self.cluster.tls_configs[index].get_or_init(|| {
-            let mut config = tls::create_client_config(&member.transport_key.0)
-                .map_err(|error| error.to_string())?;
-            config.alpn_protocols =
-                vec![DATAGRAM_CLIENT_PROTOCOL.to_vec(), CLIENT_PROTOCOL.to_vec()];
-            Ok(Arc::new(config))
-        });
-        let connector = TlsConnector::from(config.clone().map_err(io::Error::other)?);
-        let stream = dialing::connect_name(&member.client_address).await?;
+        let connector = TlsConnector::from(self.get_tls_config()?);
+        let address = (self.cluster)
+            .read_identity(self.link.replica, |identity| identity.addresses.client_address.clone());
+        let stream = dialing::connect_name(&address).await?;
         stream.set_nodelay(true)?;
         let server_name = stream.peer_addr()?.ip().into();
         let stream = connector.connect(server_name, stream).await?;
@@ -241,7 +251,7 @@ impl Task {
     }
 
     fn add_route(&self, message: &ClientMessage, sender: Weak<Shared>) {
-        let digest = message.compute_digest(&self.cluster.get_committee().cluster_id);
+        let digest = message.compute_digest(self.cluster.get_id());
         self.routes.lock().add_route(self.cluster.get_time(), digest, sender);
     }
 

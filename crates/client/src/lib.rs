@@ -3,6 +3,7 @@
 //! [`Terminal`] holds all the logic and does no I/O. [`Client`] drives it over TLS with tokio, and
 //! the simulator drives it on virtual time. `docs/client.md` explains how it chooses replicas.
 
+mod change_file;
 mod client;
 mod cluster;
 mod connection;
@@ -13,6 +14,7 @@ mod statements;
 mod terminal;
 mod verifier;
 
+pub use change_file::{ChangeFile, ChangeFileError};
 pub use client::{Client, ClientOptions, DelayFunction, create_nonce};
 pub use cluster::Cluster;
 pub use payments::{FetchedReceipts, ReferenceStatuses};

@@ -1,5 +1,6 @@
 //! One terminal's ids, retries and reply matching, without I/O.
 
+mod key_changes;
 mod router;
 mod submission;
 
@@ -13,6 +14,7 @@ use wulan_types::{
     SignedQuery, Signer,
 };
 
+use self::key_changes::KeyTracker;
 use self::router::Router;
 use self::submission::{AttemptState, Routing, Submission};
 use crate::{Cluster, Resolution};
@@ -87,6 +89,7 @@ pub struct Terminal {
     submissions: BTreeMap<Ticket, Box<Submission>>,
     /// The certificate of the last full receipt on each connection.
     certificates: BTreeMap<ReplicaId, BlockCertificate>,
+    key_tracker: KeyTracker,
     last_created_at: Micros,
     submission_count: u64,
 }
@@ -100,6 +103,7 @@ impl Terminal {
             signer,
             submissions: BTreeMap::new(),
             certificates: BTreeMap::new(),
+            key_tracker: KeyTracker::default(),
             last_created_at: 0,
             submission_count: 0,
         }
@@ -108,6 +112,9 @@ impl Terminal {
     /// Returns a creation time at or after `unix_time` that no earlier request of this terminal has.
     pub fn allocate_creation_time(&mut self, unix_time: Micros) -> Micros {
         self.last_created_at = unix_time.max(self.last_created_at + 1);
+        let first_height = (self.cluster.verifier)
+            .read_history(|history| history.get_committee().get_first_height());
+        self.key_tracker.record_creation(self.last_created_at, first_height);
         self.last_created_at
     }
 
@@ -271,6 +278,10 @@ impl Terminal {
         replica: ReplicaId,
         message: ServerMessage,
     ) {
+        if let ServerMessage::Answer { answer: QueryAnswer::KeyChanges(changes), .. } = &message {
+            self.handle_changes(replica, changes);
+        }
+        let known_count = self.cluster.get_change_count();
         let is_valid = match message {
             ServerMessage::Receipt(receipt) => self.handle_receipt(now, replica, receipt),
             ServerMessage::ShortReceipt { .. } => false,
@@ -300,6 +311,7 @@ impl Terminal {
         };
         if !is_valid {
             self.record_invalid_answer(now, replica);
+            self.request_changes(now, replica, known_count);
             self.fail_attempts(now, replica);
         }
     }
@@ -314,7 +326,7 @@ impl Terminal {
     }
 
     fn get_cluster_id(&self) -> &Digest {
-        &self.cluster.get_committee().cluster_id
+        self.cluster.get_id()
     }
 
     /// Lists the submissions of `digest` that were sent to `replica`.
@@ -328,7 +340,7 @@ impl Terminal {
 
     /// Returns false if the receipt is invalid.
     fn handle_receipt(&mut self, now: Micros, replica: ReplicaId, receipt: Box<Receipt>) -> bool {
-        if !self.cluster.verify_receipt(&receipt) {
+        if !self.verify_receipt(&receipt) {
             return false;
         }
         let digest = receipt.proof.entry.request_digest;
@@ -375,7 +387,7 @@ impl Terminal {
             (QueryKind::Lookup { id }, QueryAnswer::Receipt(receipt))
                 if receipt.proof.entry.id == *id
                     && receipt.proof.entry.is_execution()
-                    && cluster.verify_receipt(&receipt) =>
+                    && self.verify_receipt(&receipt) =>
             {
                 Completion::Receipt(receipt)
             }
@@ -392,7 +404,7 @@ impl Terminal {
             }
             (QueryKind::Reference { bank, reference }, QueryAnswer::Receipt(receipt))
                 if receipt.proof.entry.is_settlement_of(*bank, reference)
-                    && cluster.verify_receipt(&receipt) =>
+                    && self.verify_receipt(&receipt) =>
             {
                 Completion::Receipt(receipt)
             }
@@ -413,6 +425,9 @@ impl Terminal {
                 if cluster.verifier.verify_answer(&answer, positions) =>
             {
                 Completion::Answer(Box::new(QueryAnswer::Receipts(answer)))
+            }
+            (QueryKind::KeyChanges { .. }, changes @ QueryAnswer::KeyChanges(_)) => {
+                Completion::Answer(Box::new(changes))
             }
             (QueryKind::NetPositions { .. }, positions @ QueryAnswer::NetPositions { .. }) => {
                 Completion::Answer(Box::new(positions))
@@ -457,7 +472,7 @@ impl Terminal {
         let mut health = self.cluster.lock_health();
         let accepts_busy = is_busy && self.router.accept_busy(now, &mut health);
         if let Some(completion) =
-            submission.find_completion(self.cluster.get_committee(), accepts_busy)
+            submission.find_completion(&self.cluster.get_committee(), accepts_busy)
         {
             if is_busy {
                 health.overload.start_throttle(now);

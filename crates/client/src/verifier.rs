@@ -1,40 +1,69 @@
 //! Receipt verification. A process verifies each (header, signer, signature) once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use parking_lot::RwLock;
 use wulan_types::{
-    BlockCertificate, BlockHeader, BlockReceipts, Committee, EntryPosition, Height, QueryAnswer,
-    QueryKind, Receipt, ReplicaId, Signable, Signature, SignatureSet,
+    BlockCertificate, BlockHeader, BlockReceipts, Committee, Digest, EntryPosition, Height,
+    KeyHistory, QueryAnswer, QueryKind, Receipt, ReplicaId, Signable, Signature, SignatureSet,
 };
 
 const MAX_CACHED_HEADERS: usize = 1_024;
 
 struct VerifiedHeader {
     header: BlockHeader,
+    /// Of the committee that verified the signatures. A later change may show it to be the wrong one.
+    change_count: u32,
     /// Indexed by signer.
     signatures: Vec<Option<Signature>>,
 }
 
 impl VerifiedHeader {
+    fn matches_header(&self, signers: &Committee, header: &BlockHeader) -> bool {
+        self.header == *header && self.change_count == signers.get_change_count()
+    }
+
     fn contains_signature(&self, signer: ReplicaId, signature: &Signature) -> bool {
         self.signatures.get(usize::from(signer)).and_then(Option::as_ref) == Some(signature)
     }
 }
 
 pub(crate) struct Verifier {
-    pub(crate) committee: Committee,
+    pub(crate) cluster_id: Digest,
+    history: RwLock<Arc<KeyHistory>>,
     cache: RwLock<BTreeMap<Height, VerifiedHeader>>,
 }
 
 impl Verifier {
-    pub(crate) fn new(committee: Committee) -> Self {
-        Self { committee, cache: RwLock::default() }
+    pub(crate) fn new(history: KeyHistory) -> Self {
+        let cluster_id = history.get_committee().cluster_id;
+        Self { cluster_id, history: Arc::new(history).into(), cache: RwLock::default() }
+    }
+
+    pub(crate) fn read_history<T>(&self, read: impl FnOnce(&Arc<KeyHistory>) -> T) -> T {
+        read(&self.history.read())
+    }
+
+    pub(crate) fn get_committee(&self) -> Arc<Committee> {
+        self.history.read().get_committee().clone()
+    }
+
+    /// Returns whether `history` is longer than the known one, which it then replaces.
+    pub(crate) fn adopt_history(&self, history: KeyHistory) -> bool {
+        let mut known = self.history.write();
+        let is_longer = history.get_change_count() > known.get_change_count();
+        if is_longer {
+            *known = Arc::new(history);
+        }
+        is_longer
     }
 
     pub(crate) fn verify_receipt(&self, receipt: &Receipt) -> bool {
-        receipt.verify_entry(&self.committee.cluster_id)
-            && self.verify_certificate(&receipt.certificate)
+        let committee = self.get_committee();
+        receipt.verify_entry(&self.cluster_id)
+            && !committee.is_backdated(&receipt.proof.entry, &receipt.certificate.header)
+            && self.verify_certificate(&committee, &receipt.certificate)
     }
 
     /// Returns whether `answer` holds at least one receipt, and only valid ones at `positions`.
@@ -43,6 +72,7 @@ impl Verifier {
         answer: &[BlockReceipts],
         positions: &[EntryPosition],
     ) -> bool {
+        let committee = self.get_committee();
         let expected: BTreeSet<_> = positions.iter().collect();
         let verify_block = |BlockReceipts { certificate, proofs }: &BlockReceipts| {
             let header = &certificate.header;
@@ -50,9 +80,10 @@ impl Verifier {
                 && proofs.iter().all(|(proof, remittance)| {
                     expected.contains(&EntryPosition { height: header.height, index: proof.index })
                         && proof.verify_inclusion(header)
-                        && proof.verify_remittance(&self.committee.cluster_id, remittance)
+                        && proof.verify_remittance(&self.cluster_id, remittance)
+                        && !committee.is_backdated(&proof.entry, header)
                 })
-                && self.verify_certificate(certificate)
+                && self.verify_certificate(&committee, certificate)
         };
         !answer.is_empty() && answer.iter().all(verify_block)
     }
@@ -77,8 +108,8 @@ impl Verifier {
             ) => {
                 (signed.signer, signed.value.scope, signed.value.period)
                     == (replica, *scope, *period)
-                    && (self.committee.create_signed_check(signed))
-                        .is_some_and(|check| self.committee.scheme.verify_strictly(&check))
+                    && (self.get_committee().create_signed_check(signed))
+                        .is_some_and(|check| self.get_committee().scheme.verify_strictly(&check))
             }
             (
                 QueryKind::StatementSummary { progress, .. },
@@ -91,43 +122,54 @@ impl Verifier {
         }
     }
 
-    fn verify_certificate(&self, certificate: &BlockCertificate) -> bool {
+    fn verify_certificate(&self, committee: &Committee, certificate: &BlockCertificate) -> bool {
         let BlockCertificate { header, signatures } = certificate;
-        if signatures.len() < self.committee.get_weak_quorum()
+        let Some(signers) = committee.find_signers(header) else { return false };
+        if signatures.len() < signers.get_weak_quorum()
             || !signatures.is_sorted_by(|left, right| left.0 < right.0)
         {
             return false;
         }
-        let unseen = self.list_unseen_signatures(certificate);
+        let unseen = self.list_unseen_signatures(signers, certificate);
         if unseen.is_empty() {
             return true;
         }
-        let digest = header.compute_digest(&self.committee.cluster_id);
-        let is_valid = self.committee.verify_set_strictly(digest, &unseen, 0);
+        let digest = header.compute_digest(&self.cluster_id);
+        let is_valid = signers.verify_set_strictly(digest, &unseen, 0);
         if is_valid {
-            self.insert_signatures(header, unseen);
+            self.insert_signatures(signers, header, unseen);
         }
         is_valid
     }
 
-    fn list_unseen_signatures(&self, certificate: &BlockCertificate) -> SignatureSet {
+    fn list_unseen_signatures(
+        &self,
+        signers: &Committee,
+        certificate: &BlockCertificate,
+    ) -> SignatureSet {
         let cache = self.cache.read();
         let known = cache
             .get(&certificate.header.height)
-            .filter(|known| known.header == certificate.header);
+            .filter(|known| known.matches_header(signers, &certificate.header));
         let is_unseen = |(signer, signature): &&(ReplicaId, Signature)| {
             !known.is_some_and(|known| known.contains_signature(*signer, signature))
         };
         certificate.signatures.iter().filter(is_unseen).copied().collect()
     }
 
-    fn insert_signatures(&self, header: &BlockHeader, signatures: SignatureSet) {
+    fn insert_signatures(
+        &self,
+        signers: &Committee,
+        header: &BlockHeader,
+        signatures: SignatureSet,
+    ) {
         let mut cache = self.cache.write();
         let known = cache.entry(header.height).or_insert_with(|| VerifiedHeader {
             header: header.clone(),
-            signatures: vec![None; self.committee.get_size()],
+            change_count: signers.get_change_count(),
+            signatures: vec![None; signers.get_size()],
         });
-        if known.header == *header {
+        if known.matches_header(signers, header) {
             for (signer, signature) in signatures {
                 known.signatures[usize::from(signer)] = Some(signature);
             }

@@ -109,6 +109,9 @@ impl Auditor {
         if header.decision_digest != record.map(DecisionRecord::compute_digest) {
             return Err(AuditFinding::DigestMismatch);
         }
+        if let Some(change) = record.and_then(|record| record.input.key_change.as_ref()) {
+            self.committee = self.committee.create_successor(header, change).into();
+        }
         if header.ends_epoch {
             let next = self.learner.get_configuration();
             if next.epoch == self.epoch {

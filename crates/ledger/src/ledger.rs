@@ -31,6 +31,7 @@ pub struct BlockExecution {
     /// The rules version that the latest proposal names, or zero.
     pub approved_rules_version: RulesVersion,
     pub pinned_replication: Option<wulan_types::Replication>,
+    pub members: std::sync::Arc<[crate::MemberRecord]>,
 }
 
 /// What an entry replica does with a request.
@@ -128,6 +129,7 @@ impl Ledger {
             protocol_rules: totals.protocol_rules.clone(),
             approved_rules_version: totals.approved_rules_version,
             pinned_replication: totals.pinned_replication,
+            members: totals.members.clone(),
         }
     }
 
@@ -257,6 +259,11 @@ impl Ledger {
         ledger_time
             .saturating_sub(self.parameters.validity_after_us)
             .saturating_sub(self.parameters.duplicate_grace_us)
+    }
+
+    /// Returns whether the consortium has suspended `bank`.
+    pub fn is_suspended(&self, bank: ReplicaId) -> bool {
+        self.state.require_active_bank(bank).is_err()
     }
 
     /// Returns whether `account` exists.

@@ -9,6 +9,7 @@ mod committed;
 mod duplicates;
 mod hash_index;
 mod ledger;
+mod members;
 mod operations;
 mod paged_array;
 mod references;
@@ -19,6 +20,7 @@ mod version_1;
 
 pub use committed::CommittedView;
 pub use ledger::{Admission, BlockExecution, Ledger};
+pub use members::{MAX_ADDRESS_CHANGES, MemberRecord};
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
 pub use references::REFERENCE_PAGE_LENGTH;
 pub use snapshot::LedgerSnapshot;

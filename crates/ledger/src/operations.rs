@@ -18,14 +18,25 @@ pub const MAX_OPENED_ACCOUNTS: u32 = 20_000_000;
 /// The most keys that one bank enrols after the genesis, revoked ones included.
 pub const MAX_ENROLLED_KEYS: u32 = 1_000_000;
 
-fn require_condition(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
+pub(crate) fn require_condition(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
     if condition { Ok(()) } else { Err(rejection) }
 }
 
-fn increment_count(count: &mut u32, limit: u32) -> Result<(), Rejection> {
+pub(crate) fn increment_count(count: &mut u32, limit: u32) -> Result<(), Rejection> {
     require_condition(*count < limit, Rejection::LimitReached)?;
     *count += 1;
     Ok(())
+}
+
+/// A suspended bank can read, and can restrict its own terminals and accounts before it returns.
+fn is_allowed_while_suspended(operation: &Operation) -> bool {
+    match operation {
+        Operation::Bank(action) => matches!(
+            **action,
+            BankAction::RevokeTerminal { .. } | BankAction::SetFrozen { is_frozen: true, .. }
+        ),
+        operation => matches!(operation, Operation::Balance { .. }),
+    }
 }
 
 impl State {
@@ -35,6 +46,9 @@ impl State {
         operation: &Operation,
         position: EntryPosition,
     ) -> Result<Outcome, Rejection> {
+        if !is_allowed_while_suspended(operation) {
+            self.require_active_bank(authority.bank)?;
+        }
         let access = authority.get_access();
         let max_amount = access.permissions.max_amount;
         match operation {
@@ -94,6 +108,7 @@ impl State {
                 .is_none_or(|cap| payer.net_position - interbank_amount >= -i128::from(cap));
         require_condition(is_within_cap, Rejection::DebitCapExceeded)?;
         // The payee is checked last, so that a transfer that cannot pay discloses nothing about it.
+        self.require_active_bank(to.bank)?;
         let credited = self.get_account(to)?;
         require_condition(!self.accounts.is_frozen(to), Rejection::AccountFrozen)?;
         let credited_balance =
@@ -143,6 +158,7 @@ impl State {
                 self.get_account(account)?;
                 Undo::Frozen(self.accounts.frozen.set_value(pack_account(account), is_frozen))
             }
+            BankAction::SetAddresses(ref addresses) => return self.set_addresses(bank, addresses),
             BankAction::EnrolTerminal { .. } => return Err(Rejection::ProofRequired),
             BankAction::Enrol(enrolment) => self.enrol_terminal(bank, enrolment, None)?,
             BankAction::EnrolRestricted { enrolment, permissions } => {
@@ -183,6 +199,7 @@ impl State {
                 increment_count(&mut totals.enrolled_key_count, MAX_ENROLLED_KEYS)?;
             }
         }
+        self.record_enrolment_time(terminal);
         let authority = Authority { permissions, ..Authority::new(bank, Role::Terminal) };
         Ok(Undo::Key(self.keys.set_value(terminal, authority)))
     }
@@ -249,6 +266,10 @@ impl State {
             }
             ConsortiumAction::SetProtocolRules(ref rules) => {
                 self.totals.protocol_rules = normalize_rules(rules)?;
+            }
+            ConsortiumAction::ReplaceKeys(ref replacement) => self.replace_keys(replacement)?,
+            ConsortiumAction::SetSuspended { bank, is_suspended } => {
+                self.get_member_mut(bank)?.is_suspended = is_suspended;
             }
             ConsortiumAction::PinReplication(mode) => self.totals.pinned_replication = mode,
             ConsortiumAction::ActivateRules { version } => {

@@ -39,6 +39,8 @@ enum Item {
     PinnedReplication(wulan_types::Replication),
     RestrictedKey(PublicKey, Authority, Permissions),
     ClosedDay(Day, Height),
+    EnrolmentTime(PublicKey, Micros),
+    Member(ReplicaId, crate::MemberRecord),
 }
 
 /// The ledger at one height. It shares unchanged pages with the live ledger.
@@ -46,6 +48,7 @@ pub struct LedgerSnapshot {
     totals: Totals,
     horizon: Micros,
     keys: Rows<PublicKey, Authority>,
+    enrolment_times: Rows<PublicKey, Micros>,
     opened: Rows<AccountKey, ()>,
     frozen: Rows<AccountKey, bool>,
     applied_proposals: Rows<Digest, ()>,
@@ -100,6 +103,12 @@ impl LedgerSnapshot {
             .chain(
                 self.closed_days.iterate_rows().map(|(day, height)| Item::ClosedDay(day, height)),
             )
+            .chain(self.enrolment_times.iterate_rows().map(|row| Item::EnrolmentTime(row.0, row.1)))
+            .chain(
+                (0..)
+                    .zip(self.totals.members.iter().cloned())
+                    .map(|row| Item::Member(row.0, row.1)),
+            )
             .chain(balances)
             .chain(executions)
             .chain(
@@ -119,6 +128,7 @@ impl Ledger {
             totals: state.totals.clone(),
             horizon: self.get_horizon(),
             keys: state.keys.share_rows(),
+            enrolment_times: state.enrolment_times.share_rows(),
             opened: state.accounts.opened.share_rows(),
             frozen: state.accounts.frozen.share_rows(),
             applied_proposals: state.applied_proposals.share_rows(),
@@ -174,6 +184,11 @@ impl Ledger {
                 state.keys.set_value(key, Authority { permissions, ..authority });
             }
             Item::ClosedDay(day, height) => _ = state.closed_days.set_value(day, height),
+            Item::EnrolmentTime(key, time) => _ = state.enrolment_times.set_value(key, time),
+            Item::Member(bank, record) => {
+                let describe_error = |_| DecodeError(format!("member {bank} does not exist"));
+                *state.get_member_mut(bank).map_err(describe_error)? = record;
+            }
             Item::OpenedAccount(key) => _ = state.accounts.opened.set_value(key, ()),
             Item::Frozen(key, is_frozen) => _ = state.accounts.frozen.set_value(key, is_frozen),
             Item::AppliedProposal(digest) => _ = state.applied_proposals.set_value(digest, ()),
@@ -204,7 +219,9 @@ impl Ledger {
                     )));
                 }
                 let Totals { approved_rules_version, pinned_replication, .. } = state.totals;
-                state.totals = Totals { approved_rules_version, pinned_replication, ..totals };
+                let members = state.totals.members.clone();
+                state.totals =
+                    Totals { approved_rules_version, pinned_replication, members, ..totals };
             }
         }
         Ok(())

@@ -1,5 +1,7 @@
 //! The tables that operations change, and their undo log.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     Access, Day, Digest, Genesis, Height, Micros, Permissions, ProtocolRules, PublicKey,
@@ -7,6 +9,7 @@ use wulan_types::{
 };
 
 use crate::accounts::{Account, Accounts};
+use crate::members::MemberRecord;
 use crate::references::ReferenceTable;
 use crate::registry::{Change, Registry};
 
@@ -69,6 +72,9 @@ pub(crate) struct Totals {
     /// Also a snapshot item of its own.
     #[borsh(skip)]
     pub pinned_replication: Option<wulan_types::Replication>,
+    /// One snapshot item for each member.
+    #[borsh(skip)]
+    pub members: Arc<[MemberRecord]>,
 }
 
 pub(crate) enum Undo {
@@ -76,6 +82,7 @@ pub(crate) enum Undo {
     Opened(Change<()>),
     Frozen(Change<bool>),
     Key(Change<Authority>),
+    EnrolmentTime(Change<Micros>),
     Proposal(Change<()>),
     ClosedDay(Change<Height>),
     Reference(ReplicaId),
@@ -87,6 +94,10 @@ pub(crate) struct State {
     pub totals: Totals,
     pub accounts: Accounts,
     pub keys: Registry<PublicKey, Authority>,
+    /// The number of leading rows of `keys` that the genesis lists.
+    pub genesis_key_count: u32,
+    /// The ledger time of each terminal's latest enrolment, unless rules version 1 executed it.
+    pub enrolment_times: Registry<PublicKey, Micros>,
     /// The digests of consortium proposals that took effect.
     pub applied_proposals: Registry<Digest, ()>,
     /// The last block of each closed business day.
@@ -118,9 +129,12 @@ impl State {
                 protocol_rules: ProtocolRules::default(),
                 approved_rules_version: 0,
                 pinned_replication: None,
+                members: MemberRecord::list_initial(genesis),
             },
             accounts: Accounts::from_genesis(genesis),
+            genesis_key_count: keys.get_row_count(),
             keys,
+            enrolment_times: Registry::default(),
             applied_proposals: Registry::default(),
             closed_days: Registry::default(),
             references: (0..genesis.members.len() as ReplicaId)
@@ -163,6 +177,7 @@ impl State {
                 Undo::Opened(change) => self.accounts.opened.revert_change(change),
                 Undo::Frozen(change) => self.accounts.frozen.revert_change(change),
                 Undo::Key(change) => self.keys.revert_change(change),
+                Undo::EnrolmentTime(change) => self.enrolment_times.revert_change(change),
                 Undo::Proposal(change) => self.applied_proposals.revert_change(change),
                 Undo::ClosedDay(change) => self.closed_days.revert_change(change),
                 Undo::Reference(bank) => self.references[usize::from(bank)].revert_insertion(),

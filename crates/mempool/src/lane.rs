@@ -56,10 +56,21 @@ pub struct PendingBatch {
     acked_at: Option<Micros>,
 }
 
+/// Whether a link that claims to be the owner's may still belong to the holder of a retired key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OwnerKey {
+    Established,
+    /// The lane is about to start the new key's incarnation.
+    Replaced,
+    /// No batch of the new key has executed, so headers are verified before they are stored.
+    Unused,
+}
+
 pub struct Lane {
     pub owner: ReplicaId,
     pub executed: Tip,
     pub is_closed: bool,
+    pub owner_key: OwnerKey,
     pub batches: BTreeMap<Tip, PendingBatch>,
     pub missing: BTreeMap<Tip, MissingBatch>,
     pub ordering: OrderingState,
@@ -106,6 +117,7 @@ impl Lane {
             owner,
             executed: progress.executed,
             is_closed: progress.is_closed,
+            owner_key: OwnerKey::Established,
             batches: BTreeMap::new(),
             missing: BTreeMap::new(),
             ordering: OrderingState::new(progress.executed.position),
@@ -370,6 +382,9 @@ impl Lane {
         {
             return Vec::new();
         }
+        let has_new_key = self.owner_key == OwnerKey::Replaced
+            && get_incarnation(position) > self.get_incarnation();
+        self.owner_key = OwnerKey::Established;
         self.executed = progress.executed;
         self.is_closed = progress.is_closed;
         self.ordering.advance_prefix(position);
@@ -388,6 +403,11 @@ impl Lane {
             self.pending_request_count -= pending.batch.requests.len();
         }
         self.delay_orphan_acks();
+        if has_new_key {
+            // The old key may have filled the window of this incarnation. None of it is acked here.
+            let empty = Self::new(self.owner, self.unresolved_acks.len(), progress);
+            *self = Self { owner_key: OwnerKey::Unused, ..empty };
+        }
         removed
     }
 

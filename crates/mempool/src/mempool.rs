@@ -2,6 +2,7 @@
 
 mod batches;
 mod cuts;
+mod keys;
 mod requests;
 mod rounds;
 

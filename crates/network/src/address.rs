@@ -21,6 +21,7 @@ pub fn create_system_resolver() -> Resolver {
 
 #[derive(Default)]
 struct State {
+    name: String,
     /// The result of the last successful lookup.
     addresses: Vec<SocketAddr>,
     /// `None` for a numeric address, and while a lookup is running.
@@ -31,7 +32,6 @@ struct State {
 }
 
 pub(crate) struct PeerAddress {
-    name: String,
     resolver: Resolver,
     prefers_ipv4: bool,
     state: Mutex<State>,
@@ -40,18 +40,25 @@ pub(crate) struct PeerAddress {
 impl PeerAddress {
     /// Addresses in the family of `listen_address` are tried first.
     pub fn new(name: &str, resolver: &Resolver, listen_address: SocketAddr) -> Arc<Self> {
-        let state = match name.parse() {
-            Ok(address) => {
-                State { addresses: vec![canonicalize_address(address)], ..State::default() }
-            }
-            Err(_) => State { next_lookup_at: Some(Instant::now()), ..State::default() },
-        };
-        Arc::new(Self {
-            name: name.to_owned(),
-            resolver: resolver.clone(),
-            prefers_ipv4: listen_address.is_ipv4(),
-            state: Mutex::new(state),
-        })
+        let (resolver, prefers_ipv4) = (resolver.clone(), listen_address.is_ipv4());
+        let address = Self { resolver, prefers_ipv4, state: Mutex::default() };
+        address.set_name(name);
+        Arc::new(address)
+    }
+
+    /// Replaces the `HOST:PORT` that later attempts dial.
+    pub fn set_name(&self, name: &str) {
+        let mut state = self.state.lock();
+        if state.name != name {
+            let numeric = name.parse().ok().map(canonicalize_address);
+            *state = State {
+                name: name.to_owned(),
+                addresses: numeric.into_iter().collect(),
+                next_lookup_at: numeric.is_none().then(Instant::now),
+                has_reported_failure: false,
+                revision: state.revision + 1,
+            };
+        }
     }
 
     /// Returns the address for attempt `attempt_index`, and refreshes the addresses in the
@@ -59,8 +66,8 @@ impl PeerAddress {
     pub fn select_address(self: &Arc<Self>, attempt_index: usize) -> Option<SocketAddr> {
         let mut state = self.state.lock();
         if state.next_lookup_at.take_if(|time| *time <= Instant::now()).is_some() {
-            let peer = Arc::clone(self);
-            let look_up = move || peer.record_lookup((peer.resolver)(&peer.name));
+            let (peer, name) = (Arc::clone(self), state.name.clone());
+            let look_up = move || peer.record_lookup(&name, (peer.resolver)(&name));
             if thread::Builder::new().name("resolver".into()).spawn(look_up).is_err() {
                 state.next_lookup_at = Some(Instant::now() + LOOKUP_INTERVAL);
             }
@@ -87,8 +94,11 @@ impl PeerAddress {
         self.state.lock().revision
     }
 
-    fn record_lookup(&self, result: io::Result<Vec<SocketAddr>>) {
+    fn record_lookup(&self, name: &str, result: io::Result<Vec<SocketAddr>>) {
         let mut state = self.state.lock();
+        if state.name != name {
+            return;
+        }
         state.next_lookup_at = Some(Instant::now() + LOOKUP_INTERVAL);
         let had_failed = std::mem::replace(&mut state.has_reported_failure, result.is_err());
         match result {
@@ -97,13 +107,13 @@ impl PeerAddress {
                     addresses.into_iter().map(canonicalize_address).collect();
                 addresses.sort_by_key(|address| (address.is_ipv4() != self.prefers_ipv4, *address));
                 if addresses != state.addresses {
-                    tracing::info!(peer_address = self.name, ?addresses, "resolved");
+                    tracing::info!(peer_address = name, ?addresses, "resolved");
                     state.addresses = addresses;
                     state.revision += 1;
                 }
             }
             Err(error) if !had_failed => {
-                tracing::warn!(peer_address = self.name, %error, "cannot resolve, retrying");
+                tracing::warn!(peer_address = name, %error, "cannot resolve, retrying");
             }
             Err(_) => {}
         }

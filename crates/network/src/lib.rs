@@ -20,6 +20,7 @@ mod link;
 pub mod link;
 mod message;
 mod network;
+mod peer_keys;
 mod statistics;
 mod tcp;
 pub mod tls;

@@ -7,6 +7,7 @@ use crate::address::PeerAddress;
 use crate::datagram::DatagramTransport;
 use crate::egress::InterfaceCounter;
 use crate::emulator::Bottleneck;
+use crate::peer_keys::PeerKeys;
 use crate::tcp::TcpTransport;
 use crate::{
     EgressStatistics, LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, Micros, NetworkConfig,
@@ -15,7 +16,9 @@ use crate::{
 
 /// What the threads of all transports share.
 pub(crate) struct Context {
+    /// Its `peers` are those of the start.
     pub config: NetworkConfig,
+    pub keys: PeerKeys,
     pub receiver: Arc<dyn Receiver>,
     pub bottleneck: Bottleneck,
     pub interface_counter: InterfaceCounter,
@@ -60,6 +63,7 @@ impl Network {
             |peer: &Peer| PeerAddress::new(&peer.address, &config.resolver, config.listen_address);
         let addresses = config.peers.iter().map(create_address).collect();
         let context = Arc::new(Context {
+            keys: PeerKeys::from_config(&config),
             config,
             receiver,
             bottleneck,
@@ -125,6 +129,16 @@ impl Network {
     /// Returns how much of `socket_buffer_bytes` the kernel granted, or `None` with `tcp`.
     pub fn get_socket_buffer_bytes(&self) -> Option<usize> {
         self.datagram.as_ref().map(|datagram| datagram.get_socket_buffer_bytes())
+    }
+
+    /// Replaces the keys and addresses of the other replicas, by index. The link to a retired key
+    /// closes at once. A new address applies when its link is next dialed.
+    pub fn set_peers(&self, peers: &[Peer]) {
+        for (index, _) in self.context.config.list_remote_peers() {
+            let Some(peer) = peers.get(usize::from(index)) else { return };
+            self.context.keys.set_key(index, peer.transport_key);
+            self.context.get_address(index).set_name(&peer.address);
+        }
     }
 
     /// Replaces the emulated conditions. They apply to every message sent after this call.

@@ -18,6 +18,7 @@ use rustls::{
     PeerIncompatible, ServerConfig, SignatureScheme, WantsVerifier,
 };
 
+use crate::peer_keys::PeerKeys;
 use crate::{NetworkConfig, NetworkError, Transport};
 
 /// The DNS name in every certificate. Clients may send any name.
@@ -50,14 +51,14 @@ pub fn derive_transport_key(transport_secret: &[u8; 32]) -> Result<[u8; 32], Net
     Ok(parse_public_key(&certificate)?)
 }
 
-/// Creates the configuration that accepts the other replicas of the cluster.
+/// Creates the configuration that accepts any of `keys`. The caller checks whose it is.
 pub(crate) fn create_link_server_config(
     config: &NetworkConfig,
+    keys: &PeerKeys,
 ) -> Result<ServerConfig, NetworkError> {
     let (certificate, key) = create_identity(&config.transport_secret)?;
-    let keys = config.list_remote_peers().map(|(_, peer)| peer.transport_key).collect();
     let mut tls = create_server_builder()?
-        .with_client_cert_verifier(Arc::new(PinnedKeyVerifier::new(keys)))
+        .with_client_cert_verifier(Arc::new(PinnedKeyVerifier::new(keys.clone())))
         .with_single_cert(vec![certificate], key)?;
     tls.alpn_protocols = list_protocols(config);
     tls.send_tls13_tickets = 0;
@@ -117,7 +118,7 @@ fn create_server_builder() -> Result<ConfigBuilder<ServerConfig, WantsVerifier>,
 fn create_client_builder(
     server_key: &[u8; 32],
 ) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>, Error> {
-    let verifier = Arc::new(PinnedKeyVerifier::new(vec![*server_key]));
+    let verifier = Arc::new(PinnedKeyVerifier::new(PeerKeys::new(vec![*server_key])));
     // The server's default groups include this one. A client offers no weaker alternative.
     let provider = CryptoProvider { kx_groups: vec![X25519MLKEM768], ..create_provider() };
     let builder =
@@ -128,17 +129,17 @@ fn create_client_builder(
 /// Accepts a certificate if its key is listed, and a handshake if that key signed it.
 #[derive(Debug)]
 struct PinnedKeyVerifier {
-    keys: Vec<[u8; 32]>,
+    keys: PeerKeys,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl PinnedKeyVerifier {
-    fn new(keys: Vec<[u8; 32]>) -> Self {
+    fn new(keys: PeerKeys) -> Self {
         Self { keys, algorithms: aws_lc_rs::default_provider().signature_verification_algorithms }
     }
 
     fn check_key(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
-        if self.keys.contains(&parse_public_key(certificate)?) {
+        if self.keys.find_peer(&parse_public_key(certificate)?).is_some() {
             Ok(())
         } else {
             Err(Error::InvalidCertificate(CertificateError::UnknownIssuer))

@@ -13,6 +13,7 @@ use wulan_types::{Micros, Recipients};
 use crate::activity::Counters;
 use crate::clock::{Clock, get_unix_time};
 use crate::inbox::{Backlog, Inbox};
+use crate::key_changes::KeyChangeHandler;
 use crate::peers::Peers;
 use crate::status::StatusSource;
 use crate::terminals::{Gateway, Reply};
@@ -31,6 +32,7 @@ const LOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The receivers of the core's actions.
 pub(crate) struct Outputs {
     pub peers: Peers,
+    pub key_changes: KeyChangeHandler,
     pub encoder: Sender<(Recipients, PeerMessage)>,
     pub log: Log,
     pub verifier: Arc<Verifier>,
@@ -75,6 +77,8 @@ impl Outputs {
                     self.recorder.record_block(certified.block.clone(), get_unix_time());
                 }
                 Action::SetAdmission(state) => self.gateway.set_admission(state),
+                Action::SetCommittee(committee) => self.verifier.set_committee(committee),
+                Action::SetKeyHistory(history) => self.key_changes.apply_history(&history),
                 Action::Run(job) => self.jobs.submit_job(job),
                 Action::Stop(reason) => {
                     crate::process::stop_process("the replica cannot continue", reason)

@@ -8,13 +8,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use wulan_types::{Ed25519, Genesis, Keyring, PublicKey, ReplicaId, SignatureScheme};
+use wulan_client::ChangeFile;
+use wulan_types::{Ed25519, Genesis, KeyHistory, Keyring, PublicKey, ReplicaId, SignatureScheme};
 
 use crate::NodeConfig;
 
 const CONFIG_FILE: &str = "config.toml";
 const GENESIS_FILE: &str = "genesis.json";
 const KEY_FILE: &str = "replica.key";
+const CHANGE_FILE: &str = "key-changes.json";
 
 /// The contents of `replica.key`.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,9 +26,17 @@ pub struct ReplicaSecrets {
     pub signing_seed: [u8; 32],
     #[serde(with = "hex")]
     pub transport_seed: [u8; 32],
+    /// The owner of keys that replace those of the genesis.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bank: Option<ReplicaId>,
 }
 
 impl ReplicaSecrets {
+    /// Creates random keys.
+    pub fn generate_keys(bank: Option<ReplicaId>) -> Self {
+        Self { signing_seed: rand::random(), transport_seed: rand::random(), bank }
+    }
+
     /// Reads a key file that only its owner can access.
     pub fn read_file(path: &Path) -> Result<Self> {
         // The parser's own message could quote a seed.
@@ -56,6 +66,7 @@ impl ReplicaSecrets {
             .members
             .iter()
             .position(|member| (member.signing_key, member.transport_key) == keys)
+            .or(self.bank.map(usize::from).filter(|&bank| bank < genesis.members.len()))
             .with_context(|| {
                 format!(
                     "no member of genesis {:?} has this replica's signing key {} and transport key {}",
@@ -71,6 +82,9 @@ pub struct Home {
     /// Its paths are resolved against the home directory.
     pub config: NodeConfig,
     pub genesis: Arc<Genesis>,
+    pub key_history: KeyHistory,
+    /// The copy of the key changes that outlasts a loss of the data directory.
+    pub public_change_file: ChangeFile,
     pub secrets: ReplicaSecrets,
     pub replica_id: ReplicaId,
     pub data_directory: PathBuf,
@@ -81,8 +95,17 @@ impl Home {
     pub fn open(home_directory: &Path) -> Result<Self> {
         let (config, genesis) = Self::read_public_files(home_directory)?;
         let secrets = ReplicaSecrets::read_file(&home_directory.join(KEY_FILE))?;
+        let (replica_id, (key, _)) = (secrets.find_member(&genesis)?, secrets.derive_public_keys());
+        let key_history = Self::read_key_history(home_directory, &config, &genesis)?;
+        ensure!(
+            !key_history.get_committee().is_retired_key(replica_id, &key),
+            "the consortium has replaced signing key {key}; put the new keys in {}",
+            home_directory.join(KEY_FILE).display()
+        );
         Ok(Self {
-            replica_id: secrets.find_member(&genesis)?,
+            replica_id,
+            key_history,
+            public_change_file: Self::get_public_change_file(home_directory),
             data_directory: config.data_directory.clone().unwrap_or_default(),
             genesis: Arc::new(genesis),
             config,
@@ -104,6 +127,28 @@ impl Home {
             );
         }
         Ok((config, genesis))
+    }
+
+    /// Returns the file of key changes beside the home's genesis.
+    pub fn get_public_change_file(home_directory: &Path) -> ChangeFile {
+        ChangeFile::for_genesis(&home_directory.join(GENESIS_FILE))
+    }
+
+    /// Returns the file in which the replica stores key changes.
+    pub(crate) fn get_stored_change_file(config: &NodeConfig) -> ChangeFile {
+        ChangeFile(config.data_directory.clone().unwrap_or_default().join(CHANGE_FILE))
+    }
+
+    /// Verifies and merges the key changes beside the genesis and in the data directory.
+    pub fn read_key_history(
+        home_directory: &Path,
+        config: &NodeConfig,
+        genesis: &Genesis,
+    ) -> Result<KeyHistory> {
+        let mut history = KeyHistory::new(genesis, Arc::new(Ed25519));
+        Self::get_public_change_file(home_directory).extend_history(&mut history)?;
+        Self::get_stored_change_file(config).extend_history(&mut history)?;
+        Ok(history)
     }
 
     /// Reads `config.toml`, resolves its paths and sets `data_directory`.

@@ -18,6 +18,7 @@ mod cpu;
 pub mod history;
 mod home;
 mod inbox;
+mod key_changes;
 mod logging;
 mod offenders;
 mod operator;

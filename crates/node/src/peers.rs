@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
-use wulan_network::{Network, NetworkConfig, Outgoing, Peer, Priority, Receiver};
+use wulan_network::{Network, NetworkConfig, Outgoing, Priority, Receiver};
 use wulan_replica::{Event, PeerMessage};
-use wulan_types::{Keyring, LinkMeasurement, Member, Recipients, ReplicaId, encode, encode_into};
+use wulan_types::{Keyring, LinkMeasurement, Recipients, ReplicaId, encode, encode_into};
 
 use crate::Home;
 use crate::activity::Counters;
@@ -61,10 +61,9 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn start_network(home: &Home, keyring: Keyring, decoder: Decoder) -> Result<Self> {
-        let create_peer = |member: &Member| Peer {
-            address: member.peer_address.clone(),
-            transport_key: member.transport_key.0,
-        };
+        let mut peers = crate::key_changes::list_peers(&home.key_history);
+        // A replica may start with its new keys before it knows of their change.
+        peers[usize::from(home.replica_id)].transport_key = home.secrets.derive_public_keys().1.0;
         let mut options = home.config.network.clone();
         options.select_thread_count(home.config.get_thread_count(), home.genesis.members.len());
         let config = NetworkConfig {
@@ -73,7 +72,7 @@ impl Peers {
             transport_secret: home.secrets.transport_seed,
             listen_address: home.config.peer_listen_address,
             resolver: wulan_network::create_system_resolver(),
-            peers: home.genesis.members.iter().map(create_peer).collect(),
+            peers,
             options,
         };
         let counters = decoder.counters.clone();

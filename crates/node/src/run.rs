@@ -17,6 +17,7 @@ use crate::clock::Clock;
 use crate::core_loop::{CoreLoop, Outputs};
 use crate::history::HistoryWriter;
 use crate::inbox::Inbox;
+use crate::key_changes::KeyChangeHandler;
 use crate::logging::{flush_log, start_logging};
 use crate::operator::serve_operator_port;
 use crate::peers::{Decoder, Peers};
@@ -102,7 +103,7 @@ impl Node {
         limits: ConnectionLimits,
     ) -> Result<Self> {
         let clock = Clock::new();
-        let committee = keyring.committee.clone();
+        let committee = home.key_history.get_committee().clone();
         let cluster_id = committee.cluster_id;
         let inbox = Arc::new(Inbox::new(committee.get_size()));
         let activity = Activity::new(home.replica_id);
@@ -189,6 +190,7 @@ impl Node {
         let setup = Setup {
             genesis: self.home.genesis.clone(),
             keyring: self.keyring.clone(),
+            key_changes: self.home.key_history.get_changes().to_vec(),
             config: self.home.config.replica.clone(),
             nonce: Digest(rand::random()),
         };
@@ -253,6 +255,7 @@ impl Node {
             core,
             inbox: self.inbox.clone(),
             outputs: Outputs {
+                key_changes: KeyChangeHandler::new(&self.home, peers.network.clone()),
                 encoder: start_encoder(peers.clone())?,
                 peers,
                 log,

@@ -40,6 +40,11 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
         };
         names_by_health.entry(get_code(health) + cause).or_default().push(name);
     }
+    for (name, member) in status.member_names.iter().zip(&replica.members) {
+        if member.is_suspended {
+            names_by_health.entry("suspended".into()).or_default().push(name);
+        }
+    }
     for (health, names) in names_by_health {
         text += &format!("; {health}: {}", names.join(", "));
     }
@@ -66,8 +71,11 @@ fn describe_problem(problem: Problem, status: &NodeStatus) -> String {
             "it upgrades from rules version 1: {}",
             replica.upgrade_progress.as_deref().unwrap_or_default()
         ),
+        Problem::UnknownKey => "it waits for the consortium to activate its new keys".into(),
         Problem::Starting => "it waits for a quorum of members, and for its first block".into(),
-        Problem::Rejoining => "its disk was old, empty or damaged, so it may not vote yet".into(),
+        Problem::Rejoining => {
+            "its keys are new, or its disk was old, empty or damaged, so it may not vote yet".into()
+        }
         Problem::CatchingUp => "it fetches the blocks that it missed".into(),
         Problem::DiskFull => "its disk is full, so it refuses requests".into(),
         Problem::LaneClosed => "its lane is closed, because its key signed two batches".into(),

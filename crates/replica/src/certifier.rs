@@ -175,10 +175,10 @@ impl Certifier {
         let certificate = match oldest.certificate.take() {
             Some(certificate) => certificate,
             None => BlockCertificate {
-                signatures: self
-                    .collectors
-                    .get_mut(&height)?
-                    .create_set(context.get_committee(), oldest.executed.header_digest)?,
+                signatures: self.collectors.get_mut(&height)?.create_set(
+                    context.get_epoch_committee(oldest.executed.block.header.epoch),
+                    oldest.executed.header_digest,
+                )?,
                 header: oldest.executed.block.header.clone(),
             },
         };

@@ -27,8 +27,13 @@ impl SignatureScheme for LenientScheme {
 fn certificate_holds_only_strictly_valid_first_signatures() {
     let signers = [0, 1, 2, 3].map(|id| HashScheme.create_signer(&derive_seed("signing", id, 0)));
     let keys = signers.iter().map(|signer| signer.get_public_key()).collect();
-    let committee =
-        Committee { cluster_id: Digest([0; 32]), keys, scheme: Arc::new(LenientScheme) };
+    let committee = Committee {
+        cluster_id: Digest([0; 32]),
+        keys,
+        scheme: Arc::new(LenientScheme),
+        validity_before_us: 0,
+        handover: None,
+    };
     let digest = Digest([1; 32]);
     let signatures = signers.map(|signer| signer.sign_digest(&digest));
     let mut collector = SignatureCollector::default();

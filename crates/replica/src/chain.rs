@@ -61,6 +61,9 @@ pub(crate) struct ChainState {
     pub slot: Slot,
     pub decision_slot: Option<Slot>,
     pub members: Vec<MemberState>,
+    /// The keys and addresses of the epoch of the next block.
+    pub identities: Vec<wulan_types::Identity>,
+    pub key_change_count: u32,
     pub learner: Learner,
     /// The next decision's input, as far as it is known.
     pub input: DecisionInput,
@@ -91,6 +94,8 @@ impl ChainState {
             slot: 0,
             decision_slot: None,
             members: vec![MemberState::default(); genesis.members.len()],
+            identities: genesis.list_identities(),
+            key_change_count: 0,
             learner,
             input: create_empty_input(genesis.members.len()),
             complaints: Complaints::new(genesis.members.len()),
@@ -172,14 +177,14 @@ impl ChainState {
         protocol_rules: ProtocolRules,
     ) -> (Option<DecisionRecord>, bool) {
         let configuration = &self.configuration;
-        let has_alarm = !self.input.alarms.is_empty();
+        let ends_at_once = !self.input.alarms.is_empty() || self.input.key_change.is_some();
         let is_closed = self.decision_slot.is_some() && cut.closes_epoch;
-        let is_decision_due = has_alarm
+        let is_decision_due = ends_at_once
             || self.slot >= configuration.block_count.saturating_sub(configuration.overlap)
             || self.ledger_time - self.decided_at >= configuration.max_duration_us;
         let decision = (self.decision_slot.is_none() && is_decision_due)
             .then(|| self.decide_configuration(protocol_rules));
-        (decision, has_alarm || is_closed || self.slot >= self.get_last_slot())
+        (decision, ends_at_once || is_closed || self.slot >= self.get_last_slot())
     }
 
     fn decide_configuration(&mut self, protocol_rules: ProtocolRules) -> DecisionRecord {

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, Committee, Digest, Environment, Genesis, Keyring, MILLISECOND, Micros,
-    Recipients, Record, Refusal, ReplicaId, SECOND, ServerMessage,
+    Batch, BatchId, Committee, Digest, Environment, Epoch, Genesis, KeyHistory, Keyring,
+    MILLISECOND, Micros, Recipients, Record, Refusal, ReplicaId, SECOND, ServerMessage,
 };
 
 use crate::job::Task;
@@ -20,7 +20,9 @@ const LOADED_RATE_DIVISOR: u64 = 8;
 pub(crate) struct Context {
     pub now: Micros,
     pub genesis: Arc<Genesis>,
+    /// Its committee has every change that is certified or executed here.
     pub keyring: Keyring,
+    pub key_history: Arc<KeyHistory>,
     pub config: ReplicaConfig,
     pub environment: Environment,
     pub peers: Peers,
@@ -41,10 +43,13 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(setup: Setup) -> Self {
         let replica_count = setup.keyring.committee.get_size();
+        let mut history = KeyHistory::new(&setup.genesis, setup.keyring.committee.scheme.clone());
+        history.add_changes(&setup.key_changes).expect("the driver has verified key_changes");
         Self {
             now: 0,
             genesis: setup.genesis,
-            keyring: setup.keyring,
+            keyring: Keyring { committee: history.get_committee().clone(), ..setup.keyring },
+            key_history: Arc::new(history),
             config: setup.config,
             environment: Environment {
                 links: vec![Default::default(); replica_count],
@@ -64,6 +69,15 @@ impl Context {
 
     pub fn get_committee(&self) -> &Committee {
         &self.keyring.committee
+    }
+
+    /// Returns the committee of `epoch`, which is the same at every replica that has reached it.
+    pub fn get_epoch_committee(&self, epoch: Epoch) -> &Arc<Committee> {
+        self.keyring.committee.get_at_epoch(epoch)
+    }
+
+    pub fn create_epoch_keyring(&self, epoch: Epoch) -> Keyring {
+        Keyring { committee: self.get_epoch_committee(epoch).clone(), ..self.keyring.clone() }
     }
 
     pub fn is_peer_live(&self, id: ReplicaId) -> bool {

@@ -47,7 +47,7 @@ struct Instance {
 impl Instance {
     fn create_protocol(&self, context: &Context, timeout_level: u32) -> Box<dyn Protocol> {
         let mut protocol = create_protocol(wulan_consensus::Setup {
-            keyring: context.keyring.clone(),
+            keyring: context.create_epoch_keyring(self.configuration.epoch),
             configuration: self.configuration.clone(),
             now: context.now,
             timeout_level,

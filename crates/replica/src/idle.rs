@@ -131,6 +131,10 @@ impl IdleDetector {
         }
     }
 
+    pub fn drop_readings(&mut self) {
+        self.readings.iter_mut().for_each(|(latest, _)| *latest = None);
+    }
+
     /// Puts the peers' readings in the next own batch, if requests or lookups need a newer time.
     pub fn submit_readings(
         &mut self,
@@ -163,8 +167,11 @@ impl IdleDetector {
         let earlier_count = if self.request_count.0 == second { self.request_count.1 } else { 0 };
         self.request_count = (second, earlier_count + block.entries.len() + refusals.len());
         // A change of the consortium's rules may take effect only with the next epoch.
-        let is_proposal = |entry: &Entry| matches!(entry.operation, Operation::Consortium(_));
-        if self.request_count.1 >= BUSY_REQUEST_COUNT || block.entries.iter().any(is_proposal) {
+        let needs_epoch = |entry: &Entry| match &entry.operation {
+            Operation::Bank(action) => matches!(**action, wulan_types::BankAction::SetAddresses(_)),
+            operation => matches!(operation, Operation::Consortium(_)),
+        };
+        if self.request_count.1 >= BUSY_REQUEST_COUNT || block.entries.iter().any(needs_epoch) {
             self.record_activity(context);
         }
         if block.header.ledger_time > self.certified_time {

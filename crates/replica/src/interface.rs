@@ -16,7 +16,10 @@ pub type ConnectionId = u64;
 /// What a replica needs besides its disk.
 pub struct Setup {
     pub genesis: Arc<Genesis>,
+    /// Its signer may hold a key that `key_changes` do not name yet.
     pub keyring: Keyring,
+    /// Those of the latest [`Action::SetKeyHistory`], or more.
+    pub key_changes: Vec<wulan_types::CertifiedChange>,
     pub config: ReplicaConfig,
     /// Fresh randomness for this start.
     pub nonce: Digest,
@@ -85,6 +88,11 @@ pub enum Action {
     /// Every block in order of height. A fetched snapshot leaves a gap, and the latest blocks
     /// repeat after a restart.
     Certified(Arc<CertifiedBlock>),
+    /// The driver verifies the batches of later actions with these keys.
+    SetCommittee(Arc<wulan_types::Committee>),
+    /// The driver stores the changes durably before any later action, and moves the links to the
+    /// new keys and addresses.
+    SetKeyHistory(Arc<wulan_types::KeyHistory>),
     /// Work for a background thread.
     Run(Job),
     /// The replica cannot continue, for this reason. The driver ends the process.

@@ -42,7 +42,8 @@ pub(crate) enum Task {
         digest: Digest,
         chunk: Vec<u8>,
     },
-    InstallSnapshot(Arc<SnapshotCertificate>, Arc<Genesis>, RulesVersion),
+    /// The last field is the count of known key changes.
+    InstallSnapshot(Arc<SnapshotCertificate>, Arc<Genesis>, RulesVersion, u32),
     LinkChunks(Arc<SnapshotCertificate>),
     /// Holds the heights to skip.
     FindMissingHeights(Option<RangeInclusive<Height>>),
@@ -102,9 +103,10 @@ impl Job {
                 }
                 TaskResult::ChunkStored { peer, height, index, is_valid }
             }
-            Task::InstallSnapshot(certificate, genesis, supported_version) => {
+            Task::InstallSnapshot(certificate, genesis, supported_version, change_count) => {
                 let executor =
-                    load_snapshot(store, &genesis, &certificate, supported_version).map(Box::new);
+                    load_snapshot(store, &genesis, &certificate, supported_version, change_count)
+                        .map(Box::new);
                 if executor.is_ok() {
                     store.commit_snapshot(&certificate)?;
                 }

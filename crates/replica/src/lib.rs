@@ -18,6 +18,7 @@ mod host;
 mod idle;
 mod interface;
 mod job;
+mod key_change;
 mod ledger_time;
 mod membership;
 mod message;

@@ -26,6 +26,8 @@ pub(crate) struct Membership {
     /// How many of them know the cluster to have begun under rules version 1.
     pub version_1_answer_count: usize,
     is_rejoining: bool,
+    /// Whether the executed state has this replica's signing key.
+    pub has_current_key: bool,
     /// The record count that makes the end of a rejoin durable.
     rejoin_record_count: u64,
     /// The latest position that this replica knows it has signed.
@@ -41,6 +43,7 @@ impl Membership {
             answered_peers: Some(BTreeSet::new()),
             version_1_answer_count: 0,
             is_rejoining: false,
+            has_current_key: true,
             rejoin_record_count: 0,
             signed_position: 0,
             send_at: 0,
@@ -54,7 +57,7 @@ impl Membership {
 
     /// Returns whether the replica may sign batches.
     pub fn is_admitted(&self) -> bool {
-        !self.is_starting() && !self.is_rejoining
+        !self.is_starting() && !self.is_rejoining && self.has_current_key
     }
 
     pub fn get_first_voting_epoch(&self, context: &Context, state: &ChainState) -> Epoch {
@@ -107,13 +110,13 @@ impl Membership {
         let has_lost_batch = answer.batch.as_ref().is_some_and(|batch| {
             batch.signer == own_id
                 && batch.value.position > self.signed_position
-                && committee.verify_signed(batch)
+                && context.keyring.verify_own(batch)
         });
         let has_lost_vote = answer.vote.as_ref().is_some_and(|vote| {
             // The replica casts no vote in the epochs before its latest rejoin.
             vote.signer == own_id
                 && vote.value.epoch >= state.get_member(own_id).first_voting_epoch
-                && committee.verify_signed(vote)
+                && context.keyring.verify_own(vote)
                 && !epochs.has_signed(context, &vote.value)
         });
         if has_lost_batch || has_lost_vote {
@@ -162,7 +165,7 @@ impl Membership {
 
     /// Repeats the handshake request or the `Rejoin` record.
     pub fn send_requests(&mut self, context: &mut Context, state: &ChainState) {
-        if self.is_admitted() || context.now < self.send_at {
+        if !(self.is_starting() || self.is_rejoining) || context.now < self.send_at {
             return;
         }
         let peers = context.keyring.get_peers();

@@ -46,6 +46,8 @@ pub enum PeerMessage {
     },
     Upgrade(UpgradeStatus),
     ClockReading(Signed<wulan_types::ClockReading>),
+    /// Answers a `Progress` message with a lower `key_change_count`.
+    KeyChanges(Vec<wulan_types::CertifiedChange>),
 }
 
 impl PeerMessage {
@@ -102,6 +104,7 @@ pub struct HeightSignature {
 pub struct Progress {
     pub certified_height: Height,
     pub snapshot_height: Height,
+    pub key_change_count: u32,
     /// The rest is only for the operator's status.
     pub standing: Standing,
     pub is_disk_full: bool,

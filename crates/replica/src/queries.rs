@@ -260,6 +260,10 @@ impl Gateway {
             QueryKind::Lookup { id } => (self.plan_lookup(context, inputs, id))
                 .map(filter_lookup)
                 .or(Err(Refusal::NotAuthorized)),
+            QueryKind::KeyChanges { known_count } => {
+                let changes = context.key_history.list_changes_after(known_count);
+                return Ok(Plan::Answer(QueryAnswer::KeyChanges(changes)));
+            }
             QueryKind::Receipts { ref positions } => plan_receipts(inputs, access, positions),
             QueryKind::Statement { account, start, row_limit }
                 if access.can_read_account(account) =>

@@ -52,17 +52,19 @@ impl SnapshotDraft {
 }
 
 pub(crate) enum LoadError {
-    /// A chunk is missing or damaged.
+    /// A chunk or a certified key change is missing or damaged.
     Damaged,
     Unsupported(RulesVersion),
 }
 
-/// Restores the state that `certificate` describes, unless it is newer than `supported_version`.
+/// Restores the state that `certificate` describes, unless it is newer than `supported_version`
+/// or has more than `known_change_count` key changes.
 pub(crate) fn load_snapshot(
     store: &dyn Store,
     genesis: &Genesis,
     certificate: &SnapshotCertificate,
     supported_version: RulesVersion,
+    known_change_count: u32,
 ) -> Result<Executor, LoadError> {
     let manifest = &certificate.manifest;
     let mut valid_count = 0;
@@ -75,13 +77,16 @@ pub(crate) fn load_snapshot(
     });
     let state_chunk = chunks.next().ok_or(LoadError::Damaged)?;
     let mut state_bytes = &state_chunk.bytes[..];
-    let state = match <(Height, RulesVersion)>::deserialize(&mut state_bytes) {
+    let state: ChainState = match <(Height, RulesVersion)>::deserialize(&mut state_bytes) {
         Ok((VERSION_MARKER, version)) if version > supported_version => {
             return Err(LoadError::Unsupported(version));
         }
         Ok((VERSION_MARKER, _)) => decode(state_bytes).map_err(|_| LoadError::Damaged)?,
         _ => ChainState::create_version_1(genesis, Some(&certificate.block.header)),
     };
+    if state.key_change_count > known_change_count {
+        return Err(LoadError::Damaged);
+    }
     let ledger = Ledger::restore(genesis, chunks).map_err(|_| LoadError::Damaged)?;
     let is_complete = valid_count == manifest.chunk_digests.len();
     is_complete.then(|| Executor::new(ledger, state)).ok_or(LoadError::Damaged)
@@ -213,7 +218,8 @@ impl Snapshots {
         else {
             return;
         };
-        let Some(signatures) = collector.create_set(context.get_committee(), *digest) else {
+        let committee = context.get_epoch_committee(block.header.epoch);
+        let Some(signatures) = collector.create_set(committee, *digest) else {
             return;
         };
         let certificate =

@@ -35,6 +35,7 @@ pub enum BankAction {
         enrolment: Enrolment,
         permissions: crate::Permissions,
     },
+    SetAddresses(crate::Addresses),
 }
 
 /// A terminal key's signed request to belong to `bank`. Its text form is `BANK:KEY:PROOF`.
@@ -132,6 +133,12 @@ pub enum ConsortiumAction {
         /// The earliest ledger time, so that no holder of the approvals can reset its cap early.
         not_before: Micros,
     },
+    ReplaceKeys(Box<crate::KeyReplacement>),
+    /// A suspended bank neither pays nor is paid. Its replica and its approvals still count.
+    SetSuspended {
+        bank: ReplicaId,
+        is_suspended: bool,
+    },
 }
 
 /// The consortium's limits on the learner's choice.
@@ -172,4 +179,12 @@ pub struct Approval {
 pub struct ConsortiumRequest {
     pub proposal: ConsortiumProposal,
     pub approvals: Vec<Approval>,
+}
+
+impl ConsortiumRequest {
+    /// Returns the proposal's action, if it replaces keys.
+    pub fn get_key_replacement(&self) -> Option<&crate::KeyReplacement> {
+        let ConsortiumAction::ReplaceKeys(replacement) = &self.proposal.action else { return None };
+        Some(replacement)
+    }
 }

@@ -39,6 +39,10 @@ pub struct PartialReplication {
 
 impl Signable for BatchHeader {
     const DOMAIN: &'static str = "batch";
+
+    fn get_lane_position(&self) -> Option<u64> {
+        Some(self.position)
+    }
 }
 
 impl BatchHeader {

@@ -48,7 +48,9 @@ impl BlockCertificate {
     /// replica hands the certificates that it accepts to terminals.
     pub fn verify_signatures(&self, committee: &Committee) -> bool {
         let digest = self.header.compute_digest(&committee.cluster_id);
-        committee.verify_set_strictly(digest, &self.signatures, committee.get_weak_quorum())
+        committee.find_signers(&self.header).is_some_and(|signers| {
+            signers.verify_set_strictly(digest, &self.signatures, signers.get_weak_quorum())
+        })
     }
 }
 
@@ -132,7 +134,7 @@ impl EntryProof {
     }
 }
 
-/// Proof of a request's outcome and position, checkable with the genesis alone.
+/// Proof of a request's outcome and position, checkable with the key history alone.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Receipt {
     pub proof: EntryProof,
@@ -151,6 +153,8 @@ impl Receipt {
 
     /// Verifies the entry and f + 1 signatures. The caller compares the entry with its request.
     pub fn verify_proof(&self, committee: &Committee) -> bool {
-        self.verify_entry(&committee.cluster_id) && self.certificate.verify_signatures(committee)
+        self.verify_entry(&committee.cluster_id)
+            && !committee.is_backdated(&self.proof.entry, &self.certificate.header)
+            && self.certificate.verify_signatures(committee)
     }
 }

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Hasher, PublicKey, ReplicaId, Signature, SignatureCheck, SignatureScheme, Signer,
+    BlockHeader, Digest, Entry, Epoch, Hasher, Height, KeyChange, MemberChange, Micros, PublicKey,
+    ReplicaId, Signature, SignatureCheck, SignatureScheme, Signer,
 };
 
 /// A value that is signed under its own domain tag.
@@ -16,6 +17,11 @@ pub trait Signable: BorshSerialize {
     /// Returns the digest that a signature on this value covers.
     fn compute_digest(&self, cluster_id: &Digest) -> Digest {
         Hasher::new(Self::DOMAIN).add_value(cluster_id).add_value(self).finish()
+    }
+
+    /// Returns the lane position that selects the signing key. Without one it is the current key.
+    fn get_lane_position(&self) -> Option<u64> {
+        None
     }
 }
 
@@ -30,15 +36,124 @@ pub struct Signed<T> {
 /// Signatures on one digest, in strictly increasing order of signer.
 pub type SignatureSet = Vec<(ReplicaId, Signature)>;
 
-/// What is needed to verify members' signatures.
+/// What is needed to verify members' signatures: the current signing keys, and the retired ones
+/// with the limits of their validity. [`crate::KeyHistory`] derives it from certified changes.
 #[derive(Clone)]
 pub struct Committee {
     pub cluster_id: Digest,
     pub keys: Vec<PublicKey>,
     pub scheme: Arc<dyn SignatureScheme>,
+    /// See [`crate::Parameters::validity_before_us`].
+    pub validity_before_us: Micros,
+    /// `None` for the committee of the genesis.
+    pub handover: Option<Arc<Handover>>,
+}
+
+/// The change with which a committee began.
+pub struct Handover {
+    predecessor: Arc<Committee>,
+    /// The last header that `predecessor` signed.
+    last_header: BlockHeader,
+    change: KeyChange,
 }
 
 impl Committee {
+    /// Returns the committee that signs after `last_header`, whose block has `change`.
+    pub fn create_successor(
+        self: &Arc<Self>,
+        last_header: &BlockHeader,
+        change: &KeyChange,
+    ) -> Self {
+        let mut successor = Self::clone(self);
+        for MemberChange::Update { bank, identity, .. } in &change.members {
+            if let Some(key) = successor.keys.get_mut(usize::from(*bank)) {
+                *key = identity.signing_key;
+            }
+        }
+        let (last_header, change) = (last_header.clone(), change.clone());
+        successor.handover =
+            Some(Handover { predecessor: self.clone(), last_header, change }.into());
+        successor
+    }
+
+    /// Lists the handovers, latest first.
+    fn list_handovers(&self) -> impl Iterator<Item = &Handover> {
+        std::iter::successors(self.handover.as_deref(), |later| {
+            later.predecessor.handover.as_deref()
+        })
+    }
+
+    /// Returns the number of changes since the genesis.
+    pub fn get_change_count(&self) -> u32 {
+        self.handover.as_ref().map_or(0, |handover| handover.change.number)
+    }
+
+    /// Returns the lowest height that the current keys sign.
+    pub fn get_first_height(&self) -> Height {
+        self.handover.as_ref().map_or(0, |handover| handover.last_header.height).saturating_add(1)
+    }
+
+    /// Returns the handover that retired the committee of `epoch`.
+    fn find_retirement(&self, epoch: Epoch) -> Option<&Handover> {
+        self.list_handovers().take_while(|handover| handover.last_header.epoch >= epoch).last()
+    }
+
+    /// Returns whether a change has followed `epoch`.
+    pub fn is_retired_epoch(&self, epoch: Epoch) -> bool {
+        self.find_retirement(epoch).is_some()
+    }
+
+    /// Returns whether `key` was the signing key of `member`, and has been replaced.
+    pub fn is_retired_key(&self, member: ReplicaId, key: &PublicKey) -> bool {
+        let has_key = |committee: &Self| committee.keys.get(usize::from(member)) == Some(key);
+        !has_key(self) && self.list_since(0, 0).any(has_key)
+    }
+
+    /// Returns the committee as it was in `epoch`.
+    pub fn get_at_epoch(self: &Arc<Self>, epoch: Epoch) -> &Arc<Self> {
+        self.find_retirement(epoch).map_or(self, |handover| &handover.predecessor)
+    }
+
+    /// Returns the committee that signs `header`. A retired one signs nothing that is later than
+    /// its last block, whatever epoch the header claims.
+    pub fn find_signers(&self, header: &BlockHeader) -> Option<&Self> {
+        let Some(Handover { predecessor, last_header, .. }) = self.find_retirement(header.epoch)
+        else {
+            return Some(self);
+        };
+        (header.height <= last_header.height && header.ledger_time <= last_header.ledger_time)
+            .then_some(predecessor)
+    }
+
+    /// Returns whether retired keys claim that `entry` executed before its request was valid. With
+    /// [`Self::find_signers`], this keeps them from certifying a request created after their time.
+    pub fn is_backdated(&self, entry: &Entry, header: &BlockHeader) -> bool {
+        self.is_retired_epoch(header.epoch)
+            && entry.id.created_at.saturating_sub(self.validity_before_us) > header.ledger_time
+    }
+
+    /// Lists the committees that were not retired before `height` or `ledger_time`, latest first.
+    pub fn list_since(&self, height: Height, ledger_time: Micros) -> impl Iterator<Item = &Self> {
+        let handovers =
+            self.list_handovers().take_while(move |Handover { last_header, .. }| {
+                last_header.height >= height && last_header.ledger_time >= ledger_time
+            });
+        std::iter::once(self).chain(handovers.map(|handover| &*handover.predecessor))
+    }
+
+    /// Returns the committee whose key signs the batch at `position` of `lane`.
+    fn get_at_lane_position(&self, lane: ReplicaId, position: u64) -> &Self {
+        let follows_batch = |handover: &&Handover| {
+            handover.change.members.iter().any(
+                |MemberChange::Update { bank, lane_position, .. }| {
+                    *bank == lane && position <= *lane_position
+                },
+            )
+        };
+        let earliest = self.list_handovers().filter(follows_batch).last();
+        earliest.map_or(self, |handover| &handover.predecessor)
+    }
+
     /// Returns n.
     pub fn get_size(&self) -> usize {
         self.keys.len()
@@ -81,7 +196,9 @@ impl Committee {
 
     /// Returns the check for a signed value, or `None` if its signer is not a member.
     pub fn create_signed_check<T: Signable>(&self, signed: &Signed<T>) -> Option<SignatureCheck> {
-        self.create_check(
+        let committee = (signed.value.get_lane_position())
+            .map_or(self, |position| self.get_at_lane_position(signed.signer, position));
+        committee.create_check(
             signed.signer,
             signed.value.compute_digest(&self.cluster_id),
             signed.signature,
@@ -156,6 +273,18 @@ impl Keyring {
     pub fn sign_value<T: Signable>(&self, value: T) -> Signed<T> {
         let signature = self.signer.sign_digest(&value.compute_digest(&self.committee.cluster_id));
         Signed { value, signer: self.own_id, signature }
+    }
+
+    /// Returns whether `signer` holds the committee's key of this member.
+    pub fn has_current_key(&self) -> bool {
+        self.committee.keys.get(usize::from(self.own_id)) == Some(&self.signer.get_public_key())
+    }
+
+    /// Verifies that `signer` made the signature, whether or not the committee knows its key.
+    pub fn verify_own<T: Signable>(&self, signed: &Signed<T>) -> bool {
+        let (key, signature) = (self.signer.get_public_key(), signed.signature);
+        let digest = signed.value.compute_digest(&self.committee.cluster_id);
+        self.committee.scheme.verify_all(&[SignatureCheck { key, digest, signature }])
     }
 
     /// Returns the indexes of all other members.

@@ -286,6 +286,9 @@ pub struct DecisionInput {
     pub pinned_replication: Option<Replication>,
     /// The version of the next epoch, if it is higher than that of this one.
     pub rules_version: RulesVersion,
+    /// The keys and addresses that differ in the next epoch. The block then ends this epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_change: Option<crate::KeyChange>,
 }
 
 /// The learner's estimate for one configuration.
@@ -340,6 +343,12 @@ pub struct DecisionRecord {
 impl DecisionRecord {
     /// Returns the digest that the block header carries.
     pub fn compute_digest(&self) -> Digest {
+        let digest = self.hash_contents();
+        (self.input.key_change.as_ref())
+            .map_or(digest, |change| change.compute_decision_digest(&digest))
+    }
+
+    pub(crate) fn hash_contents(&self) -> Digest {
         hash_value("versioned decision", self)
     }
 }

@@ -237,6 +237,8 @@ impl Genesis {
             cluster_id: self.compute_cluster_id(),
             keys: self.members.iter().map(|member| member.signing_key).collect(),
             scheme,
+            validity_before_us: self.parameters.validity_before_us,
+            handover: None,
         }
     }
 

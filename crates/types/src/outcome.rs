@@ -58,17 +58,17 @@ pub enum Rejection {
     Conflict,
     #[error("the request expired before it executed")]
     Expired,
-    #[error("the account, terminal or proposal is already recorded")]
+    #[error("the account, key or proposal is already recorded")]
     AlreadyExists,
     #[error("fewer than a quorum of banks approved the proposal")]
     InsufficientApprovals,
     #[error(
-        "the action names an unknown bank or terminal or a weak key, or leaves no protocol to run"
+        "the action names an unknown bank or terminal, an invalid address or a weak or retired key, or leaves no protocol to run"
     )]
     InvalidArgument,
     #[error("the proposal's approvals have expired")]
     ProposalExpired,
-    #[error("the bank has reached its limit of accounts or keys")]
+    #[error("the bank has reached its limit of accounts, keys or address changes")]
     LimitReached,
     #[error("an enrolment needs the terminal key's proof of possession")]
     ProofRequired,
@@ -82,6 +82,8 @@ pub enum Rejection {
     WrongDay,
     #[error("ledger time has not reached the earliest time of the close")]
     CloseTooEarly,
+    #[error("the consortium has suspended the bank of the key or of the credited account")]
+    BankSuspended,
 }
 
 /// One replica's reason for not answering. The same bytes may execute until a lookup proves otherwise.

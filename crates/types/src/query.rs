@@ -67,6 +67,8 @@ pub enum QueryKind {
     },
     /// The rows of a table from `start` on, which is zero at first. It needs an admin key.
     Table { table: LedgerTable, start: u64 },
+    /// The changes of the members' keys and addresses that follow the first `known_count`.
+    KeyChanges { known_count: u32 },
 }
 
 /// The signed part of a query.
@@ -171,4 +173,6 @@ pub enum QueryAnswer {
     /// Repeat the query with this value, at the same replica.
     StatementProgress(Box<Signed<StatementProgress>>),
     Table(TablePage),
+    /// The next changes. Ask again until there is none.
+    KeyChanges(Vec<crate::CertifiedChange>),
 }

@@ -141,7 +141,7 @@ impl Operation {
         Some(&transfer.reference)
     }
 
-    fn get_enrolment(&self) -> Option<&crate::Enrolment> {
+    pub fn get_enrolment(&self) -> Option<&crate::Enrolment> {
         let Self::Bank(action) = self else { return None };
         match &**action {
             BankAction::Enrol(enrolment) | BankAction::EnrolRestricted { enrolment, .. } => {
@@ -213,7 +213,10 @@ impl CompactRequest {
     /// Returns how many signatures [`Request::add_checks`] appends.
     pub fn count_signatures(&self) -> usize {
         match &self.operation {
-            Operation::Consortium(request) => 1 + request.approvals.len(),
+            Operation::Consortium(request) => {
+                let replacement = request.get_key_replacement();
+                1 + request.approvals.len() + replacement.map_or(0, |keys| keys.list_keys().count())
+            }
             operation => 1 + usize::from(operation.get_enrolment().is_some()),
         }
     }
@@ -240,6 +243,9 @@ impl CompactRequest {
                 digest,
                 signature: approval.signature,
             }));
+            if let Some(replacement) = request.get_key_replacement() {
+                checks.extend(replacement.list_checks(cluster_id));
+            }
         }
         if let Some(enrolment) = self.operation.get_enrolment() {
             checks.push(enrolment.create_check(cluster_id));

@@ -61,7 +61,10 @@ impl SnapshotCertificate {
     pub fn verify_signatures(&self, committee: &Committee) -> bool {
         let digest = self.manifest.compute_digest(&committee.cluster_id);
         self.block.header.compute_digest(&committee.cluster_id) == self.manifest.header_digest
-            && committee.verify_set(digest, &self.signatures, committee.get_weak_quorum())
+            && self.manifest.height == self.block.header.height
+            && committee.find_signers(&self.block.header).is_some_and(|signers| {
+                signers.verify_set(digest, &self.signatures, signers.get_weak_quorum())
+            })
             && self.block.verify_signatures(committee)
     }
 }

@@ -62,6 +62,7 @@ impl Entry {
                 | BankAction::EnrolTerminal { .. }
                 | BankAction::RevokeTerminal { .. }
                 | BankAction::EnrolRestricted { .. }
+                | BankAction::SetAddresses(_)
                 | BankAction::Enrol(_) => return None,
             },
             Operation::Consortium(request) => match request.proposal.action {
@@ -71,6 +72,8 @@ impl Entry {
                 | ConsortiumAction::CloseDay { .. }
                 | ConsortiumAction::SetProtocolRules(_)
                 | ConsortiumAction::PinReplication(_)
+                | ConsortiumAction::ReplaceKeys(_)
+                | ConsortiumAction::SetSuspended { .. }
                 | ConsortiumAction::ActivateRules { .. }
                 | ConsortiumAction::SetReferenceLimits { .. } => return None,
             },

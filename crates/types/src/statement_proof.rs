@@ -162,11 +162,16 @@ pub struct StatementCertificate {
 }
 
 impl StatementCertificate {
-    /// Verifies that f + 1 distinct members signed the summary.
+    /// Verifies that f + 1 distinct members signed the summary, with keys that outlasted its period.
     pub fn verify_signatures(&self, committee: &Committee) -> Result<(), StatementError> {
         let (digest, threshold) =
             (self.summary.compute_digest(&committee.cluster_id), committee.get_weak_quorum());
-        let is_valid = committee.verify_set_strictly(digest, &self.signatures, threshold);
+        let end_time = match self.summary.period {
+            Period::Day(_) => 0,
+            Period::Time { until, .. } => until,
+        };
+        let is_valid = (committee.list_since(self.summary.closing_height, end_time))
+            .any(|signers| signers.verify_set_strictly(digest, &self.signatures, threshold));
         is_valid.then_some(()).ok_or(StatementError::InvalidSignatures { threshold })
     }
 }

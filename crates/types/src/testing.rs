@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use crate::{
-    AccountRange, Committee, Digest, Genesis, Hasher, Keyring, Member, Parameters, PublicKey,
-    ReplicaId, Signature, SignatureCheck, SignatureScheme, Signer, hash_bytes, hash_value,
+    AccountRange, Approval, Committee, ConsortiumAction, ConsortiumProposal, ConsortiumRequest,
+    Digest, Genesis, Hasher, KeyReplacement, KeyRole, Keyring, Member, Micros, NewAdminKey, NewKey,
+    NewReplicaKeys, Operation, Parameters, PublicKey, ReplicaId, Signable, Signature,
+    SignatureCheck, SignatureScheme, Signer, hash_bytes, hash_value,
 };
 
 /// A forgeable scheme that costs one hash. It still rejects a signature on another digest or by another key.
@@ -82,18 +84,55 @@ impl TestCluster {
         Self { committee: Arc::new(genesis.create_committee(scheme)), genesis: Arc::new(genesis) }
     }
 
-    /// Returns the keyring of replica `own_id`.
+    /// Returns the keyring of replica `own_id`, with the key that `committee` names.
     pub fn create_keyring(&self, own_id: ReplicaId) -> Keyring {
-        Keyring {
+        let create_candidate = |index| Keyring {
             committee: self.committee.clone(),
             own_id,
-            signer: self.create_signer("signing", own_id, 0),
-        }
+            signer: self.create_signer("signing", own_id, index),
+        };
+        let mut successors = (1..=self.committee.get_change_count()).map(create_candidate);
+        successors.find(Keyring::has_current_key).unwrap_or_else(|| create_candidate(0))
     }
 
     /// Returns the signer for the arguments of [`derive_seed`].
     pub fn create_signer(&self, role: &str, bank: ReplicaId, index: u32) -> Arc<dyn Signer> {
         self.committee.scheme.create_signer(&derive_seed(role, bank, index))
+    }
+
+    /// Replaces the three keys `index - 1` of `bank` with its keys `index`, and revokes the
+    /// terminals that the genesis does not list.
+    pub fn create_key_replacement(&self, bank: ReplicaId, index: u32) -> KeyReplacement {
+        let create_key = |role: KeyRole| {
+            let [old, new] =
+                [index - 1, index].map(|index| self.create_signer(&role.to_string(), bank, index));
+            NewKey::sign(&*new, &self.committee.cluster_id, bank, role, old.get_public_key())
+        };
+        let [admin_key, signing_key, transport_key] =
+            [KeyRole::Admin, KeyRole::Signing, KeyRole::Transport].map(create_key);
+        KeyReplacement {
+            bank,
+            admin: Some(NewAdminKey { admin_key, revoke_terminals_from: 1 }),
+            replica: Some(NewReplicaKeys { signing_key, transport_key }),
+        }
+    }
+
+    /// Returns `action` with the approvals of `admins`. It never expires.
+    pub fn approve_action(
+        &self,
+        action: ConsortiumAction,
+        nonce: u64,
+        admins: impl IntoIterator<Item = Arc<dyn Signer>>,
+    ) -> Operation {
+        let proposal = ConsortiumProposal { action, nonce, expires_at: Micros::MAX };
+        let digest = proposal.compute_digest(&self.committee.cluster_id);
+        let approvals = (admins.into_iter())
+            .map(|admin| Approval {
+                key: admin.get_public_key(),
+                signature: admin.sign_digest(&digest),
+            })
+            .collect();
+        Operation::Consortium(Box::new(ConsortiumRequest { proposal, approvals }))
     }
 }
 

@@ -162,7 +162,13 @@ fn block_certificates_follow_the_strict_rule() {
     let cluster_id = Digest([4; 32]);
     for (torsion, expected) in [(EIGHT_TORSION[0], true), (EIGHT_TORSION[1], false)] {
         let check = sign_with_torsion(header.compute_digest(&cluster_id), Scalar::ONE, torsion);
-        let committee = Committee { cluster_id, keys: vec![check.key], scheme: Arc::new(Ed25519) };
+        let committee = Committee {
+            cluster_id,
+            keys: vec![check.key],
+            scheme: Arc::new(Ed25519),
+            validity_before_us: 0,
+            handover: None,
+        };
         let certificate =
             BlockCertificate { header: header.clone(), signatures: vec![(0, check.signature)] };
         assert_eq!(certificate.verify_signatures(&committee), expected);

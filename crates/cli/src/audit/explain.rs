@@ -17,7 +17,7 @@ pub struct ExplainArguments {
 }
 
 pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit> {
-    let (genesis, committee, mut reader) = arguments.source.open_history()?;
+    let (genesis, history, mut reader) = arguments.source.open_history()?;
     reader.seek_height(reader.get_last_height());
     let latest = reader.next().context("the history holds no block yet")??;
     let latest_epoch = latest.block.header.epoch;
@@ -45,7 +45,7 @@ pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit
     let stored = stored.with_context(|| {
         format!("the decision for epoch {epoch} is pruned or not yet made; the newest stored block is in epoch {latest_epoch}")
     })?;
-    if let Err(error) = verify_block(&committee, &stored) {
+    if let Err(error) = verify_block(history.get_committee(), &stored) {
         printer.print_error(&error);
         return Ok(Exit::Invalid);
     }

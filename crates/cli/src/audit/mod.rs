@@ -1,5 +1,5 @@
 //! `audit` and `explain`. They read a replica's history from its disk, also while it runs, and
-//! trust only the genesis.
+//! trust only the genesis: later keys come with certified changes.
 
 mod decisions;
 mod explain;
@@ -7,14 +7,16 @@ mod payloads;
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
 use wulan_node::Home;
 use wulan_storage::{HistoryReader, StoredBlock};
-use wulan_types::{Committee, Digest, Ed25519, Genesis, Height, Signable, hash_chunk};
+use wulan_types::{
+    CertifiedChange, Committee, Digest, Genesis, Height, KeyHistory, Signable, SnapshotCertificate,
+    hash_chunk,
+};
 
 use self::decisions::DecisionAudit;
 pub use self::explain::{ExplainArguments, run_explain};
@@ -35,12 +37,15 @@ pub struct AuditArguments {
 }
 
 impl AuditArguments {
-    pub fn open_history(&self) -> Result<(Genesis, Arc<Committee>, HistoryReader)> {
+    pub fn open_history(&self) -> Result<(Genesis, KeyHistory, HistoryReader)> {
         let (config, genesis) = Home::read_public_files(&self.home.home_directory)?;
-        let data_directory = config.data_directory.unwrap_or_default();
-        let archive_directory = self.archive_directory.clone().or(config.storage.archive_directory);
+        let data_directory = config.data_directory.clone().unwrap_or_default();
+        let archive_directory =
+            self.archive_directory.clone().or(config.storage.archive_directory.clone());
         let reader = HistoryReader::open(&data_directory, archive_directory.as_deref())?;
-        let committee = Arc::new(genesis.create_committee(Arc::new(Ed25519)));
+        // A replica stores a change before any later certificate, so this covers all of `reader`.
+        let history = Home::read_key_history(&self.home.home_directory, &config, &genesis)?;
+        let committee = history.get_committee().clone();
         ensure!(
             reader.get_cluster_id() == committee.cluster_id,
             "{} belongs to cluster {}, but the genesis has digest {}",
@@ -48,7 +53,7 @@ impl AuditArguments {
             reader.get_cluster_id(),
             committee.cluster_id
         );
-        Ok((genesis, committee, reader))
+        Ok((genesis, history, reader))
     }
 }
 
@@ -71,6 +76,7 @@ struct AuditTotals {
     entry_count: u64,
     batch_count: u64,
     snapshot_count: u64,
+    key_change_count: u32,
     decision_count: u64,
     version_1_decision_count: u64,
     last_height: Height,
@@ -101,6 +107,10 @@ impl AuditTotals {
             self.snapshot_count,
             self.decision_count
         );
+        if self.key_change_count > 0 {
+            text +=
+                &format!("\n  followed  {} changes of keys or addresses", self.key_change_count);
+        }
         text += &self.payloads.format_lines();
         for gap in self.missing_heights.iter().take(MAX_PRINTED_GAPS) {
             text += &format!("\n  missing   heights {} to {}", gap.start(), gap.end());
@@ -113,7 +123,7 @@ impl AuditTotals {
 }
 
 struct Audit {
-    committee: Arc<Committee>,
+    history: KeyHistory,
     decisions: DecisionAudit,
     /// The digest of the header at `totals.last_height`.
     last_digest: Digest,
@@ -123,23 +133,32 @@ struct Audit {
 impl Audit {
     fn check_history(&mut self, mut reader: HistoryReader) -> Result<()> {
         // A running replica soon deletes its snapshots, so they come first.
-        self.check_snapshots(&reader)?;
+        let snapshots = reader.list_snapshots()?;
+        self.check_chunks(&reader, &snapshots)?;
         while let Some(stored) = reader.next() {
             self.check_block(&reader, &stored?)?;
+        }
+        // Only now are all key changes known, even if their file is lost.
+        for snapshot in snapshots {
+            ensure!(
+                snapshot.verify_signatures(self.history.get_committee()),
+                "the snapshot at height {} lacks a valid certificate",
+                snapshot.manifest.height
+            );
         }
         self.totals.skip_to(reader.get_last_height().max(1) + 1);
         Ok(reader.verify_recent_log()?)
     }
 
-    fn check_snapshots(&mut self, reader: &HistoryReader) -> Result<()> {
-        'snapshots: for snapshot in reader.list_snapshots()? {
+    fn check_chunks(
+        &mut self,
+        reader: &HistoryReader,
+        snapshots: &[SnapshotCertificate],
+    ) -> Result<()> {
+        'snapshots: for snapshot in snapshots {
             let height = snapshot.manifest.height;
-            ensure!(
-                snapshot.verify_signatures(&self.committee),
-                "the snapshot at height {height} lacks a valid certificate"
-            );
             for (index, digest) in (0..).zip(&snapshot.manifest.chunk_digests) {
-                let chunk = reader.read_chunk(&snapshot, index);
+                let chunk = reader.read_chunk(snapshot, index);
                 let chunk = chunk
                     .with_context(|| format!("the snapshot at height {height} is unreadable"))?;
                 let Some(chunk) = chunk else { continue 'snapshots };
@@ -154,9 +173,14 @@ impl Audit {
     }
 
     fn check_block(&mut self, reader: &HistoryReader, stored: &StoredBlock) -> Result<()> {
-        verify_block(&self.committee, stored)?;
+        verify_block(self.history.get_committee(), stored)?;
+        if let Some(change) = CertifiedChange::from_block(&stored.block, &stored.certificate) {
+            self.history.add_change(&change)?;
+        }
+        self.totals.key_change_count = self.history.get_change_count();
         let (header, totals) = (&stored.block.header, &mut self.totals);
-        let (height, digest) = (header.height, header.compute_digest(&self.committee.cluster_id));
+        let (height, digest) =
+            (header.height, header.compute_digest(&self.history.get_committee().cluster_id));
         if height == totals.last_height {
             ensure!(
                 digest == self.last_digest,
@@ -192,12 +216,13 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
         #[serde(flatten)]
         totals: &'a AuditTotals,
     }
-    let (genesis, committee, reader) = arguments.open_history()?;
+    let (genesis, history, reader) = arguments.open_history()?;
+    let committee = history.get_committee().get_at_epoch(0);
     let mut audit = Audit {
         decisions: DecisionAudit::new(&genesis, committee.clone()),
         last_digest: committee.cluster_id,
         totals: AuditTotals::default(),
-        committee,
+        history,
     };
     let result = audit.check_history(reader);
     let totals = &audit.totals;

@@ -6,7 +6,6 @@ mod json_format;
 mod replay;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -14,7 +13,7 @@ use serde_json::json;
 use wulan_client::ClientError;
 use wulan_node::get_unix_time;
 use wulan_types::{
-    Day, Ed25519, Genesis, Micros, PageScope, Period, Posting, PostingVerifier, Refusal,
+    Committee, Day, Genesis, Micros, PageScope, Period, Posting, PostingVerifier, Refusal,
     StatementCertificate, StatementSummary,
 };
 
@@ -201,10 +200,10 @@ fn report_replay_error(error: anyhow::Error, printer: Printer) -> Result<Exit> {
 pub fn run_rebuild(arguments: RebuildArguments, printer: Printer) -> Result<Exit> {
     let RebuildArguments { scope, genesis, history, export } = arguments;
     let period = export.get_period()?.context("--day or --from is required")?;
-    let genesis = genesis.read_genesis()?;
-    check_bank(&genesis, scope.get_bank())?;
+    let cluster = genesis.open_cluster()?;
+    check_bank(cluster.get_genesis(), scope.get_bank())?;
     let writer = StatementWriter::new(export.output.as_deref(), printer)?;
-    let mut replay = history.open_replay(&genesis)?.context("--home is required")?;
+    let mut replay = history.open_replay(&cluster)?.context("--home is required")?;
     let rebuild = || {
         let summary = replay.compute_summary(scope, period)?;
         let certificate = StatementCertificate { summary, signatures: Vec::new() };
@@ -233,25 +232,27 @@ impl StatementCheck {
         Ok(self.verifier.add_posting(posting)?)
     }
 
-    fn verify_signatures(&self, genesis: &Genesis) -> Result<()> {
+    fn verify_signatures(&self, committee: &Committee) -> Result<()> {
         ensure!(
             !self.certificate.signatures.is_empty(),
             "the statement has no signatures; verify a rebuilt one with --home or --archive-directory"
         );
-        Ok(self.certificate.verify_signatures(&genesis.create_committee(Arc::new(Ed25519)))?)
+        self.certificate
+            .verify_signatures(committee)
+            .map_err(|error| anyhow::anyhow!("{error}; `wulan members` fetches new keys"))
     }
 }
 
 pub fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<Exit> {
     let VerifyArguments { path, genesis, history } = arguments;
-    let genesis = genesis.read_genesis()?;
-    let replay = history.open_replay(&genesis)?;
+    let cluster = genesis.open_cluster()?;
+    let replay = history.open_replay(&cluster)?;
     let file =
         std::fs::File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let verify_file = || {
-        let check = read_statement_file(file, &genesis)?;
+        let check = read_statement_file(file, cluster.get_genesis())?;
         if replay.is_none() {
-            check.verify_signatures(&genesis)?;
+            check.verify_signatures(&cluster.get_committee())?;
         }
         check.verifier.verify_totals()?;
         anyhow::Ok(check)

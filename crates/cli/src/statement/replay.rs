@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use wulan_client::Cluster;
 use wulan_node::Home;
 use wulan_storage::BlockReader;
 use wulan_types::{
-    BankAction, Block, BlockCertificate, Committee, Digest, Ed25519, Genesis, Height, Operation,
-    Outcome, Page, PageScope, Period, Posting, PostingVerifier, Signable, StatementSummary,
+    BankAction, Block, BlockCertificate, CertifiedChange, Digest, Genesis, Height, KeyHistory,
+    Operation, Outcome, Page, PageScope, Period, Posting, PostingVerifier, Signable,
+    StatementSummary,
 };
 
 #[derive(Args)]
@@ -35,12 +37,12 @@ impl std::fmt::Display for InvalidHistory {
 
 pub(super) struct Replay<'a> {
     genesis: &'a Genesis,
-    committee: Committee,
+    history: KeyHistory,
     reader: BlockReader,
 }
 
 impl HistoryArguments {
-    pub(super) fn open_replay<'a>(&self, genesis: &'a Genesis) -> Result<Option<Replay<'a>>> {
+    pub(super) fn open_replay<'a>(&self, cluster: &'a Cluster) -> Result<Option<Replay<'a>>> {
         let (mut data_directory, mut archive_directory) = (None, self.archive_directory.clone());
         if let Some(home) = &self.home {
             let (config, _) = Home::read_public_files(home)?;
@@ -50,7 +52,8 @@ impl HistoryArguments {
             return Ok(None);
         }
         let reader = BlockReader::open(data_directory.as_deref(), archive_directory.as_deref())?;
-        Ok(Some(Replay { genesis, committee: genesis.create_committee(Arc::new(Ed25519)), reader }))
+        let history = KeyHistory::clone(&cluster.get_key_history());
+        Ok(Some(Replay { genesis: cluster.get_genesis(), history, reader }))
     }
 }
 
@@ -110,12 +113,16 @@ impl Replay<'_> {
         let mut is_known = genesis_balance.is_some();
         let mut summary =
             StatementSummary::new(scope, period, (0, 0), genesis_balance.unwrap_or(0));
-        let (mut parent, mut open_day) = (self.committee.cluster_id, 1);
+        let cluster_id = self.history.get_committee().cluster_id;
+        let (mut parent, mut open_day) = (cluster_id, 1);
         let certificate = loop {
             let height = summary.closing_height + 1;
             let (block, certificate) = self.read_block(height)?;
             verify_link(&block, parent).context(InvalidHistory)?;
-            parent = block.header.compute_digest(&self.committee.cluster_id);
+            if let Some(change) = CertifiedChange::from_block(&block, &certificate) {
+                self.history.add_change(&change).context(InvalidHistory)?;
+            }
+            parent = block.header.compute_digest(&cluster_id);
             let is_before_period = match period {
                 Period::Day(day) => open_day < day,
                 Period::Time { until, .. } if block.header.ledger_time >= until => {
@@ -136,8 +143,8 @@ impl Replay<'_> {
                 None => {}
             }
         };
-        let is_certified = certificate.header.compute_digest(&self.committee.cluster_id) == parent
-            && certificate.verify_signatures(&self.committee);
+        let is_certified = certificate.header.compute_digest(&cluster_id) == parent
+            && certificate.verify_signatures(self.history.get_committee());
         if !is_certified {
             let error =
                 anyhow::anyhow!("block {} lacks a valid certificate", certificate.header.height);
@@ -165,7 +172,7 @@ impl Replay<'_> {
         summary: &StatementSummary,
         mut write_posting: impl FnMut(&Posting) -> Result<()>,
     ) -> Result<()> {
-        let mut verifier = PostingVerifier::new(self.committee.cluster_id, summary);
+        let mut verifier = PostingVerifier::new(self.history.get_committee().cluster_id, summary);
         for height in summary.opening_height + 1..=summary.closing_height {
             for posting in list_postings(&self.read_block(height)?.0, summary.scope) {
                 verifier.add_posting(&posting).context(InvalidHistory)?;

@@ -143,6 +143,12 @@ impl Testnet {
         kill_process(Pid::from_raw(self.description.process_ids[bank]).unwrap(), signal).unwrap();
     }
 
+    /// Kills the replica unless it has ended, and waits until the testnet has collected the process.
+    pub fn kill_replica(&self, bank: usize) {
+        _ = kill_process(Pid::from_raw(self.description.process_ids[bank]).unwrap(), Signal::KILL);
+        wait_until("the replica has ended", || !self.is_replica_running(bank));
+    }
+
     pub fn is_replica_running(&self, bank: usize) -> bool {
         test_kill_process(Pid::from_raw(self.description.process_ids[bank]).unwrap()).is_ok()
     }

@@ -8,6 +8,7 @@ mod deployment;
 mod harness;
 mod history;
 mod idle;
+mod members;
 mod operator;
 mod payments;
 mod ports;

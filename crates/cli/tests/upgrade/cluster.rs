@@ -96,7 +96,13 @@ impl Cluster {
             let mut config = home.config.replica;
             config.upgrade_absent_members.extend(&self.absent_members);
             let nonce = Digest(rand::random());
-            let setup = Setup { genesis: home.genesis, keyring: keyring.clone(), config, nonce };
+            let setup = Setup {
+                genesis: home.genesis,
+                keyring: keyring.clone(),
+                key_changes: Vec::new(),
+                config,
+                nonce,
+            };
             let mut recovery = Recovery::new(setup, disk.get_snapshot(), &*storage);
             let summary =
                 disk.replay_records(&mut |record| recovery.replay_record(record)).unwrap();
@@ -257,6 +263,7 @@ impl Cluster {
                 self.pass_event(bank, Event::JobFinished(result));
             }
             Action::SetAdmission(_) => {}
+            Action::SetCommittee(_) | Action::SetKeyHistory(_) => panic!("no key changes"),
             Action::Stop(reason) => panic!("replica {bank} stopped: {reason}"),
         }
     }

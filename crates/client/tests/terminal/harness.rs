@@ -150,7 +150,9 @@ pub fn run_script(
                             schedule(now + delay, step);
                         }
                     }
-                    Output::Send { .. } => unreachable!("the load holds no queries"),
+                    Output::Send { message: ClientMessage::Query(signed), .. } => {
+                        assert_eq!(signed.query.kind, QueryKind::KeyChanges { known_count: 0 })
+                    }
                     Output::Complete { ticket, completion } => {
                         let submitted_at = submission_times[&ticket];
                         trace.completions.push((submitted_at, now - submitted_at, completion));

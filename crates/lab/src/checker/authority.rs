@@ -4,8 +4,10 @@ use std::collections::{HashMap, HashSet};
 
 use wulan_types::{
     AccountId, BankAction, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Day, Genesis,
-    Micros, Operation, Permissions, PublicKey, Rejection, ReplicaId, get_quorum,
+    KeyReplacement, Micros, Operation, Permissions, PublicKey, Rejection, ReplicaId, get_quorum,
 };
+
+use super::members::MemberModel;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
@@ -17,6 +19,8 @@ enum Role {
 pub(super) struct AuthorityModel {
     keys: HashMap<PublicKey, (ReplicaId, Role)>,
     restrictions: HashMap<PublicKey, Permissions>,
+    enrolment_times: HashMap<PublicKey, Micros>,
+    members: MemberModel,
     open_day: Day,
     /// Whether the current block has closed `open_day`.
     is_day_ending: bool,
@@ -34,6 +38,8 @@ impl AuthorityModel {
         Self {
             keys: keys.collect(),
             restrictions: HashMap::new(),
+            enrolment_times: HashMap::new(),
+            members: MemberModel::new(genesis),
             open_day: 1,
             is_day_ending: false,
             quorum,
@@ -44,6 +50,23 @@ impl AuthorityModel {
     /// Returns the bank of `key`, unless the key is unknown or revoked.
     pub fn get_bank(&self, key: &PublicKey) -> Option<ReplicaId> {
         self.keys.get(key).filter(|(_, role)| *role != Role::Revoked).map(|&(bank, _)| bank)
+    }
+
+    pub fn is_suspended(&self, bank: ReplicaId) -> bool {
+        self.members.suspended_banks.contains(&bank)
+    }
+
+    /// Returns whether the suspension of `bank` forbids its `operation`.
+    pub fn is_forbidden(&self, bank: ReplicaId, operation: &Operation) -> bool {
+        use BankAction::{RevokeTerminal, SetFrozen};
+        self.is_suspended(bank)
+            && match operation {
+                Operation::Balance { .. } => false,
+                Operation::Bank(action) => {
+                    !matches!(**action, RevokeTerminal { .. } | SetFrozen { is_frozen: true, .. })
+                }
+                _ => true,
+            }
     }
 
     pub fn get_permissions(&self, key: &PublicKey) -> Permissions {
@@ -81,10 +104,18 @@ impl AuthorityModel {
     }
 
     /// Records the effect of a valid `operation` on keys and proposals.
-    pub fn apply_operation(&mut self, signer: &PublicKey, operation: &Operation) {
+    pub fn apply_operation(
+        &mut self,
+        ledger_time: Micros,
+        signer: &PublicKey,
+        operation: &Operation,
+    ) {
         let Some(bank) = self.get_bank(signer) else { return };
+        let enrolled_key = operation.get_enrolment().map(|enrolment| enrolment.terminal);
+        self.enrolment_times.extend(enrolled_key.zip(Some(ledger_time)));
         match operation {
             Operation::Bank(action) => match **action {
+                BankAction::SetAddresses(ref new) => self.members.set_addresses(bank, new),
                 BankAction::EnrolRestricted { enrolment, permissions } => {
                     self.keys.insert(enrolment.terminal, (bank, Role::Terminal));
                     self.restrictions.insert(enrolment.terminal, permissions);
@@ -102,9 +133,35 @@ impl AuthorityModel {
                 self.is_day_ending |=
                     matches!(request.proposal.action, ConsortiumAction::CloseDay { .. });
                 self.applied_proposals.push(request.proposal.clone());
+                match request.proposal.action {
+                    ConsortiumAction::ReplaceKeys(ref replacement) => {
+                        self.replace_keys(replacement)
+                    }
+                    ConsortiumAction::SetSuspended { bank, is_suspended } => {
+                        let banks = &mut self.members.suspended_banks;
+                        _ = if is_suspended { banks.insert(bank) } else { banks.remove(&bank) };
+                    }
+                    _ => {}
+                }
             }
             _ => {}
         }
+    }
+
+    fn replace_keys(&mut self, replacement: &KeyReplacement) {
+        self.members.replace_keys(replacement);
+        for (_, new) in replacement.list_keys() {
+            self.keys.entry(new.old_key).or_insert((replacement.bank, Role::Revoked)).1 =
+                Role::Revoked;
+        }
+        let Some(admin) = replacement.admin else { return };
+        for (key, (bank, role)) in &mut self.keys {
+            let enrolled_at = self.enrolment_times.get(key).copied().unwrap_or(0);
+            if *bank == replacement.bank && enrolled_at >= admin.revoke_terminals_from {
+                *role = Role::Revoked;
+            }
+        }
+        self.keys.insert(admin.admin_key.key, (replacement.bank, Role::Admin));
     }
 
     fn list_bank_defects(
@@ -122,6 +179,7 @@ impl AuthorityModel {
                 (account.bank != bank, Rejection::NotAuthorized),
                 (get_balance(account).is_none(), Rejection::UnknownAccount),
             ],
+            BankAction::SetAddresses(ref new) => self.members.list_address_defects(bank, new),
             BankAction::EnrolTerminal { .. } => vec![(true, Rejection::ProofRequired)],
             BankAction::Enrol(enrolment) => {
                 let known = self.keys.get(&enrolment.terminal);
@@ -171,6 +229,13 @@ impl AuthorityModel {
             (self.applied_proposals.contains(proposal), Rejection::AlreadyExists),
             (ledger_time > proposal.expires_at, Rejection::ProposalExpired),
         ];
+        if let Some(replacement) = request.get_key_replacement() {
+            let is_registered = |key: &PublicKey| self.keys.contains_key(key);
+            defects.extend(self.members.list_replacement_defects(replacement, is_registered));
+        }
+        if let ConsortiumAction::SetSuspended { bank, .. } = proposal.action {
+            defects.push((!self.members.has_bank(bank), Rejection::InvalidArgument));
+        }
         if let ConsortiumAction::CloseDay { day, not_before } = proposal.action {
             defects.extend([
                 (day != self.open_day || self.is_day_ending, Rejection::WrongDay),

@@ -7,6 +7,7 @@
 
 mod authority;
 mod chain;
+mod members;
 mod model;
 mod receipts;
 mod references;

@@ -13,7 +13,7 @@ use super::references::ReferenceModel;
 use super::{ViolationKind, Violations};
 
 /// The most outcomes that can be right for one request.
-const OUTCOME_COUNT: usize = 8;
+const OUTCOME_COUNT: usize = 9;
 
 pub(super) struct LedgerModel<'a> {
     genesis: &'a Genesis,
@@ -91,6 +91,9 @@ impl<'a> LedgerModel<'a> {
                 let RequestId { terminal, created_at, nonce } = entry.id;
                 self.executions.entry((terminal, nonce)).or_default().push(created_at);
                 let expected_outcomes = match &entry.operation {
+                    operation if self.authority.is_forbidden(bank, operation) => {
+                        [Some(Outcome::Rejected(Rejection::BankSuspended)); OUTCOME_COUNT]
+                    }
                     Operation::Bank(_) | Operation::Consortium(_) => {
                         self.execute_administration(ledger_time, entry)
                     }
@@ -140,7 +143,7 @@ impl<'a> LedgerModel<'a> {
                 self.get_balance(account)
             });
         if rejections.is_empty() {
-            self.authority.apply_operation(signer, operation);
+            self.authority.apply_operation(ledger_time, signer, operation);
             return [self.apply_administration(operation); OUTCOME_COUNT];
         }
         std::array::from_fn(|index| rejections.get(index).copied().map(Outcome::Rejected))
@@ -162,6 +165,7 @@ impl<'a> LedgerModel<'a> {
                 BankAction::EnrolTerminal { .. }
                 | BankAction::Enrol(_)
                 | BankAction::EnrolRestricted { .. }
+                | BankAction::SetAddresses(_)
                 | BankAction::RevokeTerminal { .. } => {}
             },
             Operation::Consortium(request) => match request.proposal.action {
@@ -180,6 +184,8 @@ impl<'a> LedgerModel<'a> {
                 ConsortiumAction::SetProtocolRules(_)
                 | ConsortiumAction::CloseDay { .. }
                 | ConsortiumAction::PinReplication(_)
+                | ConsortiumAction::ReplaceKeys(_)
+                | ConsortiumAction::SetSuspended { .. }
                 | ConsortiumAction::ActivateRules { .. } => {}
             },
             Operation::Transfer { .. }
@@ -249,6 +255,7 @@ impl<'a> LedgerModel<'a> {
             (balance.is_none() || has_unknown_payee, Rejection::UnknownAccount),
             (to == Some(from), Rejection::SameAccount),
             (amount == Some(0), Rejection::InvalidAmount),
+            (to.is_some_and(|to| self.authority.is_suspended(to.bank)), Rejection::BankSuspended),
             (is_frozen, Rejection::AccountFrozen),
             (balance.is_some() && amount > balance, Rejection::InsufficientFunds),
         ]

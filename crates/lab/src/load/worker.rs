@@ -230,7 +230,7 @@ impl Worker {
         resolution: Resolution,
     ) {
         record.answered_at = get_unix_time();
-        let cluster_id = &self.shared.cluster.get_committee().cluster_id;
+        let cluster_id = self.shared.cluster.get_id();
         record.answer = match resolution {
             _ if record.answered_at >= self.shared.drain_deadline => Answer::Unanswered,
             Resolution::Saved(receipt) => Answer::from_receipt(request, &receipt, cluster_id),

@@ -199,6 +199,7 @@ impl Plan {
         }
         for replica_id in self.placement.list_local_replicas() {
             let secrets = ReplicaSecrets {
+                bank: None,
                 signing_seed: derive_seed("signing", replica_id, 0),
                 transport_seed: derive_seed("transport", replica_id, 0),
             };

@@ -51,6 +51,10 @@ impl CustodyCheck {
         }
     }
 
+    pub fn set_committee(&mut self, committee: Arc<Committee>) {
+        self.committee = committee;
+    }
+
     /// Returns whether the full form of the partially replicated batch `id` is valid.
     pub fn is_valid_batch(&self, id: &BatchId) -> bool {
         self.valid_batches.contains(id)

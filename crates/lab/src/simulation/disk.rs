@@ -31,6 +31,7 @@ pub(super) type Archive = BTreeMap<Height, Arc<StoredBlock>>;
 
 #[derive(Clone, Default)]
 pub(super) struct DiskContents {
+    pub key_history: Option<Arc<wulan_types::KeyHistory>>,
     pub synced_records: Vec<Record>,
     pub snapshot: Option<SnapshotCertificate>,
     /// The highest block among the synced records.

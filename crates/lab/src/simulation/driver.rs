@@ -9,6 +9,7 @@ use wulan_types::{ClientMessage, Record, ServerMessage, decode, encode};
 
 use super::check::{CheckResult, require};
 use super::cpu::{EVENT_COST, JOB_COST, PACKET_COST};
+use super::key_changes::apply_key_history;
 use super::machine::PendingCrash;
 use super::queue::{MachineIndex, ProcessEvent, TerminalEvent};
 use super::routing::Router;
@@ -157,10 +158,17 @@ fn perform_action(
             world.machines[index].history.push((world.queue.now, block));
         }
         Action::Stop(reason) => {
-            require!(!world.plan.next_rules.is_empty(), "stops: {reason}");
+            let machine = &world.machines[index];
+            let is_retired = world.get_pinned_index(index, machine.id) > machine.key_index;
+            require!(is_retired || !world.plan.next_rules.is_empty(), "stops: {reason}");
             world.counts.stops.push((world.machines[index].id, reason));
             world.kill_process(index, false);
         }
+        Action::SetCommittee(committee) => world.machines[index]
+            .process
+            .iter_mut()
+            .for_each(|own| own.committee = committee.clone()),
+        Action::SetKeyHistory(history) => apply_key_history(world, index, history)?,
         Action::Run(job) => {
             world.machines[index].cpu.charge_background(JOB_COST);
             let delay = world.sample_duration(world.plan.noise.mean_job_us);
@@ -179,7 +187,8 @@ fn start_verification(world: &mut World, index: MachineIndex, work: MemberWork) 
 
 /// Passes the result to the replica, and suspends the sender of an invalid signature.
 fn finish_verification(world: &mut World, index: MachineIndex, work: MemberWork) -> CheckResult {
-    let (committee, member, mut checks) = (&world.keys.committee, work.get_member(), Vec::new());
+    let Some(process) = &world.machines[index].process else { return Ok(()) };
+    let (committee, member, mut checks) = (&process.committee, work.get_member(), Vec::new());
     let is_valid = work.add_checks(committee, &mut checks) && committee.scheme.verify_all(&checks);
     if !is_valid
         && !world.plan.skips_suspension
@@ -201,7 +210,9 @@ fn append_record(world: &mut World, index: MachineIndex, mut record: Record) -> 
     match &mut record {
         Record::Block(block) => {
             machine.cpu.charge_execution(world.queue.now, block.entries.len());
-            *block = world.invariants.check_block(block)?
+            *block = world.invariants.check_block(block)?;
+            world.keys.committee = world.invariants.get_committee().clone();
+            world.custody.set_committee(world.keys.committee.clone());
         }
         Record::Standing { is_rejoining: false } => machine.has_state_loss = false,
         Record::Standing { is_rejoining: true } => require!(

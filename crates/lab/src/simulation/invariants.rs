@@ -39,6 +39,7 @@ pub struct FirstProposal {
 }
 
 pub(super) struct Invariants {
+    /// With the key changes of `chain`.
     committee: Arc<Committee>,
     /// The one chain, with each header's digest. It grows when any replica executes a block.
     pub chain: Vec<(Arc<Block>, Digest)>,
@@ -88,6 +89,10 @@ impl Invariants {
             decision_slot: None,
             past_faulty_members: 0,
         }
+    }
+
+    pub fn get_committee(&self) -> &Arc<Committee> {
+        &self.committee
     }
 
     pub fn get_block(&self, height: Height) -> Option<&(Arc<Block>, Digest)> {
@@ -179,7 +184,10 @@ impl Invariants {
             let earlier = self.decision_slot.replace(header.slot);
             require!(earlier.is_none(), "decided twice in epoch {}", header.epoch);
             self.configurations.push(record.decision.configuration.clone());
-            must_end |= !record.input.alarms.is_empty();
+            must_end |= !record.input.alarms.is_empty() || record.input.key_change.is_some();
+            if let Some(change) = &record.input.key_change {
+                self.committee = self.committee.create_successor(header, change).into();
+            }
         }
         must_end |= header.slot
             >= self.decision_slot.map_or(block_count, |slot| block_count.min(slot + overlap));

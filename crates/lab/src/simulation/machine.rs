@@ -29,6 +29,8 @@ pub(super) struct Process {
     pub reached_at: Vec<Micros>,
     /// The peers whose links are closed after an invalid signature.
     pub offenders: Offenders,
+    /// Verifies batches.
+    pub committee: Arc<wulan_types::Committee>,
     /// The events that arrived during a pause.
     pub deferred_events: Vec<ProcessEvent>,
     /// The open connections, with the time at which each completes its handshake.
@@ -64,6 +66,10 @@ pub(super) struct Machine {
     pub process: Option<Process>,
     /// Counts the machine's crashes.
     pub generation: u32,
+    /// The index of the replica's signing and transport keys.
+    pub key_index: u32,
+    /// How many changes the links of the latest process have followed.
+    pub known_change_count: usize,
     pub disk: Disk,
     pub cpu: Cpu,
     /// The latest time for which a busy CPU has scheduled a wake-up.

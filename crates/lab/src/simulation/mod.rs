@@ -16,6 +16,7 @@ mod driver;
 mod event_loop;
 mod hardware;
 mod invariants;
+mod key_changes;
 mod links;
 mod machine;
 mod outcome;
@@ -36,7 +37,9 @@ pub use command::{SimulateArguments, run_simulate, simulate_scenario};
 pub use hardware::Hardware;
 pub use invariants::FirstProposal;
 pub use outcome::{Coverage, RunOutcome, run_plan, run_scripted_plan};
-pub use plan::{Disruption, DisruptionKind, NEVER, Noise, Plan, Traffic};
+pub use plan::{
+    ChangeKind, Disruption, DisruptionKind, NEVER, Noise, Plan, PlannedChange, Traffic,
+};
 pub(crate) use queue::UNIX_START;
 pub use sampling::{SampleOptions, sample_plan};
 pub use script::Transit;

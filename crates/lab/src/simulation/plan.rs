@@ -44,6 +44,29 @@ pub struct Plan {
     /// A process of such a replica that starts within its interval supports the next rules version.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub next_rules: Vec<(ReplicaId, std::ops::Range<Micros>)>,
+    /// Changes of keys and addresses, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<PlannedChange>,
+}
+
+/// One operation of a plan. It starts at `start`, or once the previous one is complete.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlannedChange {
+    pub start: Micros,
+    pub bank: ReplicaId,
+    pub kind: ChangeKind,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    Addresses,
+    /// Replaces all keys, and restarts the replica with them once the change is certified.
+    Rotation,
+    /// Replaces all keys of one of the f faulty members. Its replica restarts with them at once,
+    /// and is correct from then on. A thief uses the old keys wherever a link accepts them.
+    Theft,
 }
 
 /// The random imperfections of the machines. The last three end with the last phase.
@@ -212,6 +235,13 @@ impl Plan {
         self.scenario.validate_contents()
     }
 
+    /// Returns the index of the keys of `bank` after the first `change_count` changes.
+    pub(super) fn get_key_index(&self, bank: ReplicaId, change_count: usize) -> u32 {
+        let changes = self.changes.iter().take(change_count);
+        changes.filter(|change| change.bank == bank && change.kind != ChangeKind::Addresses).count()
+            as u32
+    }
+
     /// Runs the plan on `hardware`. The replicas' limits shrink by its `request_weight`.
     pub fn set_hardware(&mut self, hardware: Hardware) {
         self.hardware = hardware;
@@ -255,6 +285,7 @@ impl Plan {
             skips_startup: false,
             skips_suspension: false,
             next_rules: Vec::new(),
+            changes: Vec::new(),
             scenario,
         }
     }

@@ -36,7 +36,12 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    pub fn check_progress(&mut self, world: &mut World, terminals: &mut Terminals) -> CheckResult {
+    pub fn check_progress(
+        &mut self,
+        world: &mut World,
+        terminals: &mut Terminals,
+        open_change_count: usize,
+    ) -> CheckResult {
         check_availability(world)?;
         world.custody.check_payloads(world.queue.now, &world.machines, &world.archive)?;
         match world.stage {
@@ -45,7 +50,7 @@ impl Progress {
             _ => {}
         }
         let statuses = list_correct_statuses(world);
-        let open_count = terminals.count_open_submissions();
+        let open_count = terminals.count_open_submissions() + open_change_count;
         let is_settled = open_count == 0 && statuses.iter().all(|status| status.is_ready);
         let mut waiting_time = world.get_recovery_time();
         let missing_payload = match world.stage {

@@ -1,6 +1,7 @@
 //! Samples a short, hostile run from a seed. At most f replicas are Byzantine or lose their disks,
 //! and any number crash, pause or are cut off.
 
+mod changes;
 mod strategy;
 
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -139,6 +140,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         skips_startup: sampler.rng.random_bool(0.2) && !sampler.has_clock_jump,
         skips_suspension: sampler.rng.random_bool(0.5),
         next_rules: Vec::new(),
+        changes: sampler.sample_changes(&twins),
         disruptions: sampler.disruptions,
         adversary,
         stable_duration_us,

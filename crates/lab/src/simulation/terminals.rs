@@ -59,7 +59,9 @@ impl Terminals {
         self.terminals[index as usize].get_or_insert_with(|| {
             let signer = self.workload.create_signer(&HashScheme, index);
             let cluster = self.cluster.create_independent_view();
-            Box::new(Terminal::new(cluster, signer, self.workload.get_bank(index)))
+            let mut terminal = Terminal::new(cluster, signer, self.workload.get_bank(index));
+            terminal.set_unix_time(0, UNIX_START);
+            Box::new(terminal)
         })
     }
 
@@ -292,7 +294,7 @@ fn send_to_replica(
 ) {
     let (now, delay) = (world.queue.now, world.get_terminal_delay(terminal, replica));
     let bank = usize::from(world.workload.get_bank(terminal));
-    let target = world.find_peer_machine(bank, replica).unwrap_or(replica.into());
+    let target = world.select_twin(bank, replica).unwrap_or(replica.into());
     let machine = &mut world.machines[target];
     match &mut machine.process {
         _ if machine.isolation_count > 0 => {}

@@ -9,7 +9,10 @@ use wulan_client::ConnectionFailure;
 use wulan_node::Offenders;
 use wulan_replica::{Core, Event, Recovery, Setup};
 use wulan_types::testing::{HashScheme, TestCluster};
-use wulan_types::{Digest, Environment, LinkMeasurement, MILLISECOND, Micros, ReplicaId, SECOND};
+use wulan_types::{
+    Digest, Environment, KeyHistory, Keyring, LinkMeasurement, MILLISECOND, Micros, ReplicaId,
+    SECOND,
+};
 
 use super::custody::CustodyCheck;
 use super::disk::Archive;
@@ -146,18 +149,38 @@ impl<'a> World<'a> {
         source: MachineIndex,
         target: ReplicaId,
     ) -> Option<MachineIndex> {
+        (self.select_twin(source, target)).filter(|&peer| self.is_link_authenticated(source, peer))
+    }
+
+    /// Returns the index of the transport key that the links of `machine` require of `peer`.
+    pub fn get_pinned_index(&self, machine: MachineIndex, peer: ReplicaId) -> u32 {
+        self.plan.get_key_index(peer, self.machines[machine].known_change_count)
+    }
+
+    fn is_link_authenticated(&self, first: MachineIndex, second: MachineIndex) -> bool {
+        [(first, second), (second, first)].into_iter().all(|(verifier, prover)| {
+            let prover = &self.machines[prover];
+            self.get_pinned_index(verifier, prover.id) == prover.key_index
+        })
+    }
+
+    /// A twin has only the keys of the genesis.
+    pub fn select_twin(&self, source: MachineIndex, target: ReplicaId) -> Option<MachineIndex> {
         let (twins, replica_count) = (&self.plan.twins, self.plan.scenario.replicas);
         if twins.is_empty() {
             return Some(usize::from(target));
         }
         let source_id = self.machines[source].id;
-        let is_twin = twins.contains(&source_id);
+        let is_twin = twins.contains(&source_id) && self.machines[source].key_index == 0;
         let is_second_side = if is_twin {
             source >= replica_count
         } else {
             self.twin_partition.contains(&source_id)
         };
-        match twins.iter().position(|&twin| twin == target) {
+        match twins
+            .iter()
+            .position(|&twin| twin == target && self.get_pinned_index(source, twin) == 0)
+        {
             Some(index) if is_second_side => Some(replica_count + index),
             None if is_twin && is_second_side != self.twin_partition.contains(&target) => None,
             _ => Some(usize::from(target)),
@@ -180,9 +203,15 @@ impl<'a> World<'a> {
         let mut config = self.plan.config.clone();
         config.rehearses_next_rules |= (self.plan.next_rules.iter())
             .any(|(id, interval)| *id == machine.id && interval.contains(&time));
+        let history = machine.disk.lock_contents().key_history.clone().unwrap_or_else(|| {
+            KeyHistory::new(&self.keys.genesis, self.keys.committee.scheme.clone()).into()
+        });
+        machine.known_change_count = history.get_changes().len();
+        let signer = self.keys.create_signer("signing", machine.id, machine.key_index);
         let setup = Setup {
             genesis: self.keys.genesis.clone(),
-            keyring: self.keys.create_keyring(machine.id),
+            keyring: Keyring { signer, ..self.keys.create_keyring(machine.id) },
+            key_changes: history.get_changes().to_vec(),
             config,
             nonce: Digest(self.rng.random()),
         };
@@ -210,6 +239,7 @@ impl<'a> World<'a> {
             links: vec![LinkMeasurement::default(); replica_count],
             reached_at: vec![0; replica_count],
             offenders: Offenders::new(replica_count),
+            committee: history.get_committee().clone(),
             deferred_events: Vec::new(),
             connections: Default::default(),
             admission: Default::default(),

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod fixture;
+mod members;
 mod model;
 mod properties;
 mod references;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wulan_ledger::BlockExecution;
+use wulan_ledger::{BlockExecution, MemberRecord};
 use wulan_types::Rejection::*;
 use wulan_types::*;
 
@@ -19,6 +19,7 @@ pub struct Model {
     pub net_positions: Vec<i128>,
     pub caps: BTreeMap<ReplicaId, Option<u64>>,
     proposals: Vec<ConsortiumProposal>,
+    members: std::sync::Arc<[MemberRecord]>,
     rules: ProtocolRules,
     approved_rules_version: RulesVersion,
     pinned_replication: Option<Replication>,
@@ -39,6 +40,7 @@ fn find_rejection(checks: &[(bool, Rejection)]) -> Result<(), Rejection> {
 impl Model {
     pub fn new(genesis: &Genesis) -> Self {
         let mut model = Self { parameters: genesis.parameters.clone(), ..Self::default() };
+        model.members = MemberRecord::list_initial(genesis);
         for (bank, member) in (0..).zip(&genesis.members) {
             model.net_positions.push(0);
             model.reference_limits.push(genesis.get_reference_limits());
@@ -92,6 +94,7 @@ impl Model {
             protocol_rules,
             approved_rules_version,
             pinned_replication: self.pinned_replication,
+            members: self.members.clone(),
         }
     }
 
@@ -221,6 +224,7 @@ impl Model {
 
     fn apply_bank_action(&mut self, bank: ReplicaId, action: &BankAction) -> Result<(), Rejection> {
         match *action {
+            BankAction::SetAddresses(_) => unreachable!("only members.rs creates {action:?}"),
             BankAction::OpenAccount { account } => {
                 let exists = self.balances.contains_key(&account);
                 find_rejection(&[(account.bank != bank, NotAuthorized), (exists, AlreadyExists)])?;
@@ -280,6 +284,9 @@ impl Model {
             (self.time > request.proposal.expires_at, ProposalExpired),
         ])?;
         match request.proposal.action.clone() {
+            action @ (ConsortiumAction::ReplaceKeys(_) | ConsortiumAction::SetSuspended { .. }) => {
+                unreachable!("only members.rs creates {action:?}")
+            }
             ConsortiumAction::Issue { account, amount } => {
                 let supply = self.balances.values().sum::<u64>();
                 find_rejection(&[(amount == 0, InvalidAmount)])?;

@@ -7,7 +7,7 @@ use wulan_types::{Batch, BatchForm, BatchId, Micros, ReplicaId, Tip, compute_cos
 use super::Mempool;
 use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory, compute_form_memory};
 use crate::fetcher::MAX_RANGES_PER_MESSAGE;
-use crate::lane::{Durability, Need, Validity, get_parent_tip};
+use crate::lane::{Durability, Need, OwnerKey, Validity, get_parent_tip};
 use crate::sender::convert_to_form;
 use crate::{DeliveryTag, FetchRange};
 
@@ -103,7 +103,8 @@ impl Mempool {
             return false;
         }
         // A lying leader must not be able to put forged batches in a correct member's lane.
-        if is_relayed && need < Some(Need::WeaklyCertified) {
+        if (is_relayed || lane.owner_key == OwnerKey::Unused) && need < Some(Need::WeaklyCertified)
+        {
             let cost = context.limits.compute_batch_cost(batch);
             if !self.quotas[usize::from(from)].relays.admit_cost(context.now, cost)
                 || !context.keyring.committee.verify_signed(&batch.header)

@@ -12,6 +12,7 @@ use quinn_proto::{
 };
 
 use crate::config::{MAX_PACKET_BYTES, MIN_PACKET_BYTES};
+use crate::network::Context;
 use crate::{NetworkConfig, NetworkError, NetworkOptions, tls};
 
 const CONNECTION_ID_BYTES: usize = 8;
@@ -24,11 +25,12 @@ pub const MAX_UNACKNOWLEDGED_PACKETS: u64 = 1 << 17;
 
 /// Creates the endpoint of thread `thread_index`.
 pub fn create_endpoint(
-    config: &NetworkConfig,
+    context: &Context,
     thread_index: usize,
     allows_mtu_discovery: bool,
 ) -> Result<Endpoint, NetworkError> {
-    let crypto = QuicServerConfig::try_from(tls::create_link_server_config(config)?);
+    let Context { config, keys, .. } = context;
+    let crypto = QuicServerConfig::try_from(tls::create_link_server_config(config, keys)?);
     let mut server = ServerConfig::with_crypto(Arc::new(crypto.map_err(convert_error)?));
     server.transport_config(create_transport_config(&config.options)).migration(false);
     let mut endpoint = EndpointConfig::default();

@@ -21,7 +21,7 @@ use crate::address::PeerAddress;
 use crate::dial_schedule::DialSchedule;
 use crate::link::Link;
 use crate::network::Context;
-use crate::{LinkStatistics, MILLISECOND, Micros, NetworkError, Peer, SECOND, tls};
+use crate::{LinkStatistics, MILLISECOND, Micros, NetworkError, SECOND, tls};
 
 /// The selector looks for a new connection when its link has been silent for this long.
 const REDIAL_SILENCE: Micros = 250 * MILLISECOND;
@@ -45,14 +45,14 @@ pub struct RemotePeer {
 }
 
 impl RemotePeer {
-    pub fn new(context: &Context, index: u16, identity: &Peer) -> Result<Self, NetworkError> {
-        let address = context.get_address(index);
+    pub fn new(context: &Context, index: u16) -> Result<Self, NetworkError> {
+        let (address, transport_key) = (context.get_address(index), context.keys.get_key(index));
         Ok(Self {
             index,
-            transport_key: identity.transport_key,
+            transport_key,
             address: address.clone(),
             is_selector: context.config.own_index < index,
-            client_config: create_client_config(&context.config, &identity.transport_key)?,
+            client_config: create_client_config(&context.config, &transport_key)?,
             schedule: DialSchedule::new(address.clone()),
             handshakes: Vec::new(),
             has_reported_failure: false,
@@ -156,6 +156,21 @@ impl RemotePeer {
             session.write_packets(polling.instant, polling.quic_buffer, output);
         }
         deadline
+    }
+
+    /// Closes the link and its handshakes if their key is retired. It sets no deadline.
+    pub fn update_key(&mut self, polling: &mut PollContext, output: &mut PacketOutput) -> Micros {
+        let key = polling.context.keys.get_key(self.index);
+        if std::mem::replace(&mut self.transport_key, key) != key {
+            self.close_connection(polling, output);
+            self.remove_handshakes(polling.router);
+            self.schedule.reset_backoff();
+            match create_client_config(&polling.context.config, &key) {
+                Ok(config) => self.client_config = config,
+                Err(error) => self.report_failure(&error),
+            }
+        }
+        Micros::MAX
     }
 
     /// Closes the link, if there is one, and tells the peer.

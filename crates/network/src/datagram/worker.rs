@@ -48,6 +48,7 @@ pub struct Worker {
     sockets: Sockets,
     router: Router,
     peers: PeerTable,
+    key_changes: tokio::sync::watch::Receiver<Vec<[u8; 32]>>,
     egress: Egress,
     coalescing: CoalescingPolicy,
     is_isolated: bool,
@@ -65,16 +66,17 @@ impl Worker {
         sockets: Sockets,
         mailbox: Arc<Mailbox>,
     ) -> Result<Self, NetworkError> {
+        let key_changes = context.keys.subscribe_to_changes();
         let mut slots = Vec::new();
-        for (index, identity) in context.config.list_remote_peers() {
+        for (index, _) in context.config.list_remote_peers() {
             if get_thread_index(index, context.config.options.get_thread_count()) == thread_index {
-                let peer = RemotePeer::new(&context, index, identity)?;
+                let peer = RemotePeer::new(&context, index)?;
                 slots.push(PeerSlot { index, peer, line: DelayLine::new(index) });
             }
         }
         let config = &context.config;
         let endpoint =
-            endpoint::create_endpoint(config, thread_index, sockets.supports_mtu_discovery())?;
+            endpoint::create_endpoint(&context, thread_index, sockets.supports_mtu_discovery())?;
         let buffer_bytes = sockets.get_buffer_bytes();
         Ok(Self {
             router: Router::new(endpoint, config.options.packet_bytes),
@@ -88,6 +90,7 @@ impl Worker {
             mailbox,
             sockets,
             peers: PeerTable(slots),
+            key_changes,
             is_isolated: false,
             log_due_at: 0,
             packet_buffer: BytesMut::new(),
@@ -104,6 +107,10 @@ impl Worker {
         let mut batch = ReceiveBatch::new();
         let mut update_due_at = 0;
         loop {
+            if self.key_changes.has_changed().unwrap_or(false) {
+                self.key_changes.mark_unchanged();
+                self.visit_peers(self.context.get_time(), RemotePeer::update_key);
+            }
             let has_more_packets = self.receive_packets(&mut batch);
             let inbox = self.mailbox.take_inbox();
             let now = self.context.get_time();

@@ -28,6 +28,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 struct Connection {
     peer_index: u16,
+    key: [u8; 32],
     priority: Priority,
     stream: TlsStream<TcpStream>,
 }
@@ -49,7 +50,7 @@ impl Acceptor {
             .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
             .and_then(TcpListener::from_std)
             .map_err(|source| NetworkError::Listen { address, source })?;
-        let tls = Arc::new(tls::create_link_server_config(&context.config)?).into();
+        let tls = Arc::new(tls::create_link_server_config(&context.config, &context.keys)?).into();
         Ok(Self { context: context.clone(), conditions, listener, tls })
     }
 
@@ -91,18 +92,21 @@ impl Acceptor {
         let session = stream.get_ref().1;
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let key = certificate.and_then(|certificate| tls::parse_public_key(certificate).ok());
-        let mut peers = self.context.config.list_remote_peers();
-        let peer = peers.find(|(_, peer)| Some(peer.transport_key) == key);
+        let peer_index = key.and_then(|key| self.context.keys.find_peer(&key));
+        let peer = peer_index.filter(|&index| index != self.context.config.own_index).zip(key);
         // Without ALPN the dialer has not named the cluster.
         match (peer, priority, session.alpn_protocol()) {
-            (Some((peer_index, _)), Some(&priority), Some(_)) => {
-                Ok(Connection { peer_index, priority, stream })
+            (Some((peer_index, key)), Some(&priority), Some(_)) => {
+                Ok(Connection { peer_index, key, priority, stream })
             }
             _ => Err(io::Error::other("invalid key, priority or protocol")),
         }
     }
 
-    async fn serve_connection(self: Arc<Self>, Connection { peer_index, stream, .. }: Connection) {
+    async fn serve_connection(
+        self: Arc<Self>,
+        Connection { peer_index, key, stream, .. }: Connection,
+    ) {
         let (reader, writer) = tokio::io::split(stream);
         let (ping_sender, pings) = mpsc::channel(1);
         let connection = async {
@@ -111,6 +115,7 @@ impl Acceptor {
                 result = self.write_echoes(peer_index, writer, pings) => result,
             }
         };
+        let connection = self.context.keys.run_until_retired(key, connection);
         let Err(error) = run_unless_isolated(&self.conditions, connection).await;
         tracing::debug!(peer = peer_index, %error, "accepted TCP connection ended");
     }

@@ -26,7 +26,6 @@ pub struct Dialer {
     pub context: Arc<Context>,
     pub peer_index: u16,
     pub channels: Vec<Arc<Channel>>,
-    pub connector: TlsConnector,
     pub conditions: watch::Receiver<LinkConditions>,
 }
 
@@ -39,7 +38,9 @@ impl Dialer {
                 sleep(DIAL_POLL_INTERVAL).await;
                 continue;
             };
-            let connections = self.run_connections(address);
+            let key = self.context.keys.get_key(self.peer_index);
+            let connections = self.run_connections(address, key);
+            let connections = self.context.keys.run_until_retired(key, connections);
             let Err(error) = run_unless_isolated(&self.conditions, connections).await;
             tracing::debug!(peer = self.peer_index, %address, %error, "TCP connection ended");
             if self.channels.iter().any(|channel| channel.get_statistics().connected) {
@@ -49,9 +50,10 @@ impl Dialer {
         }
     }
 
-    async fn run_connections(&self, address: SocketAddr) -> io::Result<Infallible> {
-        let attempts =
-            self.channels.iter().map(|channel| channel.connect(address, &self.connector));
+    async fn run_connections(&self, address: SocketAddr, key: [u8; 32]) -> io::Result<Infallible> {
+        let config = crate::tls::create_link_client_config(&self.context.config, &key);
+        let connector = TlsConnector::from(Arc::new(config.map_err(io::Error::other)?));
+        let attempts = self.channels.iter().map(|channel| channel.connect(address, &connector));
         let streams = timeout(TIMEOUT, try_join_all(attempts)).await??;
         self.channels.iter().for_each(|channel| channel.set_connected());
         self.context.receiver.handle_connected(self.peer_index);

@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use self::channel::Channel;
 use self::dialer::Dialer;
 use crate::network::Context;
-use crate::{LinkConditions, LinkStatistics, Micros, NetworkError, Outgoing, Priority, tls};
+use crate::{LinkConditions, LinkStatistics, Micros, NetworkError, Outgoing, Priority};
 
 /// Stands for the length in a ping frame.
 const PING: u32 = u32::MAX;
@@ -55,8 +55,7 @@ impl TcpTransport {
             runtime: Mutex::new(Some(runtime)),
         };
         handle.spawn(acceptor::Acceptor::bind(context, transport.conditions.subscribe())?.run());
-        for (index, peer) in config.list_remote_peers() {
-            let tls = Arc::new(tls::create_link_client_config(config, &peer.transport_key)?);
+        for (index, _) in config.list_remote_peers() {
             let channels: Vec<_> = (priorities.iter())
                 .map(|priority| Arc::new(Channel::new(context.clone(), index, *priority)))
                 .collect();
@@ -65,7 +64,6 @@ impl TcpTransport {
                 context: context.clone(),
                 peer_index: index,
                 channels,
-                connector: tls.into(),
                 conditions: transport.conditions.subscribe(),
             };
             handle.spawn(dialer.run());

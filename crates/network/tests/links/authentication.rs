@@ -55,6 +55,30 @@ fn refuses_an_unknown_key_from_either_side() {
 }
 
 #[test]
+fn links_follow_a_new_key_and_address_on_every_transport() {
+    for transport in [Transport::Quic, Transport::Udp, Transport::Tcp] {
+        let configs = create_configs(2, &NetworkOptions { transport, ..Default::default() });
+        let mut replicas = start_cluster(&configs);
+        let mut successor =
+            NetworkConfig { listen_address: allocate_address(), ..configs[1].clone() };
+        use_unknown_key(&mut successor, &configs);
+        successor.peers[1].address = successor.listen_address.to_string();
+        replicas[0].network.set_peers(&successor.peers);
+
+        let thief = replicas.pop().unwrap();
+        wait_until(|| !thief.get_link(0).connected && !replicas[0].get_link(1).connected);
+        thief.send(&[0], Priority::Control, &create_messages([7]));
+        // Only TCP needs a dialer at each end.
+        if transport != Transport::Tcp {
+            successor.peers[0].address = UNRESOLVED_ADDRESS.into();
+        }
+        replicas.push(Replica::start(&successor));
+        wait_for_links(&replicas);
+        check_exchange(&replicas);
+    }
+}
+
+#[test]
 fn refuses_a_member_that_claims_another_index() {
     check_refusal(&NetworkOptions::default(), 0, |config, configs| {
         config.transport_secret = configs[1].transport_secret;

@@ -163,6 +163,7 @@ components:
         - $ref: "#/components/schemas/StatementSummary"
         - $ref: "#/components/schemas/StatementProgress"
         - $ref: "#/components/schemas/Table"
+        - $ref: "#/components/schemas/KeyChanges"
         - $ref: "#/components/schemas/Refused"
         - $ref: "#/components/schemas/Unknown"
     Settled:
@@ -302,6 +303,13 @@ components:
                          row_count, rows_digest]
             signer: {type: integer}
             signature: {$ref: "#/components/schemas/Signature"}
+    KeyChanges:
+      description: The next certified changes of the members' keys and addresses, as `genesis.changes.json` lists them.
+      type: object
+      required: [status, changes]
+      properties:
+        status: {const: key_changes}
+        changes: {type: array, items: {type: object, required: [change, record_digest, certificate]}}
     StatementProgress:
       description: Repeat the query at this replica, with these bytes as its `progress`.
       type: object
@@ -337,7 +345,7 @@ components:
              same_account, debit_cap_exceeded, conflict, expired, already_exists,
              insufficient_approvals, invalid_argument, proposal_expired, limit_reached, proof_required,
              reference_conflict, reference_table_full, amount_limit_exceeded, wrong_day,
-             close_too_early]
+             close_too_early, bank_suspended]
     Operation:
       type: object
       minProperties: 1

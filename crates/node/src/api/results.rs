@@ -59,6 +59,9 @@ pub(super) enum ApiResult {
         progress: String,
     },
     Table(TablePage),
+    KeyChanges {
+        changes: Vec<wulan_types::CertifiedChange>,
+    },
 }
 
 impl ApiResult {
@@ -105,6 +108,7 @@ impl ApiResult {
                 Self::StatementProgress { progress: hex::encode(encode(&progress)) }
             }
             QueryAnswer::Table(page) => Self::Table(page),
+            QueryAnswer::KeyChanges(changes) => Self::KeyChanges { changes },
             QueryAnswer::Page(page) => Self::Page(page),
             QueryAnswer::NetPositions { height, positions } => Self::NetPositions {
                 height,

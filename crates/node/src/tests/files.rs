@@ -16,6 +16,7 @@ fn create_genesis(name: &str) -> Genesis {
 
 fn create_secrets(bank: ReplicaId) -> ReplicaSecrets {
     ReplicaSecrets {
+        bank: None,
         signing_seed: derive_seed("signing", bank, 0),
         transport_seed: derive_seed("transport", bank, 0),
     }

@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use parking_lot::RwLock;
 use wulan_replica::Event;
 use wulan_types::{ClientMessage, Committee, Digest, Refusal, ReplicaId, SignatureCheck};
 
@@ -100,7 +101,7 @@ pub(crate) struct Verifier {
     suspect_pool: Pool,
     pub offenders: Arc<Offenders>,
     pub pacing: Arc<Pacing>,
-    committee: Arc<Committee>,
+    committee: RwLock<Arc<Committee>>,
     inbox: Arc<Inbox>,
     activity: Arc<Activity>,
     clock: Clock,
@@ -119,11 +120,15 @@ impl Verifier {
             suspect_pool: Pool::default(),
             pacing: Arc::default(),
             offenders: Arc::new(Offenders::new(committee.get_size())),
-            committee,
+            committee: committee.into(),
             inbox,
             activity,
             clock,
         })
+    }
+
+    pub fn set_committee(&self, committee: Arc<Committee>) {
+        *self.committee.write() = committee;
     }
 
     /// Starts `worker_count` threads for trusted work, and one for each other pool.
@@ -161,7 +166,7 @@ impl Verifier {
         self.trace_work(Milestone::Received, &work);
         if let Some(Work::Terminal { message, .. }) = pool.push_terminal_work(work) {
             session.finish_verification(true);
-            let digest = message.compute_digest(&self.committee.cluster_id);
+            let digest = message.compute_digest(&self.committee.read().cluster_id);
             session.send_refusal(digest, Refusal::Busy);
         }
     }
@@ -196,14 +201,15 @@ impl Verifier {
         let signature_count: usize = group.iter().map(Work::get_signature_count).sum();
         self.activity.counters.verified_signatures.inc_by(signature_count as u64);
         self.activity.counters.signature_groups.inc();
-        let validities = verify_group(&self.committee, group);
+        let committee = self.committee.read().clone();
+        let validities = verify_group(&committee, group);
         let mut results = GroupResults::default();
         for (work, is_valid) in group.drain(..).zip(validities) {
             if !is_valid && let Some(member) = work.get_member() {
                 self.record_offence(member);
             }
             self.trace_work(Milestone::Verified, &work);
-            results.add_result(&self.committee, work, is_valid);
+            results.add_result(&committee, work, is_valid);
         }
         results.deliver_events(&self.inbox);
     }

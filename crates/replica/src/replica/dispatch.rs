@@ -168,7 +168,10 @@ impl Replica {
             PeerMessage::Progress(progress) => {
                 let delay = 200 * MILLISECOND + 2 * context.environment.get_quorum_round_trip();
                 context.peers.record_progress(now, from, progress, delay);
+                self.offer_changes(from, progress.key_change_count);
             }
+            // The handshake may need peers whose keys are new.
+            PeerMessage::KeyChanges(changes) => self.handle_key_changes(from, &changes),
             // Nothing may reach the disk before the handshake has judged it.
             _ if self.membership.is_starting() => {}
             PeerMessage::Upgrade(status) => self.handle_upgrade_status(from, &status),

@@ -46,6 +46,8 @@ pub enum MemberHealth {
 pub enum Problem {
     /// The state is still of rules version 1.
     Upgrading,
+    /// No known change names the keys of this replica.
+    UnknownKey,
     Starting,
     Rejoining,
     CatchingUp,
@@ -221,6 +223,7 @@ impl Replica {
         let clock_error = self.context.environment.get_unix_time(now).abs_diff(next_time);
         find_first_condition([
             (self.upgrade.is_some(), Problem::Upgrading),
+            (!self.context.keyring.has_current_key(), Problem::UnknownKey),
             (standing == Standing::Starting, Problem::Starting),
             (standing == Standing::Rejoining, Problem::Rejoining),
             (standing == Standing::CatchingUp, Problem::CatchingUp),

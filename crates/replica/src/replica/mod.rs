@@ -5,6 +5,7 @@
 
 mod dispatch;
 pub(crate) mod health;
+mod key_changes;
 mod pipeline;
 pub(crate) mod recovery;
 mod rules_version;
@@ -36,9 +37,7 @@ use crate::replica::health::HealthMonitor;
 use crate::replica::upgrade::Upgrade;
 use crate::snapshots::Snapshots;
 use crate::transfer::{Downloader, HistoryFill, SnapshotFetch, TransferServer};
-use crate::{
-    Action, Core, Event, Hooks, PeerMessage, ReplicaConfig, ReplicaStatus, Setup, Standing,
-};
+use crate::{Action, Core, Event, Hooks, PeerMessage, ReplicaStatus, Setup, Standing};
 
 const MAINTENANCE_INTERVAL: Micros = 50 * MILLISECOND;
 const MONITOR_INTERVAL: Micros = 5 * MILLISECOND;
@@ -85,34 +84,37 @@ pub struct Replica {
     claimed_height: Height,
     monitor_limit: IntervalLimit,
     view_change_count: u64,
+    /// When the replica learnt that its keys are replaced.
+    retired_at: Option<Micros>,
 }
 
-fn create_mempool(keyring: &Keyring, config: &ReplicaConfig, state: &ChainState) -> Mempool {
+fn create_mempool(context: &Context, state: &ChainState) -> Mempool {
+    let keyring = context.create_epoch_keyring(state.configuration.epoch);
     let mut mempool =
-        Mempool::new(keyring.clone(), config.mempool.clone(), &state.get_lane_progress());
+        Mempool::new(keyring, context.config.mempool.clone(), &state.get_lane_progress());
     mempool.set_configuration(&state.configuration);
     mempool
 }
 
 impl Replica {
     fn new(setup: Setup, executor: Executor) -> Self {
-        let state = &executor.state;
-        Self {
-            membership: Membership::new(setup.nonce),
-            mempool: create_mempool(&setup.keyring, &setup.config, state),
+        let (state, nonce, context) = (&executor.state, setup.nonce, Context::new(setup));
+        let mut replica = Self {
+            membership: Membership::new(nonce),
+            mempool: create_mempool(&context, state),
             upgrade: None,
             advertisement_limit: IntervalLimit::default(),
             epochs: Epochs::new(state),
             certifier: Certifier::new(state.height, 0),
             gateway: Gateway::default(),
-            monitor: Monitor::new(setup.keyring.own_id, state.members.len()),
+            monitor: Monitor::new(context.keyring.own_id, state.members.len()),
             health: HealthMonitor::new(state.members.len()),
             idle: IdleDetector::new(state.members.len()),
             snapshots: Snapshots::default(),
             downloader: Downloader::new(false, DOWNLOAD_REQUEST_COUNT),
             snapshot_fetch: SnapshotFetch::default(),
             history_fill: HistoryFill::new(),
-            custody: Custody::new(&setup.keyring, &setup.nonce, state),
+            custody: Custody::new(&context.keyring, &nonce, state),
             transfer_server: TransferServer::default(),
             sealed_batches: VecDeque::new(),
             is_behind: false,
@@ -122,15 +124,18 @@ impl Replica {
             monitor_limit: IntervalLimit::default(),
             timers: Timers::default(),
             view_change_count: 0,
-            context: Context::new(setup),
+            retired_at: None,
+            context,
             executor,
-        }
+        };
+        replica.follow_executed_keys();
+        replica
     }
 
     /// Forgets every batch, and starts the lanes at the executed state.
     fn reset_mempool(&mut self) {
         let context = &self.context;
-        self.mempool = create_mempool(&context.keyring, &context.config, &self.executor.state);
+        self.mempool = create_mempool(context, &self.executor.state);
         self.mempool.set_environment(&context.environment);
     }
 
@@ -376,6 +381,7 @@ impl Core for Replica {
             self.timers.set_timer(Timer::Maintenance, Some(now + MAINTENANCE_INTERVAL));
             self.check_activity();
             self.observe_members();
+            self.check_retirement();
         }
         for (timer, deadline) in [
             (Timer::Lanes, self.mempool.get_deadline()),

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Block, Control, Cut, Height, MILLISECOND, Micros, Observation, Record, SnapshotCertificate,
+    Block, CertifiedChange, Control, Cut, Height, MILLISECOND, Micros, Observation, Record,
+    SnapshotCertificate,
 };
 
 use crate::certifier::Certifier;
@@ -97,6 +98,7 @@ impl Replica {
         if self.context.stop_reason.is_some() {
             return None;
         }
+        let committee = self.context.get_epoch_committee(self.executor.state.configuration.epoch);
         if !self.executor.retain_speculation(&cut) {
             let batches = self.mempool.collect_batches(
                 self.context.now,
@@ -104,9 +106,11 @@ impl Replica {
                 &self.executor.get_tentative_tips(),
                 true,
             )?;
-            self.executor.execute_tentatively(self.context.get_committee(), cut, batches);
+            self.executor.execute_tentatively(committee, cut, batches);
         }
-        self.executor.commit_block(self.context.get_committee(), &self.context.genesis.parameters)
+        let executed = self.executor.commit_block(committee, &self.context.genesis.parameters)?;
+        self.apply_executed_change(&executed.block);
+        Some(executed)
     }
 
     /// Runs the requests of one proposal that is not committed yet, while its votes travel.
@@ -125,7 +129,8 @@ impl Replica {
         ) else {
             return false;
         };
-        self.executor.execute_tentatively(self.context.get_committee(), cut, batches);
+        let committee = self.context.get_epoch_committee(self.executor.state.configuration.epoch);
+        self.executor.execute_tentatively(committee, cut, batches);
         true
     }
 
@@ -159,7 +164,7 @@ impl Replica {
 
     /// Moves the lanes to the executed state, and starts or stops the own lane as that requires.
     fn follow_state(&mut self) {
-        let (state, was_admitted) = (&self.executor.state, self.membership.is_admitted());
+        let state = &self.executor.state;
         self.membership.observe_state(
             &mut self.context,
             &mut self.mempool,
@@ -167,8 +172,8 @@ impl Replica {
             state,
         );
         self.advance_lanes();
-        if self.membership.is_admitted() && !was_admitted {
-            self.mempool.set_producing(self.context.now, true);
+        if self.upgrade.is_none() {
+            self.mempool.set_producing(self.context.now, self.membership.is_admitted());
         }
     }
 
@@ -183,6 +188,9 @@ impl Replica {
         }
         while let Some((block, mut refusals)) = self.certifier.take_certified_block(&self.context) {
             let block = Arc::new(block);
+            if let Some(change) = CertifiedChange::from_block(&block.block, &block.certificate) {
+                self.add_certified_changes(&[change]);
+            }
             if !is_replay {
                 self.idle.handle_certified(
                     &self.context,
@@ -310,6 +318,7 @@ impl Replica {
         );
         self.certifier = Certifier::new(executor.state.height, now);
         self.executor = executor;
+        self.follow_executed_keys();
         self.follow_state();
         self.skip_upgrade_to(&certificate.block);
     }

@@ -20,8 +20,11 @@ impl Recovery {
     /// Starts from `snapshot`, or from the genesis if there is none or its chunks are damaged.
     pub fn new(setup: Setup, snapshot: Option<SnapshotCertificate>, store: &dyn Store) -> Self {
         let supported_version = setup.config.get_supported_rules_version();
+        let change_count = setup.key_changes.len() as u32;
         let (loaded, error) = match (snapshot.as_ref())
-            .map(|snapshot| load_snapshot(store, &setup.genesis, snapshot, supported_version))
+            .map(|snapshot| {
+                load_snapshot(store, &setup.genesis, snapshot, supported_version, change_count)
+            })
             .transpose()
         {
             Ok(loaded) => (loaded, None),

@@ -46,6 +46,8 @@ pub struct MemberStatus {
     pub link: LinkMeasurement,
     pub lane_position: u64,
     pub is_lane_closed: bool,
+    #[serde(default)]
+    pub is_suspended: bool,
     /// Ordered proofs that it signed conflicting statements.
     pub offence_count: u32,
     /// The latest rules version that it has advertised in its lane.
@@ -121,6 +123,7 @@ impl Replica {
         Progress {
             certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),
+            key_change_count: self.context.key_history.get_change_count(),
             standing: self.get_standing(),
             is_disk_full: self.context.environment.is_disk_full,
             is_idle: self.idle.is_idle(),
@@ -156,6 +159,7 @@ impl Replica {
                 link: context.environment.links.get(usize::from(id)).copied().unwrap_or_default(),
                 lane_position: member.executed.position,
                 is_lane_closed: member.closed_until > state.ledger_time,
+                is_suspended: self.executor.ledger.is_suspended(id),
                 offence_count: member.offence_count,
                 supported_rules_version: member.get_supported_rules_version(),
             }

@@ -11,7 +11,13 @@ use crate::{Action, PeerMessage, ReplicaConfig, Setup, TransferResponse};
 fn create_context() -> Context {
     let cluster = TestCluster::new(10);
     let (keyring, config) = (cluster.create_keyring(0), ReplicaConfig::default());
-    Context::new(Setup { genesis: cluster.genesis, keyring, config, nonce: Digest::default() })
+    Context::new(Setup {
+        genesis: cluster.genesis,
+        keyring,
+        key_changes: Vec::new(),
+        config,
+        nonce: Digest::default(),
+    })
 }
 
 /// Returns the peer and the id of each request since the last call.

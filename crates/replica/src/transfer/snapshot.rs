@@ -125,6 +125,7 @@ impl SnapshotFetch {
                 fetch.certificate.clone(),
                 context.genesis.clone(),
                 context.config.get_supported_rules_version(),
+                context.key_history.get_change_count(),
             ));
         }
     }

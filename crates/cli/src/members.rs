@@ -1,0 +1,227 @@
+//! `members`, and the parts of `admin` that change a member's keys and addresses.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{ArgGroup, Args};
+use serde_json::json;
+use wulan_client::ChangeFile;
+use wulan_node::ReplicaSecrets;
+use wulan_types::{
+    Addresses, BankAction, Ed25519, Identity, KeyHistory, KeyReplacement, KeyRole, Micros,
+    NewAdminKey, NewKey, NewReplicaKeys, Operation, ReplicaId, SignatureScheme, Signer,
+};
+
+use crate::files::{create_key_file, read_key_file};
+use crate::output::{Exit, Printer, format_time, parse_time};
+use crate::setup::derive_listen_address;
+use crate::terminal::{Terminal, TerminalArguments};
+
+/// How long a command waits for the certificate of its change, and how often it asks.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("keys").required(true).multiple(true)))]
+pub struct ReplacementArguments {
+    #[arg(long, value_name = "INDEX")]
+    pub bank: ReplicaId,
+    /// The new admin key; created if the file does not exist
+    #[arg(long, value_name = "FILE", group = "keys")]
+    new_admin_key: Option<PathBuf>,
+    /// The replica's new signing and transport keys; created if the file does not exist
+    #[arg(long, value_name = "FILE", group = "keys")]
+    new_replica_key: Option<PathBuf>,
+    /// Keep the terminals enrolled before this time, which must precede any theft
+    /// [default: keep only those that the genesis lists]
+    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "new_admin_key")]
+    keep_terminals_before: Option<Micros>,
+    /// Also revoke the terminals that the genesis lists
+    #[arg(long, requires = "new_admin_key", conflicts_with = "keep_terminals_before")]
+    revoke_all_terminals: bool,
+}
+
+impl ReplacementArguments {
+    /// Creates the missing key files, and signs the proofs of possession. `bank` must exist.
+    pub fn create_replacement(&self, history: &KeyHistory) -> Result<KeyReplacement> {
+        ensure!(
+            self.new_admin_key != self.new_replica_key,
+            "--new-admin-key and --new-replica-key name the same file"
+        );
+        ensure!(
+            self.keep_terminals_before.is_none_or(|time| time <= wulan_node::get_unix_time()),
+            "--keep-terminals-before is in the future, so it would keep terminals that the old key has yet to enrol"
+        );
+        let (bank, cluster_id) = (self.bank, &history.get_committee().cluster_id);
+        let identity = &history.get_identities()[usize::from(bank)];
+        let create_key = |role, signer: &dyn Signer| {
+            NewKey::sign(signer, cluster_id, bank, role, identity.get_key(role))
+        };
+        let mut replacement = KeyReplacement { bank, admin: None, replica: None };
+        if let Some(path) = &self.new_admin_key {
+            if !path.exists() {
+                create_key_file(path)?;
+            }
+            replacement.admin = Some(NewAdminKey {
+                admin_key: create_key(KeyRole::Admin, &*read_key_file(path)?),
+                revoke_terminals_from: (self.keep_terminals_before)
+                    .unwrap_or((!self.revoke_all_terminals).into()),
+            });
+        }
+        if let Some(path) = &self.new_replica_key {
+            if !path.exists() {
+                ReplicaSecrets::generate_keys(Some(bank)).write_file(path)?;
+            }
+            let secrets = ReplicaSecrets::read_file(path)?;
+            ensure!(
+                secrets.bank == Some(bank),
+                "{} exists, and was not created as a new key of bank {bank}; name a new file",
+                path.display()
+            );
+            let [signing, transport] = [secrets.signing_seed, secrets.transport_seed]
+                .map(|seed| Ed25519.create_signer(&seed));
+            replacement.replica = Some(NewReplicaKeys {
+                signing_key: create_key(KeyRole::Signing, &*signing),
+                transport_key: create_key(KeyRole::Transport, &*transport),
+            });
+        }
+        check_replacement(&replacement, history)?;
+        Ok(replacement)
+    }
+}
+
+/// Names the defects that the cluster would report only as a code, after all approvals are collected.
+pub fn check_replacement(replacement: &KeyReplacement, history: &KeyHistory) -> Result<()> {
+    let bank = replacement.bank;
+    let identity = history.get_identities().get(usize::from(bank));
+    let identity = identity.with_context(|| format!("bank {bank} does not exist"))?;
+    let checks = replacement.list_checks(&history.get_committee().cluster_id);
+    for ((role, NewKey { old_key, key, .. }), check) in replacement.list_keys().zip(checks) {
+        ensure!(
+            Ed25519.verify_all(&[check]),
+            "the new {role} key {key} lacks a valid proof of possession"
+        );
+        ensure!(
+            !history.get_identities().iter().any(|identity| identity.has_key(&key)),
+            "the new {role} key {key} is already in use"
+        );
+        let known_key = identity.get_key(role);
+        ensure!(
+            old_key == known_key,
+            "the proposal replaces {role} key {old_key}, but bank {bank} is known to have {known_key}; run `wulan members`, here and where the proposal was written"
+        );
+    }
+    Ok(())
+}
+
+pub fn describe_replacement(replacement: &KeyReplacement) -> String {
+    let keys: Vec<_> =
+        replacement.list_keys().map(|(role, new)| format!("{role} key {}", new.key)).collect();
+    let terminals = match replacement.admin.map(|admin| admin.revoke_terminals_from) {
+        None => String::new(),
+        Some(0) => ", and revoke all its terminals".into(),
+        Some(1) => ", and revoke its terminals enrolled after the genesis".into(),
+        Some(time) => format!(", and revoke its terminals enrolled since {}", format_time(time)),
+    };
+    format!("give bank {} the new {}{terminals}", replacement.bank, keys.join(", "))
+}
+
+#[derive(Args)]
+pub struct AddressArguments {
+    /// Where other replicas reach the bank's replica
+    #[arg(long, value_name = "HOST:PORT")]
+    peer_address: String,
+    /// Where terminals reach it
+    #[arg(long, value_name = "HOST:PORT")]
+    client_address: String,
+}
+
+impl AddressArguments {
+    pub fn into_addresses(self) -> Result<Addresses> {
+        let Self { peer_address, client_address } = self;
+        derive_listen_address(&peer_address)?;
+        derive_listen_address(&client_address)?;
+        Ok(Addresses { peer_address, client_address })
+    }
+}
+
+/// Returns whether `history` shows the effect of `operation`, which the admin key of `bank` signed.
+fn has_taken_effect(history: &KeyHistory, bank: ReplicaId, operation: &Operation) -> Option<bool> {
+    let get_identity = |bank| history.get_identities().get(usize::from(bank));
+    match operation {
+        Operation::Bank(action) => {
+            let BankAction::SetAddresses(addresses) = &**action else { return None };
+            Some(get_identity(bank)?.addresses == *addresses)
+        }
+        Operation::Consortium(request) => {
+            let replacement = request.get_key_replacement()?;
+            let identity = get_identity(replacement.bank)?;
+            Some(replacement.list_keys().all(|(_, new)| identity.has_key(&new.key)))
+        }
+        _ => None,
+    }
+}
+
+/// Waits for the certified change of an applied `operation`, if it has one, and stores it. The
+/// operation is final whatever happens here, so a failure is only a warning.
+pub async fn wait_for_change(
+    terminal: &Terminal,
+    file: &ChangeFile,
+    bank: ReplicaId,
+    operation: &Operation,
+    printer: Printer,
+) {
+    let check_effect = || has_taken_effect(&terminal.cluster.get_key_history(), bank, operation);
+    if check_effect().is_none() {
+        return;
+    }
+    let fetch_change = async {
+        terminal.client.refresh_key_history().await?;
+        while check_effect() == Some(false) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            terminal.client.refresh_key_history().await?;
+        }
+        Ok(file.store_history(&terminal.cluster.get_key_history())?)
+    };
+    let result = tokio::time::timeout(CHANGE_TIMEOUT, fetch_change).await;
+    printer.print_note(&match result.map_err(anyhow::Error::from).flatten() {
+        Ok(()) => format!("the change is in effect, and {} has its proof", file.0.display()),
+        Err(error) => {
+            format!("warning: {error:#}; `wulan members` fetches the proof of the change")
+        }
+    });
+}
+
+pub async fn run_members(arguments: TerminalArguments, printer: Printer) -> Result<Exit> {
+    let (terminal, file) = (arguments.create_terminal(None)?, arguments.genesis.get_change_file());
+    let history = terminal.client.refresh_key_history().await?;
+    file.store_history(&history)?;
+    let (mut text, mut members) = (String::new(), Vec::new());
+    for (bank, (member, identity)) in
+        terminal.genesis.members.iter().zip(history.get_identities()).enumerate()
+    {
+        let Identity { signing_key, transport_key, admin_key, addresses } = identity;
+        let (name, Addresses { peer_address, client_address }) = (&member.name, addresses);
+        text += &format!(
+            "bank {bank}: {name}\n  peer address    {peer_address}\n  client address  {client_address}\n  \
+             admin key       {admin_key}\n  signing key     {signing_key}\n  transport key   {transport_key}\n"
+        );
+        members.push(json!({"bank": bank, "name": name, "identity": identity}));
+    }
+    text += &match history.get_changes().last() {
+        None => "No key or address has changed since the genesis.".into(),
+        Some(latest) => format!(
+            "Change {} is the latest, after block {} at {}. {} has the proofs.",
+            latest.change.number,
+            latest.certificate.header.height,
+            format_time(latest.certificate.header.ledger_time),
+            file.0.display()
+        ),
+    };
+    printer.print_result(
+        &json!({"change_count": history.get_change_count(), "members": members}),
+        &text,
+    );
+    Ok(Exit::Success)
+}

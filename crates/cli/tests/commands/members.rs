@@ -1,0 +1,92 @@
+//! The runbooks of `docs/keys.md`, with the mistakes that an operator can make in them.
+
+use std::fs;
+use std::process::Stdio;
+
+use crate::harness::*;
+
+const TRANSFER: &str = "transfer --from 0-1 --to 3-1 --amount 5";
+
+#[test]
+fn a_stolen_admin_key_is_replaced_while_its_bank_is_suspended() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_cluster(path);
+    let run_as_thief = |arguments: &str, code| {
+        run_wulan(path, &format!("{arguments} --key bank-3/admin.key"), code)
+    };
+    run_wulan(path, "keygen --terminal thief.key", 0);
+    let request = run_wulan(path, "admin request-enrolment --bank 3 --key thief.key", 0);
+    run_as_thief(&format!("admin enrol {}", request["enrolment"].as_str().unwrap()), 0);
+
+    let debit = "transfer --from 3-1 --to 0-1 --amount 5";
+    submit_proposal(path, "suspend --bank 3", 0..3, 0);
+    assert_eq!(run_as_thief(debit, 3)["code"], "bank_suspended");
+    assert_eq!(run_wulan(path, TRANSFER, 3)["code"], "bank_suspended");
+
+    let propose = "admin propose replace-keys --bank 3 --output wrong.json --new-admin-key";
+    expect_error(path, &format!("{propose} bank-3/admin.key"), "already in use");
+    expect_error(path, &format!("{propose} new.key --keep-terminals-before 2999-01-01"), "future");
+    run_wulan(path, &format!("{propose} superseded.key"), 0);
+    submit_proposal(path, "replace-keys --bank 3 --new-admin-key new.key", 0..3, 0);
+    expect_error(path, "admin approve wrong.json --key bank-0/admin.key", "is known to have");
+    submit_proposal(path, "reinstate --bank 3", 0..3, 0);
+
+    testnet.wait_for_equal_state(path);
+    for (key, code) in
+        [("bank-3/admin.key", 4), ("thief.key", 4), ("bank-3/terminal.key", 0), ("new.key", 0)]
+    {
+        run_wulan(path, &format!("{debit} --key {key}"), code);
+    }
+    fs::remove_file(path.join("genesis.changes.json")).unwrap();
+    run_wulan(path, "admin freeze 3-2 --key new.key", 0);
+    expect_error(path, "admin unfreeze 3-2 --key bank-3/admin.key", "not the admin key");
+}
+
+#[test]
+fn clients_and_the_audit_follow_replaced_replica_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_cluster(path);
+    run_wulan(path, &format!("{TRANSFER} --receipt old.json"), 0);
+    // After three replacements every certificate has a new key.
+    let _replicas = [3, 2, 1].map(|bank| {
+        let home = path.join(format!("bank-{bank}"));
+        let start = format!("start --home bank-{bank}");
+        submit_proposal(
+            path,
+            &format!("replace-keys --bank {bank} --new-replica-key new.key"),
+            0..3,
+            0,
+        );
+        testnet.kill_replica(bank);
+        run_wulan(path, &format!("init --home bank-{bank}"), 0);
+        expect_error(path, &start, "has replaced signing key");
+        fs::rename(path.join("new.key"), home.join("replica.key")).unwrap();
+        if bank == 1 {
+            fs::remove_dir_all(home.join("data")).unwrap();
+            run_wulan(path, "init --home bank-1", 0);
+            fs::remove_file(home.join("genesis.changes.json")).unwrap();
+        }
+        let replica =
+            ProcessGroup::spawn_command(create_command(path, &start).stderr(Stdio::null()));
+        run_wulan(path, &format!("status --home bank-{bank} --wait 60"), 0);
+        replica
+    });
+    testnet.wait_for_equal_state(path);
+    testnet.stop_cluster();
+    run_wulan(path, &format!("{TRANSFER} --receipt new.json"), 0);
+    for receipt in ["old.json", "new.json"] {
+        run_wulan(path, &format!("verify-receipt {receipt}"), 0);
+    }
+    fs::remove_file(path.join("genesis.changes.json")).unwrap();
+    run_wulan(path, "verify-receipt old.json", 0);
+    let result = run_wulan(path, "verify-receipt new.json", 6);
+    assert!(result["message"].as_str().unwrap().contains("wulan members"), "{result}");
+
+    for file in ["bank-0/genesis.changes.json", "bank-0/data/key-changes.json"] {
+        assert_eq!(run_wulan(path, "audit", 0)["key_change_count"], 3);
+        fs::remove_file(path.join(file)).unwrap();
+    }
+    assert_eq!(run_wulan(path, "audit", 0)["key_change_count"], 3);
+}

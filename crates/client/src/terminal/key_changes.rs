@@ -1,0 +1,77 @@
+//! What a terminal does about changes of the members' keys.
+
+use std::collections::BTreeMap;
+
+use wulan_types::{
+    CertifiedChange, ClientMessage, Height, Micros, QueryKind, Receipt, ReplicaId, SECOND,
+    SignedQuery,
+};
+
+use super::{Output, Terminal};
+
+/// The least time between two equal queries to one replica.
+const QUERY_INTERVAL: Micros = SECOND;
+
+#[derive(Default)]
+pub(super) struct KeyTracker {
+    /// When each replica was asked for changes, and how many were known then.
+    queries: BTreeMap<ReplicaId, (Micros, u32)>,
+    /// The requests that this terminal has created since each time execute at that height or above.
+    min_heights: Vec<(Micros, Height)>,
+    /// Unix time minus monotonic time.
+    clock_offset_us: Micros,
+}
+
+impl KeyTracker {
+    /// Notes that the blocks below `first_height` existed before the request `created_at` did.
+    pub fn record_creation(&mut self, created_at: Micros, first_height: Height) {
+        if first_height > self.min_heights.last().map_or(1, |&(_, height)| height) {
+            self.min_heights.push((created_at, first_height));
+        }
+    }
+}
+
+impl Terminal {
+    /// Tells the terminal the Unix time, for the queries that it sends of its own accord.
+    pub fn set_unix_time(&mut self, now: Micros, unix_time: Micros) {
+        self.key_tracker.clock_offset_us = unix_time.wrapping_sub(now);
+    }
+
+    /// Also rejects retired keys for a request that this terminal signed after it knew of their
+    /// retirement. Timestamps prove that only after `validity_before_us`.
+    pub(super) fn verify_receipt(&self, receipt: &Receipt) -> bool {
+        let (id, height) = (&receipt.proof.entry.id, receipt.certificate.header.height);
+        let is_too_low = |&(time, min_height): &(Micros, Height)| {
+            height < min_height
+                && (time..=self.last_created_at).contains(&id.created_at)
+                && id.terminal == self.signer.get_public_key()
+        };
+        !self.key_tracker.min_heights.iter().any(is_too_low) && self.cluster.verify_receipt(receipt)
+    }
+
+    /// Lets `replica` justify an answer that is invalid after the first `known_count` changes.
+    pub(super) fn request_changes(&mut self, now: Micros, replica: ReplicaId, known_count: u32) {
+        let tracker = &mut self.key_tracker;
+        let previous = tracker.queries.get(&replica);
+        if previous
+            .is_some_and(|&(time, count)| count == known_count && now < time + QUERY_INTERVAL)
+        {
+            return;
+        }
+        tracker.queries.insert(replica, (now, known_count));
+        let (created_at, kind) =
+            (now.wrapping_add(tracker.clock_offset_us), QueryKind::KeyChanges { known_count });
+        let query = SignedQuery::sign(&*self.signer, self.get_cluster_id(), created_at, kind);
+        let message = ClientMessage::Query(query);
+        self.router.outputs.push(Output::Send { replica, message, hedge_age: None });
+    }
+
+    /// Adopts the valid ones of `changes`, and ends the avoidance of a replica that they justify.
+    pub(super) fn handle_changes(&mut self, replica: ReplicaId, changes: &[CertifiedChange]) {
+        self.cluster.add_key_changes(changes);
+        let query = self.key_tracker.queries.remove(&replica);
+        if query.is_some_and(|(_, known_count)| known_count < self.cluster.get_change_count()) {
+            *self.cluster.lock_health().get_replica_mut(replica) = Default::default();
+        }
+    }
+}

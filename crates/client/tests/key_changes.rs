@@ -1,0 +1,199 @@
+//! Certified changes of keys, and what an attacker with f + 1 retired keys can forge.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::sync::Arc;
+
+use support::{READ, create_receipt};
+use wulan_client::{ChangeFile, Cluster, Completion, Output, Terminal};
+use wulan_types::testing::TestCluster;
+use wulan_types::*;
+
+/// The height, the epoch and the ledger time of a header.
+type Coordinates = (Height, Epoch, Micros);
+
+/// Of the last blocks before members 0 and 1, who sign all test receipts, get new keys.
+const BOUNDARIES: [Coordinates; 2] = [(100, 10, 1_000 * SECOND), (200, 20, 2_000 * SECOND)];
+
+fn certify_header(keys: &TestCluster, header: BlockHeader) -> BlockCertificate {
+    let sign = |id| (id, keys.create_keyring(id).sign_value(header.clone()).signature);
+    BlockCertificate { signatures: vec![sign(0), sign(1)], header }
+}
+
+fn create_receipt_at(keys: &TestCluster, request: &Request, at: Coordinates) -> Box<Receipt> {
+    let ((height, epoch, ledger_time), mut receipt) = (at, create_receipt(keys, request));
+    let header = BlockHeader { height, epoch, ledger_time, ..receipt.certificate.header };
+    receipt.certificate = certify_header(keys, header);
+    receipt
+}
+
+fn sign_request(keys: &TestCluster, created_at: Micros) -> Request {
+    let signer = keys.create_signer("terminal", 0, 0);
+    Request::sign(&*signer, &keys.committee.cluster_id, created_at, READ, &[]).unwrap()
+}
+
+/// Returns the keys before, between and after the two changes, and the changes.
+fn create_changes() -> (Vec<TestCluster>, Vec<CertifiedChange>) {
+    let (mut generations, mut changes) = (vec![TestCluster::new(4)], Vec::new());
+    for (bank, boundary) in (0..).zip(BOUNDARIES) {
+        let keys = generations.last().unwrap().clone();
+        let mut identity = keys.genesis.list_identities().remove(bank.into());
+        identity.signing_key = keys.create_signer("signing", bank, 1).get_public_key();
+        let members = vec![MemberChange::Update { bank, identity, lane_position: 50 }];
+        let (change, record_digest) =
+            (KeyChange { number: u32::from(bank) + 1, members }, Digest([1; 32]));
+        let header = BlockHeader {
+            decision_digest: Some(change.compute_decision_digest(&record_digest)),
+            ends_epoch: true,
+            ..create_receipt_at(&keys, &sign_request(&keys, 1), boundary).certificate.header
+        };
+        let committee = keys.committee.create_successor(&header, &change).into();
+        let certificate = certify_header(&keys, header);
+        changes.push(CertifiedChange { change, record_digest, certificate });
+        generations.push(TestCluster { committee, ..keys });
+    }
+    (generations, changes)
+}
+
+fn create_cluster(keys: &TestCluster, changes: &[CertifiedChange]) -> Arc<Cluster> {
+    let cluster =
+        Cluster::with_scheme(keys.genesis.clone(), keys.committee.scheme.clone()).unwrap();
+    cluster.add_key_changes(changes);
+    cluster
+}
+
+#[test]
+fn retired_keys_certify_only_what_precedes_their_retirement() {
+    let (generations, changes) = create_changes();
+    let cluster = create_cluster(&generations[0], &changes);
+    let (height, epoch, time) = BOUNDARIES[0];
+    for (generation, coordinates, created_at, expected) in [
+        (0, (height, epoch, time), time + 10 * SECOND, true),
+        (0, (height, epoch, time), time + 10 * SECOND + 1, false),
+        (0, (height + 1, epoch, time), time, false),
+        (0, (height, epoch + 1, time), time, false),
+        (0, (height, epoch, time + 1), time, false),
+        (1, (height, epoch, time), time, false),
+        (1, BOUNDARIES[1], time, true),
+        (1, (201, 21, 2_001 * SECOND), time, false),
+        (2, (201, 21, 2_001 * SECOND), time, true),
+    ] {
+        let keys = &generations[generation];
+        let receipt = create_receipt_at(keys, &sign_request(keys, created_at), coordinates);
+        let results =
+            [cluster.verify_receipt(&receipt), receipt.verify_proof(&cluster.get_committee())];
+        assert_eq!(results, [expected; 2], "generation {generation} at {coordinates:?}");
+    }
+}
+
+#[test]
+fn lane_position_selects_the_key_of_a_batch() {
+    let (generations, _) = create_changes();
+    for (generation, position, expected) in
+        [(0, 48, true), (0, 50, false), (1, 48, false), (1, 50, true)]
+    {
+        let (keyring, parent) =
+            (generations[generation].create_keyring(0), Tip { position, ..Tip::default() });
+        let batch = Batch::sign(&keyring, parent, 0, Vec::new(), Vec::new());
+        assert_eq!(batch.verify_signatures(&generations[2].committee), expected);
+    }
+}
+
+#[test]
+fn cached_signatures_do_not_outlive_their_keys() {
+    let (generations, changes) = create_changes();
+    let (keys, cluster) = (&generations[0], create_cluster(&generations[0], &[]));
+    let receipt = create_receipt_at(keys, &sign_request(keys, 1), BOUNDARIES[1]);
+    assert!(cluster.verify_receipt(&receipt));
+    cluster.add_key_changes(&changes);
+    assert!(!cluster.verify_receipt(&receipt));
+}
+
+#[test]
+fn history_rejects_a_skipped_altered_or_forked_change() {
+    use KeyChangeError::*;
+    let (generations, changes) = create_changes();
+    let create_history = |count| {
+        KeyHistory::clone(&create_cluster(&generations[0], &changes[..count]).get_key_history())
+    };
+    assert_eq!(
+        create_history(0).add_change(&changes[1]),
+        Err(OutOfSequence { number: 2, expected: 1 })
+    );
+    let mut altered = changes[1].clone();
+    altered.change.members.clone_from(&changes[0].change.members);
+    assert_eq!(create_history(1).add_change(&altered), Err(InvalidCertificate { number: 2 }));
+    assert_eq!(create_history(2).add_change(&altered), Err(Conflict { number: 2 }));
+    for (height, epoch, ledger_time) in BOUNDARIES {
+        let header = BlockHeader { height, epoch, ledger_time, ..changes[1].certificate.header };
+        let certificate = certify_header(&generations[0], header);
+        let forged = CertifiedChange { certificate, ..changes[1].clone() };
+        assert_eq!(create_history(1).add_change(&forged), Err(InvalidCertificate { number: 2 }));
+    }
+}
+
+/// The timestamps allow both receipts.
+#[test]
+fn terminal_rejects_retired_keys_for_a_request_that_it_signed_after_the_change() {
+    let (generations, changes) = create_changes();
+    let (keys, cluster) = (&generations[0], create_cluster(&generations[0], &[]));
+    let mut terminal = Terminal::new(cluster.clone(), keys.create_signer("terminal", 0, 0), 0);
+    let earlier = terminal.sign_request(BOUNDARIES[0].2, READ, &[]).unwrap();
+    cluster.add_key_changes(&changes[..1]);
+    let later = terminal.sign_request(BOUNDARIES[0].2, READ, &[]).unwrap();
+    for (request, expected) in [(earlier, true), (later, false)] {
+        let receipt = create_receipt_at(keys, &request, BOUNDARIES[0]);
+        terminal.submit_request(1, request, None, SECOND);
+        terminal.handle_message(1, 0, ServerMessage::Receipt(receipt));
+        let outputs: Vec<_> = terminal.drain_outputs().collect();
+        let is_complete = matches!(
+            outputs.last(),
+            Some(Output::Complete { completion: Completion::Receipt(_), .. })
+        );
+        assert_eq!(is_complete, expected);
+    }
+}
+
+#[test]
+fn terminal_fetches_the_change_behind_an_unknown_signature_and_returns_to_its_replica() {
+    let (generations, changes) = create_changes();
+    for (answer, returns_home) in [(changes.clone(), true), (changes[1..].to_vec(), false)] {
+        let (keys, cluster) = (&generations[2], create_cluster(&generations[0], &[]));
+        let mut terminal = Terminal::new(cluster.clone(), keys.create_signer("terminal", 0, 0), 3);
+        let request = terminal.sign_request(1, READ, &[]).unwrap();
+        let receipt = create_receipt_at(keys, &request, (300, 30, 3_000 * SECOND));
+        terminal.handle_message(1, 3, ServerMessage::Receipt(receipt.clone()));
+        let Some(Output::Send { replica: 3, message: ClientMessage::Query(signed), .. }) =
+            terminal.drain_outputs().next()
+        else {
+            panic!("expected a query to replica 3")
+        };
+        assert_eq!(signed.query.kind, QueryKind::KeyChanges { known_count: 0 });
+        let (digest, answer) =
+            (signed.query.compute_digest(cluster.get_id()), QueryAnswer::KeyChanges(answer));
+        terminal.handle_message(2, 3, ServerMessage::Answer { digest, answer });
+        terminal.submit_request(3, request, None, SECOND);
+        let is_home =
+            matches!(terminal.drain_outputs().next(), Some(Output::Send { replica: 3, .. }));
+        assert_eq!([is_home, cluster.verify_receipt(&receipt)], [returns_home; 2]);
+    }
+}
+
+#[test]
+fn change_file_is_verified_and_never_shortened() {
+    let (generations, changes) = create_changes();
+    let directory = tempfile::tempdir().unwrap();
+    let file = ChangeFile::for_genesis(&directory.path().join("genesis.json"));
+    let open_cluster = || {
+        let cluster = create_cluster(&generations[0], &[]);
+        cluster.attach_change_file(file.clone()).map(|()| cluster)
+    };
+    let [first, second] = [open_cluster().unwrap(), open_cluster().unwrap()];
+    assert!(first.add_key_changes(&changes) && second.add_key_changes(&changes[..1]));
+    assert_eq!(open_cluster().unwrap().get_key_history().get_changes(), changes);
+    let text = std::fs::read_to_string(&file.0).unwrap();
+    std::fs::write(&file.0, text.replace(r#""bank": 1"#, r#""bank": 2"#)).unwrap();
+    let error = open_cluster().err().unwrap().to_string();
+    assert!(error.contains("genesis.changes.json: key change 2 lacks a valid"), "{error}");
+}

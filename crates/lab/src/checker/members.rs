@@ -1,0 +1,71 @@
+//! The members' keys, addresses and suspensions, independently of the product's ledger.
+
+use std::collections::HashSet;
+
+use wulan_types::{
+    Addresses, Genesis, Identity, KeyReplacement, PublicKey, Rejection, ReplicaId, parse_address,
+};
+
+const MAX_ADDRESS_CHANGES: u32 = 32;
+
+pub(super) struct MemberModel {
+    /// Each member, with the address changes of its admin key.
+    members: Vec<(Identity, u32)>,
+    pub suspended_banks: HashSet<ReplicaId>,
+}
+
+impl MemberModel {
+    pub fn new(genesis: &Genesis) -> Self {
+        let members = genesis.list_identities().into_iter().map(|identity| (identity, 0));
+        Self { members: members.collect(), suspended_banks: HashSet::new() }
+    }
+
+    pub fn has_bank(&self, bank: ReplicaId) -> bool {
+        usize::from(bank) < self.members.len()
+    }
+
+    pub fn list_address_defects(&self, bank: ReplicaId, new: &Addresses) -> Vec<(bool, Rejection)> {
+        let (identity, change_count) = &self.members[usize::from(bank)];
+        let texts = [&new.peer_address, &new.client_address];
+        vec![
+            (texts.iter().any(|text| parse_address(text).is_none()), Rejection::InvalidArgument),
+            (
+                identity.addresses != *new && *change_count == MAX_ADDRESS_CHANGES,
+                Rejection::LimitReached,
+            ),
+        ]
+    }
+
+    pub fn set_addresses(&mut self, bank: ReplicaId, new: &Addresses) {
+        let (identity, change_count) = &mut self.members[usize::from(bank)];
+        *change_count += u32::from(std::mem::replace(&mut identity.addresses, new.clone()) != *new);
+    }
+
+    /// `is_registered` tells whether a key is a terminal's or is retired.
+    pub fn list_replacement_defects(
+        &self,
+        replacement: &KeyReplacement,
+        is_registered: impl Fn(&PublicKey) -> bool,
+    ) -> Vec<(bool, Rejection)> {
+        let member = self.members.get(usize::from(replacement.bank));
+        let mut defects = vec![(replacement.list_keys().count() == 0, Rejection::InvalidArgument)];
+        let mut new_keys = HashSet::new();
+        for (role, new) in replacement.list_keys() {
+            let is_stale = member.is_none_or(|(identity, _)| identity.get_key(role) != new.old_key);
+            let is_used = is_registered(&new.key)
+                || self.members.iter().any(|(identity, _)| identity.has_key(&new.key))
+                || !new_keys.insert(new.key);
+            defects.push((is_stale || new.key.is_weak(), Rejection::InvalidArgument));
+            defects.push((is_used, Rejection::AlreadyExists));
+        }
+        defects
+    }
+
+    pub fn replace_keys(&mut self, replacement: &KeyReplacement) {
+        let (identity, change_count) = &mut self.members[usize::from(replacement.bank)];
+        replacement.list_keys().for_each(|(role, new)| identity.set_key(role, new.key));
+        if replacement.admin.is_some() {
+            *change_count = 0;
+        }
+    }
+}

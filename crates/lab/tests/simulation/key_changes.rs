@@ -1,0 +1,84 @@
+//! Changes of the members' keys and addresses under load.
+
+use wulan_lab::scenario::FaultKind;
+use wulan_lab::simulation::ChangeKind::{Addresses, Rotation, Theft};
+use wulan_lab::simulation::{ChangeKind, NEVER, Plan, PlannedChange, RunOutcome};
+use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, Replication, SECOND};
+
+use crate::support::*;
+
+fn add_changes(plan: &mut Plan, changes: &[(Micros, ReplicaId, ChangeKind)]) {
+    let convert =
+        |&(start_ms, bank, kind)| PlannedChange { start: start_ms * MILLISECOND, bank, kind };
+    plan.changes.extend(changes.iter().map(convert));
+}
+
+fn count_changes(outcome: &RunOutcome) -> usize {
+    let records = outcome.chain.iter().filter_map(|block| block.decision.get_record());
+    records.filter(|record| record.input.key_change.is_some()).count()
+}
+
+/// The run ends only after the victim's lane has advanced, and its closure would outlast the run.
+#[test]
+fn new_keys_shut_out_the_thief_and_clear_the_record_under_every_protocol() {
+    for protocol in ProtocolKind::ALL {
+        let mut plan = create_plan(4, Policy::Fixed(protocol), 2 * SECOND);
+        plan.parameters.lane_closure_us = 3_600 * SECOND;
+        add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::Equivocate, &[0]));
+        add_changes(&mut plan, &[(1_000, 0, Theft)]);
+        let mut has_offended = false;
+        let outcome = run_scripted(&plan, |transit| {
+            has_offended = has_offended
+                || (transit.get_status)(1)
+                    .is_some_and(|status| status.members[0].offence_count > 0);
+        });
+        assert_eq!((has_offended, count_changes(&outcome)), (true, 1), "{protocol}");
+        let offence_counts = outcome.statuses.iter().map(|status| status.members[0].offence_count);
+        assert_eq!(offence_counts.collect::<Vec<_>>(), [0; 4], "{protocol}");
+    }
+}
+
+#[test]
+fn rotation_completes_while_f_other_members_are_down() {
+    for protocol in ProtocolKind::ALL {
+        let mut plan = create_plan(4, Policy::Fixed(protocol), 2 * SECOND);
+        add_disruption(&mut plan, 1..NEVER, create_fault(FaultKind::Crash, &[3]));
+        add_changes(&mut plan, &[(1_000, 1, Rotation)]);
+        assert_eq!(count_changes(&run_checked(&plan)), 1, "{protocol}");
+    }
+}
+
+/// Only member 5 still has a key that the returning replica knows.
+#[test]
+fn returning_replica_follows_several_changes_by_blocks_or_by_a_snapshot() {
+    for fault in [FaultKind::Crash, FaultKind::Wipe] {
+        for snapshot_interval_us in [15 * SECOND, 200 * MILLISECOND] {
+            let policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Partial);
+            let mut plan = create_plan(7, policy, 5 * SECOND);
+            plan.parameters.snapshot_interval_us = snapshot_interval_us;
+            add_disruption(&mut plan, 1..4_500 * MILLISECOND, create_fault(fault, &[6]));
+            let banks = [0, 1, 2, 3, 4, 0];
+            let starts_ms = (100..).step_by(600);
+            let rotations: Vec<_> =
+                starts_ms.zip(banks).map(|(start_ms, bank)| (start_ms, bank, Rotation)).collect();
+            add_changes(&mut plan, &rotations);
+            add_changes(&mut plan, &[(0, 5, Addresses)]);
+            let outcome = run_checked(&plan);
+            assert_eq!((count_changes(&outcome), outcome.statuses.len()), (7, 7));
+        }
+    }
+}
+
+#[test]
+fn power_loss_of_all_replicas_at_any_moment_of_a_change_loses_nothing() {
+    for delay_ms in (0..200).step_by(10) {
+        let mut plan = create_plan(4, Policy::Rotate, SECOND);
+        plan.parameters.snapshot_interval_us = 100 * MILLISECOND;
+        let start = (300 + delay_ms) * MILLISECOND;
+        let power_loss =
+            wulan_lab::simulation::DisruptionKind::PowerLoss { replicas: vec![0, 1, 2, 3] };
+        add_disruption(&mut plan, start..start + 50 * MILLISECOND, power_loss);
+        add_changes(&mut plan, &[(300, 2, Theft)]);
+        assert_eq!(count_changes(&run_checked(&plan)), 1);
+    }
+}

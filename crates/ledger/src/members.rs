@@ -1,0 +1,122 @@
+//! The members' keys, addresses and suspensions. A rejected operation changes nothing.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::{
+    Addresses, Genesis, Identity, KeyReplacement, KeyRole, Micros, NewKey, PublicKey, Rejection,
+    ReplicaId, parse_address,
+};
+
+use crate::operations::{increment_count, require_condition};
+use crate::state::{Authority, Role, State, Undo};
+
+/// The most address changes of one admin key. Every client keeps all of them.
+pub const MAX_ADDRESS_CHANGES: u32 = 32;
+
+/// What the ledger holds of one member.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemberRecord {
+    pub identity: Identity,
+    pub is_suspended: bool,
+    address_change_count: u32,
+}
+
+impl MemberRecord {
+    /// Lists the members before block 1.
+    pub fn list_initial(genesis: &Genesis) -> Arc<[Self]> {
+        let create_record =
+            |identity| Self { identity, is_suspended: false, address_change_count: 0 };
+        genesis.list_identities().into_iter().map(create_record).collect()
+    }
+}
+
+impl State {
+    pub fn get_member_mut(&mut self, bank: ReplicaId) -> Result<&mut MemberRecord, Rejection> {
+        let members = Arc::make_mut(&mut self.totals.members);
+        members.get_mut(usize::from(bank)).ok_or(Rejection::InvalidArgument)
+    }
+
+    #[inline]
+    pub fn require_active_bank(&self, bank: ReplicaId) -> Result<(), Rejection> {
+        let member = self.totals.members.get(usize::from(bank));
+        require_condition(
+            member.is_none_or(|member| !member.is_suspended),
+            Rejection::BankSuspended,
+        )
+    }
+
+    pub fn set_addresses(
+        &mut self,
+        bank: ReplicaId,
+        addresses: &Addresses,
+    ) -> Result<(), Rejection> {
+        let Addresses { peer_address, client_address } = addresses;
+        (parse_address(peer_address).and(parse_address(client_address)))
+            .ok_or(Rejection::InvalidArgument)?;
+        let member = self.get_member_mut(bank)?;
+        if member.identity.addresses != *addresses {
+            increment_count(&mut member.address_change_count, MAX_ADDRESS_CHANGES)?;
+            member.identity.addresses = addresses.clone();
+        }
+        Ok(())
+    }
+
+    /// The proofs of possession were verified with the request's signature.
+    pub fn replace_keys(&mut self, replacement: &KeyReplacement) -> Result<(), Rejection> {
+        let bank = replacement.bank;
+        let mut identity = self.get_member_mut(bank)?.identity.clone();
+        replacement.list_keys().next().ok_or(Rejection::InvalidArgument)?;
+        for (role, NewKey { old_key, key, .. }) in replacement.list_keys() {
+            let is_valid = identity.get_key(role) == old_key && !key.is_weak();
+            require_condition(is_valid, Rejection::InvalidArgument)?;
+            let is_unused = !self.is_known_key(&key) && !identity.has_key(&key);
+            require_condition(is_unused, Rejection::AlreadyExists)?;
+            identity.set_key(role, key);
+        }
+        self.get_member_mut(bank)?.identity = identity;
+        for (role, NewKey { old_key, key, .. }) in replacement.list_keys() {
+            // A thief may have enrolled a replica's key as a terminal of any bank.
+            let owner = self.find_authority(&old_key).map_or(bank, |authority| authority.bank);
+            self.set_authority(old_key, Authority::new(owner, Role::Revoked));
+            if role == KeyRole::Admin {
+                self.set_authority(key, Authority::new(bank, Role::Admin));
+            }
+        }
+        if let Some(admin) = replacement.admin {
+            self.revoke_terminals(bank, admin.revoke_terminals_from);
+            // The old key may have used up these limits.
+            self.get_member_mut(bank)?.address_change_count = 0;
+            self.totals.banks[usize::from(bank)].enrolled_key_count = 0;
+        }
+        Ok(())
+    }
+
+    /// Returns whether `key` is or was any member's or terminal's.
+    fn is_known_key(&self, key: &PublicKey) -> bool {
+        self.find_authority(key).is_some()
+            || self.totals.members.iter().any(|member| member.identity.has_key(key))
+    }
+
+    fn set_authority(&mut self, key: PublicKey, authority: Authority) {
+        self.undo_log.push(Undo::Key(self.keys.set_value(key, authority)));
+    }
+
+    pub fn record_enrolment_time(&mut self, terminal: PublicKey) {
+        let change = self.enrolment_times.set_value(terminal, self.totals.ledger_time.max(1));
+        self.undo_log.push(Undo::EnrolmentTime(change));
+    }
+
+    fn revoke_terminals(&mut self, bank: ReplicaId, enrolled_from: Micros) {
+        for row in 0..self.keys.get_row_count() {
+            let (key, authority) = self.keys.get_row(row);
+            if (authority.bank, authority.role) == (bank, Role::Terminal) {
+                let recorded_time = self.enrolment_times.find_row(&key).map(|(_, time)| time);
+                if recorded_time.unwrap_or((row >= self.genesis_key_count).into()) >= enrolled_from
+                {
+                    self.set_authority(key, Authority { role: Role::Revoked, ..authority });
+                }
+            }
+        }
+    }
+}

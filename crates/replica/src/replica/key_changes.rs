@@ -1,0 +1,87 @@
+//! How a replica follows changes of the members' keys and addresses.
+//!
+//! It learns of a change twice, in either order. *Execution* selects the keys of the next epoch
+//! and of the member's lane. The *certificate*, its own or a peer's, moves the links: only then
+//! can every replica finish the old epoch without the outgoing member.
+
+use std::sync::Arc;
+
+use wulan_types::{Block, CertifiedChange, Committee, Micros, ReplicaId, SECOND};
+
+use super::PEER_DEMAND_INTERVAL;
+use crate::{Action, PeerMessage, Replica};
+
+/// How long a replica with retired keys still runs, so that its last votes and signatures leave.
+const RETIREMENT_DELAY: Micros = 2 * SECOND;
+
+impl Replica {
+    /// Makes the keys that `block` has decided known before its certificate exists.
+    pub(super) fn apply_executed_change(&mut self, block: &Block) {
+        let record = block.decision.get_record();
+        let Some(change) = record.and_then(|record| record.input.key_change.as_ref()) else {
+            return;
+        };
+        let committee = &self.context.keyring.committee;
+        self.raise_committee(committee.create_successor(&block.header, change).into());
+        self.follow_executed_keys();
+    }
+
+    /// Gives the lanes and the membership the keys of the executed state.
+    pub(super) fn follow_executed_keys(&mut self) {
+        let keyring = self.context.create_epoch_keyring(self.executor.state.configuration.epoch);
+        self.membership.has_current_key = keyring.has_current_key();
+        self.mempool.set_committee(keyring.committee);
+    }
+
+    fn raise_committee(&mut self, committee: Arc<Committee>) {
+        if committee.get_change_count() > self.context.get_committee().get_change_count() {
+            self.context.actions.push(Action::SetCommittee(committee.clone()));
+            self.context.keyring.committee = committee;
+            // Retired keys may have signed these.
+            self.idle.drop_readings();
+            while self.downloader.take_block_up_to(u64::MAX).is_some() {}
+        }
+    }
+
+    /// Appends those of `changes` that continue the history.
+    pub(super) fn add_certified_changes(&mut self, changes: &[CertifiedChange]) {
+        let Some(history) = self.context.key_history.create_extension(changes) else { return };
+        let (history, context) = (Arc::new(history), &mut self.context);
+        tracing::info!(number = history.get_change_count(), "keys or addresses have changed");
+        context.actions.push(Action::SetKeyHistory(history.clone()));
+        context.key_history = history.clone();
+        self.raise_committee(history.get_committee().clone());
+    }
+
+    /// Sends `peer`, which claims to know `change_count` changes, the next ones.
+    pub(super) fn offer_changes(&mut self, peer: ReplicaId, change_count: u32) {
+        let context = &mut self.context;
+        let limit = &mut context.peers.get_peer_mut(peer).sent_changes_limit;
+        if change_count < context.key_history.get_change_count()
+            && limit.try_pass(context.now, PEER_DEMAND_INTERVAL)
+        {
+            let changes = context.key_history.list_changes_after(change_count);
+            context.send_to_peer(peer, PeerMessage::KeyChanges(changes));
+        }
+    }
+
+    pub(super) fn handle_key_changes(&mut self, from: ReplicaId, changes: &[CertifiedChange]) {
+        let limit = &mut self.context.peers.get_peer_mut(from).received_changes_limit;
+        if limit.try_pass(self.context.now, PEER_DEMAND_INTERVAL / 2) {
+            self.add_certified_changes(changes);
+        }
+    }
+
+    /// Stops the replica soon after a certified change has retired its keys.
+    pub(super) fn check_retirement(&mut self) {
+        let context = &mut self.context;
+        let (own_id, key) = (context.keyring.own_id, context.keyring.signer.get_public_key());
+        if context.key_history.get_committee().is_retired_key(own_id, &key)
+            && context.now >= *self.retired_at.get_or_insert(context.now) + RETIREMENT_DELAY
+        {
+            context.stop_replica(format!(
+                "the consortium has replaced signing key {key}; start the replica with its new replica.key"
+            ));
+        }
+    }
+}
