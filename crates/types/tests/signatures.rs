@@ -228,11 +228,16 @@ fn counts_only_distinct_members() {
     );
     let digest = Digest([5; 32]);
     let sign = |id| (id, cluster.create_keyring(id).signer.sign_digest(&digest));
-    assert!(cluster.committee.verify_set(digest, &[sign(0), sign(2)], 2));
-    assert!(!cluster.committee.verify_set(digest, &[sign(0)], 2));
-    assert!(!cluster.committee.verify_set(digest, &[sign(2), sign(2)], 2));
-    assert!(!cluster.committee.verify_set(digest, &[sign(0), sign(4)], 2));
-    assert!(!cluster.committee.verify_set(digest, &[sign(0), (1, sign(2).1)], 2));
+    for (signatures, expected) in [
+        (vec![sign(0), sign(2)], true),
+        (vec![sign(0)], false),
+        (vec![sign(2), sign(2)], false),
+        (vec![sign(0), sign(4)], false),
+        (vec![sign(0), (1, sign(2).1)], false),
+    ] {
+        assert_eq!(cluster.committee.verify_set(digest, &signatures, 2), expected);
+        assert_eq!(cluster.committee.verify_set_strictly(digest, &signatures, 2), expected);
+    }
 }
 
 #[test]

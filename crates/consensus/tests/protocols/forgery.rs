@@ -13,6 +13,19 @@ pub fn create_ballot(view: View, slot: Slot, cut: &Cut) -> Ballot {
     Ballot { view, slot, digest: cut.compute_digest() }
 }
 
+pub fn create_view_request(protocol: ProtocolKind, view: View) -> Message {
+    if protocol != ProtocolKind::HotStuff2 {
+        return Message::ViewRequest { view };
+    }
+    Message::ChainStatus(Arc::new(ChainStatus {
+        requested_view: view,
+        highest_certificate: None,
+        votes: Vec::new(),
+        committed_slot: 0,
+        requests_reply: false,
+    }))
+}
+
 impl Cluster {
     pub fn sign_vote(&self, signer: ReplicaId, kind: VoteKind, ballot: Ballot) -> Signed<Vote> {
         self.keys.create_keyring(signer).sign_value(Vote {
@@ -93,15 +106,8 @@ impl Cluster {
 
     /// Makes every peer of the HotStuff-2 node `index` request `view` from it.
     pub fn request_chain_view(&mut self, index: usize, view: View) {
-        let status = Arc::new(ChainStatus {
-            requested_view: view,
-            highest_certificate: None,
-            votes: Vec::new(),
-            committed_slot: 0,
-            requests_reply: false,
-        });
         for from in self.keys.committee.get_ids() {
-            self.inject_message(from, index, Message::ChainStatus(status.clone()));
+            self.inject_message(from, index, create_view_request(ProtocolKind::HotStuff2, view));
         }
     }
 

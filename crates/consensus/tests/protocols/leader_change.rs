@@ -1,5 +1,8 @@
 //! Failed, slow and equivocating leaders, and the timers that detect them.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use wulan_consensus::Message;
 use wulan_types::ProtocolKind::{self, *};
 use wulan_types::{EpochConfiguration, MILLISECOND, SECOND, encode};
@@ -171,7 +174,7 @@ fn equivocation_is_proven_through_the_votes_of_others() {
     }
 }
 
-/// Failure catalog: a timeout that grows for the whole outage.
+/// Failure 7, without a quorum.
 #[test]
 fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
     for protocol in ProtocolKind::ALL {
@@ -179,11 +182,50 @@ fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
         cluster.assert_progress(5, SECOND);
         cluster.crash_node(0, true);
         cluster.crash_node(3, true);
+        let requested_view = Rc::new(Cell::new(0));
+        let observed_view = requested_view.clone();
+        cluster.filter = Box::new(move |from, _, message| {
+            match (from, message) {
+                (1, Message::ViewRequest { view }) => observed_view.set(*view),
+                (1, Message::ChainStatus(status)) => observed_view.set(status.requested_view),
+                _ => {}
+            }
+            true
+        });
         cluster.run_for(600 * SECOND);
+        assert!(
+            requested_view.get() > cluster.get_instance(1).get_view(),
+            "{protocol} never timed out"
+        );
         assert_eq!(cluster.get_instance(1).get_timeout_level(), 0, "{protocol}");
         cluster.restart_node(0);
         cluster.restart_node(3);
         cluster.assert_progress(5, SECOND);
+    }
+}
+
+/// Failure 7, with a quorum that enters view after view and commits in none.
+#[test]
+fn timeouts_stop_growing_while_views_fail_and_shrink_after_commits() {
+    for protocol in ProtocolKind::ALL {
+        let mut cluster = Cluster::with_defaults(protocol, 4);
+        cluster.filter = Box::new(|_, _, message| {
+            !matches!(message, Message::Proposal(_) | Message::Block(_) | Message::Vote(_))
+        });
+        let [(early_view, early_level), (view, level)] = [600 * SECOND; 2].map(|duration| {
+            cluster.run_for(duration);
+            (cluster.get_instance(1).get_view(), cluster.get_instance(1).get_timeout_level())
+        });
+        assert!(
+            view > early_view + 20 && early_level > 0,
+            "{protocol}: views {early_view} and {view}"
+        );
+        assert_eq!(level, early_level, "{protocol}");
+        cluster.filter = Box::new(|_, _, _| true);
+        // The highest level multiplies a timeout of about half a second by 33.
+        cluster.assert_progress(5, 20 * SECOND);
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.get_instance(1).get_timeout_level(), 0, "{protocol}");
     }
 }
 

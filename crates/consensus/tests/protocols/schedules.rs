@@ -70,12 +70,26 @@ impl Cluster {
         }
     }
 
-    /// Makes all correct nodes enter the view of `report`, and gives the report to its leader.
-    fn start_view(&mut self, report: ViewChange) {
-        let view = report.report.value.view;
+    fn request_view(&mut self, view: View) {
         for index in 1..4 {
             (0..4).for_each(|from| self.inject_message(from, index, Message::ViewRequest { view }));
         }
+    }
+
+    /// Starts view 1 with a report of a vote for `cut`, and returns what its leader will propose.
+    /// With a fast path two votes force `cut`. Without one, the slot is free for a fresh cut.
+    fn start_view_without_the_lock(&mut self, cut: &Cut) -> Cut {
+        let has_fast_path = DUAL_PATH_PROTOCOLS.contains(&self.configuration.protocol);
+        let fresh_cut = create_cut(4, 1, self.nodes[1].host.next_position + 1);
+        self.nodes[1].host.cut_interval = (!has_fast_path).then_some(1000 * SECOND);
+        self.start_view(self.create_report(0, 1, &[create_ballot(0, 1, cut)], &[], &[cut]));
+        if has_fast_path { cut.clone() } else { fresh_cut }
+    }
+
+    /// Makes all correct nodes enter the view of `report`, and gives the report to its leader.
+    fn start_view(&mut self, report: ViewChange) {
+        let view = report.report.value.view;
+        self.request_view(view);
         self.inject_message(
             0,
             usize::from(self.get_view_leader(view)),
@@ -132,7 +146,7 @@ fn old_certificate_loses_to_a_newer_fast_commit() {
     }
 }
 
-/// T2, and the failure catalog's locks that never release: node 2 is locked on a, and must vote for b.
+/// T2.
 #[test]
 fn longer_certified_log_loses_to_a_newer_certificate() {
     for protocol in STABLE_PROTOCOLS {
@@ -142,13 +156,7 @@ fn longer_certified_log_loses_to_a_newer_certificate() {
         cluster.run_view(0, &[], Receivers { prepares: &[2], ..Receivers::default() });
         assert!(cluster.sent_votes.contains_key(&(2, VoteKind::Commit, 0, 2)));
 
-        // With a fast path two votes force b. Without one, the slot is free for a fresh cut.
-        let votes = [create_ballot(0, 1, &b)];
-        let has_fast_path = DUAL_PATH_PROTOCOLS.contains(&protocol);
-        let fresh_cut = create_cut(4, 1, cluster.nodes[1].host.next_position + 1);
-        let expected = if has_fast_path { &b } else { &fresh_cut };
-        cluster.nodes[1].host.cut_interval = (!has_fast_path).then_some(1000 * SECOND);
-        cluster.start_view(cluster.create_report(0, 1, &votes, &[], &[&b]));
+        let expected = &cluster.start_view_without_the_lock(&b);
         cluster.send_faulty_vote(VoteKind::Prepare, create_ballot(1, 1, expected), &[1, 3]);
         cluster.send_faulty_vote(VoteKind::Commit, create_ballot(1, 1, expected), &[1]);
         cluster.run_view(1, &[3], Receivers { proposals: &[3], prepares: &[1, 3], commits: &[1] });
@@ -158,6 +166,56 @@ fn longer_certified_log_loses_to_a_newer_certificate() {
         cluster.run_last_view(&[3]);
         cluster.assert_commit(1, expected, 3);
         cluster.assert_commit(2, &a, 3);
+    }
+}
+
+/// Failure 6: nodes 2 and 3 lock different cuts, member 0 stops, and a quorum needs both.
+#[test]
+fn higher_certificate_releases_a_conflicting_lock() {
+    for protocol in STABLE_PROTOCOLS {
+        let (mut cluster, a, b) = create_scripted_cluster(protocol);
+        cluster.propose_cuts(1, [&a, &a, &b]);
+        cluster.run_view(0, &[], Receivers { prepares: &[2], ..Receivers::default() });
+        let second_cut = cluster.start_view_without_the_lock(&b);
+        cluster.send_faulty_vote(VoteKind::Prepare, create_ballot(1, 1, &second_cut), &[3]);
+        cluster.run_view(1, &[3], Receivers { proposals: &[3], prepares: &[3], commits: &[] });
+        let commit_votes =
+            cluster.sent_votes.values().filter(|vote| vote.value.kind == VoteKind::Commit);
+        let locks: Vec<_> =
+            commit_votes.map(|vote| (vote.signer, Ballot::from(&vote.value))).collect();
+        assert_eq!(
+            locks,
+            [(2, create_ballot(0, 1, &a)), (3, create_ballot(1, 1, &second_cut))],
+            "{protocol}"
+        );
+        assert!(cluster.commits.is_empty());
+
+        cluster.request_view(2);
+        cluster.run_last_view(ALL);
+        cluster.assert_commit(1, &second_cut, 3);
+    }
+}
+
+/// Failure 6 in a chain.
+#[test]
+fn hotstuff2_leaves_its_lock_only_for_a_higher_certificate() {
+    for (lock_view, rival_view) in [(0, 2), (1, 0)] {
+        let (mut cluster, _, _) = create_scripted_cluster(HotStuff2);
+        (1..3).for_each(|index| cluster.make_scripted(index));
+        let mut votes_for_child = |parent_view: View, view: View| {
+            let [parent_leader, leader] =
+                [parent_view, view].map(|view| cluster.get_view_leader(view));
+            let parent = cluster.create_block(parent_view, None, create_cut(4, parent_leader, 1));
+            let certificate =
+                cluster.create_certificate(VoteKind::Prepare, parent.get_ballot(), &[0, 1, 2]);
+            let child = cluster.create_block(view, Some(&certificate), create_cut(4, leader, 2));
+            cluster.request_chain_view(3, view);
+            cluster.inject_message(leader, 3, Message::Block(child));
+            cluster.run_for(MILLISECOND);
+            cluster.sent_votes.contains_key(&(3, VoteKind::Prepare, view, 0))
+        };
+        assert!(votes_for_child(lock_view, 4));
+        assert_eq!(votes_for_child(rival_view, 5), rival_view > lock_view);
     }
 }
 

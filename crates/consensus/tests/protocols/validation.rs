@@ -1,5 +1,7 @@
 //! Nearly valid messages, each beside the valid one that it differs from.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use wulan_consensus::{Ballot, Certificate, Message, NewView};
@@ -7,7 +9,7 @@ use wulan_types::ProtocolKind::{self, *};
 use wulan_types::{Cut, Digest, MILLISECOND, SECOND, Signature, VoteKind};
 
 use crate::cluster::Cluster;
-use crate::forgery::{create_ballot, mutate_message};
+use crate::forgery::{create_ballot, create_view_request, mutate_message};
 use crate::host::create_cut;
 use crate::schedules::create_scripted_cluster;
 
@@ -190,4 +192,50 @@ fn ban_ends_so_that_a_repaired_member_can_complete_a_quorum() {
     assert_eq!(cluster.nodes[0].get_executed_slot(), 0);
     cluster.filter = Box::new(|_, _, _| true);
     cluster.assert_progress(5, 6 * SECOND);
+}
+
+/// Failure 8: the requests that end a view count once for each member.
+#[test]
+fn repeated_requests_of_one_member_end_no_view() {
+    for protocol in ProtocolKind::ALL {
+        for (senders, expected_view) in [([0, 0, 0], 0), ([0, 1, 2], 21)] {
+            let (mut cluster, _) = create_single_node(protocol);
+            for view in 1..=21 {
+                let request = create_view_request(protocol, view);
+                senders.iter().for_each(|&from| cluster.inject_message(from, 3, request.clone()));
+            }
+            cluster.run_for(MILLISECOND);
+            assert_eq!(cluster.get_instance(3).get_view(), expected_view, "{protocol}");
+        }
+    }
+}
+
+/// Failure 9: member 0 signs one changed field for node 1, while node 3 is cut off.
+#[test]
+fn signed_mutations_during_a_partition_cause_no_fork_and_no_lasting_stall() {
+    for protocol in ProtocolKind::ALL {
+        for choice in 0..7 {
+            let mut cluster = Cluster::with_defaults(protocol, 4);
+            cluster.nodes[0].is_faulty = true;
+            cluster.assert_progress(2, SECOND);
+            let (keyring, mutation_count) = (cluster.keys.create_keyring(0), Rc::new(Cell::new(0)));
+            let counter = mutation_count.clone();
+            cluster.filter = Box::new(move |from, to, message| {
+                let is_signed = matches!(
+                    message,
+                    Message::Vote(_) | Message::Proposal(_) | Message::Block(_) | Message::Round(_)
+                );
+                if (from, to) == (0, 1) && is_signed {
+                    let original = message.clone();
+                    mutate_message(&keyring, message, choice);
+                    counter.update(|count| count + usize::from(*message != original));
+                }
+                from != 3 && to != 3
+            });
+            cluster.run_for(3 * SECOND);
+            assert!(mutation_count.get() > 0, "{protocol}, choice {choice}");
+            cluster.filter = Box::new(|_, _, _| true);
+            cluster.assert_progress(10, 5 * SECOND);
+        }
+    }
 }

@@ -273,6 +273,7 @@ fn write_fuzz_corpus() {
     for (target, samples) in [
         ("peer_message", &SAMPLES.peer_messages),
         ("client_message", &SAMPLES.client_messages),
+        ("batch_forms", &SAMPLES.client_messages),
         ("server_message", &SAMPLES.server_messages),
         ("ledger_chunk", &SAMPLES.ledger_chunks),
     ] {

@@ -1,8 +1,10 @@
 //! Directed schedules of crashes and lost disks.
 
-use wulan_lab::scenario::FaultKind;
-use wulan_lab::simulation::{DisruptionKind, NEVER, Traffic};
-use wulan_types::{MILLISECOND, Policy, ProtocolKind, SECOND};
+use wulan_consensus::Message;
+use wulan_lab::scenario::{FaultKind, Rate};
+use wulan_lab::simulation::{DisruptionKind, NEVER, Traffic, run_scripted_plan};
+use wulan_replica::PeerMessage;
+use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, SECOND};
 
 use crate::support::{add_disruption, create_fault, create_partition, create_plan, run_checked};
 
@@ -22,13 +24,38 @@ fn saved_requests_survive_repeated_power_loss_of_all_replicas() {
     }
 }
 
+/// In the second run, requests keep the survivors from becoming idle, which would stop their timers.
 #[test]
 fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
+    const END: Micros = 120 * SECOND;
     for policy in [ProtocolKind::Pbft, ProtocolKind::HotStuff2].map(Policy::Fixed) {
-        let mut plan = create_plan(4, policy, 120 * SECOND);
-        plan.scenario.phases[0].rate = wulan_lab::scenario::Rate::Constant(0.0);
-        add_disruption(&mut plan, SECOND..120 * SECOND, create_fault(FaultKind::Crash, &[0, 1]));
+        let mut plan = create_plan(4, policy, END);
+        add_disruption(&mut plan, SECOND..END, create_fault(FaultKind::Crash, &[0, 1]));
+        plan.scenario.phases[0].rate = Rate::Constant(0.0);
         assert!(run_checked(&plan).recovery_time < 2 * SECOND);
+
+        plan.scenario.phases[0].rate = Rate::Constant(2.0);
+        let (mut requested_at, mut stalled_height, mut resumed_at) = (0, 0, None);
+        let outcome = run_scripted_plan(&plan, |transit| match &transit.message {
+            PeerMessage::Consensus {
+                message: Message::ViewRequest { .. } | Message::ChainStatus(_),
+                ..
+            } if transit.time < END => requested_at = transit.time,
+            PeerMessage::Progress(progress) if transit.time < END => {
+                stalled_height = progress.certified_height
+            }
+            PeerMessage::Progress(progress) if resumed_at.is_none() => {
+                resumed_at =
+                    (progress.certified_height > stalled_height + 5).then_some(transit.time);
+            }
+            _ => {}
+        });
+        assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+        assert!(
+            requested_at > END - 10 * SECOND,
+            "{policy} last requested a view at {requested_at}"
+        );
+        assert!(resumed_at.unwrap() < END + 2 * SECOND, "{policy} resumed at {resumed_at:?}");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Repeated, lone and extreme requests, and latency beside a dead replica.
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use wulan_lab::scenario::{FaultKind, Rate};
@@ -78,8 +78,55 @@ fn retry_in_a_later_epoch_gets_the_first_receipt() {
     assert!(summary.epochs.len() > 20);
 }
 
+/// The leader seals requests while it is cut off from its peers, so their terminals fail over.
+#[test]
+fn stale_batch_of_a_former_leader_executes_no_request_again() {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 4 * SECOND);
+    let (mut leader, mut request_ids) = (None, BTreeMap::new());
+    plan.scenario.workload.retry_fraction = 0.0;
+    let outcome = run_scripted(&plan, |transit| {
+        if let PeerMessage::Batch(batch) = &transit.message {
+            request_ids
+                .insert(batch.id, Vec::from_iter(batch.requests.iter().map(|request| request.id)));
+        }
+        let leader = *leader.get_or_insert_with(|| (transit.get_status)(0).unwrap().leader);
+        transit.drop_if(transit.time < 3 * SECOND && [transit.from, transit.to].contains(&leader));
+    });
+    assert!(outcome.coverage.counts["view_changes"] > 0);
+    let (mut executed_ids, mut stale_count) = (BTreeSet::new(), 0);
+    for block in &outcome.chain {
+        let batches = block.batches.iter().filter(|id| Some(id.lane) == leader);
+        let ids = batches.filter_map(|id| request_ids.get(id)).flatten();
+        stale_count += ids.filter(|&id| executed_ids.contains(id)).count();
+        assert!(block.entries.iter().all(|entry| executed_ids.insert(entry.id)));
+    }
+    assert!(stale_count > 10, "{stale_count} requests were ordered again");
+}
+
 #[test]
 fn lone_request_in_an_idle_cluster_needs_no_view_change() {
+    for policy in ProtocolKind::ALL.map(Policy::Fixed) {
+        let mut plan = create_plan(4, policy, 30 * SECOND);
+        (plan.scenario.phases[0].rate, plan.config.idle_timeout_us) =
+            (Rate::Constant(0.15), SECOND);
+        let (mut is_idle, mut has_lone_request) = ([false; 4], false);
+        let outcome = run_scripted(&plan, |transit| match &transit.message {
+            PeerMessage::Progress(progress) => {
+                is_idle[usize::from(transit.from)] = progress.is_idle
+            }
+            PeerMessage::Batch(batch) if batch.requests.len() == 1 => {
+                has_lone_request |= is_idle == [true; 4] && transit.time < 30 * SECOND
+            }
+            _ => {}
+        });
+        assert!(has_lone_request, "{policy}: no request found all replicas idle");
+        assert!(outcome.summary.phases[0].p999_ms.unwrap() < 150.0, "{policy}");
+        assert_eq!(outcome.coverage.counts["view_changes"], 0, "{policy}");
+    }
+}
+
+#[test]
+fn sparse_requests_settle_promptly_without_a_view_change() {
     for policy in ProtocolKind::ALL.map(Policy::Fixed) {
         let mut plan = create_plan(4, policy, 5 * SECOND);
         plan.scenario.phases[0].rate = Rate::Constant(0.7);
@@ -138,29 +185,40 @@ fn extreme_requests_execute_and_replay_without_a_panic() {
     assert_eq!(entries.filter(|entry| digests.contains(&entry.request_digest)).count(), 17);
 }
 
-/// The second phase begins a second after the crash.
+/// The replica dies under load, and the second phase begins a second later.
 #[test]
 fn latency_beside_a_dead_replica_settles_near_its_healthy_value() {
-    for policy in [Policy::Learned, Policy::Rotate] {
-        let mut plan = create_plan(4, policy, SECOND);
+    for policy in
+        ProtocolKind::ALL.map(Policy::Fixed).into_iter().chain([Policy::Learned, Policy::Rotate])
+    {
+        let mut plan = create_plan(4, policy, 3 * SECOND / 2);
         let mut settled = plan.scenario.phases[0].clone();
         settled.name = "settled".into();
         plan.scenario.phases.push(settled);
-        let healthy = run_checked(&plan).summary.phases.remove(1);
+        let RunOutcome { summary, chain, .. } = run_checked(&plan);
+        let healthy = &summary.phases[1];
+        let is_leaderless =
+            chain.iter().any(|block| block.get_ordering_protocol() == ProtocolKind::Leaderless);
+        let mut view_change_count = 0;
         for dead in 0..4 {
             plan.disruptions.clear();
-            add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::Crash, &[dead]));
-            let phase = run_checked(&plan).summary.phases.remove(1);
+            add_disruption(&mut plan, SECOND / 2..NEVER, create_fault(FaultKind::Crash, &[dead]));
+            let outcome = run_checked(&plan);
+            assert!(outcome.statuses.iter().all(|status| status.replica_id != dead));
+            view_change_count += outcome.coverage.counts["view_changes"];
+            let phase = &outcome.summary.phases[1];
             assert_eq!(phase.saved, healthy.saved);
             for (latency, reference) in
                 [(phase.p50_ms, healthy.p50_ms), (phase.p99_ms, healthy.p99_ms)]
             {
                 assert!(
                     latency.unwrap() < 2.0 * reference.unwrap(),
-                    "{policy} without replica {dead}"
+                    "{policy} without replica {dead}: {latency:?} against {reference:?} ms"
                 );
             }
         }
+
+        assert!(view_change_count > 0 || is_leaderless, "{policy}: no dead replica was the leader");
     }
 }
 

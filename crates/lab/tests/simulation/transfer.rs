@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_lab::scenario::{Fault, FaultKind, FaultTargets, Rate};
-use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, Transit};
+use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, Traffic, Transit};
 use wulan_replica::{PeerMessage, Priority, Progress, TransferRequest, TransferResponse};
 use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, SECOND};
 
@@ -23,9 +23,12 @@ fn plan_outage(kind: FaultKind, snapshot_interval_us: Micros, tail: Micros) -> P
     plan
 }
 
-/// Runs `plan`, and passes the Byzantine replicas' messages for the victim to `lie`. Returns how long after its
+/// Runs `plan`, and passes the Byzantine replicas' messages for the victim to `alter_message`. Returns how long after its
 /// return the victim is within 20 blocks of the others.
-fn measure_catch_up(plan: &Plan, mut lie: impl FnMut(&mut Transit)) -> (Micros, RunOutcome) {
+fn measure_catch_up(
+    plan: &Plan,
+    mut alter_message: impl FnMut(&mut Transit),
+) -> (Micros, RunOutcome) {
     let (mut latest_height, mut caught_up_at) = (0, None);
     let outcome = run_scripted(plan, |transit| {
         if let PeerMessage::Progress(Progress { certified_height, .. }) = transit.message {
@@ -36,7 +39,7 @@ fn measure_catch_up(plan: &Plan, mut lie: impl FnMut(&mut Transit)) -> (Micros, 
             }
         }
         if BYZANTINE_IDS.contains(&transit.from) && transit.to == VICTIM {
-            lie(transit);
+            alter_message(transit);
         }
     });
     (caught_up_at.expect("the victim catches up") - RETURN_TIME, outcome)
@@ -49,12 +52,28 @@ fn get_response<'a>(transit: &'a mut Transit) -> Option<&'a mut TransferResponse
     }
 }
 
+/// The links either queue all messages of the pause, or overflow after its first 100 ms.
 #[test]
 fn paused_replica_catches_up_under_load_across_many_snapshots() {
-    let plan = plan_outage(FaultKind::Pause, 300 * MILLISECOND, SECOND);
-    let (duration, outcome) = measure_catch_up(&plan, |_| {});
-    assert!(duration < SECOND, "{duration} us");
-    assert!(outcome.summary.phases[0].longest_gap_ms < 500.0);
+    for has_overflow in [false, true] {
+        let mut plan = plan_outage(FaultKind::Pause, 300 * MILLISECOND, SECOND);
+        if has_overflow {
+            let loss = create_partition(&[0, 1, 2, 3, 4, 5, 6], &[VICTIM], Traffic::All);
+            add_disruption(&mut plan, 100 * MILLISECOND..RETURN_TIME, loss);
+        }
+        let mut missed_snapshots = BTreeSet::new();
+        let (duration, outcome) = measure_catch_up(&plan, |transit| {
+            if let PeerMessage::SnapshotSignature(signature) = &transit.message
+                && transit.time < RETURN_TIME
+            {
+                missed_snapshots.insert(signature.height);
+            }
+        });
+        assert!(missed_snapshots.len() >= 5, "{missed_snapshots:?}");
+        assert!(!has_overflow || outcome.coverage.counts["snapshot_jumps"] > 0);
+        assert!(duration < SECOND, "{duration} us");
+        assert!(outcome.summary.phases[0].longest_gap_ms < 500.0);
+    }
 }
 
 /// The Byzantine replicas answer every request with one valid item, just before its timeout.

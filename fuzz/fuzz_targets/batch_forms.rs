@@ -1,0 +1,22 @@
+//! Both forms of a batch decode to the request that its owner put in, whatever that is.
+//!
+//! `peer_message` cannot reach this, because it would have to find the header's digests.
+#![no_main]
+
+use std::sync::LazyLock;
+
+use wulan_types::testing::TestCluster;
+use wulan_types::{Batch, ClientMessage, Keyring, Tip};
+
+static KEYRING: LazyLock<Keyring> = LazyLock::new(|| TestCluster::new(7).create_keyring(0));
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let Ok(ClientMessage::Request(request)) = ClientMessage::decode(input.to_vec().into()) else {
+        return;
+    };
+    let (requests, holders) = (vec![request; 2], Some((0..5).collect()));
+    let full = Batch::sign_with_holders(&KEYRING, Tip::default(), 0, Vec::new(), requests, holders);
+    for form in full.create_compact_form().into_iter().chain([full]) {
+        assert_eq!(Batch::decode(form.get_bytes().clone()), Ok(form));
+    }
+});
