@@ -61,6 +61,8 @@ fragments need a commitment of their own, since a faulty owner's would prove not
   showed a batch in full to two correct ones, and used those acks to make two more ack its compact form. They kept it uncertified until
   both holders had been wiped in turn, and then released it. Fetching every batch that stays uncertified would add load in a
   stall, so the fetch starts only at a rejoin. It costs nothing otherwise.
+- **A rejoin voids all earlier acks.** Seed 22,568 at n = 7 put a wiped member's last pending ack into the block of its rejoin, in a
+  later lane. The member then counted as healthy, and after a restart believed the ack itself. An ack now counts only in its own incarnation.
 - **The guarantee lasts until f + 1 members prune.** Ten that prune and three faulty holders suffice. The manual now counts a pruned
   copy as a fault. Substitutes for pruned copies would copy blocks just before their own retention ends.
 

@@ -232,6 +232,19 @@ fn rejoin_bars_every_decided_epoch_and_cannot_be_replayed_or_forged() {
 }
 
 #[test]
+fn rejoin_voids_an_ack_of_the_lost_disk_that_executes_after_it() {
+    let mut chain = Chain::new();
+    chain.executor.state.custody.begin_block(1, 0, true);
+    let rejoin = Rejoin { incarnation: 0, nonce: Digest([7; 32]) };
+    let rejoin = Control::Rejoin(chain.cluster.create_keyring(3).sign_value(rejoin));
+    let ack = Control::CustodyAck(CustodyAck { named_height: 1, ..CustodyAck::default() });
+    chain.run_block(&[(0, rejoin), (2, ack.clone()), (3, ack)], false);
+    let custody = &chain.executor.state.custody;
+    assert_eq!([2, 3].map(|member| custody.get_ack(member).named_height), [1, 0]);
+    assert!(custody.is_overdue(3));
+}
+
+#[test]
 fn decision_uses_one_verified_report_of_each_lane() {
     let mut chain = Chain::new();
     let sign = |signer, sync_us| {

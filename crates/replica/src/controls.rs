@@ -5,8 +5,8 @@
 //! rejoins are ignored until the next decision, which bounds the verifications that it can cause.
 
 use wulan_types::{
-    Alarm, Committee, Control, Epoch, Evidence, Micros, Parameters, Rejoin, ReplicaId, Report,
-    SECOND, Signed, VoteKind, get_incarnation,
+    Alarm, BatchId, Committee, Control, Epoch, Evidence, Micros, Parameters, Rejoin, ReplicaId,
+    Report, SECOND, Signed, VoteKind, get_incarnation,
 };
 
 use crate::chain::ChainState;
@@ -19,14 +19,16 @@ const MAX_REPORTS_PER_DECISION: u8 = 2;
 const MAX_REPORT_AGE_EPOCHS: Epoch = 4;
 
 impl ChainState {
-    /// Executes one record that `lane` carried.
+    /// Executes one record that `batch` carried.
     pub fn apply_control(
         &mut self,
         committee: &Committee,
         parameters: &Parameters,
-        lane: ReplicaId,
+        batch: &BatchId,
         control: &Control,
     ) {
+        let lane = batch.lane;
+        let incarnation = get_incarnation(self.get_member(lane).executed.position);
         match control {
             Control::Report(report) if report.signer == lane => {
                 self.apply_report(committee, report)
@@ -34,11 +36,15 @@ impl ChainState {
             &Control::SupportedRules(version) => {
                 self.members[usize::from(lane)].advertised_rules_version = version
             }
-            &Control::CustodyAck(ack) => self.custody.apply_ack(lane, ack),
+            // A rejoin earlier in this block may have ended the batch's incarnation.
+            &Control::CustodyAck(ack) if get_incarnation(batch.position) == incarnation => {
+                self.custody.apply_ack(lane, ack)
+            }
             &Control::CustodyAccusation { holder } => {
                 self.custody.apply_accusation(lane, holder, self.ledger_time)
             }
             Control::Report(_)
+            | Control::CustodyAck(_)
             | Control::Version1Report(_)
             | Control::TerminalTime(_)
             | Control::ClockReadings(_) => {}

@@ -134,9 +134,10 @@ impl Executor {
         state.clocks = frontier.clocks;
         state.begin_block(&cut, &batches, frontier.time);
         for batch in &batches {
-            batch.controls.iter().for_each(|control| {
-                state.apply_control(committee, parameters, batch.id.lane, control)
-            });
+            batch
+                .controls
+                .iter()
+                .for_each(|control| state.apply_control(committee, parameters, &batch.id, control));
         }
         state.custody.review_holders(committee, state.ledger_time);
         state.input.rules_version = state.select_rules_version(execution.approved_rules_version);
