@@ -57,10 +57,6 @@ impl LaneSelection {
         }
     }
 
-    pub fn get_delays(&self) -> &[u32] {
-        &self.delays_us
-    }
-
     /// Takes each lane's delay from the median reporter. Under a leader there are no rounds, and
     /// the member's votes stand in for them.
     pub fn update_delays(

@@ -38,7 +38,6 @@ pub struct Learner {
 fn create_model<'a>(
     conditions: &'a Conditions,
     voter_delays_us: &'a [u32],
-    lanes: &'a LaneSelection,
     active_lanes: &'a [ReplicaId],
     tuning: &Tuning,
 ) -> Model<'a> {
@@ -46,7 +45,6 @@ fn create_model<'a>(
         conditions,
         delays: &conditions.links.upper,
         voter_delays_us,
-        lane_delays_us: lanes.get_delays(),
         active_lanes,
         block_interval_us: tuning.get_interval() as u32,
         fast_path_wait_us: tuning.get_fast_path_wait() as u32,
@@ -144,7 +142,7 @@ impl Learner {
         let active_lanes = self.lanes.list_active_lanes(input);
         let voter_delays_us = &self.standings.voter_delays_us;
         let model = conditions.as_ref().map(|conditions| {
-            create_model(conditions, voter_delays_us, &self.lanes, &active_lanes, &self.tuning)
+            create_model(conditions, voter_delays_us, &active_lanes, &self.tuning)
         });
         let agreed_conditions =
             model.map(|model| model.conditions.export_summary(model.compute_host_jitter()));
@@ -234,21 +232,19 @@ impl Learner {
         // After a leader's failure, the lags describe another leader than the configured one.
         if !has_failures {
             let no_delays = vec![0; order.len()];
-            let model =
-                create_model(conditions, &no_delays, &self.lanes, active_lanes, &self.tuning);
+            let model = create_model(conditions, &no_delays, active_lanes, &self.tuning);
             self.standings.update_voter_delays(&model, &self.reports, &self.configuration);
         }
         let voter_delays_us = &self.standings.voter_delays_us;
         self.lanes.update_delays(&self.configuration, conditions, &self.reports, voter_delays_us);
-        let model =
-            create_model(conditions, voter_delays_us, &self.lanes, active_lanes, &self.tuning);
+        let model = create_model(conditions, voter_delays_us, active_lanes, &self.tuning);
         self.tuning.update_vote_lag(&model, order);
     }
 
     fn measure_queueing(&self, conditions: &Conditions) -> Queueing {
         let (delays_us, lanes) =
             (&self.standings.voter_delays_us, &self.configuration.active_lanes);
-        let model = create_model(conditions, delays_us, &self.lanes, lanes, &self.tuning);
+        let model = create_model(conditions, delays_us, lanes, &self.tuning);
         Queueing::from_latency(&model, &self.configuration)
     }
 

@@ -16,8 +16,10 @@ use crate::statistics::select_rank;
 /// Decoding, verifying and signing in one protocol step.
 const STEP_PROCESSING_US: u32 = 300;
 
-/// From this round trip on, the mempool by default makes the leader a holder of every batch.
+/// The leader is taken to be a holder of every batch from this round trip on, or up to this
+/// utilisation of the links. That approximates the mempool's local rule.
 const HOLDING_LEADER_ROUND_TRIP_US: u32 = 120_000;
+const HOLDING_LEADER_PERMILLE: u32 = 400;
 
 /// A time for each member, in microseconds. No sum of clipped delays overflows it.
 pub(crate) type Times = Vec<u32>;
@@ -28,8 +30,6 @@ pub(crate) struct Model<'a> {
     pub delays: &'a DelayMatrix,
     /// How much later than its links explain each member votes.
     pub voter_delays_us: &'a [u32],
-    /// The same for each lane's rounds under `leaderless`.
-    pub lane_delays_us: &'a [u32],
     pub active_lanes: &'a [ReplicaId],
     pub block_interval_us: u32,
     pub fast_path_wait_us: u32,
@@ -94,18 +94,17 @@ impl Model<'_> {
         (u64::from(self.conditions.least_round_trip_us) * failure_ppm / 10_000) as u32
     }
 
-    /// Returns the mean delay of the active lanes.
+    /// Returns the voter delay that a quorum does not exceed, so f members cannot raise it at will.
     pub fn compute_host_jitter(&self) -> u32 {
-        let delays = self.active_lanes.iter().map(|&lane| self.lane_delays_us[usize::from(lane)]);
-        delays.sum::<u32>() / self.active_lanes.len().max(1) as u32
+        select_rank(&mut self.voter_delays_us.to_vec(), get_quorum(self.get_size()))
     }
 
-    /// Returns when each member holds a round of every active lane.
+    /// Returns when each member holds a round of every active lane. A slow member seals its rounds
+    /// early, so its delay affects only its own requests, as under a leader.
     fn predict_complete_rounds(&self) -> Times {
         let compute_last_arrival = |voter: usize| {
             let (lanes, delays) = (self.active_lanes.iter(), self.delays.get_row(voter));
-            let get_arrival = |lane: usize| self.lane_delays_us[lane] + delays[lane];
-            lanes.map(|&lane| get_arrival(lane.into())).max().unwrap_or(0)
+            lanes.map(|&lane| delays[usize::from(lane)]).max().unwrap_or(0)
         };
         (0..self.get_size()).map(compute_last_arrival).collect()
     }
@@ -222,12 +221,13 @@ impl Model<'_> {
     /// Returns the wait for the holders' acks, without which nobody acks a compact batch.
     fn predict_holder_wait(&self, arm: Arm) -> u32 {
         let processing_us = self.get_step_time() + self.block_interval_us / 2;
+        let is_leader_holder = self.conditions.least_round_trip_us >= HOLDING_LEADER_ROUND_TRIP_US
+            || self.conditions.egress_permille <= HOLDING_LEADER_PERMILLE;
         match (arm.replication, arm.tip_mode) {
             (Replication::Full, _) => 0,
             // The acks travel while the proposal does.
             (Replication::Partial, TipMode::Optimistic)
-                if arm.protocol.get_leadership() == Leadership::Stable
-                    && self.conditions.least_round_trip_us >= HOLDING_LEADER_ROUND_TRIP_US =>
+                if arm.protocol.get_leadership() == Leadership::Stable && is_leader_holder =>
             {
                 processing_us
             }
@@ -272,7 +272,6 @@ pub fn predict_latency(reports: &[Report], configuration: &EpochConfiguration) -
         conditions: &conditions,
         delays: &conditions.links.upper,
         voter_delays_us: &no_delays,
-        lane_delays_us: &no_delays,
         active_lanes,
         block_interval_us: clip_duration(configuration.block_interval_us),
         fast_path_wait_us: clip_duration(configuration.fast_path_wait_us),

@@ -12,7 +12,7 @@ use crate::rate::RateMeter;
 const SATURATED_QUEUE_DELAY: Micros = 15 * MILLISECOND;
 const SATURATED_PERMILLE: u16 = 850;
 /// Long enough for the learner to decide on reports that show the saturation.
-const FALLBACK_DURATION: Micros = SECOND;
+const FALLBACK_DURATION: Micros = 2 * SECOND;
 
 #[derive(Default)]
 pub struct ReplicationSelector {
@@ -78,7 +78,7 @@ mod tests {
     }
 
     #[test]
-    fn only_saturated_links_under_a_limit_cause_a_fallback_which_lasts_a_second() {
+    fn only_saturated_links_under_a_limit_cause_a_fallback_which_lasts_two_seconds() {
         for (limit, egress_permille, egress_queue_us, expected) in [
             (Some(1), 1_000, 20_000, Replication::Partial),
             (Some(1), 1_000, 2_000, Replication::Full),
@@ -89,7 +89,7 @@ mod tests {
             let environment =
                 Environment { egress_permille, egress_queue_us, ..Environment::default() };
             selector.set_environment(0, &environment);
-            for (now, expected) in [(SECOND - 1, expected), (SECOND, Replication::Full)] {
+            for (now, expected) in [(2 * SECOND - 1, expected), (2 * SECOND, Replication::Full)] {
                 selector.set_environment(now, &Environment::default());
                 assert_eq!(selector.get_mode(), expected, "{environment:?}");
             }

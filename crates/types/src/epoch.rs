@@ -318,7 +318,7 @@ pub struct AgreedConditions {
     pub egress_permille: u32,
     pub egress_queue_us: u32,
     pub tail_latency_us: u32,
-    /// How much later than its links explain the mean active member is in its slowest tenth of slots.
+    /// By how much the p90 delay of a vote exceeds that of its links, at most, for a quorum of members.
     #[serde(default)]
     pub host_jitter_us: u32,
 }

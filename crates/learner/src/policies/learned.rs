@@ -141,8 +141,11 @@ impl LearnedPolicy {
         let win_count = self.dwell.record_winner(winner.map(|winner| winner.arm));
         if let Some(winner) = winner {
             let is_degraded = gain_us > DEGRADATION_MARGINS * scores.margin_us;
-            let is_clear = is_degraded
-                || (situation.changes.demand.is_recent() && gain_us > 2 * scores.margin_us);
+            // The reports of an epoch in which the load has changed describe the previous load.
+            let is_clear = match situation.changes.network.is_recent() {
+                true => gain_us > 2 * scores.margin_us,
+                false => is_degraded && is_steady,
+            };
             let is_confirmed = (win_count >= REQUIRED_WIN_COUNT || is_clear)
                 && (self.dwell.has_passed(epoch)
                     || (is_degraded && self.allows_override(winner.arm)));

@@ -1,4 +1,4 @@
-//! Each arm's score: the model's prediction for the worst bank, plus its learned error and its risk.
+//! Each arm's score: the model's prediction for the worst bank, plus its learned error.
 
 use wulan_types::{CandidateScore, ProtocolKind, ReplicaId};
 
@@ -6,6 +6,9 @@ use crate::arm::Arm;
 use crate::model::Model;
 use crate::policies::Situation;
 use crate::policies::rewards::{Context, Evidence};
+
+/// What the last lane adds to a round, as a multiple of the hosts' jitter. See `journal/learner-arms.md`.
+const JITTER_FACTOR: i64 = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
@@ -40,14 +43,15 @@ fn compare_errors(context: &Context, arms: &[Arm], arm: Arm, current: Arm) -> Op
     similar_arms.find_map(|&similar| context.compare_errors(similar, current))
 }
 
-/// Returns what p99 is likely to lose under `arm` although the reported p95 does not show it.
-fn estimate_risk(model: &Model, arm: Arm) -> i64 {
-    if !arm.is_leaderless() {
-        return 0;
+/// Returns the same for an arm without rewards. Queues delay all arms alike. But a round waits for
+/// the last of all lanes, so the hosts' jitter costs more without a leader.
+fn estimate_difference(model: &Model, arm: Arm, current: Arm, current_error_us: i64) -> i64 {
+    let round_error_us = JITTER_FACTOR * i64::from(model.compute_host_jitter());
+    match (current.is_leaderless(), arm.is_leaderless()) {
+        (false, true) => round_error_us,
+        (true, false) => -current_error_us.clamp(0, round_error_us),
+        _ => 0,
     }
-    // A request waits for its round before it is sealed. The model has the delay of the slowest
-    // lane, but where many lanes vary, the maximum over all has a longer tail than any one.
-    i64::from(model.block_interval_us + 3 * model.compute_host_jitter())
 }
 
 impl Scores {
@@ -64,16 +68,12 @@ impl Scores {
             let predicted_us = i64::from(
                 model.predict_worst_latency(arm, &rounds[usize::from(arm.is_leaderless())]),
             );
-            // Queues delay every arm, whereas an overestimate of the rounds is specific to them.
-            let unshared_error = if current_arm.is_leaderless() && arm != current_arm {
-                current_error.min(0)
-            } else {
-                0
-            };
-            let difference =
-                compare_errors(context, &arms, arm, current_arm).unwrap_or(-unshared_error);
+            let difference = compare_errors(context, &arms, arm, current_arm)
+                .unwrap_or_else(|| estimate_difference(model, arm, current_arm, current_error));
+            // Reports start at the sealing, so they miss the wait for a round.
+            let round_wait_us = if arm.is_leaderless() { model.block_interval_us } else { 0 };
             let score_us = (predicted_us + current_error + difference).max(predicted_us / 4 + 1)
-                + estimate_risk(model, arm);
+                + i64::from(round_wait_us);
             Candidate { arm, predicted_us, score_us, drift_us: context.get_drift(arm) }
         };
         let current = create_candidate(current_arm);
@@ -90,12 +90,13 @@ impl Scores {
         best.copied().unwrap_or(self.current)
     }
 
-    /// Returns the most preferred arm if it is not running and no worse. That is racing
+    /// Returns the most preferred arm if it ties another arm with a leader. That is racing
     /// `zyzzyva`, which gains at once when its fast path recovers, so it needs no margin.
     pub fn find_return(&self) -> Option<Candidate> {
         let preferred = *self.candidates.first()?;
-        let is_due =
-            preferred.arm != self.current.arm && preferred.score_us <= self.current.score_us;
+        let is_due = preferred.arm != self.current.arm
+            && !self.current.arm.is_leaderless()
+            && preferred.score_us <= self.current.score_us;
         is_due.then_some(preferred)
     }
 
