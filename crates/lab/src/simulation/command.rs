@@ -96,6 +96,8 @@ impl SimulateArguments {
             Some(scenario) => {
                 let mut plan = Plan::from_scenario(scenario.clone(), policy, seed);
                 plan.set_hardware(hardware);
+                // Real hosts also wait for their start time, and make their first decision meanwhile.
+                plan.idle_start_us = 1_500 * MILLISECOND;
                 if let Some(duration_ms) = epoch_duration_ms {
                     plan.parameters.epoch_duration_us = duration_ms * MILLISECOND;
                 }

@@ -39,6 +39,9 @@ pub struct Plan {
     pub twins: Vec<ReplicaId>,
     /// Whether the first phase starts before the replicas are ready.
     pub skips_startup: bool,
+    /// The least time for which the cluster runs without load before the first phase.
+    #[serde(default)]
+    pub idle_start_us: Micros,
     /// Keeps a link open after an invalid signature, so that more invalid messages reach a replica.
     pub skips_suspension: bool,
     /// A process of such a replica that starts within its interval supports the next rules version.
@@ -283,6 +286,7 @@ impl Plan {
             stable_duration_us: None,
             twins: Vec::new(),
             skips_startup: false,
+            idle_start_us: 0,
             skips_suspension: false,
             next_rules: Vec::new(),
             changes: Vec::new(),

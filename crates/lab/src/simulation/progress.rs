@@ -60,6 +60,7 @@ impl Progress {
             _ => None,
         };
         match &world.stage {
+            Stage::Startup if world.queue.now < world.plan.idle_start_us => {}
             Stage::Startup if is_settled || world.plan.skips_startup => {
                 start_phases(world, terminals)
             }

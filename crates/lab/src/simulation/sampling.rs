@@ -122,6 +122,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         sampler.add_view_storm();
     }
     Plan {
+        idle_start_us: 0,
         hardware: super::Hardware::default(),
         seed,
         scenario,
