@@ -38,6 +38,7 @@ pub struct PendingBatch {
     pub batch: Arc<Batch>,
     /// A copy from the header, which saves each ack a cache miss.
     parent_digest: Digest,
+    pub stored_at: Micros,
     pub acks: ReplicaSet,
     pub durability: Durability,
     pub validity: Validity,
@@ -194,13 +195,13 @@ impl Lane {
     ) -> Option<&mut PendingBatch> {
         let tip = batch.id.get_tip();
         if self.is_pending(tip) && !self.batches.contains_key(&tip) {
-            self.store_batch(batch.clone());
+            self.store_batch(context.now, batch.clone());
             self.resolve_missing(context, &batch);
         }
         self.batches.get_mut(&tip)
     }
 
-    fn store_batch(&mut self, batch: Arc<Batch>) {
+    fn store_batch(&mut self, now: Micros, batch: Arc<Batch>) {
         let tip = batch.id.get_tip();
         self.pending_memory += compute_batch_memory(&batch);
         self.pending_request_count += batch.requests.len();
@@ -210,6 +211,7 @@ impl Lane {
         let pending = PendingBatch {
             parent_digest: batch.header.value.parent,
             batch,
+            stored_at: now,
             acks: ReplicaSet::default(),
             durability: Durability::default(),
             validity: Validity::Unknown,

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::message::DeliveryTag;
 
 const MAX_IN_FLIGHT_COUNT: usize = 512;
-/// The longest time between two batches through a window that is full or late.
+/// The longest time between two batches through a window that is full or stalled.
 const MAX_PROBE_INTERVAL: Micros = 500 * MILLISECOND;
 
 struct InFlight {
@@ -84,7 +84,7 @@ impl SendWindow {
 
     /// Returns whether [`Self::try_reserve_redundant`] fails for every batch.
     pub fn is_closed(&self, context: &Context) -> bool {
-        context.now < self.probe_at && (self.is_full(context) || self.is_late(context))
+        context.now < self.get_ready_at(context)
     }
 
     /// Returns from when [`Self::try_reserve`] succeeds.
@@ -97,14 +97,24 @@ impl SendWindow {
         self.reserve_bytes(context, batch, self.is_full(context))
     }
 
-    /// Like [`Self::try_reserve`] for a batch that the peer may also receive in another way.
-    pub fn try_reserve_redundant(&mut self, context: &Context, batch: &Batch) -> bool {
-        let is_paused = self.is_full(context) || self.is_late(context);
-        let tag = DeliveryTag::new(batch);
+    /// Like [`Self::try_reserve`] for a batch that has been here since `known_at`, and that the peer
+    /// may also receive in another way.
+    pub fn try_reserve_redundant(
+        &mut self,
+        context: &Context,
+        batch: &Batch,
+        known_at: Micros,
+    ) -> bool {
+        let (now, tag) = (context.now, DeliveryTag::new(batch));
+        let (is_full, is_late) = (self.is_full(context), self.is_late(context));
+        let oldest_age = self.get_oldest_age(now);
+        // The other path probably has a queue like this one.
+        let queueing_delay = oldest_age.max(context.environment.egress_queue_us);
+        let is_queued = (is_late && now < known_at + 2 * queueing_delay)
+            || self.in_flight.iter().any(|entry| entry.tag == tag);
         // A queue that still drains has not lost its batches.
-        let is_draining = 2 * (context.now - self.delivered_at) < self.get_oldest_age(context.now);
-        ((is_paused && !is_draining) || self.in_flight.iter().all(|entry| entry.tag != tag))
-            && self.reserve_bytes(context, batch, is_paused)
+        let is_stalled = (is_full || is_late) && 2 * (now - self.delivered_at) >= queueing_delay;
+        (!is_queued || is_stalled) && self.reserve_bytes(context, batch, is_full || is_queued)
     }
 
     /// A paused window passes one probe for each queueing delay. If the batches in flight were

@@ -68,7 +68,9 @@ impl OwnBatch {
     ) {
         let recipients = (selector.get_ranking().iter().copied())
             .filter(|&peer| !self.full_recipients.unite(acks).contains(peer))
-            .filter(|&peer| windows[usize::from(peer)].try_reserve_redundant(context, &self.batch))
+            .filter(|&peer| {
+                windows[usize::from(peer)].try_reserve_redundant(context, &self.batch, self.sent_at)
+            })
             .take(copy_count)
             .collect();
         self.full_recipients = self.full_recipients.unite(recipients);
@@ -196,8 +198,10 @@ impl Sender {
         context: &mut Context,
         peer: ReplicaId,
         batch: Arc<Batch>,
+        known_at: Micros,
     ) -> bool {
-        let is_reserved = self.windows[usize::from(peer)].try_reserve_redundant(context, &batch);
+        let is_reserved =
+            self.windows[usize::from(peer)].try_reserve_redundant(context, &batch, known_at);
         if is_reserved {
             context.outputs.push(Output::SendBatch { to: Recipients::One(peer), batch });
         }

@@ -222,32 +222,35 @@ impl Mempool {
                 {
                     return;
                 }
-                let batch = self.prepare_response(peer, &id, range.needs_full_form);
-                let memory_bytes =
-                    batch.as_deref().map_or(RANGE_OVERHEAD_BYTES, compute_form_memory);
+                let response = self.prepare_response(peer, &id, range.needs_full_form);
+                let memory_bytes = response
+                    .as_ref()
+                    .map_or(RANGE_OVERHEAD_BYTES, |(batch, _)| compute_form_memory(batch));
                 let cost = compute_cost(memory_bytes, bytes_per_s);
                 self.quotas[usize::from(peer)].fetches.charge_cost(now, cost);
-                let Some(batch) = batch else { break };
+                let Some((batch, known_at)) = response else { break };
                 let parent = get_parent_tip(&batch);
                 id = BatchId { lane: id.lane, position: parent.position, digest: parent.digest };
                 response_memory += compute_batch_memory(&batch);
-                if !self.sender.send_response(&mut self.context, peer, batch) {
+                if !self.sender.send_response(&mut self.context, peer, batch, known_at) {
                     break;
                 }
             }
         }
     }
 
-    /// Returns the smallest form of the batch `id` with which `peer` can ack it.
+    /// Returns the smallest form of the batch `id` with which `peer` can ack it, and a time by
+    /// which it was here.
     fn prepare_response(
         &self,
         peer: ReplicaId,
         id: &BatchId,
         needs_full_form: bool,
-    ) -> Option<Arc<Batch>> {
+    ) -> Option<(Arc<Batch>, Micros)> {
         let Some(pending) = self.lanes.get(usize::from(id.lane))?.batches.get(&id.get_tip()) else {
             let batch = self.executed_batches.get_batch(id).filter(|_| !needs_full_form)?;
-            return Some(convert_to_form(batch, BatchForm::Compact));
+            let executed_at = self.executed_batches.get_insertion_time(id)?;
+            return Some((convert_to_form(batch, BatchForm::Compact), executed_at));
         };
         // An own batch that leaves before its sync could be signed again, differently, after a crash.
         if id.lane == self.context.keyring.own_id && !pending.durability.is_synced() {
@@ -260,6 +263,6 @@ impl Mempool {
             false if pending.is_weakly_certified => BatchForm::Compact,
             false => pending.batch.get_assigned_form(peer),
         };
-        Some(convert_to_form(&pending.batch, form))
+        Some((convert_to_form(&pending.batch, form), pending.stored_at))
     }
 }

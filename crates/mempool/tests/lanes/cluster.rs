@@ -51,6 +51,7 @@ pub struct Counters {
     pub refused_requests: usize,
     pub fetched_batches: usize,
     pub received_batch_bytes: usize,
+    pub received_copies: BTreeMap<BatchId, usize>,
     pub ack_messages: usize,
     pub ack_entries: usize,
     pub iterations: usize,
@@ -489,6 +490,7 @@ impl Replica {
             }
             Event::Packet(from, Packet::Batch(batch)) => {
                 self.counters.received_batch_bytes += batch.get_bytes().len();
+                *self.counters.received_copies.entry(batch.id).or_default() += 1;
                 self.mempool.handle_batch(now, from, batch)
             }
             Event::Synced(batch) => {

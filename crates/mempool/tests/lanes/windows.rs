@@ -2,18 +2,18 @@
 
 use wulan_types::{MILLISECOND, SECOND};
 
-use crate::cluster::{Cluster, Packet};
+use crate::cluster::{Cluster, Counters, Packet};
 use crate::load::create_small_cluster;
 
 fn measure_ingress(cluster: &mut Cluster, id: usize) -> usize {
-    cluster.replicas[id].counters.received_batch_bytes = 0;
+    cluster.replicas[id].counters = Counters::default();
     cluster.run_for(2 * SECOND);
     cluster.replicas[id].counters.received_batch_bytes
 }
 
 #[test]
-fn backlogged_replica_receives_few_second_copies() {
-    for (queue_delay_ms, max_extra_percent) in [(20, 1), (40, 15), (80, 8), (300, 3)] {
+fn backlogged_replica_fetches_no_second_copies() {
+    for queue_delay_ms in [20, 40, 80, 300] {
         let mut cluster = create_small_cluster(20 * MILLISECOND);
         cluster.set_load(3_500, 14);
         cluster.run_for(SECOND / 2);
@@ -21,7 +21,10 @@ fn backlogged_replica_receives_few_second_copies() {
         cluster.replicas[3].batch_queue_delay = queue_delay_ms * MILLISECOND;
         cluster.run_for(SECOND);
         let percent = measure_ingress(&mut cluster, 3) * 100 / normal_bytes;
-        assert!(percent <= 100 + max_extra_percent, "{percent}% behind {queue_delay_ms} ms");
+        let Counters { fetched_batches, received_copies, .. } = &cluster.replicas[3].counters;
+        let max_copy_count = received_copies.values().max();
+        assert_eq!((*fetched_batches, max_copy_count), (0, Some(&1)), "{queue_delay_ms} ms");
+        assert!(percent <= 101, "{percent}% behind {queue_delay_ms} ms");
         cluster.replicas[3].batch_queue_delay = 0;
         cluster.assert_drains_within(SECOND);
     }
