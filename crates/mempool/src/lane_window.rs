@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 
 use wulan_types::{MILLISECOND, Micros, NANOS_PER_MICRO, Nanos, RateLimiter, SECOND};
 
-use crate::config::MIN_QUEUE_MEMORY;
+use crate::config::{MIN_QUEUE_MEMORY, compute_batch_memory};
 use crate::context::Context;
-use crate::lane::Lane;
+use crate::lane::{Lane, get_tip_range};
 use crate::rate::{RateMeter, compute_median, update_average};
 
 /// The processing delay that the window permits, beyond two round trips.
@@ -23,6 +23,12 @@ const MIN_BACKLOG_DURATION: Micros = 500 * MILLISECOND;
 const ROUND_TRIP_RISE_DIVISOR: u64 = 32;
 /// Votes queue too, so the window allows only this much ordering delay beyond three round trips.
 const MAX_ORDERING_MARGIN: Micros = 150 * MILLISECOND;
+/// An idle lane starts at a few times the rate that fills the largest window in this time.
+const INITIAL_FILL_DURATION: Micros = 12 * SECOND;
+/// The certification delay, beyond two round trips, up to which a lane's rate may grow.
+const GROWTH_QUEUEING_DELAY: Micros = 200 * MILLISECOND;
+/// How much of a sudden rise of the round trip is believed not to be a queue.
+const MAX_ROUND_TRIP_STEP: Micros = 200 * MILLISECOND;
 const PACING_BURST: Micros = 30 * MILLISECOND;
 /// A lane floods only with more than the largest window divided by this.
 const FLOOD_WINDOW_DIVISOR: usize = 8;
@@ -50,6 +56,10 @@ impl PendingBatch {
 pub struct LaneWindow {
     batches: VecDeque<PendingBatch>,
     executed_memory: RateMeter<{ 500 * MILLISECOND }>,
+    certified_memory: RateMeter,
+    /// The pending memory size that the rate of certification justifies.
+    justified_memory: usize,
+    initial_window: usize,
     ordering_delay: Micros,
     /// The round trip without queueing.
     base_round_trip: Option<Micros>,
@@ -69,6 +79,9 @@ impl LaneWindow {
         Self {
             batches: VecDeque::new(),
             executed_memory: RateMeter::default(),
+            certified_memory: RateMeter::default(),
+            justified_memory: 0,
+            initial_window: 0,
             ordering_delay: 0,
             base_round_trip: None,
             latency: 0,
@@ -89,7 +102,40 @@ impl LaneWindow {
     /// Returns the window for the own terminals. Forwards do not count, so they only fill what is left.
     pub fn get_own_window(&self, context: &Context) -> usize {
         let forwarded_memory = self.forwarded_memory.get_rate(context.now) * self.latency / SECOND;
-        context.lane_window + forwarded_memory as usize
+        (context.lane_window + forwarded_memory as usize).min(self.get_growth_limit(4))
+    }
+
+    /// Returns the window up to which forwards are accepted.
+    pub fn get_forward_window(&self, context: &Context) -> usize {
+        context.lane_window.min(self.get_growth_limit(3))
+    }
+
+    /// Returns the window up to which forwards are invited. The margin holds those that are on their
+    /// way when the lane's status changes.
+    pub fn get_advertised_window(&self, context: &Context) -> usize {
+        (context.lane_window / 4 * 3).min(self.get_growth_limit(2))
+    }
+
+    /// Lets the lane's rate grow only as fast as its batches are certified, as in TCP's slow start.
+    /// The window reacts to executed batches, which is seconds late after a large step of the load.
+    fn get_growth_limit(&self, initial_window_count: usize) -> usize {
+        self.justified_memory + self.initial_window * initial_window_count
+    }
+
+    /// Records that own batches of `memory_bytes` have become weakly certified since the last call.
+    pub fn record_certification(&mut self, context: &Context, lane: &Lane, memory_bytes: usize) {
+        let timing = &context.timing;
+        self.certified_memory.add_amount(context.now, memory_bytes as u64);
+        let round_trip =
+            timing.round_trip.min(self.base_round_trip.unwrap_or(0) + MAX_ROUND_TRIP_STEP);
+        let delay = 2 * round_trip + timing.batch_interval + GROWTH_QUEUEING_DELAY;
+        self.initial_window = ((context.limits.send_window as u64).saturating_mul(delay)
+            / INITIAL_FILL_DURATION) as usize;
+        let certified =
+            lane.batches.range(get_tip_range(0, lane.ordering.get_certified_position()));
+        self.justified_memory = (self.certified_memory.get_rate(context.now) * delay / SECOND)
+            as usize
+            + certified.map(|(_, pending)| compute_batch_memory(&pending.batch)).sum::<usize>();
     }
 
     /// Paces the lane at 1.25 windows for each latency. If all lanes refilled their windows at once,

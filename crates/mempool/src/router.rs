@@ -77,9 +77,15 @@ impl Router {
         self.forwarder.get_deadline().min(ready_at.unwrap_or(Micros::MAX))
     }
 
-    pub fn get_lane_status(&self, context: &Context, has_capacity: bool) -> LaneStatus {
+    pub fn get_lane_status(
+        &self,
+        context: &Context,
+        producer: &Producer,
+        own_lane: &Lane,
+    ) -> LaneStatus {
+        let window = self.window.get_advertised_window(context);
         LaneStatus {
-            accepts_forwards: has_capacity
+            accepts_forwards: producer.has_capacity(context, own_lane, window, 8)
                 && self.can_take_forward(context.now)
                 && self.share.has_spare_egress(),
             is_queueing: self.window.is_queueing(context),
@@ -107,6 +113,10 @@ impl Router {
 
     pub fn handle_decline(&mut self, now: Micros, peer: ReplicaId, sequence_number: u64) {
         self.forwarder.handle_decline(now, peer, sequence_number);
+    }
+
+    pub fn get_forward_window(&self, context: &Context) -> usize {
+        self.window.get_forward_window(context)
     }
 
     /// Charges a received forward to its sender's quota, unless it must be declined.
@@ -155,11 +165,16 @@ impl Router {
         producer: &mut Producer,
         own_lane: &Lane,
     ) {
+        let mut own_memory = 0;
         for batch in context.weakly_certified_batches.drain(..) {
+            if batch.id.lane == own_lane.owner {
+                own_memory += compute_batch_memory(&batch);
+            }
             let cost =
                 context.limits.compute_payload_cost(batch.get_full_length(), batch.requests.len());
             self.forwarder.get_target_mut(batch.id.lane).record_batch(context.now, cost);
         }
+        self.window.record_certification(context, own_lane, own_memory);
         loop {
             let has_own_capacity =
                 producer.has_capacity(context, own_lane, self.window.get_own_window(context), 1)

@@ -59,7 +59,7 @@ impl Mempool {
         if self.producer.has_capacity(
             &self.context,
             self.get_own_lane(),
-            self.context.lane_window,
+            self.router.get_forward_window(&self.context),
             1,
         ) && self.router.admit_forward(&self.context, from, &requests)
         {
@@ -84,11 +84,7 @@ impl Mempool {
     }
 
     pub(super) fn get_lane_status(&self) -> LaneStatus {
-        // The margins hold the forwards that are on their way when the status changes.
-        let window = self.context.lane_window / 4 * 3;
-        let has_capacity =
-            self.producer.has_capacity(&self.context, self.get_own_lane(), window, 8);
-        self.router.get_lane_status(&self.context, has_capacity)
+        self.router.get_lane_status(&self.context, &self.producer, self.get_own_lane())
     }
 
     pub(super) fn route_requests(&mut self) {
