@@ -15,6 +15,8 @@ use crate::request_index::{FixedHasher, compute_fingerprint};
 
 /// The queueing delay of an overloaded bank. It bridges the time that new requests take to be verified.
 const OVERLOAD_QUEUEING_DELAY: Micros = 150 * MILLISECOND;
+/// After this long, the rate at which a queue is served predicts its delay.
+const PREDICTION_DELAY: Micros = 300 * MILLISECOND;
 /// An overload ends after this long without a refusal.
 const OVERLOAD_TIMEOUT: Micros = 3 * SECOND;
 
@@ -49,6 +51,17 @@ struct BankQueue {
     memory_bytes: usize,
     dequeued_memory: RateMeter,
     overloaded_until: Micros,
+}
+
+impl BankQueue {
+    fn get_oldest_age(&self, time: Micros) -> Micros {
+        self.requests.front().map_or(0, |(arrived_at, _)| time - arrived_at)
+    }
+
+    /// Returns whether serving the queue at its recent rate takes longer than `delay`.
+    fn is_longer_than(&self, now: Micros, delay: Micros) -> bool {
+        self.memory_bytes as u64 > self.dequeued_memory.get_rate(now).saturating_mul(delay) / SECOND
+    }
 }
 
 pub struct EntryQueue {
@@ -153,18 +166,17 @@ impl EntryQueue {
     }
 
     /// Drops the requests that have waited for `max_queueing_delay_us`, which starts an overload of
-    /// their bank. Returns the banks whose new requests must be refused, and the dropped digests.
+    /// their bank. So does a queue whose last request will wait that long.
+    ///
+    /// Returns the banks whose new requests must be refused, and the dropped digests.
     pub fn update_admission(&mut self, context: &Context) -> (ReplicaSet, Vec<Digest>) {
         let time = context.progress.get_time();
-        let is_expired = |queue: &BankQueue| {
-            let waited = queue.requests.front().map_or(0, |(arrived_at, _)| time - arrived_at);
-            waited > context.config.max_queueing_delay_us
-        };
+        let max_delay = context.config.max_queueing_delay_us;
         let (mut refused_banks, mut expired) = (ReplicaSet::default(), Vec::new());
         for bank in self.schedule.iter().copied().collect::<ReplicaSet>().list_members() {
             let index = usize::from(bank);
             while self.memory_bytes > MIN_QUEUE_MEMORY
-                && is_expired(&self.banks[index])
+                && self.banks[index].get_oldest_age(time) > max_delay
                 && let Some(request) = self.remove_oldest(bank)
             {
                 if self.unexecuted.remove(&compute_fingerprint(&request)) {
@@ -173,9 +185,11 @@ impl EntryQueue {
                 self.banks[index].overloaded_until = time + OVERLOAD_TIMEOUT;
             }
             let queue = &mut self.banks[index];
-            let limit =
-                queue.dequeued_memory.get_rate(context.now) * OVERLOAD_QUEUEING_DELAY / SECOND;
-            if time < queue.overloaded_until && queue.memory_bytes > limit as usize {
+            let is_overloaded = time < queue.overloaded_until
+                || (queue.memory_bytes > MIN_QUEUE_MEMORY
+                    && queue.get_oldest_age(time) > PREDICTION_DELAY
+                    && queue.is_longer_than(context.now, max_delay));
+            if is_overloaded && queue.is_longer_than(context.now, OVERLOAD_QUEUEING_DELAY) {
                 queue.overloaded_until = time + OVERLOAD_TIMEOUT;
                 refused_banks.insert(bank);
             } else if self.is_full(context, &self.banks[index]) {
