@@ -208,6 +208,13 @@ impl Client {
         )?)
     }
 
+    /// Returns whether a request that became due `age` ago ends as `Busy` without being sent, because
+    /// the cluster is overloaded. If so it counts as refused, and the caller need not sign it.
+    pub fn claim_local_refusal(&self, age: Duration) -> bool {
+        let due_at = self.0.cluster.get_time().saturating_sub(convert_duration(age));
+        self.0.state.lock().terminal.claim_local_refusal(due_at)
+    }
+
     /// Submits `request`, and retries the same bytes until it is resolved.
     pub async fn submit_request(&self, request: Request) -> Resolution {
         self.start_request(request, None, Duration::MAX).await

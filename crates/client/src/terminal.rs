@@ -129,6 +129,11 @@ impl Terminal {
         Request::sign(&*self.signer, self.get_cluster_id(), created_at, operation, remittance)
     }
 
+    /// Returns whether the next request ends as `Busy` without being sent, and then counts it.
+    pub fn claim_local_refusal(&self, now: Micros) -> bool {
+        self.cluster.lock_health().overload.claim_local_refusal(now)
+    }
+
     /// Submits `request` to `replica`, or by default to the entry replica. During an overload
     /// the request may complete as `Busy` without being sent.
     pub fn submit_request(
@@ -139,7 +144,7 @@ impl Terminal {
         timeout: Micros,
     ) -> Ticket {
         let digest = request.digest;
-        if self.cluster.lock_health().overload.claim_local_refusal(now) {
+        if self.claim_local_refusal(now) {
             let (ticket, completion) =
                 (self.create_ticket(digest), Completion::Refused(Refusal::Busy));
             self.router.outputs.push(Output::Complete { ticket, completion });

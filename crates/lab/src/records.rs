@@ -93,6 +93,26 @@ impl Answer {
 }
 
 impl RequestRecord {
+    /// Creates the record of a request that the client refused before it was signed.
+    pub fn from_local_refusal(
+        terminal: TerminalIndex,
+        operation: Operation,
+        due_at: Micros,
+        refused_at: Micros,
+    ) -> Self {
+        Self {
+            terminal,
+            created_at: 0,
+            digest_prefix: 0,
+            operation,
+            is_retry: false,
+            due_at,
+            sent_at: refused_at,
+            answered_at: refused_at,
+            answer: Answer::Refused(Refusal::Busy),
+        }
+    }
+
     /// Starts the record of a first submission, as unanswered.
     pub fn new(
         terminal: TerminalIndex,

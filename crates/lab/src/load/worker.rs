@@ -22,6 +22,7 @@ const CONCURRENT_HANDSHAKES: usize = 32;
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 /// A worker that is behind its schedule lets its connections run after this many requests.
 const REQUESTS_PER_YIELD: usize = 32;
+const LOCAL_REFUSALS_PER_YIELD: usize = 1_024;
 /// tokio's timer is about 1 ms late, which batches requests. A thread with fewer requests a second
 /// than this would gain nothing from that.
 const PRECISE_TIMER_RATE: f64 = 1_000.0;
@@ -180,18 +181,29 @@ impl Worker {
         let arrivals = workload.create_arrivals(terminals.clone());
         let arrivals = arrivals.filter(|arrival| started_at + arrival.due >= earliest_due_at);
         let mut random_bytes = vec![0; workload.get_remittance_length()];
-        for (index, Arrival { due, terminal, operation, remittance, retry }) in arrivals.enumerate()
-        {
-            if index % REQUESTS_PER_YIELD == 0 {
+        let mut work_count = 0;
+        for Arrival { due, terminal, operation, remittance, retry } in arrivals {
+            if work_count >= LOCAL_REFUSALS_PER_YIELD {
+                work_count = 0;
                 tokio::task::yield_now().await;
             }
-            self.shared.wait_until_due(started_at + due, terminals.len()).await?;
+            let due_at = started_at + due;
+            self.shared.wait_until_due(due_at, terminals.len()).await?;
             let client = &clients[terminals.partition_point(|&other| other < terminal)];
+            let now = get_unix_time();
+            if client.claim_local_refusal(Duration::from_micros(now.saturating_sub(due_at))) {
+                self.records
+                    .send(RequestRecord::from_local_refusal(terminal, operation, due_at, now))
+                    .ok();
+                work_count += 1;
+                continue;
+            }
+            work_count += LOCAL_REFUSALS_PER_YIELD / REQUESTS_PER_YIELD;
             rand::rng().fill_bytes(&mut random_bytes);
             let remittance = remittance.as_ref().unwrap_or(&random_bytes);
             // Each terminal has its own key, so its history identifies a request without a nonce.
             let request = client.sign_request_with_nonce(0, operation, remittance)?;
-            let record = RequestRecord::new(terminal, &request, started_at + due, get_unix_time());
+            let record = RequestRecord::new(terminal, &request, due_at, get_unix_time());
             if let Some(retry) = retry {
                 self.unrecorded_count.fetch_add(1, Ordering::Relaxed);
                 let (worker, client, request) = (self.clone(), client.clone(), request.clone());
