@@ -19,6 +19,9 @@ const MEMBER_INTERVAL_US: Micros = 300;
 const MAX_INTERVAL_US: Micros = 90 * MILLISECOND;
 /// The interval of a saturated cluster, as a multiple of the shortest.
 const MAX_STRETCH: u64 = 9;
+/// Above this load the interval grows with its square, up to `MAX_LOAD_STRETCH`.
+const UNSTRETCHED_REQUESTS_PER_S: u64 = 100_000;
+const MAX_LOAD_STRETCH: u64 = 5;
 /// Covers a commit after a jump to a 200 ms round trip, so that the pipeline does not drain.
 const MIN_OVERLAP_US: Micros = 600 * MILLISECOND;
 const MIN_VIEW_TIMEOUT_US: Micros = 200 * MILLISECOND;
@@ -47,6 +50,13 @@ fn compute_stretch_permille(cpu_permille: u64) -> u64 {
     (1_000_000_000 / free_ppm.max(1)).min(1_000 * MAX_STRETCH)
 }
 
+/// Threads batch more as the load rises, so the median utilisation stays near 70% while the slowest
+/// members' core threads fall behind. The load shows that sooner. See `journal/capacity.md`.
+fn compute_load_stretch_permille(requests_per_s: u64) -> u64 {
+    let load_permille = requests_per_s * 1_000 / UNSTRETCHED_REQUESTS_PER_S;
+    (load_permille.pow(2) / 1_000).min(1_000 * MAX_LOAD_STRETCH)
+}
+
 impl Tuning {
     pub fn new(replica_count: usize, min_epoch_duration_us: Micros) -> Self {
         Self {
@@ -64,7 +74,8 @@ impl Tuning {
     }
 
     pub fn update_from_conditions(&mut self, conditions: &Conditions) {
-        let target = compute_stretch_permille(conditions.cpu_permille.into());
+        let target = compute_stretch_permille(conditions.cpu_permille.into())
+            .max(compute_load_stretch_permille(conditions.requests_per_s.into()));
         // A longer interval lowers the utilisation, so a full step would oscillate. A backlog
         // builds up while the interval is too short, so it rises faster than it falls.
         let weight = if target > self.stretch_permille { 2 } else { 1 };
