@@ -26,6 +26,7 @@ pub struct Router {
     forwarder: Forwarder,
     forward_quotas: Vec<RateLimiter>,
     is_own_lane_inactive: bool,
+    is_lagging: bool,
     /// Whether own terminals' requests wait for a lane. They go before other replicas' forwards.
     has_backlog: bool,
     /// What the current block has executed in the own lane, and in all lanes.
@@ -43,6 +44,7 @@ impl Router {
             forwarder: Forwarder::new(replica_count),
             forward_quotas: vec![RateLimiter::new(QUOTA_BURST); replica_count],
             is_own_lane_inactive: false,
+            is_lagging: false,
             has_backlog: false,
             own_block_memory: 0,
             total_block_memory: 0,
@@ -61,7 +63,14 @@ impl Router {
     pub fn update_admission(&mut self, context: &Context) -> (AdmissionState, Vec<Digest>) {
         let (refused_banks, expired) = self.entry_queue.update_admission(context);
         let is_cluster_queueing = self.forwarder.is_cluster_queueing();
-        (AdmissionState { refused_banks, is_cluster_queueing }, expired)
+        (
+            AdmissionState { refused_banks, is_cluster_queueing, is_lagging: self.is_lagging },
+            expired,
+        )
+    }
+
+    pub fn set_lagging(&mut self, is_lagging: bool) {
+        self.is_lagging = is_lagging;
     }
 
     pub fn get_queued_count(&self) -> usize {
@@ -87,7 +96,8 @@ impl Router {
         LaneStatus {
             accepts_forwards: producer.has_capacity(context, own_lane, window, 8)
                 && self.can_take_forward(context.now)
-                && self.share.has_spare_egress(),
+                && self.share.has_spare_egress()
+                && !self.is_lagging,
             is_queueing: self.window.is_queueing(context),
         }
     }

@@ -27,6 +27,9 @@ const MAX_REPEAT_READ_COUNT: usize = 48;
 /// seconds over which terminals retry, since each receipt from disk hashes its whole block.
 const RECENT_BLOCK_COUNT: usize = 1_024;
 const RECENT_ENTRY_COUNT: usize = 600_000;
+/// Terminals are redirected while f + 1 peers are further ahead than both of these.
+const MAX_LAG: Micros = 200 * MILLISECOND;
+const MIN_LAG_BLOCK_COUNT: u64 = 4;
 /// A younger request is unlikely to be in a batch, so the search is skipped.
 const RETRY_AGE: Micros = 100 * MILLISECOND;
 /// After this long, a repeated request is ordered again, since its batch may never commit.
@@ -218,7 +221,19 @@ impl Gateway {
     }
 
     /// Passes the admission controller's decisions to the driver.
-    pub fn update_admission(&mut self, context: &mut Context, mempool: &mut Mempool) {
+    pub fn update_admission(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        certified_height: Height,
+        block_interval: Micros,
+    ) {
+        let max_height =
+            certified_height + (MAX_LAG / block_interval.max(1)).max(MIN_LAG_BLOCK_COUNT);
+        mempool.set_lagging(
+            context.peers.count_claims_above(max_height)
+                >= context.get_committee().get_weak_quorum(),
+        );
         let (state, expired) = mempool.update_admission();
         if std::mem::replace(&mut self.admission, state) != state {
             context.actions.push(Action::SetAdmission(state));

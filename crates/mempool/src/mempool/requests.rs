@@ -30,6 +30,11 @@ impl Mempool {
         self.router.update_admission(&self.context)
     }
 
+    /// Sets whether this replica certifies blocks late. It then sheds terminals and forwards.
+    pub fn set_lagging(&mut self, is_lagging: bool) {
+        self.router.set_lagging(is_lagging);
+    }
+
     /// Returns whether `request` is in an acked pending batch, so that a retry only has to wait.
     /// A false result is no proof of absence.
     pub fn holds_request(&self, request: &Request) -> bool {

@@ -263,14 +263,13 @@ impl ClientPort {
         let send_notice = |notice| {
             session.push_delivery(Delivery::Message(ServerMessage::Notice { digest, notice }))
         };
-        let is_slower_than = |age| {
-            self.gateway.get_admission().is_cluster_queueing
-                || self.monitor.is_latency_above(now, age)
-        };
+        let admission = self.gateway.get_admission();
+        let is_slower_than =
+            |age| admission.is_cluster_queueing || self.monitor.is_latency_above(now, age);
         let is_above_rate = !self.monitor.charge_packets(now, packet_count);
         if now >= session.next_notice_at.load(Relaxed) {
             let notices = [
-                is_above_rate.then_some(Notice::Redirect),
+                (is_above_rate || admission.is_lagging).then_some(Notice::Redirect),
                 is_slower_than(DELAYED_AGE).then_some(Notice::Delayed),
             ];
             for notice in notices.into_iter().flatten() {

@@ -313,7 +313,12 @@ impl Replica {
         self.route_outputs();
         // 5. Own batches, forwards and fetches, within the windows that execution has freed.
         self.mempool.poll(now);
-        self.gateway.update_admission(&mut self.context, &mut self.mempool);
+        self.gateway.update_admission(
+            &mut self.context,
+            &mut self.mempool,
+            self.certifier.certified_height,
+            self.executor.state.configuration.block_interval_us,
+        );
         self.route_outputs();
         // 6. Acks that can share the packets of the steps above.
         if self.context.has_broadcast() {
