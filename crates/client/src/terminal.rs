@@ -476,12 +476,12 @@ impl Terminal {
         }
         let mut health = self.cluster.lock_health();
         let accepts_busy = is_busy && self.router.accept_busy(now, &mut health);
-        if let Some(completion) =
-            submission.find_completion(&self.cluster.get_committee(), accepts_busy)
-        {
-            if is_busy {
-                health.overload.start_throttle(now);
-            }
+        let completion = submission.find_completion(&self.cluster.get_committee(), accepts_busy);
+        // The request may still wait at a replica whose port is too congested to refuse it.
+        if accepts_busy || (is_busy && completion.is_some()) {
+            health.overload.start_throttle(now);
+        }
+        if let Some(completion) = completion {
             drop(health);
             return self.complete_submission(ticket, completion);
         }

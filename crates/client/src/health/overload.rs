@@ -33,6 +33,7 @@ pub(crate) struct Overload {
     next_verification_at: Micros,
     local_refusal_count: u32,
     throttled_until: Option<Micros>,
+    has_receipt_since_throttle: bool,
 }
 
 impl Overload {
@@ -42,6 +43,7 @@ impl Overload {
             next_verification_at: 0,
             local_refusal_count: 0,
             throttled_until: None,
+            has_receipt_since_throttle: false,
         }
     }
 
@@ -51,6 +53,7 @@ impl Overload {
 
     pub fn record_receipt(&mut self, now: Micros, replica: ReplicaId) {
         self.replicas[usize::from(replica)].served_until = now + ANSWER_LIFETIME;
+        self.has_receipt_since_throttle = true;
     }
 
     pub fn count_busy_replicas(&self, now: Micros) -> usize {
@@ -85,11 +88,14 @@ impl Overload {
         is_due
     }
 
-    /// Records that a request has ended as `Busy`.
+    /// Records that a request got a `Busy` that means an overload. A terminal that has had no
+    /// receipt since the previous one pauses twice as long.
     pub fn start_throttle(&mut self, now: Micros) {
         let remaining_count = if self.is_throttled(now) { self.local_refusal_count } else { 0 };
-        self.local_refusal_count = remaining_count.saturating_add(LOCAL_REFUSAL_COUNT);
-        self.throttled_until = Some(now + THROTTLE_DURATION);
+        let has_receipt = std::mem::take(&mut self.has_receipt_since_throttle);
+        let factor = if self.is_ongoing(now) && !has_receipt { 2 } else { 1 };
+        self.local_refusal_count = remaining_count.saturating_add(factor * LOCAL_REFUSAL_COUNT);
+        self.throttled_until = Some(now + u64::from(factor) * THROTTLE_DURATION);
     }
 
     /// Returns whether a request has recently ended as `Busy`. A copy would then displace a request.

@@ -277,7 +277,8 @@ impl ClientPort {
                 send_notice(notice);
             }
         }
-        if hedge_age.is_some_and(is_slower_than) {
+        // Unlike a declined hedge, `Busy` throttles the terminal.
+        if hedge_age.is_some_and(is_slower_than) && !admission.refuses_message(&message) {
             return send_notice(Notice::HedgeDeclined);
         }
         self.monitor.record_request(now, &digest);
