@@ -10,6 +10,8 @@ const MAX_MEASURED_DELAY: Micros = 10 * SECOND;
 const NEAR_MARGIN: Micros = 10 * MILLISECOND;
 /// Allows for the scheduling of threads and the coalescing on links.
 const JITTER_MARGIN: Micros = 15 * MILLISECOND;
+/// Only a lack of CPU time at the median member raises the batch interval above this.
+const SATURATED_BATCH_INTERVAL: Micros = 50 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Timing {
@@ -78,6 +80,13 @@ impl Timing {
     /// A new holder needs 1.5 round trips, because it has only the compact form of the parent.
     pub fn get_holder_timeout(&self, fastest_delay: Micros) -> Micros {
         fastest_delay.max(self.round_trip) * 3 / 2 + 2 * self.get_ack_delay() + JITTER_MARGIN
+    }
+
+    /// Returns how long a spare holder waits for the other holders' acks before it verifies, if the
+    /// cluster lacks CPU time. That saves 2 of 13 verifications, but waits for the slowest of the rest.
+    pub fn get_spare_holder_delay(&self) -> Option<Micros> {
+        (self.batch_interval > SATURATED_BATCH_INTERVAL)
+            .then(|| self.round_trip + 2 * self.get_ack_delay() + JITTER_MARGIN)
     }
 
     /// Returns the time without a message after which a late holder counts as crashed.

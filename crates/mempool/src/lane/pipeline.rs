@@ -102,11 +102,34 @@ impl PendingBatch {
         self.full_form_fetch.due_at
     }
 
-    fn start_verification(&mut self, context: &mut Context) {
+    /// Returns whether this replica is one of the two holders beyond f + 1, which take turns.
+    fn is_spare_holder(&self, context: &Context) -> bool {
+        let Some(partial) = self.batch.header.value.partial else { return false };
+        let id = self.batch.id;
+        let candidates: Vec<_> = (partial.holders.list_members())
+            .filter(|&holder| holder != id.lane && Some(holder) != context.leader)
+            .collect();
+        let connected_count =
+            partial.holders.list_members().filter(|&holder| context.is_connected(holder)).count();
+        let mut spares = (candidates.iter().cycle())
+            .skip(id.position as usize % candidates.len().max(1))
+            .take(connected_count.saturating_sub(context.weak_quorum));
+        spares.any(|&holder| holder == context.keyring.own_id)
+    }
+
+    /// Returns when a deferred verification is due.
+    fn start_verification(&mut self, context: &mut Context) -> Micros {
         if self.validity == Validity::Unknown && !self.is_weakly_certified && self.batch.is_full() {
+            if let Some(delay) = context.timing.get_spare_holder_delay()
+                && context.now < self.stored_at + delay
+                && self.is_spare_holder(context)
+            {
+                return self.stored_at + delay;
+            }
             self.validity = Validity::Verifying { started_at: context.now };
             context.outputs.push(Output::Verify(self.batch.clone()));
         }
+        Micros::MAX
     }
 
     fn queue_ack(&self, context: &mut Context) {
@@ -175,7 +198,7 @@ impl Lane {
             }
         }
         pending.start_write(context);
-        pending.start_verification(context);
+        let verify_at = pending.start_verification(context);
         pending.is_logged = is_parent_logged && pending.is_valid();
         if is_parent_acked && pending.is_logged && pending.durability.is_synced() {
             pending.is_acked = true;
@@ -185,7 +208,7 @@ impl Lane {
             self.ordering.record_acked(tip);
             self.record_ack(context, context.keyring.own_id, tip);
         }
-        Micros::MAX
+        verify_at
     }
 
     /// Returns whether the parent of `tip` is logged and whether it is acked, or `None` if it
