@@ -1,8 +1,9 @@
 //! The entry queue, in which verified requests wait for a lane, and the admission controller that
 //! bounds its delay. See `journal/admission.md`.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 
+use foldhash::HashSet;
 use wulan_types::{
     Batch, ClientMessage, Digest, MILLISECOND, Micros, Operation, Refusal, ReplicaId, ReplicaSet,
     Request, SECOND,
@@ -11,7 +12,7 @@ use wulan_types::{
 use crate::config::{MIN_QUEUE_MEMORY, compute_request_memory};
 use crate::context::Context;
 use crate::rate::RateMeter;
-use crate::request_index::{FixedHasher, compute_fingerprint};
+use crate::request_index::compute_fingerprint;
 
 /// The queueing delay of an overloaded bank. It bridges the time that new requests take to be verified.
 const OVERLOAD_QUEUEING_DELAY: Micros = 150 * MILLISECOND;
@@ -73,7 +74,7 @@ pub struct EntryQueue {
     /// How many requests of the first scheduled bank have been served in this round.
     served_count: usize,
     /// The queued requests that have not executed through another replica meanwhile.
-    unexecuted: HashSet<u64, FixedHasher>,
+    unexecuted: HashSet<u64>,
     memory_bytes: usize,
 }
 

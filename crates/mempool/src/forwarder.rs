@@ -3,16 +3,17 @@
 //! Only execution ends a forward. Any earlier stage would let a Byzantine target keep the request
 //! in a batch that loses to a fork, or that is never certified. See `journal/forwarding.md`.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::hash::BuildHasher;
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use foldhash::HashMap;
 use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, Request};
 
 use crate::config::compute_request_memory;
 use crate::context::Context;
 use crate::forward_target::ForwardTarget;
 use crate::rate::compute_median;
-use crate::request_index::{FixedHasher, compute_fingerprint};
+use crate::request_index::compute_fingerprint;
 use crate::{LaneStatus, Message};
 
 /// A forward is sent once it has this memory size.
@@ -48,7 +49,7 @@ pub struct Forwarder {
     /// The sequence numbers of the forwards that wait for a lane.
     waiting: VecDeque<u64>,
     /// The sequence number of each unexecuted request's forward, by fingerprint.
-    unexecuted: HashMap<u64, u64, FixedHasher>,
+    unexecuted: HashMap<u64, u64>,
     memory_bytes: usize,
     /// When the latest executed forward was sent, and the latest executed own batch was sealed.
     executed_sent_at: Micros,
@@ -131,8 +132,11 @@ impl Forwarder {
             });
         let mean_load = total_load.checked_div(count)?.max(1);
         let best = self.list_candidates(context).min_by_key(|(peer, target)| {
-            let random =
-                FixedHasher::new().hash_one((context.keyring.own_id, peer, sequence_number));
+            let random = BuildHasherDefault::<DefaultHasher>::new().hash_one((
+                context.keyring.own_id,
+                peer,
+                sequence_number,
+            ));
             let excess = target.get_own_load(context.now).saturating_sub(mean_load + mean_load / 8);
             target.compute_score(context, self.median_load, random as u8)
                 + excess * UNEVEN_SHARE_LAG / mean_load

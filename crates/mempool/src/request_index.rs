@@ -1,14 +1,9 @@
 //! Finds a request in the pending batches. The index is built only when a retry asks.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasherDefault, DefaultHasher};
-
+use foldhash::HashMap;
 use wulan_types::{CompactRequest, ReplicaId, Request};
 
 use crate::lane::{Lane, get_tip_range};
-
-/// A hasher without operating system randomness. Its keys are digests already.
-pub type FixedHasher = BuildHasherDefault<DefaultHasher>;
 
 /// Stale entries are removed once they outnumber the pending requests by this much.
 const STALE_ENTRY_SLACK: usize = 4096;
@@ -19,7 +14,7 @@ pub fn compute_fingerprint(request: &CompactRequest) -> u64 {
 }
 
 pub struct RequestIndex {
-    locations: HashMap<u64, (ReplicaId, u64), FixedHasher>,
+    locations: HashMap<u64, (ReplicaId, u64)>,
     indexed_positions: Vec<u64>,
 }
 
