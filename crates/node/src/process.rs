@@ -68,6 +68,15 @@ pub(crate) fn spawn_thread<T: Send + 'static>(
     std::thread::Builder::new().name(name.into()).spawn(body)
 }
 
+/// Adds `niceness` to that of the calling thread. Only Linux has one for each thread.
+pub(crate) fn lower_thread_priority(niceness: i32) {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(niceness)
+    {
+        tracing::debug!(%error, "cannot lower the priority of a thread");
+    }
+}
+
 /// Keeps the process running after SIGHUP, which a closed terminal or a log rotation sends.
 pub(crate) fn ignore_hangups() -> io::Result<()> {
     let mut hangups = signal(SignalKind::hangup())?;

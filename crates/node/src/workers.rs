@@ -15,10 +15,12 @@ use crate::activity::Activity;
 use crate::history::HistoryWriter;
 use crate::inbox::Inbox;
 use crate::peers::Peers;
-use crate::process::{spawn_thread, stop_process};
+use crate::process::{lower_thread_priority, spawn_thread, stop_process};
 
 const SHORT_JOB_THREADS: usize = 3;
 const READ_JOB_THREADS: usize = 2;
+/// On a busy machine, snapshots and reads then get a third of the core thread's share.
+const BACKGROUND_NICENESS: i32 = 5;
 /// A bulk message has a few megabytes at most.
 const ENCODER_QUEUE_LENGTH: usize = 64;
 const RECORDER_QUEUE_LENGTH: usize = 1_024;
@@ -32,18 +34,21 @@ pub(crate) struct JobQueues {
 
 impl JobQueues {
     pub fn start_threads(storage: &Arc<Storage>, inbox: &Arc<Inbox>) -> io::Result<Self> {
-        let start_queue = |name, thread_count| {
+        let start_queue = |name, thread_count, niceness| {
             let (sender, receiver) = unbounded();
             for _ in 0..thread_count {
                 let (receiver, storage, inbox) = (receiver.clone(), storage.clone(), inbox.clone());
-                spawn_thread(name, move || run_jobs(&receiver, &storage, &inbox))?;
+                spawn_thread(name, move || {
+                    lower_thread_priority(niceness);
+                    run_jobs(&receiver, &storage, &inbox)
+                })?;
             }
             io::Result::Ok(sender)
         };
         Ok(Self {
-            short_jobs: start_queue("job", SHORT_JOB_THREADS)?,
-            long_jobs: start_queue("job-long", 1)?,
-            read_jobs: start_queue("job-read", READ_JOB_THREADS)?,
+            short_jobs: start_queue("job", SHORT_JOB_THREADS, 0)?,
+            long_jobs: start_queue("job-long", 1, BACKGROUND_NICENESS)?,
+            read_jobs: start_queue("job-read", READ_JOB_THREADS, BACKGROUND_NICENESS)?,
         })
     }
 
