@@ -15,6 +15,7 @@ type Coordinates = (Height, Epoch, Micros);
 
 /// Of the last blocks before members 0 and 1, who sign all test receipts, get new keys.
 const BOUNDARIES: [Coordinates; 2] = [(100, 10, 1_000 * SECOND), (200, 20, 2_000 * SECOND)];
+const CLOSED_DAY_COUNT: Day = 5;
 
 fn certify_header(keys: &TestCluster, header: BlockHeader) -> BlockCertificate {
     let sign = |id| (id, keys.create_keyring(id).sign_value(header.clone()).signature);
@@ -41,8 +42,10 @@ fn create_changes() -> (Vec<TestCluster>, Vec<CertifiedChange>) {
         let mut identity = keys.genesis.list_identities().remove(bank.into());
         identity.signing_key = keys.create_signer("signing", bank, 1).get_public_key();
         let members = vec![MemberChange::Update { bank, identity, lane_position: 50 }];
-        let (change, record_digest) =
-            (KeyChange { number: u32::from(bank) + 1, members }, Digest([1; 32]));
+        let (change, record_digest) = (
+            KeyChange { number: u32::from(bank) + 1, closed_day_count: CLOSED_DAY_COUNT, members },
+            Digest([1; 32]),
+        );
         let header = BlockHeader {
             decision_digest: Some(change.compute_decision_digest(&record_digest)),
             ends_epoch: true,
@@ -84,6 +87,34 @@ fn retired_keys_certify_only_what_precedes_their_retirement() {
         let results =
             [cluster.verify_receipt(&receipt), receipt.verify_proof(&cluster.get_committee())];
         assert_eq!(results, [expected; 2], "generation {generation} at {coordinates:?}");
+    }
+}
+
+#[test]
+fn retired_keys_certify_no_later_period() {
+    let (generations, _) = create_changes();
+    let (keys, committee, (height, _, time)) =
+        (&generations[0], &generations[2].committee, BOUNDARIES[0]);
+    for (period, closing_height, expected) in [
+        (Period::Day(CLOSED_DAY_COUNT), height, true),
+        (Period::Day(CLOSED_DAY_COUNT), height + 1, false),
+        (Period::Day(CLOSED_DAY_COUNT + 1), 1, false),
+        (Period::Time { from: 0, until: time }, 1, true),
+        (Period::Time { from: 0, until: time + 1 }, 1, false),
+    ] {
+        let summary = StatementSummary::new(PageScope::Bank(0), period, (0, closing_height), 0);
+        let sign = |id| (id, keys.create_keyring(id).sign_value(summary.clone()).signature);
+        let certificate = StatementCertificate { signatures: vec![sign(0), sign(1)], summary };
+        assert_eq!(certificate.verify_signatures(committee).is_ok(), expected, "{period:?}");
+    }
+    for (day, expected) in [(CLOSED_DAY_COUNT, true), (CLOSED_DAY_COUNT + 1, false)] {
+        let mut receipt = create_receipt_at(keys, &sign_request(keys, 1), BOUNDARIES[0]);
+        let close = keys.approve_action(ConsortiumAction::CloseDay { day, not_before: 0 }, 0, []);
+        (receipt.proof.entry.operation, receipt.proof.entry.outcome) = (close, Outcome::Applied);
+        let entries_root = MerkleTree::new(std::slice::from_ref(&receipt.proof.entry)).get_root();
+        receipt.certificate =
+            certify_header(keys, BlockHeader { entries_root, ..receipt.certificate.header });
+        assert_eq!(receipt.verify_proof(committee), expected);
     }
 }
 

@@ -32,6 +32,7 @@ pub struct BlockExecution {
     pub approved_rules_version: RulesVersion,
     pub pinned_replication: Option<wulan_types::Replication>,
     pub members: std::sync::Arc<[crate::MemberRecord]>,
+    pub closed_day_count: Day,
 }
 
 /// What an entry replica does with a request.
@@ -130,6 +131,7 @@ impl Ledger {
             approved_rules_version: totals.approved_rules_version,
             pinned_replication: totals.pinned_replication,
             members: totals.members.clone(),
+            closed_day_count: self.count_closed_days(),
         }
     }
 

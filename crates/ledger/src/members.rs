@@ -87,7 +87,8 @@ impl State {
             self.revoke_terminals(bank, admin.revoke_terminals_from);
             // The old key may have used up these limits.
             self.get_member_mut(bank)?.address_change_count = 0;
-            self.totals.banks[usize::from(bank)].enrolled_key_count = 0;
+            let totals = &mut self.totals.banks[usize::from(bank)];
+            (totals.enrolled_key_count, totals.opened_account_count) = (0, 0);
         }
         Ok(())
     }

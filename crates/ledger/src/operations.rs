@@ -13,9 +13,9 @@ use crate::accounts::{Account, pack_account};
 use crate::references::PaymentDigests;
 use crate::state::{Authority, BankTotals, Role, State, Undo};
 
-/// The most accounts that one bank opens after the genesis. It bounds every member's memory.
+/// The most accounts that one admin key opens. It bounds every member's memory.
 pub const MAX_OPENED_ACCOUNTS: u32 = 20_000_000;
-/// The most keys that one bank enrols after the genesis, revoked ones included.
+/// The most keys that one admin key enrols, revoked ones included.
 pub const MAX_ENROLLED_KEYS: u32 = 1_000_000;
 
 pub(crate) fn require_condition(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
@@ -29,13 +29,14 @@ pub(crate) fn increment_count(count: &mut u32, limit: u32) -> Result<(), Rejecti
 }
 
 /// A suspended bank can read, and can restrict its own terminals and accounts before it returns.
+/// It can submit proposals, or a suspension of all banks would never end.
 fn is_allowed_while_suspended(operation: &Operation) -> bool {
     match operation {
         Operation::Bank(action) => matches!(
             **action,
             BankAction::RevokeTerminal { .. } | BankAction::SetFrozen { is_frozen: true, .. }
         ),
-        operation => matches!(operation, Operation::Balance { .. }),
+        operation => matches!(operation, Operation::Balance { .. } | Operation::Consortium(_)),
     }
 }
 

@@ -142,7 +142,7 @@ impl Executor {
         state.custody.review_holders(committee, state.ledger_time);
         state.input.rules_version = state.select_rules_version(execution.approved_rules_version);
         state.input.pinned_replication = execution.pinned_replication;
-        state.adopt_identities(execution.members.iter().map(|member| &member.identity));
+        state.adopt_identities(&execution);
         let (decision, ends_epoch) = state.finish_block(&cut, execution.protocol_rules);
 
         let batch_ids: Vec<_> = batches.iter().map(|batch| batch.id).collect();

@@ -47,7 +47,7 @@ pub(crate) enum Task {
     LinkChunks(Arc<SnapshotCertificate>),
     /// Holds the heights to skip.
     FindMissingHeights(Option<RangeInclusive<Height>>),
-    FillHistory(Vec<DownloadedBlock>),
+    FillHistory(Vec<DownloadedBlock>, Arc<wulan_types::Committee>),
     Custody(Box<CustodyTask>, Keyring),
 }
 
@@ -119,7 +119,9 @@ impl Job {
             Task::FindMissingHeights(skipped) => {
                 TaskResult::MissingHeights(find_missing_heights(store, skipped))
             }
-            Task::FillHistory(blocks) => TaskResult::HistoryFilled(store_blocks(store, blocks)?),
+            Task::FillHistory(blocks, committee) => {
+                TaskResult::HistoryFilled(store_blocks(store, &committee, blocks)?)
+            }
         }))
     }
 }

@@ -1,18 +1,19 @@
 //! The replicated rule that carries the ledger's keys and addresses into the next epoch.
 
-use wulan_types::{Identity, KeyChange, MemberChange, ReplicaId};
+use wulan_ledger::{BlockExecution, MemberRecord};
+use wulan_types::{KeyChange, MemberChange, ReplicaId};
 
 use crate::chain::{ChainState, MemberState};
 
 impl ChainState {
-    /// Puts the differences to `identities` into the decision's input, which makes this block
+    /// Puts the ledger's new identities into the decision's input, which makes this block
     /// decide and end its epoch. If the next epoch is already decided, they wait for its first block.
-    pub fn adopt_identities<'a>(&mut self, identities: impl Iterator<Item = &'a Identity>) {
+    pub fn adopt_identities(&mut self, execution: &BlockExecution) {
         if self.decision_slot.is_some() {
             return;
         }
         let mut members = Vec::new();
-        for (index, identity) in identities.enumerate() {
+        for (index, MemberRecord { identity, .. }) in execution.members.iter().enumerate() {
             if self.identities[index] != *identity {
                 let (bank, identity) = (index as ReplicaId, identity.clone());
                 let previous = std::mem::replace(&mut self.identities[index], identity.clone());
@@ -23,7 +24,11 @@ impl ChainState {
         }
         if !members.is_empty() {
             self.key_change_count += 1;
-            self.input.key_change = Some(KeyChange { number: self.key_change_count, members });
+            self.input.key_change = Some(KeyChange {
+                number: self.key_change_count,
+                closed_day_count: execution.closed_day_count,
+                members,
+            });
         }
     }
 

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockHeader, Digest, Entry, Epoch, Hasher, Height, KeyChange, MemberChange, Micros, PublicKey,
-    ReplicaId, Signature, SignatureCheck, SignatureScheme, Signer,
+    BlockHeader, Digest, Entry, Epoch, Hasher, Height, KeyChange, MemberChange, Micros, Period,
+    PublicKey, ReplicaId, Signature, SignatureCheck, SignatureScheme, Signer,
 };
 
 /// A value that is signed under its own domain tag.
@@ -106,7 +106,7 @@ impl Committee {
     /// Returns whether `key` was the signing key of `member`, and has been replaced.
     pub fn is_retired_key(&self, member: ReplicaId, key: &PublicKey) -> bool {
         let has_key = |committee: &Self| committee.keys.get(usize::from(member)) == Some(key);
-        !has_key(self) && self.list_since(0, 0).any(has_key)
+        !has_key(self) && self.list_handovers().any(|handover| has_key(&handover.predecessor))
     }
 
     /// Returns the committee as it was in `epoch`.
@@ -125,18 +125,24 @@ impl Committee {
             .then_some(predecessor)
     }
 
-    /// Returns whether retired keys claim that `entry` executed before its request was valid. With
-    /// [`Self::find_signers`], this keeps them from certifying a request created after their time.
+    /// Returns whether retired keys claim that `entry` executed before its request was valid, or that
+    /// it closed a day that outlasted them. [`Self::find_signers`] bounds the header's time.
     pub fn is_backdated(&self, entry: &Entry, header: &BlockHeader) -> bool {
-        self.is_retired_epoch(header.epoch)
-            && entry.id.created_at.saturating_sub(self.validity_before_us) > header.ledger_time
+        self.find_retirement(header.epoch).is_some_and(|Handover { change, .. }| {
+            entry.id.created_at.saturating_sub(self.validity_before_us) > header.ledger_time
+                || entry.get_closed_day() > Some(change.closed_day_count)
+        })
     }
 
-    /// Lists the committees that were not retired before `height` or `ledger_time`, latest first.
-    pub fn list_since(&self, height: Height, ledger_time: Micros) -> impl Iterator<Item = &Self> {
+    /// Lists the committees that were not retired before block `height` or the end of `period`.
+    pub fn list_since(&self, height: Height, period: Period) -> impl Iterator<Item = &Self> {
         let handovers =
-            self.list_handovers().take_while(move |Handover { last_header, .. }| {
-                last_header.height >= height && last_header.ledger_time >= ledger_time
+            self.list_handovers().take_while(move |Handover { last_header, change, .. }| {
+                last_header.height >= height
+                    && match period {
+                        Period::Day(day) => change.closed_day_count >= day,
+                        Period::Time { until, .. } => last_header.ledger_time >= until,
+                    }
             });
         std::iter::once(self).chain(handovers.map(|handover| &*handover.predecessor))
     }

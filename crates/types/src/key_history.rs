@@ -35,6 +35,8 @@ pub enum MemberChange {
 pub struct KeyChange {
     /// Counts from 1, so that no change can be left out.
     pub number: u32,
+    /// The business days that the outgoing keys can certify.
+    pub closed_day_count: crate::Day,
     pub members: Vec<MemberChange>,
 }
 

@@ -166,11 +166,7 @@ impl StatementCertificate {
     pub fn verify_signatures(&self, committee: &Committee) -> Result<(), StatementError> {
         let (digest, threshold) =
             (self.summary.compute_digest(&committee.cluster_id), committee.get_weak_quorum());
-        let end_time = match self.summary.period {
-            Period::Day(_) => 0,
-            Period::Time { until, .. } => until,
-        };
-        let is_valid = (committee.list_since(self.summary.closing_height, end_time))
+        let is_valid = (committee.list_since(self.summary.closing_height, self.summary.period))
             .any(|signers| signers.verify_set_strictly(digest, &self.signatures, threshold));
         is_valid.then_some(()).ok_or(StatementError::InvalidSignatures { threshold })
     }

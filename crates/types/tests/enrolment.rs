@@ -24,3 +24,28 @@ fn public_key_is_not_parsed_as_an_enrolment() {
     let error = PublicKey([1; 32]).to_string().parse::<Enrolment>().unwrap_err();
     assert!(error.to_string().contains("request-enrolment"), "{error}");
 }
+
+#[test]
+fn key_replacement_needs_a_proof_of_possession_for_its_bank_roles_and_old_keys() {
+    let cluster = testing::TestCluster::new(4);
+    let (admin, cluster_id) = (cluster.create_signer("admin", 0, 0), cluster.committee.cluster_id);
+    let is_valid = |alter: fn(&mut KeyReplacement)| {
+        let mut replacement = cluster.create_key_replacement(3, 1);
+        alter(&mut replacement);
+        let action = ConsortiumAction::ReplaceKeys(replacement.into());
+        let operation = cluster.approve_action(action, 0, [admin.clone()]);
+        let request = Request::sign(&*admin, &cluster_id, 1, operation, &[]).unwrap();
+        let mut checks = Vec::new();
+        assert!(request.add_checks(&cluster_id, &mut checks));
+        assert_eq!(checks.len(), request.count_signatures());
+        cluster.committee.scheme.verify_all(&checks)
+    };
+    assert!(is_valid(|_| {}));
+    assert!(!is_valid(|keys| keys.bank = 2));
+    assert!(!is_valid(|keys| keys.admin.as_mut().unwrap().admin_key.old_key.0[0] ^= 1));
+    assert!(!is_valid(|keys| keys.replica.as_mut().unwrap().transport_key.key.0[0] ^= 1));
+    assert!(!is_valid(|keys| {
+        let replica = keys.replica.as_mut().unwrap();
+        std::mem::swap(&mut replica.signing_key, &mut replica.transport_key);
+    }));
+}

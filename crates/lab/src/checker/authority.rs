@@ -61,7 +61,7 @@ impl AuthorityModel {
         use BankAction::{RevokeTerminal, SetFrozen};
         self.is_suspended(bank)
             && match operation {
-                Operation::Balance { .. } => false,
+                Operation::Balance { .. } | Operation::Consortium(_) => false,
                 Operation::Bank(action) => {
                     !matches!(**action, RevokeTerminal { .. } | SetFrozen { is_frozen: true, .. })
                 }

@@ -1,9 +1,12 @@
 //! Changes of the members' keys and addresses under load.
 
+use std::collections::BTreeSet;
+
 use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::ChangeKind::{Addresses, Rotation, Theft};
 use wulan_lab::simulation::{ChangeKind, NEVER, Plan, PlannedChange, RunOutcome};
-use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, Replication, SECOND};
+use wulan_replica::{PeerMessage, TransferRequest, TransferResponse};
+use wulan_types::*;
 
 use crate::support::*;
 
@@ -80,5 +83,65 @@ fn power_loss_of_all_replicas_at_any_moment_of_a_change_loses_nothing() {
         add_disruption(&mut plan, start..start + 50 * MILLISECOND, power_loss);
         add_changes(&mut plan, &[(300, 2, Theft)]);
         assert_eq!(count_changes(&run_checked(&plan)), 1);
+    }
+}
+
+/// Member 0 has every key of the genesis. The latest snapshot precedes their retirement.
+#[test]
+fn returning_replica_takes_no_snapshot_and_no_history_that_retired_keys_forged() {
+    // The forged offer arrives before or after replica 3 learns of the change.
+    for offer_delay in [0, 300 * MILLISECOND] {
+        let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 7 * SECOND);
+        plan.parameters.snapshot_interval_us = 4 * SECOND;
+        mark_byzantine(&mut plan, &[0]);
+        add_disruption(&mut plan, 1..4_900 * MILLISECOND, create_fault(FaultKind::Crash, &[3]));
+        add_changes(&mut plan, &[(4_300, 1, Rotation)]);
+        let (mut forged_height, mut fetched_height) = (None, None);
+        let (mut forged_blocks, mut genuine_blocks) = (BTreeSet::new(), BTreeSet::new());
+        run_scripted(&plan, |transit| {
+            let (keys, cluster_id) = (transit.keys, &transit.keys.committee.cluster_id);
+            let sign_digest = |digest| {
+                let sign_as = |id| (id, keys.create_signer("signing", id, 0).sign_digest(&digest));
+                vec![sign_as(0), sign_as(1)]
+            };
+            let response = match &mut transit.message {
+                PeerMessage::TransferRequest {
+                    request: TransferRequest::Chunk { height, .. },
+                    ..
+                } => return fetched_height = Some(*height),
+                PeerMessage::TransferResponse { response, .. } => response,
+                _ => return,
+            };
+            match response {
+                TransferResponse::SnapshotCertificate(offer) if transit.from == 0 => {
+                    transit.delay = Some(offer_delay);
+                    offer.block.header.height += 1;
+                    offer.manifest.height = *forged_height.insert(offer.block.header.height);
+                    offer.manifest.header_digest = offer.block.header.compute_digest(cluster_id);
+                    offer.block.signatures = sign_digest(offer.manifest.header_digest);
+                    offer.signatures = sign_digest(offer.manifest.compute_digest(cluster_id));
+                }
+                // Without these blocks, replica 3 needs the snapshot.
+                TransferResponse::Metadata(_) if transit.to == 3 && fetched_height.is_none() => {
+                    transit.delay = None;
+                }
+                TransferResponse::Metadata(blocks) => {
+                    for block in blocks.iter_mut().filter(|block| block.results.is_some()) {
+                        let BlockCertificate { header, signatures } = &mut block.certificate;
+                        if transit.from == 0 {
+                            header.ledger_time -= 1;
+                            *signatures = sign_digest(header.compute_digest(cluster_id));
+                            forged_blocks.insert(header.height);
+                        } else {
+                            genuine_blocks.insert(header.height);
+                        }
+                    }
+                }
+                _ => {}
+            }
+        });
+        assert_eq!(fetched_height, Some(forged_height.unwrap() - 1), "{offer_delay}");
+        assert!(!forged_blocks.is_empty(), "{offer_delay}");
+        assert!(forged_blocks.is_subset(&genuine_blocks), "a forged block was not fetched again");
     }
 }

@@ -150,6 +150,18 @@ fn suspended_bank_only_reads_and_restricts_until_it_is_reinstated() {
 }
 
 #[test]
+fn suspension_of_every_bank_can_end() {
+    let mut fixture = Fixture::new();
+    for is_suspended in [true, false] {
+        for bank in 0..BANK_COUNT {
+            let action = ConsortiumAction::SetSuspended { bank, is_suspended };
+            assert_eq!(fixture.run_consortium_action(action), Applied);
+        }
+    }
+    assert_eq!(fixture.run_transfer((1, 0), (0, 0), 1), Settled);
+}
+
+#[test]
 fn address_changes_are_validated_and_limited_for_each_admin_key() {
     let mut fixture = Fixture::new();
     let mut set_port =

@@ -95,6 +95,7 @@ impl Model {
             approved_rules_version,
             pinned_replication: self.pinned_replication,
             members: self.members.clone(),
+            closed_day_count: self.day_ends.len() as Day,
         }
     }
 

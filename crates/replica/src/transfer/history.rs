@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, Block, BlockCertificate, Entry, Height, Micros, RateLimiter, ReplicaId, SECOND, Store,
-    compute_cost,
+    Batch, Block, BlockCertificate, Committee, Entry, Height, Micros, RateLimiter, ReplicaId,
+    SECOND, Signable, Store, compute_cost,
 };
 
 use super::{DownloadedBlock, Downloader, MAX_ITEM_COUNT, get_digest_prefix};
@@ -17,6 +17,7 @@ use crate::job::Task;
 /// How often the store is asked for gaps, and how long one range may go without progress.
 const SEARCH_INTERVAL: Micros = 2 * SECOND;
 const STALL_TIMEOUT: Micros = 10 * SECOND;
+const CHILD_RETRY_INTERVAL: Micros = SECOND / 2;
 /// Compact batches are small, so fewer requests would not reach the rate on long links.
 const REQUEST_COUNT: usize = 8;
 
@@ -71,7 +72,7 @@ impl HistoryFill {
         let blocks: Vec<_> = heights.clone().rev().map_while(take_complete).collect();
         if !blocks.is_empty() {
             self.is_job_running = true;
-            context.run_task(Task::FillHistory(blocks));
+            context.run_task(Task::FillHistory(blocks, context.keyring.committee.clone()));
         } else if self.bytes.is_ready(context.now) {
             self.downloader
                 .send_requests(context, heights.clone(), |peer| peer.progress.certified_height);
@@ -131,6 +132,10 @@ impl HistoryFill {
             self.window_length = (self.window_length + stored_count).min(MAX_ITEM_COUNT as u64);
             self.skip_length = 1;
         }
+        if result.is_child_missing {
+            (self.heights, self.skipped) = (None, None);
+            self.search_at = context.now + CHILD_RETRY_INTERVAL;
+        }
         if let Some(peer) = result.invalid_source {
             self.downloader.penalize_peer(context, peer);
         }
@@ -154,11 +159,14 @@ pub(crate) struct FillResult {
     pub stored_heights: Vec<Height>,
     /// The peer whose results did not match the next block's header.
     invalid_source: Option<ReplicaId>,
+    /// The next block cannot be verified until its child is stored.
+    is_child_missing: bool,
 }
 
 /// Stores `blocks`, up to the first invalid one.
 pub(crate) fn store_blocks(
     store: &dyn Store,
+    committee: &Committee,
     blocks: Vec<DownloadedBlock>,
 ) -> io::Result<FillResult> {
     let mut result = FillResult::default();
@@ -167,6 +175,15 @@ pub(crate) fn store_blocks(
         let Some((block, certificate, batches)) = rebuild_block(downloaded) else {
             return Ok(FillResult { invalid_source: Some(source), ..result });
         };
+        // An attacker may hold f + 1 retired keys, so only the hash chain proves their blocks.
+        if committee.is_retired_epoch(block.header.epoch) {
+            let Some((child, _)) = store.read_block(block.header.height + 1) else {
+                return Ok(FillResult { is_child_missing: true, ..result });
+            };
+            if child.header.parent != block.header.compute_digest(&committee.cluster_id) {
+                return Ok(FillResult { invalid_source: Some(source), ..result });
+            }
+        }
         result.stored_heights.push(block.header.height);
         store.fill_history(Arc::new(block), certificate, batches)?;
     }

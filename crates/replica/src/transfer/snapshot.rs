@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use wulan_types::{
-    Height, MILLISECOND, Micros, ReplicaId, SECOND, SnapshotCertificate, SnapshotManifest, Store,
+    Digest, Height, MILLISECOND, Micros, ReplicaId, SECOND, Signable, SnapshotCertificate,
+    SnapshotManifest, Store,
 };
 
 use super::chunks::{ChunkDownload, Piece};
@@ -37,6 +38,12 @@ struct Fetch {
     progressed_at: Micros,
     lease_at: Micros,
     is_installing: bool,
+    /// Its keys were not known to be retired at the start, so one peer's offer sufficed.
+    had_current_keys: bool,
+}
+
+fn has_current_keys(context: &Context, certificate: &SnapshotCertificate) -> bool {
+    !context.get_committee().is_retired_epoch(certificate.block.header.epoch)
 }
 
 impl Fetch {
@@ -71,6 +78,8 @@ pub(crate) struct SnapshotFetch {
     /// Separate, because the peers that refuse the chunks of an old snapshot have a newer one.
     inquiries: Requests<()>,
     leases: Requests<Height>,
+    /// The digest of each peer's latest offer with the signatures of retired keys.
+    retired_offers: BTreeMap<ReplicaId, Digest>,
     inquire_at: Micros,
     has_finished_fetch: bool,
 }
@@ -105,8 +114,10 @@ impl SnapshotFetch {
         self.fetch.take_if(|fetch| {
             let is_stalled =
                 now >= fetch.progressed_at + 2 * STALL_TIMEOUT && !fetch.is_available(context);
-            !fetch.is_installing
-                && (fetch.certificate.manifest.height <= executed_height || is_stalled)
+            let is_retired =
+                fetch.had_current_keys && !has_current_keys(context, &fetch.certificate);
+            let is_obsolete = fetch.certificate.manifest.height <= executed_height;
+            !fetch.is_installing && (is_obsolete || is_stalled || is_retired)
         });
         let is_replaceable = |fetch: &Fetch| fetch.is_overdue(now) && !fetch.is_available(context);
         if now >= self.inquire_at && self.fetch.as_ref().is_none_or(is_replaceable) {
@@ -201,12 +212,33 @@ impl SnapshotFetch {
                         && age / 2 >= interval.max(1)
                         && !fetch.is_available(context)
                 };
-                if is_worthwhile && self.fetch.as_ref().is_none_or(is_deleted) {
+                if self.record_offer(context, from, &certificate)
+                    && is_worthwhile
+                    && self.fetch.as_ref().is_none_or(is_deleted)
+                {
                     self.start_fetch(context, Arc::from(certificate));
                 }
             }
             _ => self.inquiries.record_result(now, from, false),
         }
+    }
+
+    /// Returns whether the verified `certificate` is genuine. An attacker may hold f + 1 retired
+    /// keys, so their snapshot also needs the offers of f + 1 current members.
+    fn record_offer(
+        &mut self,
+        context: &Context,
+        peer: ReplicaId,
+        certificate: &SnapshotCertificate,
+    ) -> bool {
+        if has_current_keys(context, certificate) {
+            return true;
+        }
+        let committee = context.get_committee();
+        let digest = certificate.manifest.compute_digest(&committee.cluster_id);
+        self.retired_offers.insert(peer, digest);
+        let offer_count = self.retired_offers.values().filter(|offer| **offer == digest).count();
+        offer_count >= committee.get_weak_quorum()
     }
 
     fn handle_piece(
@@ -234,6 +266,7 @@ impl SnapshotFetch {
         self.requests.forget_refusals();
         context.run_task(Task::LinkChunks(certificate.clone()));
         self.fetch = Some(Fetch {
+            had_current_keys: has_current_keys(context, &certificate),
             certificate,
             download: None,
             confirmed_at: BTreeMap::new(),
