@@ -86,6 +86,8 @@ pub(crate) struct Capacity {
     ceiling: u64,
     overload_count: u8,
     is_saturated: bool,
+    /// Whether the latest reports show a steady work that leaves capacity to spare.
+    has_headroom: bool,
     mode: Replication,
 }
 
@@ -109,13 +111,14 @@ impl Capacity {
             ceiling: MAX_BYTES_PER_S,
             overload_count: 0,
             is_saturated: false,
+            has_headroom: false,
             mode: Replication::Full,
         }
     }
 
     /// Takes the load and the work from the log.
     pub fn record_load(&mut self, input: &DecisionInput, replica_count: usize) {
-        self.is_work_steady = false;
+        (self.is_work_steady, self.has_headroom) = (false, false);
         if input.duration_us < MIN_DURATION_US {
             return;
         }
@@ -152,6 +155,10 @@ impl Capacity {
         let is_overloaded = is_cpu_saturated
             || (is_work_high && queueing == Queueing::Overload && !are_links_saturated);
         self.overload_count = if is_overloaded { self.overload_count.saturating_add(1) } else { 0 };
+        // An overload makes the load in the log erratic, and can lower it.
+        self.has_headroom = !is_overloaded
+            && !self.is_saturated
+            && permille <= if self.is_work_steady { TARGET_PERMILLE } else { TARGET_PERMILLE / 2 };
         if self.overload_count >= OVERLOAD_EPOCH_COUNT && self.mode == Replication::Full {
             self.ceiling = self.load * CEILING_PERCENT / 100;
         }
@@ -165,10 +172,7 @@ impl Capacity {
                 for bound in [&mut self.link_limit, &mut self.ceiling] {
                     *bound = (*bound + *bound / RECOVERY_EPOCHS).min(MAX_BYTES_PER_S);
                 }
-                // An overload can lower the load that the log shows.
-                100 * self.load <= RETURN_PERCENT * self.get_limit()
-                    && self.overload_count == 0
-                    && !self.is_saturated
+                self.has_headroom && 100 * self.load <= RETURN_PERCENT * self.get_limit()
             }
         };
         let mode = if is_full { Replication::Full } else { Replication::Partial };

@@ -199,3 +199,21 @@ fn limit_follows_the_bandwidth_down_and_up() {
         assert!(fixture.run_epochs(100).iter().all(|epoch| is_partial(epoch) == expected));
     }
 }
+
+#[test]
+fn overload_causes_neither_a_trial_nor_a_return_to_full() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    (fixture.requests_per_s, fixture.cpu_permille) = (130_000, 750);
+    fixture.get_overhead_us = |_| 300_000;
+    let protocol = fixture.run_epochs(1)[0].protocol;
+    for epoch in 0..40 {
+        // Every fourth epoch orders little, as if it had stalled.
+        let divisor = if epoch % 4 == 3 { 10 } else { 1 };
+        let record = fixture.decide_with(|input| {
+            input.request_bytes /= divisor;
+            input.partial_request_bytes /= divisor;
+        });
+        let next = record.decision.configuration;
+        assert!(is_partial(&next) && next.protocol == protocol, "epoch {epoch}");
+    }
+}

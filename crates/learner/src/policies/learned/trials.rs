@@ -18,6 +18,8 @@ const TRIAL_COST: u32 = 256;
 const MAX_DOUBLING_COUNT: u32 = 3;
 /// A trial needs a best case that gains this many margins.
 const TRIAL_MARGINS: i64 = 3;
+/// From this utilisation of the links on, the batches explain the error, and no protocol has fewer.
+const BUSY_LINKS_PERMILLE: u32 = 300;
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Trial {
@@ -63,6 +65,7 @@ impl Trials {
             .map(|candidate| (estimate_best_case(model, &current, candidate), candidate))
             .min_by_key(|&(best_case_us, _)| best_case_us)?;
         if scores.current_evidence != Evidence::Settled
+            || model.conditions.egress_permille >= BUSY_LINKS_PERMILLE
             || best_case_us + TRIAL_MARGINS * scores.margin_us >= current.score_us
         {
             return None;
