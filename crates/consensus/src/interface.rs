@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use wulan_types::{
     Availability, BatchId, BlockCertificate, Cut, Digest, Environment, EpochConfiguration,
-    Evidence, Height, Keyring, MILLISECOND, Micros, Observation, Recipients, ReplicaId, Signed,
-    Slot, View, Vote,
+    Evidence, Height, Keyring, MILLISECOND, Micros, Observation, Recipients, ReplicaId, ReplicaSet,
+    Signed, Slot, View, Vote,
 };
 
 use crate::Message;
@@ -71,8 +71,9 @@ pub trait Host {
     fn create_cut(&mut self) -> Option<Cut>;
     /// Returns whether a leaderless view has anything to order. If not, later polls ask again.
     fn needs_round(&mut self) -> bool;
-    /// Seals the queued requests, for a round that the instance signs now.
-    fn seal_round(&mut self) -> RoundInput;
+    /// Seals the queued requests, for a round that the instance signs now. `timely_lanes` order
+    /// their own tips, so they need no citation.
+    fn seal_round(&mut self, timely_lanes: ReplicaSet) -> RoundInput;
     /// Returns where the chain that ends at the batch `id` is, without fetching it.
     fn get_availability(&self, id: &BatchId) -> Availability;
     /// Returns whether a fresh `cut` for `slot` is one that a correct leader could propose by now.

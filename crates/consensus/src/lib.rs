@@ -19,8 +19,8 @@ mod timeouts;
 mod zyzzyva;
 
 pub use interface::*;
-pub use leaderless::derive_cut;
 pub use message::*;
+pub use stable::decode_voted_cut;
 
 use stable::StableLeader;
 use wulan_types::ProtocolKind;

@@ -1,4 +1,5 @@
-//! Chooses the lanes for which `leaderless` waits, and suspends the protocol after it has stalled.
+//! Chooses the lanes for which `leaderless` waits and their leads, and suspends the protocol after
+//! it has stalled.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
@@ -12,7 +13,12 @@ use crate::statistics::compute_median;
 
 /// Scheduling on a healthy host.
 const LANE_SLACK_US: u32 = 10_000;
-/// A back-off lasts 4^level seconds, so at most 17 minutes.
+/// A shorter lead is within the error of the schedules.
+const MIN_LEAD_US: u32 = 2_000;
+const FIRST_BACKOFF_US: Micros = SECOND;
+/// For a lane that has stalled rounds. It outlasts the suspension, so that the protocol returns without it.
+const FAILED_LANE_BACKOFF_US: Micros = 4 * SECOND;
+/// Each level multiplies a back-off by four.
 const MAX_BACKOFF_LEVEL: u64 = 5;
 /// The level drops by one in this much ledger time after a back-off has ended.
 const BACKOFF_DECAY_US: Micros = 120 * SECOND;
@@ -25,10 +31,10 @@ struct Backoff {
 
 impl Backoff {
     /// Starts the next back-off, and returns its duration.
-    fn record_failure(&mut self, now: Micros) -> Micros {
+    fn record_failure(&mut self, now: Micros, first_duration_us: Micros) -> Micros {
         let level =
             self.next_level.saturating_sub(now.saturating_sub(self.ends_at) / BACKOFF_DECAY_US);
-        let duration_us = SECOND << (2 * level);
+        let duration_us = first_duration_us << (2 * level);
         *self = Self {
             next_level: (level + 1).min(MAX_BACKOFF_LEVEL),
             ends_at: now.saturating_add(duration_us),
@@ -43,6 +49,9 @@ pub(crate) struct LaneSelection {
     delays_us: Vec<u32>,
     /// A lane with a longer delay costs more than the hop through a leader.
     delay_limit_us: u32,
+    /// How much later than the typical lane each one was in the latest epochs. Their median is its
+    /// lead, so that one disturbed epoch causes none.
+    recent_lags_us: Vec<[u32; 3]>,
     lane_backoffs: Vec<Backoff>,
     protocol_backoff: Backoff,
 }
@@ -52,6 +61,7 @@ impl LaneSelection {
         Self {
             delays_us: vec![0; replica_count],
             delay_limit_us: 0,
+            recent_lags_us: vec![[0; 3]; replica_count],
             lane_backoffs: vec![Backoff::default(); replica_count],
             protocol_backoff: Backoff::default(),
         }
@@ -88,6 +98,19 @@ impl LaneSelection {
         let typical_us = compute_median(self.delays_us.iter().copied());
         self.delay_limit_us = (2 * typical_us + conditions.least_round_trip_us / 2 + LANE_SLACK_US)
             .min(MAX_DELAY_US / 4);
+        for (lags_us, delay_us) in self.recent_lags_us.iter_mut().zip(&self.delays_us) {
+            lags_us.rotate_right(1);
+            lags_us[0] = delay_us.saturating_sub(typical_us);
+        }
+    }
+
+    /// Lists the lanes that seal their rounds early, so that only their own requests wait for them.
+    pub fn list_leads(&self, active_lanes: &[ReplicaId]) -> Vec<(ReplicaId, u32)> {
+        let compute_lead = |lane: ReplicaId| {
+            compute_median(self.recent_lags_us[usize::from(lane)]).min(self.delay_limit_us)
+        };
+        let leads = active_lanes.iter().map(|&lane| (lane, compute_lead(lane)));
+        leads.filter(|&(_, lead_us)| lead_us >= MIN_LEAD_US).collect()
     }
 
     /// Starts a back-off for each active lane that was late. If a lane was late or a leader had to
@@ -109,12 +132,15 @@ impl LaneSelection {
         for &lane in &configuration.active_lanes {
             let delay_us = self.delays_us[usize::from(lane)];
             if delay_us > self.delay_limit_us {
-                self.lane_backoffs[usize::from(lane)].record_failure(input.ledger_time);
+                let has_failed = delay_us > MAX_DELAY_US / 2;
+                let backoff_us = if has_failed { FAILED_LANE_BACKOFF_US } else { FIRST_BACKOFF_US };
+                self.lane_backoffs[usize::from(lane)].record_failure(input.ledger_time, backoff_us);
                 reasons.push(Reason::LaneLate { lane, delay_us: delay_us.into() });
             }
         }
         if input.last_proposer.is_some() || !reasons.is_empty() {
-            let suspension_us = self.protocol_backoff.record_failure(input.ledger_time);
+            let suspension_us =
+                self.protocol_backoff.record_failure(input.ledger_time, FIRST_BACKOFF_US);
             reasons.push(Reason::RoundsStalled { suspension_us });
         }
         reasons

@@ -194,6 +194,7 @@ impl Learner {
             leader_order,
             trusted_count,
         );
+        self.configuration.round_leads_us = self.lanes.list_leads(&active_lanes);
         self.configuration.active_lanes = active_lanes;
         if follows_load && self.configuration.replication == Replication::Full {
             self.configuration.full_load_limit = Some(self.capacity.get_limit());

@@ -155,6 +155,7 @@ impl Tuning {
             replication: arm.replication,
             full_load_limit: None,
             active_lanes: (0..self.replica_count as ReplicaId).collect(),
+            round_leads_us: Vec::new(),
             fast_path_wait_us: if waits_for_fast_path { self.get_fast_path_wait() } else { 0 },
             view_timeout_us: (2 * latency).clamp(MIN_VIEW_TIMEOUT_US, 10 * SECOND),
             delayed_lanes: self.delayed_lanes.clone(),

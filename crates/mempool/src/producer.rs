@@ -76,7 +76,11 @@ impl Producer {
 
     /// Notes the requests of all lanes that have not executed.
     pub fn record_backlog(&mut self, context: &Context, request_count: usize) {
-        if request_count >= BUSY_BACKLOG * context.get_replica_count() {
+        // A request is pending for two round trips, so this backlog is one request in each interval.
+        let interval_count =
+            2 * context.timing.base_round_trip / context.timing.batch_interval.max(1);
+        if request_count >= BUSY_BACKLOG.max(interval_count as usize) * context.get_replica_count()
+        {
             self.quiet_batch_count = 0;
         }
     }
@@ -191,11 +195,14 @@ impl Producer {
         }
     }
 
-    /// Seals the queue for a round. Later requests wait for the next round, unless that is late.
-    pub fn seal_round(&mut self, context: &mut Context, lane: &mut Lane) {
+    /// Seals the queue for a round. Later requests wait for the next round, unless that is late
+    /// or `is_closing` says that there may be none.
+    pub fn seal_round(&mut self, context: &mut Context, lane: &mut Lane, is_closing: bool) {
         self.seal_at = 0;
         self.seal_batches(context, lane);
-        self.seal_at = context.now + 2 * context.timing.batch_interval;
+        if !is_closing {
+            self.seal_at = context.now + 2 * context.timing.batch_interval;
+        }
     }
 
     fn seal_batch(&mut self, context: &mut Context, lane: &mut Lane) {

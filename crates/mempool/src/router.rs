@@ -1,7 +1,8 @@
 //! Moves requests from the entry queue to the own lane or to another, as far as lanes have capacity.
 
 use wulan_types::{
-    Digest, EpochConfiguration, MILLISECOND, Micros, RateLimiter, Refusal, ReplicaId, Request, Tip,
+    Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, RateLimiter, Refusal, ReplicaId,
+    Request, Tip,
 };
 
 use crate::LaneStatus;
@@ -27,6 +28,8 @@ pub struct Router {
     forward_quotas: Vec<RateLimiter>,
     is_own_lane_inactive: bool,
     is_lagging: bool,
+    /// Whether only citations order the own lane, which takes one delay more than a forward.
+    needs_citations: bool,
     /// Whether own terminals' requests wait for a lane. They go before other replicas' forwards.
     has_backlog: bool,
     /// What the current block has executed in the own lane, and in all lanes.
@@ -45,6 +48,7 @@ impl Router {
             forward_quotas: vec![RateLimiter::new(QUOTA_BURST); replica_count],
             is_own_lane_inactive: false,
             is_lagging: false,
+            needs_citations: false,
             has_backlog: false,
             own_block_memory: 0,
             total_block_memory: 0,
@@ -112,6 +116,8 @@ impl Router {
     pub fn set_configuration(&mut self, context: &Context, configuration: &EpochConfiguration) {
         let is_inactive = |lane| !configuration.active_lanes.contains(&lane);
         self.is_own_lane_inactive = is_inactive(context.keyring.own_id);
+        self.needs_citations = self.is_own_lane_inactive
+            && configuration.protocol.get_leadership() == Leadership::Fallback;
         for peer in context.keyring.get_peers() {
             self.forwarder.get_target_mut(peer).is_inactive = is_inactive(peer);
         }
@@ -203,7 +209,7 @@ impl Router {
             }
             let Some(request) = self.entry_queue.pop_request(context) else { return };
             let cost = context.limits.compute_requests_cost(std::slice::from_ref(&request));
-            let is_within_share = self.share.admit_cost(context.now, cost);
+            let is_within_share = self.share.admit_cost(context.now, cost) && !self.needs_citations;
             if has_own_capacity && (is_within_share || !can_forward) {
                 self.push_to_lane(context, producer, request);
             } else {

@@ -14,6 +14,7 @@ use wulan_types::{
 
 use crate::complaints::Complaints;
 use crate::custody::CustodyState;
+use crate::decision_requests::DecisionRequests;
 use crate::ledger_time::{BlockTime, LaneClocks};
 
 /// Returns whether `position` starts an incarnation, so that no batch has it.
@@ -68,6 +69,7 @@ pub(crate) struct ChainState {
     /// The next decision's input, as far as it is known.
     pub input: DecisionInput,
     pub complaints: Complaints,
+    pub decision_requests: DecisionRequests,
     pub custody: CustodyState,
     pub decided_at: Micros,
     pub snapshot_at: Micros,
@@ -99,6 +101,7 @@ impl ChainState {
             learner,
             input: create_empty_input(genesis.members.len()),
             complaints: Complaints::new(genesis.members.len()),
+            decision_requests: DecisionRequests::default(),
             custody: CustodyState::new(genesis.members.len()),
             decided_at: 0,
             snapshot_at: 0,
@@ -180,6 +183,9 @@ impl ChainState {
         let ends_at_once = !self.input.alarms.is_empty() || self.input.key_change.is_some();
         let is_closed = self.decision_slot.is_some() && cut.closes_epoch;
         let is_decision_due = ends_at_once
+            || self
+                .decision_requests
+                .is_decision_due(self.height, self.ledger_time - self.decided_at)
             || self.slot >= configuration.block_count.saturating_sub(configuration.overlap)
             || self.ledger_time - self.decided_at >= configuration.max_duration_us;
         let decision = (self.decision_slot.is_none() && is_decision_due)
@@ -205,6 +211,7 @@ impl ChainState {
             ..std::mem::replace(&mut self.input, create_empty_input(self.members.len()))
         };
         self.decision_slot = Some(self.slot);
+        self.decision_requests = DecisionRequests::default();
         self.decided_at = self.ledger_time;
         self.members
             .iter_mut()

@@ -48,6 +48,11 @@ impl ChainState {
             | Control::Version1Report(_)
             | Control::TerminalTime(_)
             | Control::ClockReadings(_) => {}
+            &Control::DecisionRequest { epoch } => {
+                if epoch == self.get_latest_epoch() {
+                    self.decision_requests.add_request(lane, self.height, self.members.len());
+                }
+            }
             Control::Complaint { epoch, leader } => self.apply_complaint(lane, *epoch, *leader),
             Control::Evidence(evidence) => {
                 if self.is_evidence_new(evidence)

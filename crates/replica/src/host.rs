@@ -6,7 +6,7 @@ use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output, RoundInput};
 use wulan_mempool::Mempool;
 use wulan_types::{
     Availability, BatchId, Cut, Environment, EpochConfiguration, Leadership, MILLISECOND, Micros,
-    ProtocolKind, ReplicaId, Slot,
+    ProtocolKind, ReplicaId, ReplicaSet, Slot,
 };
 
 use crate::Hooks;
@@ -178,15 +178,15 @@ impl Host for InstanceHost<'_> {
                 && self.pacer.wait_for_interval(now, IDLE_INTERVAL))
     }
 
-    fn seal_round(&mut self) -> RoundInput {
+    fn seal_round(&mut self, timely_lanes: ReplicaSet) -> RoundInput {
         let (now, configuration) = (self.context.now, self.configuration);
         self.pacer.proposed_at = Some(now);
-        // An active lane is cited only if its own headers omit a tip, before that counts as censorship.
-        let get_citation_age = |lane| match configuration.active_lanes.contains(&lane) {
+        // A timely lane is cited only if its own headers omit a tip, before that counts as censorship.
+        let get_citation_age = |lane| match timely_lanes.contains(lane) {
             true => configuration.view_timeout_us / 2,
             false => 0,
         };
-        let tips = self.mempool.seal_round(now, get_citation_age);
+        let tips = self.mempool.seal_round(now, self.is_closing, get_citation_age);
         RoundInput { tips, executed_slot: self.executed_slot, is_closing: self.is_closing }
     }
 

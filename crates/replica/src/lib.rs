@@ -11,6 +11,7 @@ mod config;
 mod context;
 mod controls;
 mod custody;
+mod decision_requests;
 mod epochs;
 mod executor;
 mod gateway;

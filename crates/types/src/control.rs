@@ -34,6 +34,10 @@ pub enum Control {
     Report(Signed<Report>),
     /// Advances ledger time past lanes that are idle. The signers are in ascending order.
     ClockReadings(Vec<Signed<ClockReading>>),
+    /// The lane's owner has reported a change of conditions in `epoch`, and asks for its decision.
+    DecisionRequest {
+        epoch: Epoch,
+    },
 }
 
 /// An idle member's clock. It counts like the timestamp of a batch of its lane.

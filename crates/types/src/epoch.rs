@@ -210,6 +210,8 @@ pub struct EpochConfiguration {
     pub full_load_limit: Option<u64>,
     /// The lanes for which a round without a leader waits, in ascending order.
     pub active_lanes: Vec<ReplicaId>,
+    /// How much earlier than the others each listed lane seals its rounds.
+    pub round_leads_us: Vec<(ReplicaId, u32)>,
     /// How long the two-round path waits for the fast path. Zero races them.
     pub fast_path_wait_us: Micros,
     /// The agreed lower bound on the progress timeout.
@@ -233,6 +235,12 @@ impl EpochConfiguration {
             }
         };
         &self.leader_order[..count.unwrap_or(0)]
+    }
+
+    /// Returns how much earlier than the common schedule `lane` seals its rounds.
+    pub fn get_round_lead(&self, lane: ReplicaId) -> Micros {
+        let entry = self.round_leads_us.iter().find(|entry| entry.0 == lane);
+        entry.map_or(0, |&(_, lead_us)| lead_us.into())
     }
 
     /// Lists the lanes that are not in `active_lanes`, in ascending order.

@@ -154,8 +154,9 @@ pub enum Observation {
     Fallback {
         epoch: Epoch,
     },
-    /// At a fall-back, this active lane was late or unresponsive, or had forked a round.
-    FallbackCause {
+    /// This active lane was omitted repeatedly, or has caused a fall-back.
+    LaneFailure {
+        epoch: Epoch,
         lane: ReplicaId,
     },
 }

@@ -1,20 +1,22 @@
 //! Measures how late each lane is for its rounds, and decides when a leader would be faster.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{Availability, MILLISECOND, Micros, Observation, ReplicaId, Slot};
+use wulan_types::{
+    Availability, MILLISECOND, Micros, Observation, ReplicaId, ReplicaSet, SECOND, Slot,
+};
 
 use crate::context::Context;
 use crate::{Host, Output, RoundHeader};
 
 /// A longer time between two updates means that this process was paused.
 const MAX_UPDATE_INTERVAL: Micros = 40 * MILLISECOND;
+const START_MARGIN: Micros = 20 * MILLISECOND;
 
 #[derive(Default)]
 struct RoundArrivals {
-    ready_lanes: BTreeSet<ReplicaId>,
+    ready_times: BTreeMap<ReplicaId, Micros>,
     /// When a quorum of lanes was ready.
     quorum_at: Option<Micros>,
 }
@@ -25,10 +27,8 @@ pub struct LagMonitor {
     rounds: BTreeMap<Slot, RoundArrivals>,
     /// Each lane's headers that are not ready, by round.
     waiting_headers: Vec<BTreeMap<Slot, Arc<RoundHeader>>>,
-    /// For each lane, the time in which it was late minus the later time in which it was not.
-    lane_late_times: Vec<Micros>,
-    /// The same for the own vote. Lanes can delay it in turn, or cite batches that need a fetch.
-    vote_late_time: Micros,
+    /// The time in which a round was overdue, minus the later time in which none was.
+    overdue_time: Micros,
     updated_at: Micros,
 }
 
@@ -45,8 +45,7 @@ impl LagMonitor {
         Self {
             rounds: BTreeMap::new(),
             waiting_headers: vec![BTreeMap::new(); replica_count],
-            lane_late_times: vec![0; replica_count],
-            vote_late_time: 0,
+            overdue_time: 0,
             updated_at: now,
         }
     }
@@ -70,69 +69,81 @@ impl LagMonitor {
                 headers.first_entry().filter(|entry| is_ready(host, entry.get()))
             {
                 let arrivals = self.rounds.entry(entry.remove_entry().0).or_default();
-                let mut observe_lag = |lane, lag_us| {
+                arrivals.ready_times.insert(lane, now);
+                // A lane's lead would otherwise hide the lag from which it is computed.
+                let mut observe_lag = |lane, ready_at: Micros, quorum_at| {
+                    let lag_us = (ready_at + context.configuration.get_round_lead(lane))
+                        .saturating_sub(quorum_at);
                     host.emit(Output::Observation(Observation::RoundLag { lane, lag_us }))
                 };
-                arrivals.ready_lanes.insert(lane);
                 if let Some(quorum_at) = arrivals.quorum_at {
-                    observe_lag(lane, now.saturating_sub(quorum_at));
-                } else if arrivals.ready_lanes.len() >= context.get_quorum() {
+                    observe_lag(lane, now, quorum_at);
+                } else if arrivals.ready_times.len() >= context.get_quorum() {
                     arrivals.quorum_at = Some(now);
-                    arrivals.ready_lanes.iter().for_each(|&lane| observe_lag(lane, 0));
+                    arrivals
+                        .ready_times
+                        .iter()
+                        .for_each(|(&lane, &time)| observe_lag(lane, time, now));
                 }
             }
         }
     }
 
-    /// Lists the active lanes that are not ready for one of `rounds`, although a quorum was before
-    /// `time`. The list is ordered by round.
-    pub fn list_late_lanes(
-        &self,
-        context: &Context,
-        rounds: RangeInclusive<Slot>,
-        time: Micros,
-    ) -> impl Iterator<Item = (Slot, ReplicaId)> {
-        (self.rounds.range(rounds.start()..))
-            .take_while(move |(round, _)| rounds.contains(round))
-            .filter(move |(_, arrivals)| arrivals.quorum_at.is_some_and(|start| start < time))
-            .flat_map(|(&round, arrivals)| {
-                (context.configuration.active_lanes.iter())
-                    .filter(|lane| !arrivals.ready_lanes.contains(lane))
-                    .map(move |&lane| (round, lane))
-            })
+    /// Returns when a quorum of lanes was ready for `round`.
+    pub fn get_quorum_time(&self, round: Slot) -> Option<Micros> {
+        self.rounds.get(&round)?.quorum_at
     }
 
-    /// Charges the time since the previous call to the lanes that delay the first of `open_rounds`.
-    /// A later round proves nothing, because the missing cut may have closed the epoch.
-    pub fn update_late_times(
+    /// Returns when a lane at a distance of `round_trip` has used up its allowance for `round`. What
+    /// its link explains does not count, so that replicas at all sites judge it alike.
+    pub fn compute_deadline(
+        &self,
+        context: &Context,
+        round: Slot,
+        round_trip: Micros,
+        resumed_round: Option<Slot>,
+    ) -> Option<Micros> {
+        let excess = round_trip.saturating_sub(context.timeouts.get_round_trip()).min(SECOND);
+        // A remote or slow member also executes the decision, and so starts the epoch, later.
+        let started_at = self.get_quorum_time(1).map_or(0, |time| time + excess + START_MARGIN);
+        let expected_at = self.get_quorum_time(round)? + excess / 2;
+        // After a pause, a member seals only when it has seen a header.
+        let resumed_at = resumed_round
+            .and_then(|round| self.get_quorum_time(round))
+            .map_or(0, |time| time + round_trip.min(SECOND));
+        Some(expected_at.max(started_at).max(resumed_at) + context.timeouts.get_round_allowance())
+    }
+
+    /// Returns the active lanes that were not ready for `round` within `max_lag` of a quorum.
+    pub fn find_late_lanes(&self, context: &Context, round: Slot, max_lag: Micros) -> ReplicaSet {
+        let Some(RoundArrivals { ready_times, quorum_at: Some(quorum_at) }) =
+            self.rounds.get(&round)
+        else {
+            return ReplicaSet::default();
+        };
+        let is_late = |lane: &ReplicaId| {
+            ready_times.get(lane).is_none_or(|time| time.saturating_sub(*quorum_at) > max_lag)
+        };
+        context.configuration.active_lanes.iter().copied().filter(is_late).collect()
+    }
+
+    /// Accounts for the time since the previous call, and returns whether rounds have been overdue
+    /// for too long. `blocked_round` is the first that cannot commit yet.
+    pub fn check_timeout(
         &mut self,
         context: &Context,
         now: Micros,
-        open_rounds: RangeInclusive<Slot>,
-        unvoted_round: Option<Slot>,
-    ) {
+        blocked_round: Option<Slot>,
+    ) -> bool {
         let elapsed = now.saturating_sub(self.updated_at).min(MAX_UPDATE_INTERVAL);
         self.updated_at = now;
-        let due_before = now.saturating_sub(context.timeouts.get_round_allowance());
-        let late: Vec<_> = self.list_late_lanes(context, open_rounds, due_before).collect();
-        let update_time = |time: &mut Micros, is_late| {
-            *time = if is_late { *time + elapsed } else { time.saturating_sub(elapsed) }
+        let quorum_at = blocked_round.and_then(|round| self.get_quorum_time(round));
+        self.overdue_time = match quorum_at {
+            Some(time) if time + context.timeouts.get_round_allowance() < now => {
+                self.overdue_time + elapsed
+            }
+            _ => self.overdue_time.saturating_sub(elapsed),
         };
-        let quorum_at = unvoted_round.and_then(|round| self.rounds.get(&round)?.quorum_at);
-        update_time(&mut self.vote_late_time, quorum_at.is_some_and(|time| time < due_before));
-        for (lane, time) in (0..).zip(&mut self.lane_late_times) {
-            let is_late = |&(round, _): &(Slot, _)| late.binary_search(&(round, lane)).is_ok();
-            update_time(time, late.first().is_some_and(is_late));
-        }
-    }
-
-    pub fn has_timed_out(&self, context: &Context) -> bool {
-        self.vote_late_time > context.timeouts.get_round_timeout()
-    }
-
-    /// Half of the timeout suffices, because other replicas' timers may end the view first.
-    pub fn is_lane_late(&self, context: &Context, lane: ReplicaId) -> bool {
-        let late_time = self.lane_late_times.get(usize::from(lane));
-        late_time.is_some_and(|&time| time > context.timeouts.get_round_timeout() / 2)
+        self.overdue_time > context.timeouts.get_round_timeout()
     }
 }

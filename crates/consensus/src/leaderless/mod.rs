@@ -1,22 +1,26 @@
 //! The leaderless protocol: Zyzzyva whose view 0 has no proposals. `docs/leaderless.md` specifies it.
 //!
 //! Every member signs one header for each round. A replica derives the cut of slot s from the active
-//! lanes' headers of round s, and votes for it as for a proposal. Votes, decisions and later views
-//! are those of `stable`, and their safety depends on nothing in this module.
+//! lanes' headers of round s, and votes for it as for a proposal. It omits a lane that is late.
+//! Votes, decisions and later views are those of `stable`, and their safety depends on nothing in this module.
 
 mod clock;
 mod cut;
 mod lag;
+mod omission;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use wulan_types::{Cut, Micros, Observation, Recipients, ReplicaId, SECOND, Slot, VoteKind};
+use wulan_types::{
+    Cut, Micros, Observation, Recipients, ReplicaId, ReplicaSet, SECOND, Slot, VoteKind,
+};
 
 use self::clock::RoundClock;
-pub use self::cut::derive_cut;
+use self::cut::derive_cut;
 use self::lag::LagMonitor;
+use self::omission::{Omissions, get_group_end};
 use crate::context::{Context, send_after_sync, send_at_once};
 use crate::{Host, Message, Output, RoundContent, RoundHeader, Setup};
 
@@ -29,8 +33,8 @@ pub const MAX_FETCHED_HEADERS: usize = 128;
 struct Round {
     /// Each member's first header. Those of active lanes are verified.
     headers: BTreeMap<ReplicaId, Arc<RoundHeader>>,
-    /// The voters for another cut that were asked for their headers.
-    asked_voters: BTreeSet<ReplicaId>,
+    /// How many voters for another cut were asked for their headers.
+    asked_voter_count: usize,
 }
 
 /// The rounds of one epoch.
@@ -40,6 +44,11 @@ pub struct Rounds {
     changed_rounds: BTreeSet<Slot>,
     clock: RoundClock,
     lag_monitor: LagMonitor,
+    omissions: Omissions,
+    /// When the lanes that delay the next vote have used up their allowance.
+    omission_deadline: Option<Micros>,
+    /// For each voter, the end of the latest group in which it was asked for its headers.
+    asked_rounds: Vec<Slot>,
     closing_round_count: u64,
     fetch_count: usize,
 }
@@ -56,32 +65,46 @@ impl Rounds {
     pub fn new(setup: &Setup) -> Self {
         let replica_count = setup.keyring.committee.get_size();
         let interval = setup.configuration.block_interval_us.clamp(2, SECOND);
-        let first_round_at = setup.first_round_at.unwrap_or(setup.now);
+        let lead = setup.configuration.get_round_lead(setup.keyring.own_id);
+        let first_round_at = setup.first_round_at.unwrap_or(setup.now).saturating_sub(lead);
         Self {
             rounds: BTreeMap::new(),
             changed_rounds: BTreeSet::new(),
             clock: RoundClock::new(replica_count, interval, first_round_at),
             lag_monitor: LagMonitor::new(replica_count, setup.now),
+            omissions: Omissions::new(replica_count),
+            omission_deadline: None,
+            asked_rounds: vec![0; replica_count],
             closing_round_count: 0,
             fetch_count: 0,
         }
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
-        self.clock.get_deadline()
+        self.clock.get_deadline().into_iter().chain(self.omission_deadline).min()
     }
 
     pub fn get_header(&self, round: Slot, lane: ReplicaId) -> Option<&Arc<RoundHeader>> {
         self.rounds.get(&round)?.headers.get(&lane)
     }
 
-    fn list_active_contents(
+    /// Lists the contents of the active lanes' headers, without the lanes in `omitted`.
+    fn list_contents(
         &self,
         context: &Context,
         round: Slot,
+        omitted: ReplicaSet,
     ) -> impl Iterator<Item = Option<&RoundContent>> {
-        let lanes = context.configuration.active_lanes.iter();
+        let lanes =
+            context.configuration.active_lanes.iter().filter(move |&&lane| !omitted.contains(lane));
         lanes.map(move |&lane| Some(&self.get_header(round, lane)?.content))
+    }
+
+    /// Returns the cut of `round` without the lanes in `omitted`, if a correct lane remains.
+    fn derive_round(&self, context: &Context, round: Slot, omitted: ReplicaSet) -> Option<Cut> {
+        let contents = self.list_contents(context, round, omitted).collect::<Option<Vec<_>>>()?;
+        (omitted.is_empty() || contents.len() >= context.get_committee().get_weak_quorum())
+            .then(|| derive_cut(&context.configuration, &contents))
     }
 
     fn store_header(&mut self, context: &Context, header: Arc<RoundHeader>) {
@@ -125,8 +148,11 @@ impl Rounds {
             self.clock.pause_rounds();
             return None;
         }
-        self.clock.advance_round(now, context.timeouts.get_round_trip() / 2);
-        let input = host.seal_round();
+        let lead = context.configuration.get_round_lead(context.get_own_id());
+        self.clock.advance_round(now, context.timeouts.get_round_trip() / 2 + lead);
+        let active_lanes =
+            ReplicaSet::from_iter(context.configuration.active_lanes.iter().copied());
+        let input = host.seal_round(active_lanes.subtract(self.omissions.get_unreliable_lanes()));
         self.closing_round_count += u64::from(input.is_closing);
         let content = RoundContent {
             tips: input.tips,
@@ -170,8 +196,12 @@ impl Rounds {
             return context.report_equivocation(host, &stored.vote, &header.vote);
         }
         if from == lane {
+            // The sample is the time at which this member would seal on the sender's schedule.
+            let get_lead = |lane| context.configuration.get_round_lead(lane);
             let delay = host.get_environment().get_round_trip(lane) / 2;
-            self.clock.record_sample(lane, round, host.get_time().saturating_sub(delay));
+            let time = (host.get_time() + get_lead(lane))
+                .saturating_sub(delay + get_lead(context.get_own_id()));
+            self.clock.record_sample(lane, round, time);
         }
         context.record_vote(&header.vote);
         self.store_header(context, header);
@@ -182,10 +212,51 @@ impl Rounds {
         self.lag_monitor.record_ready_lanes(context, host);
         let changed_rounds = std::mem::take(&mut self.changed_rounds);
         let derive_round = |round| {
-            let contents = self.list_active_contents(context, round).collect::<Option<Vec<_>>>()?;
-            Some((round, derive_cut(&context.configuration, &contents)))
+            let omitted = self.omissions.get_omitted_lanes(round);
+            Some((round, self.derive_round(context, round, omitted)?))
         };
         changed_rounds.into_iter().filter_map(derive_round).collect()
+    }
+
+    /// Returns the lanes that have delayed the vote in `round` for longer than a leader would, and
+    /// the cut without them. Until then it sets a timer.
+    pub fn find_omission(
+        &mut self,
+        context: &Context,
+        host: &dyn Host,
+        round: Option<Slot>,
+    ) -> Option<(Slot, ReplicaSet, Cut)> {
+        self.omission_deadline = None;
+        let round = round?;
+        let omitted = self.omissions.get_omitted_lanes(round);
+        let late_lanes =
+            self.lag_monitor.find_late_lanes(context, round, Micros::MAX).subtract(omitted);
+        let round_trips =
+            late_lanes.list_members().map(|lane| host.get_environment().get_round_trip(lane));
+        let resumed_round = self.clock.get_resumed_round().map(|resumed| resumed.min(round));
+        let deadline =
+            self.lag_monitor.compute_deadline(context, round, round_trips.max()?, resumed_round)?;
+        if deadline > host.get_time() {
+            self.omission_deadline = Some(deadline);
+            return None;
+        }
+        let omitted = omitted.unite(late_lanes);
+        Some((round, omitted, self.derive_round(context, round, omitted)?))
+    }
+
+    /// Derives the cuts from `round` to the end of its group without `lanes`.
+    pub fn omit_lanes(
+        &mut self,
+        context: &Context,
+        host: &mut dyn Host,
+        round: Slot,
+        lanes: ReplicaSet,
+    ) {
+        let epoch = context.configuration.epoch;
+        self.changed_rounds.extend(round..=get_group_end(round));
+        for lane in self.omissions.omit_lanes(round, lanes).list_members() {
+            host.emit(Output::Observation(Observation::LaneFailure { epoch, lane }));
+        }
     }
 
     /// Sends `peer` those of the requested headers that are verified or own.
@@ -205,7 +276,8 @@ impl Rounds {
         }
     }
 
-    /// Asks up to f + 1 voters for another cut for their headers. Those of a correct one prove a fork.
+    /// Asks up to f + 1 voters for another cut for their headers. Those of a correct one prove a fork,
+    /// unless an omission explains the difference, so each is asked once in a group.
     pub fn fetch_conflicting_headers(
         &mut self,
         context: &Context,
@@ -213,10 +285,12 @@ impl Rounds {
         round: Slot,
         voter: ReplicaId,
     ) {
-        if let Some(Round { asked_voters, .. }) = self.rounds.get_mut(&round)
-            && asked_voters.len() < context.get_committee().get_weak_quorum()
-            && asked_voters.insert(voter)
+        if let Some(Round { asked_voter_count, .. }) = self.rounds.get_mut(&round)
+            && *asked_voter_count < context.get_committee().get_weak_quorum()
+            && let Some(asked_round) = self.asked_rounds.get_mut(usize::from(voter))
+            && *asked_round < round
         {
+            (*asked_round, *asked_voter_count) = (get_group_end(round), *asked_voter_count + 1);
             let lanes = context.configuration.active_lanes.iter();
             let message = Message::FetchRounds(lanes.map(|&lane| (round, lane)).collect());
             send_at_once(host, Recipients::One(voter), message);
@@ -232,7 +306,16 @@ impl Rounds {
         open_rounds: RangeInclusive<Slot>,
     ) {
         let due_before = host.get_time().saturating_sub(context.timeouts.get_round_allowance() / 2);
-        let missing: Vec<_> = (self.lag_monitor.list_late_lanes(context, open_rounds, due_before))
+        let list_awaited_lanes = |round| {
+            let late_lanes = self.lag_monitor.find_late_lanes(context, round, Micros::MAX);
+            let awaited_lanes = late_lanes.subtract(self.omissions.get_omitted_lanes(round));
+            awaited_lanes.list_members().map(move |lane| (round, lane))
+        };
+        let missing: Vec<_> = open_rounds
+            .filter(|&round| {
+                self.lag_monitor.get_quorum_time(round).is_some_and(|time| time < due_before)
+            })
+            .flat_map(list_awaited_lanes)
             .filter(|&(round, lane)| self.get_header(round, lane).is_none())
             .take(MAX_FETCHED_HEADERS)
             .collect();
@@ -249,39 +332,47 @@ impl Rounds {
     }
 
     /// Runs on every tick of view 0, and returns whether to request a view with a leader.
-    /// `unvoted_round` is the first of `open_rounds` without an own vote.
+    /// `blocked_round` is the first that lacks the own vote, or whose votes are split.
     pub fn needs_fallback(
         &mut self,
         context: &Context,
         now: Micros,
-        open_rounds: RangeInclusive<Slot>,
-        unvoted_round: Option<Slot>,
+        blocked_round: Option<Slot>,
     ) -> bool {
-        self.lag_monitor.update_late_times(context, now, open_rounds, unvoted_round);
-        self.lag_monitor.has_timed_out(context)
-            || context.configuration.active_lanes.iter().any(|&lane| context.has_failed(lane))
+        self.lag_monitor.check_timeout(context, now, blocked_round)
+            || context.configuration.active_lanes.iter().any(|&lane| context.is_offender(lane))
     }
 
-    /// Reports the end of view 0, and the lanes that this replica has seen cause it.
-    pub fn report_fallback(&self, context: &Context, host: &mut dyn Host) {
+    /// Reports the end of view 0, and the lanes that this replica has seen cause it. Half of the
+    /// allowance suffices, because a lane that was just in time here may have been omitted elsewhere.
+    pub fn report_fallback(
+        &self,
+        context: &Context,
+        host: &mut dyn Host,
+        blocked_round: Option<Slot>,
+    ) {
         let epoch = context.configuration.epoch;
         host.emit(Output::Observation(Observation::Fallback { epoch }));
+        let max_lag = context.timeouts.get_round_allowance() / 2;
+        let late_lanes =
+            blocked_round.map(|round| self.lag_monitor.find_late_lanes(context, round, max_lag));
         for &lane in &context.configuration.active_lanes {
-            if context.has_failed(lane) || self.lag_monitor.is_lane_late(context, lane) {
-                host.emit(Output::Observation(Observation::FallbackCause { lane }));
+            if context.has_failed(lane) || late_lanes.is_some_and(|lanes| lanes.contains(lane)) {
+                host.emit(Output::Observation(Observation::LaneFailure { epoch, lane }));
             }
         }
     }
 
-    /// Returns when round 1 of the next epoch is due, if slot `decision_slot` has decided it.
+    /// Returns when round 1 of the next epoch is due without a lead, if `decision_slot` has decided it.
     ///
     /// Members execute that slot at different times. Its headers show in which round the median lane
     /// will, so all members choose the same round and their schedules stay aligned.
     pub fn get_successor_start(&self, context: &Context, decision_slot: Slot) -> Option<Micros> {
-        let contents = self.list_active_contents(context, decision_slot).flatten();
+        let contents = self.list_contents(context, decision_slot, ReplicaSet::default()).flatten();
         let mut executed_slots: Vec<_> = contents.map(|content| content.executed_slot).collect();
         executed_slots.sort_unstable();
         let lag = decision_slot.saturating_sub(*executed_slots.get(executed_slots.len() / 2)?);
-        Some(self.clock.get_due_time(decision_slot + lag))
+        let lead = context.configuration.get_round_lead(context.get_own_id());
+        Some(self.clock.get_due_time(decision_slot + lag) + lead)
     }
 }

@@ -22,6 +22,7 @@ use wulan_types::{
 };
 
 pub use self::rules::Rules;
+pub use self::slot::decode_voted_cut;
 
 use self::reports::ReportCollector;
 use self::safe_value::ViewPlan;
@@ -242,6 +243,9 @@ impl Protocol for StableLeader {
         self.advance_rounds(host);
         self.propose_fresh_cut(host);
         self.advance_marked_slots(host);
+        while self.omit_late_lanes(host) {
+            self.advance_marked_slots(host);
+        }
         self.deliver_decisions(host);
         if is_tick {
             self.check_leader(host);

@@ -8,10 +8,10 @@ use wulan_types::{
     Cut, Micros, NO_LEADER, Recipients, ReplicaId, Signature, Signed, Slot, VoteKind,
 };
 
-use super::slot::Record;
+use super::slot::{Record, SlotState};
 use super::{StableLeader, VOTING_WINDOW};
 use crate::context::{persist_record, send_after_sync};
-use crate::leaderless::MAX_FETCHED_HEADERS;
+use crate::leaderless::{MAX_FETCHED_HEADERS, Rounds};
 use crate::{Ballot, Host, Message, Proposal, Protocol, RoundHeader};
 
 impl StableLeader {
@@ -34,19 +34,76 @@ impl StableLeader {
             persist_record(host, &Record::Round(header.clone()));
             send_after_sync(host, Recipients::AllPeers, Message::Round(header));
         }
+        self.store_complete_rounds(host);
+    }
+
+    fn store_complete_rounds(&mut self, host: &mut dyn Host) {
+        let Some(rounds) = &mut self.rounds else { return };
         for (slot, cut) in rounds.take_cuts(&self.context, host) {
             self.store_derived_cut(host, self.create_unsigned_proposal(slot, Arc::new(cut)));
         }
     }
 
+    /// Omits the lanes that have delayed the next vote for too long, and returns whether it did.
+    pub(super) fn omit_late_lanes(&mut self, host: &mut dyn Host) -> bool {
+        if !self.is_leaderless() {
+            return false;
+        }
+        let unvoted_round = self.get_open_rounds().find(|&round| self.is_unvoted(round));
+        let find_omission =
+            |rounds: &mut Rounds| rounds.find_omission(&self.context, host, unvoted_round);
+        let Some((round, lanes, cut)) = self.rounds.as_mut().and_then(find_omission) else {
+            return false;
+        };
+        // The votes of members that had the lanes in time have arrived by now. If there are any,
+        // the lanes are late only here, and an omission would split the votes.
+        let ballot = Ballot { view: 0, slot: round, digest: cut.compute_digest() };
+        let is_outvoted = self.slots.get(&round).is_some_and(|SlotState { prepares, .. }| {
+            let others = prepares.list_ballots(0).filter(|&other| other != ballot);
+            let voters = others.flat_map(|other| prepares.list_voters(other));
+            voters.filter(|&voter| !lanes.contains(voter)).count() > prepares.get_count(&ballot)
+        });
+        if !is_outvoted {
+            self.rounds
+                .iter_mut()
+                .for_each(|rounds| rounds.omit_lanes(&self.context, host, round, lanes));
+            self.store_complete_rounds(host);
+        }
+        !is_outvoted
+    }
+
+    fn is_unvoted(&self, round: Slot) -> bool {
+        self.slots.get(&round).is_none_or(|state| state.prepare.is_none())
+    }
+
+    /// Returns whether a quorum has voted in `round`, and no cut reaches a quorum with `added_count`
+    /// of the missing votes.
+    fn is_split(&self, round: Slot, added_count: usize) -> bool {
+        let Some(SlotState { prepares, decision: None, .. }) = self.slots.get(&round) else {
+            return false;
+        };
+        let list_counts = || prepares.list_ballots(0).map(|ballot| prepares.get_count(&ballot));
+        let (vote_count, quorum) = (list_counts().sum::<usize>(), self.context.get_quorum());
+        let missing_count = self.context.get_committee().get_size().saturating_sub(vote_count);
+        vote_count >= quorum
+            && list_counts().all(|count| count + added_count.min(missing_count) < quorum)
+    }
+
+    /// Returns the first round that lacks the own vote, or whose votes are split.
+    pub(super) fn find_blocked_round(&self) -> Option<Slot> {
+        self.get_open_rounds().find(|&round| self.is_unvoted(round) || self.is_split(round, 0))
+    }
+
     /// Runs on every tick, and returns whether the current view is leaderless and has failed.
     pub(super) fn check_rounds(&mut self, host: &mut dyn Host) -> bool {
-        let (is_leaderless, open_rounds) = (self.is_leaderless(), self.get_open_rounds());
-        let Some(rounds) = self.rounds.as_mut().filter(|_| is_leaderless) else { return false };
-        let unvoted_round = (open_rounds.clone())
-            .find(|round| self.slots.get(round).is_none_or(|state| state.prepare.is_none()));
-        rounds.fetch_late_headers(&self.context, host, open_rounds.clone());
-        rounds.needs_fallback(&self.context, host.get_time(), open_rounds, unvoted_round)
+        if !self.is_leaderless() {
+            return false;
+        }
+        let (open_rounds, blocked_round) = (self.get_open_rounds(), self.find_blocked_round());
+        let is_deadlocked = blocked_round.is_some_and(|round| self.is_split(round, usize::MAX));
+        let Some(rounds) = &mut self.rounds else { return false };
+        rounds.fetch_late_headers(&self.context, host, open_rounds);
+        rounds.needs_fallback(&self.context, host.get_time(), blocked_round) || is_deadlocked
     }
 
     pub(super) fn get_round_deadline(&self) -> Option<Micros> {
@@ -59,17 +116,28 @@ impl StableLeader {
         Proposal { vote: Signed { signer: NO_LEADER, value, signature: Signature::default() }, cut }
     }
 
-    /// Makes `proposal` the cut that this replica may vote for in view 0, unless it has one.
+    /// Makes `proposal` the cut that this replica may vote for in view 0, unless it has voted or
+    /// waits for the batches of a cut that a correct member has voted for.
     fn store_derived_cut(&mut self, host: &mut dyn Host, proposal: Proposal) {
         let ballot = proposal.get_ballot();
         if !self.is_in_window(ballot.slot) {
             return;
         }
         let (state, context) = self.mark_slot(host.get_time(), ballot.slot);
-        state.proposals.entry(NO_LEADER).or_insert_with(|| {
+        if let Some(stored) = state.proposals.get(&NO_LEADER).map(Proposal::get_ballot) {
+            let weak_quorum = context.get_committee().get_weak_quorum();
+            if stored == ballot
+                || state.prepare.is_some()
+                || state.prepares.get_count(&stored) >= weak_quorum
+            {
+                return;
+            }
+            state.proposed_view.take_if(|view| *view == 0);
+            state.accepted_view.take_if(|view| *view == 0);
+        } else {
             context.observe_proposal(host, &ballot);
-            proposal
-        });
+        }
+        state.proposals.insert(NO_LEADER, proposal);
     }
 
     /// Takes a fetched cut of view 0. Nobody signs such a cut, so only a decision or the votes of

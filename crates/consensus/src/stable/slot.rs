@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Digest, Micros, Recipients, ReplicaId, Signed, View, Vote, VoteKind};
+use wulan_types::{
+    Cut, Digest, Micros, Recipients, ReplicaId, Signed, View, Vote, VoteKind, decode,
+};
 
 use crate::context::{Context, send_after_sync};
 use crate::tally::Tally;
@@ -23,6 +25,11 @@ pub enum Record {
     ActivateView(Arc<NewView>),
     /// Precedes the own header of a round.
     Round(Arc<RoundHeader>),
+}
+
+/// Returns the cut that a `Persist` payload votes for, if any. No message carries a derived cut.
+pub fn decode_voted_cut(payload: &[u8]) -> Option<Arc<Cut>> {
+    if let Ok(Record::Vote(proposal)) = decode(payload) { Some(proposal.cut) } else { None }
 }
 
 /// An own vote with the proposal that it supports.

@@ -91,7 +91,7 @@ impl StableLeader {
     fn enter_view(&mut self, host: &mut dyn Host, view: View) {
         persist_record(host, &Record::EnterView(view));
         if let Some(rounds) = self.rounds.as_ref().filter(|_| self.is_leaderless()) {
-            rounds.report_fallback(&self.context, host);
+            rounds.report_fallback(&self.context, host, self.find_blocked_round());
         } else {
             self.context.observe_view_change(host, self.get_leader());
             self.context.timeouts.raise_level();

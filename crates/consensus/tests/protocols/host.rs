@@ -76,7 +76,7 @@ impl Host for TestHost {
             .is_some_and(|interval| interval < IDLE_INTERVAL || self.now >= self.next_cut_at)
     }
 
-    fn seal_round(&mut self) -> RoundInput {
+    fn seal_round(&mut self, _timely_lanes: wulan_types::ReplicaSet) -> RoundInput {
         self.next_cut_at = self.now + self.cut_interval.unwrap_or(0);
         self.next_position += 1;
         self.round_times.push(self.now);

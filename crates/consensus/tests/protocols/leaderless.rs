@@ -43,6 +43,15 @@ fn assert_fallback(cluster: &Cluster, lane: ReplicaId) {
     assert_eq!(cluster.get_instance(1).get_timeout_level(), 0);
 }
 
+/// Asserts that view 0 still orders, without `lane`, which alone is reported.
+#[track_caller]
+fn assert_omission(cluster: &Cluster, lane: ReplicaId) {
+    let (_, (cut, _)) = cluster.commits.last_key_value().unwrap();
+    let omitted = (0..).zip(&cut.tips).filter(|(_, tip)| tip.position == 0).map(|(lane, _)| lane);
+    assert_eq!((cluster.get_instance(1).get_view(), Vec::from_iter(omitted)), (0, vec![lane]));
+    assert!(cluster.fallback_causes.keys().eq([&lane]), "{:?}", cluster.fallback_causes);
+}
+
 /// Returns the time between the first and the last correct node's sealing of `round`.
 fn measure_round_spread(cluster: &Cluster, round: usize) -> Micros {
     let correct = cluster.nodes.iter().filter(|node| !node.is_faulty);
@@ -72,21 +81,48 @@ fn crash_of_an_inactive_lane_causes_no_fallback() {
 }
 
 #[test]
-fn stopped_lane_causes_a_fallback_that_accuses_no_leader() {
+fn stopped_lane_is_omitted_without_a_view_change() {
     for is_silent in [true, false] {
         let mut cluster = Cluster::with_defaults(Leaderless, 7);
         cluster.run_for(SECOND);
         cluster.crash_node(4, is_silent);
         cluster.nodes[4].is_faulty = true;
         cluster.run_for(SECOND);
-        assert_fallback(&cluster, 4);
-        assert!(cluster.measure_longest_gap(SECOND) < 400 * MILLISECOND);
+        assert_omission(&cluster, 4);
+        assert!(cluster.measure_longest_gap(SECOND) < 80 * MILLISECOND);
     }
 }
 
 #[test]
-fn lane_that_is_always_late_causes_a_fallback_only_if_a_leader_is_faster() {
-    for (lag, expected_view) in [(30 * MILLISECOND, 0), (60 * MILLISECOND, 1)] {
+fn lane_that_has_paused_is_awaited_again_in_the_next_group_and_not_reported() {
+    let mut cluster = Cluster::with_defaults(Leaderless, 7);
+    cluster.filter = Box::new(
+        |_, _, message| !matches!(message, Message::Round(header) if header.vote.signer == 4 && (5..12).contains(&header.get_round())),
+    );
+    cluster.assert_progress(40, SECOND);
+    let omitting = cluster.commits.iter().filter(|(_, (cut, _))| cut.tips[4].position == 0);
+    assert!(omitting.map(|(&slot, _)| slot).eq(5..=16));
+    assert!(cluster.get_instance(1).get_view() == 0 && cluster.fallback_causes.is_empty());
+}
+
+#[test]
+fn omission_by_half_of_the_replicas_causes_a_fallback_that_accuses_no_leader() {
+    let mut cluster = Cluster::with_defaults(Leaderless, 7);
+    cluster.make_scripted(6);
+    // The allowance of 60 ms for round 1 ends between the two deliveries.
+    for (lag, receivers) in [(cluster.delay + 55 * MILLISECOND, 0..3), (10 * MILLISECOND, 3..6)] {
+        cluster.run_for(lag);
+        receivers
+            .for_each(|index| cluster.inject_message(6, index, create_header(&cluster, 6, 1, 1)));
+    }
+    cluster.assert_progress(1, 200 * MILLISECOND);
+    cluster.run_for(SECOND);
+    assert_fallback(&cluster, 6);
+}
+
+#[test]
+fn lane_that_is_always_late_is_omitted_only_if_a_leader_is_faster() {
+    for (lag, expected_position) in [(30 * MILLISECOND, 50), (60 * MILLISECOND, 0)] {
         let mut cluster = Cluster::with_defaults(Leaderless, 4);
         cluster.make_scripted(3);
         cluster.run_for(cluster.delay + lag);
@@ -96,7 +132,8 @@ fn lane_that_is_always_late_causes_a_fallback_only_if_a_leader_is_faster() {
             }
             cluster.run_for(10 * MILLISECOND);
         }
-        assert_eq!(cluster.get_instance(1).get_view(), expected_view);
+        let position = cluster.commits[&50].0.tips[3].position;
+        assert_eq!((cluster.get_instance(1).get_view(), position), (0, expected_position));
         assert_eq!((cluster.round_lags[&2], cluster.round_lags[&3]), (0, lag));
     }
 }
@@ -108,8 +145,8 @@ fn unavailable_citation_is_the_fault_of_its_signer() {
     cluster.nodes[3].host.citation =
         Some(BatchId { lane: 2, position: UNAVAILABLE_POSITION, digest: Digest::default() });
     cluster.run_for(SECOND);
-    assert_fallback(&cluster, 3);
-    assert!(cluster.commits.values().all(|(cut, _)| cut.proposer == 0));
+    assert_omission(&cluster, 3);
+    assert!(cluster.commits.values().all(|(cut, _)| cut.tips[2].position != UNAVAILABLE_POSITION));
 }
 
 #[test]
@@ -159,8 +196,10 @@ fn lanes_that_each_omit_other_receivers_stop_no_vote() {
         (6, Message::Round(_)) => to >= 2,
         _ => from < 5,
     });
-    cluster.assert_progress(5, SECOND);
+    cluster.assert_progress(5, 400 * MILLISECOND);
     assert_eq!(cluster.commits[&5].0.proposer, NO_LEADER);
+    cluster.assert_progress(50, SECOND);
+    assert!(cluster.replaced_leaders.is_empty());
 }
 
 #[test]

@@ -4,15 +4,12 @@
 //! would commit it. This exposes an unsafe view change without a schedule in which somebody commits.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use wulan_consensus::{
-    Ballot, Certificate, ChainBlock, RoundHeader, compute_block_digest, derive_cut,
-};
+use wulan_consensus::{Ballot, Certificate, ChainBlock, compute_block_digest};
 use wulan_types::{
-    BlockHeader, Cut, Digest, Epoch, EpochConfiguration, ProtocolKind, ReplicaId, Slot, View, Vote,
-    VoteKind, get_quorum,
+    BlockHeader, Cut, Digest, Epoch, ProtocolKind, ReplicaId, Slot, View, Vote, VoteKind,
+    get_quorum,
 };
 
 use super::check::{CheckResult, require};
@@ -36,8 +33,6 @@ struct EpochVotes {
     links: BTreeMap<Digest, ChainLink>,
     choices: BTreeMap<Slot, Digest>,
     cuts: BTreeMap<Digest, Arc<Cut>>,
-    /// The first header that was sent for each round and lane.
-    headers: BTreeMap<(Slot, ReplicaId), Arc<RoundHeader>>,
     /// The replicas that were faulty at any time before the epoch ended.
     faulty_replicas: ReplicaSet,
 }
@@ -119,24 +114,9 @@ impl Choices {
         }
     }
 
-    /// Records a cut that any replica has proposed.
+    /// Records a cut that any replica has proposed or voted for.
     pub fn add_cut(&mut self, epoch: Epoch, cut: &Arc<Cut>) {
         self.epochs.entry(epoch).or_default().cuts.insert(cut.compute_digest(), cut.clone());
-    }
-
-    /// Records a round header that any replica has sent, and returns the cut that it completes.
-    pub fn add_header(
-        &mut self,
-        configuration: &EpochConfiguration,
-        header: &Arc<RoundHeader>,
-    ) -> Option<Arc<Cut>> {
-        let (headers, round) =
-            (&mut self.epochs.entry(configuration.epoch).or_default().headers, header.get_round());
-        let Entry::Vacant(entry) = headers.entry((round, header.vote.signer)) else { return None };
-        entry.insert(header.clone());
-        let get_content = |&lane: &ReplicaId| Some(&headers.get(&(round, lane))?.content);
-        let contents: Option<Vec<_>> = configuration.active_lanes.iter().map(get_content).collect();
-        Some(Arc::new(derive_cut(configuration, &contents?)))
     }
 
     pub fn find_cut(&self, epoch: Epoch, digest: &Digest) -> Option<&Cut> {

@@ -214,6 +214,11 @@ fn append_record(world: &mut World, index: MachineIndex, mut record: Record) -> 
             world.keys.committee = world.invariants.get_committee().clone();
             world.custody.set_committee(world.keys.committee.clone());
         }
+        Record::Consensus { epoch, payload } => {
+            if let Some(cut) = wulan_consensus::decode_voted_cut(payload) {
+                world.invariants.choices.add_cut(*epoch, &cut);
+            }
+        }
         Record::Standing { is_rejoining: false } => machine.has_state_loss = false,
         Record::Standing { is_rejoining: true } => require!(
             machine.is_byzantine || machine.has_lost_disk,

@@ -230,13 +230,7 @@ impl Invariants {
                 self.choices.add_block(*epoch, block);
                 (&block.vote, Some(block.cut.clone()))
             }
-            PeerMessage::Consensus { epoch, message: Message::Round(header) } => {
-                let configuration = self.configurations.get(*epoch as usize);
-                (
-                    &header.vote,
-                    configuration.and_then(|known| self.choices.add_header(known, header)),
-                )
-            }
+            PeerMessage::Consensus { message: Message::Round(header), .. } => (&header.vote, None),
             _ => return,
         };
         cut.iter().for_each(|cut| self.choices.add_cut(vote.value.epoch, cut));

@@ -15,7 +15,7 @@ use super::script::Transit;
 use super::terminals::Terminals;
 use super::world::World;
 use crate::host_summary::HostSummary;
-use crate::records::{BlockRecord, RecordStream, ReplicaHistory, RunDescription};
+use crate::records::{BlockRecord, RecordStream, ReplicaHistory, RequestRecord, RunDescription};
 use crate::summary::{Summary, convert_to_seconds};
 
 /// How often runs reached the situations that the simulator exists to test.
@@ -55,6 +55,7 @@ pub struct RunOutcome {
     pub statuses: Vec<ReplicaStatus>,
     /// The replicas that stopped by themselves, each with its reason.
     pub stops: Vec<(wulan_types::ReplicaId, String)>,
+    pub requests: Vec<RequestRecord>,
     pub chain: Vec<Arc<Block>>,
     pub proposals: BTreeMap<(Epoch, Slot), FirstProposal>,
 }
@@ -100,6 +101,7 @@ fn run_simulation(mut simulation: Simulation) -> RunOutcome {
             .iter()
             .filter_map(|machine| machine.get_status(world.queue.now))
             .collect(),
+        requests: terminals.records,
         chain: world.invariants.chain.into_iter().map(|(block, _)| block).collect(),
         proposals: world.invariants.proposals,
     }

@@ -92,3 +92,35 @@ fn lane_whose_links_are_slow_is_dropped_and_still_ordered() {
             && block.batches.iter().any(|id| id.lane == 6)
     }));
 }
+
+#[test]
+fn onset_of_a_fault_adds_less_than_one_delay_to_a_leaders_latency_and_ends_the_epoch() {
+    for kind in [FaultKind::SlowVotes, FaultKind::Mute] {
+        let [outcome, control] = [Leaderless, Zyzzyva].map(|protocol| {
+            let mut plan = create_wide_area_plan(7, Policy::Fixed(protocol), 12 * SECOND);
+            plan.parameters.epoch_duration_us = 4 * SECOND;
+            plan.scenario.workload.bank_zipf = 1.0;
+            add_disruption(&mut plan, 5 * SECOND..12 * SECOND, create_fault(kind, &[6]));
+            run_checked(&plan).summary
+        });
+        let dropping_epoch = outcome.epochs.iter().find(|epoch| epoch.inactive_lanes == [6]);
+        assert!((5.0..6.0).contains(&dropping_epoch.unwrap().start_s), "{dropping_epoch:?}");
+        let [p99_ms, control_ms] = [outcome, control].map(|run| run.phases[0].p99_ms.unwrap());
+        assert!(p99_ms < control_ms + DELAY_MS, "{kind:?}: {p99_ms}, control: {control_ms}");
+    }
+}
+
+#[test]
+fn jump_of_the_round_trip_ends_the_epoch_within_a_second() {
+    let mut plan = create_plan(7, Policy::Fixed(Zyzzyva), 5 * SECOND);
+    plan.parameters.epoch_duration_us = 4 * SECOND;
+    let mut phase = plan.scenario.phases[0].clone();
+    (phase.name, phase.rtt_ms) = ("far".into(), 200.0);
+    plan.scenario.phases.push(phase);
+    let epochs = run_checked(&plan).summary.epochs;
+    let epoch = epochs
+        .iter()
+        .find(|epoch| epoch.conditions.is_some_and(|known| known.round_trip_us > 180_000));
+    // An epoch starts with its first certificate, three delays after the decision.
+    assert!(epoch.unwrap().start_s < 6.0 + 0.3, "{epochs:?}");
+}

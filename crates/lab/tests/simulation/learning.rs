@@ -118,10 +118,9 @@ fn slow_or_equivocating_lane_stops_delaying_leaderless_within_two_epochs() {
             let waits_for_lane = |epoch: &&EpochSummary| {
                 epoch.protocol == ProtocolKind::Leaderless && !epoch.inactive_lanes.contains(&5)
             };
-            // The retry after the back-off has its own test.
-            let epochs = outcome.summary.epochs.iter().filter(|epoch| epoch.start_s >= 2.0);
-            let epochs = epochs.take_while(|epoch| epoch.start_s <= 3.0 || waits_for_lane(epoch));
-            let starts: Vec<_> = epochs.filter(waits_for_lane).map(|epoch| epoch.start_s).collect();
+            let starts =
+                outcome.summary.epochs.iter().filter(waits_for_lane).map(|epoch| epoch.start_s);
+            let starts: Vec<_> = starts.filter(|start_s| (2.0..6.0).contains(start_s)).collect();
             let late_count = starts.iter().filter(|&&start_s| start_s > 3.0).count();
             assert!(starts.len() > late_count && late_count <= 1, "{policy}, {fault}: {starts:?}");
         }
@@ -130,7 +129,7 @@ fn slow_or_equivocating_lane_stops_delaying_leaderless_within_two_epochs() {
 
 #[test]
 fn members_that_delay_only_rounds_stall_the_cluster_ever_more_rarely() {
-    let phase = "[[phase]]\nname = 'attack'\nduration_s = 20\nrate = 100\nrtt_ms = 50\n\
+    let phase = "[[phase]]\nname = 'attack'\nduration_s = 24\nrate = 100\nrtt_ms = 50\n\
                  fault = [{ kind = 'slow_rounds', replicas = [1, 5], delay_ms = 300 }]";
     let outcome = run_phases(Policy::Learned, phase);
     let times = list_switch_times(&outcome, |epoch| epoch.protocol == ProtocolKind::Leaderless);

@@ -1,5 +1,6 @@
 //! Turns one replica's observations into reports and complaints.
 
+mod changes;
 mod complaints;
 mod window;
 
@@ -11,6 +12,7 @@ use wulan_types::{
 };
 
 use crate::arm::Arm;
+use changes::ChangeDetector;
 use complaints::LeaderWatch;
 use window::Window;
 
@@ -37,6 +39,7 @@ pub struct EpochProgress<'a> {
 pub enum MonitorOutput {
     Report(Report),
     Complaint { epoch: Epoch, leader: ReplicaId },
+    DecisionRequest { epoch: Epoch },
 }
 
 /// Local measurement. It is not replicated, and a restart loses nothing of value.
@@ -48,6 +51,9 @@ pub struct Monitor {
     recent_links: VecDeque<Vec<LinkMeasurement>>,
     window: Window,
     leader_watch: LeaderWatch,
+    changes: ChangeDetector,
+    /// The latest epoch in which an active lane has failed or view 0 has ended.
+    failed_epoch: Option<Epoch>,
     /// The latest epoch seen, with its arm and its configured leader.
     current: Option<(Epoch, Arm, ReplicaId)>,
     /// Batches sealed before this local time waited under another arm or leader.
@@ -67,6 +73,8 @@ impl Monitor {
             recent_links: VecDeque::new(),
             window: Window::new(replica_count, 0),
             leader_watch: LeaderWatch::new(replica_count),
+            changes: ChangeDetector::default(),
+            failed_epoch: None,
             current: None,
             action_started_at: 0,
             reported_epoch: None,
@@ -80,6 +88,7 @@ impl Monitor {
         self.recent_links.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
         self.recent_links.push_front(environment.links.clone());
         self.window.record_environment(environment);
+        self.changes.record_environment(environment);
     }
 
     /// Records one event in constant time.
@@ -99,6 +108,9 @@ impl Monitor {
             {
                 return;
             }
+            Observation::Fallback { epoch } | Observation::LaneFailure { epoch, .. } => {
+                self.failed_epoch = self.failed_epoch.max(Some(epoch));
+            }
             Observation::Proposal { leader, .. } => self.leader_watch.record_proposal(leader),
             Observation::RotationDelay { leader, delay_us } => {
                 self.leader_watch.record_rotation_delay(leader, delay_us);
@@ -114,15 +126,19 @@ impl Monitor {
         self.window.record_observation(observation);
     }
 
-    /// Returns what is due: one report for each epoch, and complaints about slow leaders.
+    /// Returns what is due: one report for each epoch, and complaints about slow leaders. After a
+    /// change of conditions the report is due at once, and asks for the decision.
     pub fn poll(&mut self, now: Micros, progress: &EpochProgress) -> Vec<MonitorOutput> {
         let mut outputs = Vec::new();
         let epoch = progress.configuration.epoch;
         if self.current.is_none_or(|(current_epoch, ..)| current_epoch != epoch) {
             outputs.extend(self.enter_epoch(now, progress));
         }
-        if self.reported_epoch != Some(epoch) && self.is_report_due(now, progress) {
+        let has_changed = self.changes.has_changed() || self.failed_epoch == Some(epoch);
+        if self.reported_epoch != Some(epoch) && (has_changed || self.is_report_due(now, progress))
+        {
             outputs.push(self.create_report(now, epoch, progress));
+            outputs.extend(has_changed.then_some(MonitorOutput::DecisionRequest { epoch }));
         }
         let leaders = self.leader_watch.find_failed_leaders(now, progress, &self.environment);
         outputs.extend(
@@ -185,6 +201,7 @@ impl Monitor {
             ..window.into_report(now, &self.environment)
         };
         self.reported_epoch = Some(epoch);
+        self.changes.record_report();
         if report.latency_sample_count > 0 {
             self.latency_us = report.median_latency_us.into();
         }

@@ -89,7 +89,7 @@ impl Window {
             Observation::ViewChange { .. }
             | Observation::RotationDelay { .. }
             | Observation::Fallback { .. } => {}
-            Observation::FallbackCause { lane } => {
+            Observation::LaneFailure { lane, .. } => {
                 if let Some(has_failed) = self.has_lane_failed.get_mut(usize::from(lane)) {
                     *has_failed = true;
                 }

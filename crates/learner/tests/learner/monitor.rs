@@ -76,7 +76,7 @@ impl Watch {
     fn list_accused(&self) -> Vec<ReplicaId> {
         let accused = self.outputs.iter().filter_map(|(_, output)| match output {
             MonitorOutput::Complaint { leader, .. } => Some(*leader),
-            MonitorOutput::Report(_) => None,
+            _ => None,
         });
         accused.collect()
     }
@@ -84,7 +84,7 @@ impl Watch {
     fn list_reports(&self) -> Vec<(Micros, &Report)> {
         let reports = self.outputs.iter().filter_map(|(time, output)| match output {
             MonitorOutput::Report(report) => Some((*time, report)),
-            MonitorOutput::Complaint { .. } => None,
+            _ => None,
         });
         reports.collect()
     }
@@ -205,4 +205,33 @@ fn report_holds_only_latencies_of_the_running_arm_and_marks_missing_votes() {
     let report = watch.list_reports()[1].1;
     assert_eq!((report.tail_latency_us, report.latency_sample_count), (50_000, 1));
     assert_eq!(report.vote_lag_us[8..11], [8, u32::MAX, 10]);
+}
+
+#[test]
+fn lasting_jump_or_failed_lane_requests_the_decision_with_a_new_report() {
+    let mut watch = Watch::new(ProtocolKind::Leaderless);
+    watch.run_for(1_000, |_| 0);
+    watch.start_epoch();
+    watch.outputs.clear();
+    for (round_trip_ms, duration_ms) in [(200, 15), (20, 50), (40, 50)] {
+        watch.round_trip_us = round_trip_ms * MILLISECOND;
+        watch.run_for(duration_ms, |_| 0);
+    }
+    assert_eq!(watch.outputs, []);
+    for (round_trip_ms, has_failed_lane) in [(200, false), (5, false), (5, true)] {
+        let epoch = watch.configuration.epoch;
+        watch.round_trip_us = round_trip_ms * MILLISECOND;
+        if has_failed_lane {
+            watch.record_observation(Observation::LaneFailure { epoch, lane: 3 });
+        }
+        watch.run_for(50, |_| 0);
+        let outputs = std::mem::take(&mut watch.outputs);
+        let [(_, MonitorOutput::Report(report)), (_, request)] = &outputs[..] else {
+            panic!("{outputs:?}")
+        };
+        assert_eq!(*request, MonitorOutput::DecisionRequest { epoch });
+        assert_eq!(Micros::from(report.round_trip_us[0]), watch.round_trip_us);
+        assert_eq!(report.round_lag_us.get(3) == Some(&u32::MAX), has_failed_lane);
+        watch.start_epoch();
+    }
 }

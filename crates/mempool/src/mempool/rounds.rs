@@ -11,11 +11,12 @@ impl Mempool {
     pub fn seal_round(
         &mut self,
         now: Micros,
+        is_closing: bool,
         get_citation_age: impl Fn(ReplicaId) -> Micros,
     ) -> Vec<BatchId> {
         self.context.set_time(now);
         let (now, own_index) = (self.context.now, self.get_own_index());
-        self.producer.seal_round(&mut self.context, &mut self.lanes[own_index]);
+        self.producer.seal_round(&mut self.context, &mut self.lanes[own_index], is_closing);
         // Every vote would wait for own batches that queue on their way to the peers.
         let is_backlogged = self.get_own_lane().get_uncertified_age(now)
             > self.context.timing.get_certification_timeout();

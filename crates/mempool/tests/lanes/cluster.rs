@@ -529,6 +529,7 @@ pub fn create_configuration(replica_count: usize) -> EpochConfiguration {
         active_lanes: (0..replica_count as ReplicaId).collect(),
         fast_path_wait_us: 0,
         view_timeout_us: SECOND,
+        round_leads_us: Vec::new(),
         delayed_lanes: Vec::new(),
         full_load_limit: None,
     }

@@ -253,10 +253,17 @@ impl Replica {
         };
         for output in self.monitor.poll(now, &progress) {
             let control = match output {
-                MonitorOutput::Report(_) if self.idle.is_idle() => None,
+                MonitorOutput::Report(_) | MonitorOutput::DecisionRequest { .. }
+                    if self.idle.is_idle() =>
+                {
+                    None
+                }
                 MonitorOutput::Report(report) => {
                     let report = self.epochs.hooks.adjust_report(now, &state.learner, report);
                     report.map(|report| Control::Report(self.context.keyring.sign_value(report)))
+                }
+                MonitorOutput::DecisionRequest { epoch } => {
+                    Some(Control::DecisionRequest { epoch })
                 }
                 MonitorOutput::Complaint { epoch, leader } => {
                     Some(Control::Complaint { epoch, leader })

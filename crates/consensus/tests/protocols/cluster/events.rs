@@ -130,7 +130,7 @@ impl Cluster {
             Output::Observation(Observation::RoundLag { lane, lag_us }) => {
                 _ = self.round_lags.insert(lane, lag_us)
             }
-            Output::Observation(Observation::FallbackCause { lane })
+            Output::Observation(Observation::LaneFailure { lane, .. })
                 if !self.nodes[index].is_faulty =>
             {
                 *self.fallback_causes.entry(lane).or_default() += 1

@@ -109,6 +109,7 @@ pub fn create_configuration(protocol: ProtocolKind, replica_count: usize) -> Epo
         active_lanes: (0..replica_count as ReplicaId).collect(),
         fast_path_wait_us: 0,
         view_timeout_us: 200 * MILLISECOND,
+        round_leads_us: Vec::new(),
         delayed_lanes: Vec::new(),
         full_load_limit: None,
     }
