@@ -74,9 +74,8 @@ pub struct NetworkOptions {
     pub transport: Transport,
     /// Whether lossy links add parity packets.
     pub redundancy: bool,
-    /// Whether links of over 120 ms add parity before they have seen loss. It spares the messages
-    /// of the first round trip of loss a retransmission (`journal/erasure-coding.md`). It is off
-    /// because it always costs 15% more bytes. Turn it on where loss comes and goes.
+    /// Whether links of over 120 ms add parity before they have seen loss, while capacity is spare.
+    /// It costs 15% more bytes, and spares the first round trip of loss a retransmission.
     pub preventive_redundancy: bool,
     /// The least mean interval between the wake-ups of a busy thread. It grows to 500 under load.
     pub poll_interval_us: u64,
@@ -101,7 +100,7 @@ impl Default for NetworkOptions {
             thread_count: None,
             transport: Transport::default(),
             redundancy: true,
-            preventive_redundancy: false,
+            preventive_redundancy: true,
             poll_interval_us: 100,
             control_packets_per_s: 30_000,
             max_coalescing_us: 8_000,
