@@ -101,7 +101,8 @@ pub struct ClientPortConfig {
     /// The time allowed for a TLS handshake, for the rest of a started message, and for a write.
     pub io_timeout_ms: u64,
     /// Above this rate, in both directions together, the replica redirects terminals to other
-    /// replicas. It still serves every request.
+    /// replicas. It still serves every request. Below a round trip of 120 ms between replicas,
+    /// redirects cost less and start sooner, from half of this rate.
     pub max_packets_per_s: u32,
     /// Also listens for UDP on the client port, which halves the packets of a request. It is off
     /// because those datagrams use this project's own record layer. Turn it on where the host's

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use wulan_replica::{AdmissionState, ConnectionId};
-use wulan_types::{CertifiedBlock, ClientMessage, Digest, Refusal, ServerMessage};
+use wulan_types::{CertifiedBlock, ClientMessage, Digest, Micros, Refusal, ServerMessage};
 
 use super::session::{Delivery, Session};
 use crate::activity::Activity;
@@ -54,6 +54,8 @@ pub struct Gateway {
     total_outbox_bytes: Arc<AtomicUsize>,
     is_isolated: AtomicBool,
     admission: Mutex<AdmissionState>,
+    /// The round trip within which a quorum of replicas answers.
+    round_trip_us: AtomicU64,
     max_connections: usize,
     cluster_id: Digest,
     verifier: Arc<Verifier>,
@@ -87,6 +89,7 @@ impl Gateway {
             total_outbox_bytes: Arc::default(),
             is_isolated: AtomicBool::new(false),
             admission: Mutex::default(),
+            round_trip_us: AtomicU64::default(),
             max_connections,
             cluster_id,
             verifier,
@@ -176,6 +179,14 @@ impl Gateway {
                 self.verifier.submit_terminal_message(session, message);
             }
         }
+    }
+
+    pub(crate) fn set_round_trip(&self, round_trip: Micros) {
+        self.round_trip_us.store(round_trip, Relaxed);
+    }
+
+    pub(super) fn get_round_trip(&self) -> Micros {
+        self.round_trip_us.load(Relaxed)
     }
 
     pub(crate) fn set_admission(&self, state: AdmissionState) {

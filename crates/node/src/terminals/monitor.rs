@@ -7,6 +7,8 @@ use wulan_types::{Digest, MILLISECOND, Micros, RateLimiter, SECOND, compute_cost
 
 /// The traffic above the rate that redirects no terminal, as a duration at that rate.
 const BURST_DURATION: Micros = 200 * MILLISECOND;
+/// From this round trip between replicas on, the port takes all of `max_packets_per_s`.
+const FULL_RATE_ROUND_TRIP: Micros = 120 * MILLISECOND;
 /// The replica is delayed while its requests take longer than this.
 pub(super) const DELAYED_AGE: Micros = 900 * MILLISECOND;
 const SAMPLE_INTERVAL: Micros = 20 * MILLISECOND;
@@ -34,9 +36,13 @@ impl PortMonitor {
         }
     }
 
-    /// Counts `packet_count` packets. Returns false if they exceed `max_packets_per_s`.
-    pub fn charge_packets(&self, now: Micros, packet_count: usize) -> bool {
-        let cost = compute_cost(packet_count, self.max_packets_per_s);
+    /// Counts `packet_count` packets. Returns false if they exceed the port's rate.
+    ///
+    /// A redirect takes half of `round_trip` longer than a forward, but spares the other terminals
+    /// the queues of a busy host. So on short links the rate falls to half of `max_packets_per_s`.
+    pub fn charge_packets(&self, now: Micros, packet_count: usize, round_trip: Micros) -> bool {
+        let percent = 50 + 50 * round_trip.min(FULL_RATE_ROUND_TRIP) / FULL_RATE_ROUND_TRIP;
+        let cost = compute_cost(packet_count, self.max_packets_per_s * percent / 100);
         self.max_packets_per_s > 0 && self.packet_budget.lock().admit_cost(now, cost)
     }
 
@@ -74,11 +80,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_excess_is_above_the_rate() {
-        let monitor = PortMonitor::new(1_000);
-        let times = (0..10 * SECOND).step_by(MILLISECOND as usize);
-        let within_count = times.filter(|&now| monitor.charge_packets(now, 4)).count();
-        assert!((2_500..=2_551).contains(&within_count), "{within_count} of 10,000");
+    fn only_the_excess_is_above_the_rate_which_halves_on_short_links() {
+        for (round_trip, expected_counts) in [(SECOND, 2_500..=2_551), (0, 1_250..=1_276)] {
+            let monitor = PortMonitor::new(1_000);
+            let times = (0..10 * SECOND).step_by(MILLISECOND as usize);
+            let within_count =
+                times.filter(|&now| monitor.charge_packets(now, 4, round_trip)).count();
+            assert!(expected_counts.contains(&within_count), "{within_count} of 10,000");
+        }
     }
 
     #[test]
