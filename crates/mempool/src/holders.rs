@@ -16,6 +16,9 @@ const EXCLUDING_LAG: Micros = 3 * MILLISECOND;
 /// The lag that is ignored for a current holder. It is ignored only in part for other peers,
 /// because a new holder acks late.
 const HOLDER_LAG_TOLERANCE: Micros = MILLISECOND;
+/// Is added for a peer that accepts no forwards. That is usually a large bank's replica, whose
+/// queues delay its many terminals before they delay its acks.
+const BUSY_LAG: Micros = 8 * MILLISECOND;
 
 #[derive(Clone, Default)]
 struct TimeoutHistory {
@@ -68,10 +71,19 @@ impl HolderSelector {
         &self.ranking
     }
 
-    pub fn measure_lags(&mut self, context: &Context, windows: &[SendWindow]) {
+    pub fn measure_lags(
+        &mut self,
+        context: &Context,
+        windows: &[SendWindow],
+        busy_peers: ReplicaSet,
+    ) {
+        let compute_age = |peer| {
+            windows[usize::from(peer)].get_oldest_age(context.now)
+                + if busy_peers.contains(peer) { BUSY_LAG } else { 0 }
+        };
         let ages: Vec<_> = (context.keyring.get_peers())
             .filter(|&peer| context.is_connected(peer))
-            .map(|peer| (peer, windows[usize::from(peer)].get_oldest_age(context.now)))
+            .map(|peer| (peer, compute_age(peer)))
             .collect();
         self.lags.record_ages(&ages);
     }

@@ -2,7 +2,7 @@
 
 use wulan_types::{
     Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, RateLimiter, Refusal, ReplicaId,
-    Request, Tip,
+    ReplicaSet, Request, Tip,
 };
 
 use crate::LaneStatus;
@@ -125,6 +125,14 @@ impl Router {
 
     pub fn record_status(&mut self, now: Micros, peer: ReplicaId, status: LaneStatus) {
         self.forwarder.get_target_mut(peer).record_status(now, status);
+    }
+
+    /// Lists the peers that accept no forwards.
+    pub fn list_busy_peers(&self, context: &Context) -> ReplicaSet {
+        let peers = context.keyring.get_peers();
+        peers
+            .filter(|&peer| !self.forwarder.get_target(peer).get_status().accepts_forwards)
+            .collect()
     }
 
     pub fn handle_decline(&mut self, now: Micros, peer: ReplicaId, sequence_number: u64) {

@@ -137,8 +137,8 @@ impl Sender {
     }
 
     /// Samples how late each peer reports deliveries. Call it at a constant interval.
-    pub fn measure_peer_lags(&mut self, context: &Context) {
-        self.selector.measure_lags(context, &self.windows);
+    pub fn measure_peer_lags(&mut self, context: &Context, busy_peers: ReplicaSet) {
+        self.selector.measure_lags(context, &self.windows, busy_peers);
     }
 
     /// Sets [`Context::holders`].

@@ -123,6 +123,23 @@ fn members_that_lag_within_the_holder_timeout_lose_their_lanes() {
 }
 
 #[test]
+fn replica_of_a_large_bank_holds_no_other_lane() {
+    let config = MempoolConfig { min_egress_bytes_per_s: 5_000_000, ..MempoolConfig::default() };
+    let mut cluster = Cluster::new(13, ROUND_TRIP, config);
+    cluster.replication = Replication::Partial;
+    cluster.run_for(300 * MILLISECOND);
+    cluster.replicas.iter_mut().for_each(|replica| replica.rate = BANK_RATE);
+    cluster.replicas[5].rate = 10 * BANK_RATE;
+    cluster.run_for(3 * SECOND);
+    let count_verified =
+        |cluster: &Cluster| [5, 6].map(|id| cluster.replicas[id].counters.verified_requests);
+    let [large_count, small_count] = count_verified(&cluster);
+    cluster.run_for(SECOND / 4);
+    assert_eq!(count_verified(&cluster)[0], large_count);
+    assert!(large_count > 0 && count_verified(&cluster)[1] > small_count);
+}
+
+#[test]
 fn crash_of_ten_holders_costs_one_hedge_and_the_rest_share_their_load() {
     let mut cluster = create_cluster(Replication::Partial, TipMode::Optimistic);
     // The links still count as connected, so only the missing acks reveal the crash.
