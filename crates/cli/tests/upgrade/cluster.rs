@@ -38,6 +38,7 @@ pub struct Cluster {
     /// A replica crashes instead of appending more records than this in one run.
     pub record_limit: u64,
     receipts: BTreeMap<Digest, Receipt>,
+    answer: Option<QueryAnswer>,
 }
 
 impl Cluster {
@@ -54,6 +55,7 @@ impl Cluster {
             absent_members: Vec::new(),
             record_limit: u64::MAX,
             receipts: BTreeMap::new(),
+            answer: None,
         };
         cluster.clock_offset_us =
             cluster.read_history(0).last().unwrap().header.ledger_time + SECOND;
@@ -188,6 +190,35 @@ impl Cluster {
         requests.iter().map(|request| self.receipts[&request.digest].clone()).collect()
     }
 
+    /// Asks the replica of `bank` for a summary of `scope`, which belongs to bank 0.
+    pub fn read_summary(
+        &mut self,
+        bank: ReplicaId,
+        scope: PageScope,
+        period: Period,
+    ) -> StatementSummary {
+        let terminal = self.open_home(0).genesis.members[0].admin_key;
+        let (mut progress, mut summary) = (None, None);
+        self.run_until(|cluster| {
+            match cluster.answer.take() {
+                Some(QueryAnswer::StatementProgress(signed)) => progress = Some(signed),
+                Some(QueryAnswer::StatementSummary(signed)) => summary = Some(signed.value),
+                _ if cluster.now.is_multiple_of(RETRY_INTERVAL) => {
+                    let kind =
+                        QueryKind::StatementSummary { scope, period, progress: progress.clone() };
+                    let query = Query { terminal, created_at: cluster.get_unix_time(), kind };
+                    cluster.pass_event(
+                        bank,
+                        Event::Query { connection: 0, digest: Digest::default(), query },
+                    );
+                }
+                _ => {}
+            }
+            summary.is_some()
+        });
+        summary.unwrap()
+    }
+
     fn pass_event(&mut self, bank: ReplicaId, event: Event) {
         if let Some(process) = self.processes.get_mut(&bank) {
             process.replica.handle_event(self.now, event);
@@ -248,8 +279,12 @@ impl Cluster {
                 self.receipts.insert(receipt.proof.entry.request_digest, *receipt);
             }
             Action::Reply {
-                message: ServerMessage::Refusal { reason: Refusal::Busy, .. }, ..
+                message: ServerMessage::Refusal { reason: Refusal::Busy | Refusal::Undecided, .. },
+                ..
             } => {}
+            Action::Reply { message: ServerMessage::Answer { answer, .. }, .. } => {
+                self.answer = Some(answer)
+            }
             Action::Reply { message, .. } => panic!("replica {bank} replied {message:?}"),
             Action::Receipts { block, recipients } => {
                 let receipts =

@@ -193,3 +193,35 @@ fn crashes_during_the_upgrade_change_nothing() {
     check_payments(&mut cluster, 1, &requests);
     check_history(&mut cluster, &old_history, LOGGED_HEIGHT);
 }
+
+/// Bank 1 reads its archive and starts from a version 1 snapshot. Bank 3 has fetched the blocks.
+#[test]
+fn a_statement_covers_the_history_on_both_sides_of_the_upgrade() {
+    let mut cluster = Cluster::extract_sample();
+    let requests = read_logged_requests(&cluster);
+    cluster.start_replicas(&BANKS);
+    cluster.run_until_ready(&BANKS);
+    check_payments(&mut cluster, 0, &requests);
+    cluster.run_until(|cluster| cluster.holds_history_up_to(3, CERTIFIED_HEIGHT));
+    let until = cluster.get_unix_time();
+    let before = jiff::Timestamp::from_microsecond(until as i64).unwrap();
+    for (scope, name) in [(PageScope::Account(OPENED_ACCOUNT), "0-100"), (PageScope::Bank(0), "0")]
+    {
+        let summaries =
+            [1, 3].map(|bank| cluster.read_summary(bank, scope, Period::Time { from: 0, until }));
+        assert!(summaries[0].closing_height > CERTIFIED_HEIGHT && summaries[0].row_count >= 3);
+        assert_eq!(summaries[0], summaries[1]);
+        cluster.stop_replicas();
+        let rebuild =
+            format!("rebuild-statement {name} --from 1970-01-01 --before {before} --home bank-1");
+        let (_, rebuilt) = run_wulan(&cluster, 1, &rebuild);
+        assert_eq!(
+            rebuilt["certificate"]["summary"],
+            serde_json::json!(summaries[0]),
+            "{}",
+            rebuilt["error"]
+        );
+        cluster.start_replicas(&BANKS);
+        cluster.run_until_ready(&BANKS);
+    }
+}

@@ -28,6 +28,7 @@ mod sampling;
 mod script;
 mod stability;
 mod stage;
+mod statements;
 mod sweep;
 mod terminals;
 mod wire;

@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use wulan_replica::ReplicaStatus;
-use wulan_types::{Block, Control, Epoch, Micros, Outcome, ProtocolKind, Rejection, Slot};
+use wulan_types::{Block, Control, Entry, Epoch, Micros, Outcome, ProtocolKind, Rejection, Slot};
 
 use super::event_loop::Simulation;
 use super::invariants::FirstProposal;
@@ -232,6 +232,11 @@ fn measure_coverage(world: &World, terminals: &Terminals) -> Coverage {
             "full_reference_tables",
             count_outcomes(|outcome| outcome == Outcome::Rejected(Rejection::ReferenceTableFull)),
         ),
+        (
+            "closed_days",
+            blocks().flat_map(|block| &block.entries).filter_map(Entry::get_closed_day).count(),
+        ),
+        ("statement_summaries", terminals.summary_count),
         ("proven_absences", terminals.absent_ids.len()),
     ];
     let boundaries = blocks().zip(blocks().skip(1)).filter(|(last, _)| last.header.ends_epoch);

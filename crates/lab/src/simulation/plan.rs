@@ -35,6 +35,9 @@ pub struct Plan {
     pub adversary: Option<Strategy>,
     /// The least time for which the bounds of a stable network are checked after the recovery.
     pub stable_duration_us: Option<Micros>,
+    /// Whether terminals also ask for the summaries of statements.
+    #[serde(default)]
+    pub reads_statements: bool,
     /// Replicas that run twice under one identity.
     pub twins: Vec<ReplicaId>,
     /// Whether the first phase starts before the replicas are ready.
@@ -284,6 +287,7 @@ impl Plan {
             disruptions: disruptions.collect(),
             adversary: None,
             stable_duration_us: None,
+            reads_statements: false,
             twins: Vec::new(),
             skips_startup: false,
             idle_start_us: 0,

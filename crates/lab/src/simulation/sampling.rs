@@ -145,6 +145,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         disruptions: sampler.disruptions,
         adversary,
         stable_duration_us,
+        reads_statements: true,
         twins,
     }
 }

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use wulan_client::{Cluster, Completion, ConnectionFailure, Output, Terminal, Ticket};
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
-    AccountId, ClientMessage, EntryPosition, Micros, Notice, Operation, QueryKind, Refusal,
-    ReplicaId, Request, RequestId, SECOND, ServerMessage, encode,
+    AccountId, ClientMessage, EntryPosition, Micros, Notice, Operation, QueryAnswer, QueryKind,
+    Refusal, ReplicaId, Request, RequestId, SECOND, ServerMessage, encode,
 };
 
 use super::check::{CheckResult, require};
 use super::queue::{ProcessEvent, TerminalEvent, UNIX_START, WorldEvent};
+use super::statements::{STATEMENT_INTERVAL, check_summary, sample_close, sample_query};
 use super::world::World;
 use crate::records::{Answer, RequestRecord};
 use crate::workload::{Arrivals, TerminalIndex, Workload};
@@ -23,6 +24,7 @@ const LOOKUP_TIMEOUT: Micros = 2 * SECOND;
 enum Pending {
     Request { record_index: usize, request: Request },
     Lookup(RequestId),
+    Summary { terminal: TerminalIndex, replica: ReplicaId },
 }
 
 pub(super) struct Terminals {
@@ -30,6 +32,9 @@ pub(super) struct Terminals {
     pub records: Vec<RequestRecord>,
     /// The ids that a lookup has proved never to execute.
     pub absent_ids: Vec<RequestId>,
+    /// The statement summaries with rows that have been compared with the chain.
+    pub summary_count: usize,
+    next_statement_at: Micros,
     cluster: Arc<Cluster>,
     arrivals: Arrivals,
     /// Created on first use.
@@ -45,6 +50,8 @@ impl Terminals {
         Self {
             records: Vec::new(),
             absent_ids: Vec::new(),
+            summary_count: 0,
+            next_statement_at: 0,
             cluster: Cluster::with_scheme(keys.genesis.clone(), Arc::new(HashScheme))
                 .expect("a workload creates a valid genesis"),
             arrivals: workload.create_arrivals(indexes.clone().collect()),
@@ -107,6 +114,15 @@ impl Terminals {
                 let record =
                     RequestRecord::new(index, &request, world.started_at + arrival.due, now);
                 self.submit_request(world, record, request, None);
+                if world.plan.reads_statements && now >= self.next_statement_at {
+                    self.next_statement_at = now + STATEMENT_INTERVAL;
+                    let replica = (self.records.len() % world.plan.scenario.replicas) as ReplicaId;
+                    let query = sample_query(world, self.workload.get_bank(index));
+                    self.submit_summary_query(world, index, replica, query);
+                    if let Some(request) = sample_close(world) {
+                        send_to_replica(world, index, replica, ClientMessage::Request(request));
+                    }
+                }
                 if is_last {
                     self.schedule_next_arrival(world);
                 }
@@ -216,6 +232,20 @@ impl Terminals {
         self.flush_terminal(world, index)
     }
 
+    fn submit_summary_query(
+        &mut self,
+        world: &mut World,
+        index: TerminalIndex,
+        replica: ReplicaId,
+        query: QueryKind,
+    ) {
+        let (terminal, now) = (self.get_terminal(index), world.queue.now);
+        let ticket =
+            terminal.submit_query_to(now, UNIX_START + now, query, Some(replica), LOOKUP_TIMEOUT);
+        self.pending.insert((index, ticket), Pending::Summary { terminal: index, replica });
+        self.schedule_timer(world, index, ticket);
+    }
+
     fn schedule_timer(&mut self, world: &mut World, terminal: TerminalIndex, ticket: Ticket) {
         if let Some(deadline) = self.get_terminal(terminal).get_deadline(ticket) {
             let event = TerminalEvent::Timer(ticket);
@@ -280,7 +310,21 @@ impl Terminals {
                 );
             }
             (Pending::Lookup(id), Completion::Absent(_)) => self.absent_ids.push(id),
-            (Pending::Lookup(_), _) => {}
+            (Pending::Summary { terminal, replica }, Completion::Answer(answer)) => match *answer {
+                QueryAnswer::StatementProgress(signed) => {
+                    let (scope, period) = (signed.value.summary.scope, signed.value.summary.period);
+                    let query =
+                        QueryKind::StatementSummary { scope, period, progress: Some(signed) };
+                    self.submit_summary_query(world, terminal, replica, query);
+                    self.flush_terminal(world, terminal)?;
+                }
+                QueryAnswer::StatementSummary(signed) => {
+                    check_summary(world, &signed.value)?;
+                    self.summary_count += usize::from(signed.value.row_count > 0);
+                }
+                _ => {}
+            },
+            (Pending::Lookup(_) | Pending::Summary { .. }, _) => {}
         }
         Ok(())
     }

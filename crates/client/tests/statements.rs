@@ -1,0 +1,113 @@
+//! Statements from scripted TLS servers on loopback, of which the home replica is Byzantine.
+#![allow(clippy::unwrap_used)]
+
+use std::sync::Arc;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+use wulan_client::{Client, ClientOptions, Cluster};
+use wulan_network::tls;
+use wulan_types::testing::{TestCluster, create_member, derive_seed};
+use wulan_types::*;
+
+const ACCOUNT: AccountId = AccountId { bank: 0, number: 0 };
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Fault {
+    /// Signs the true summary, but serves no rows.
+    OmitRows,
+    /// Also signs the summary without the rows.
+    OmitRowsAndSign,
+    NeverFinish,
+    RepeatProgress,
+}
+
+/// A debit and a credit that cancel.
+fn create_rows() -> Vec<StatementRow> {
+    let other = AccountId { bank: 1, number: 0 };
+    let rows = (0..).zip([(ACCOUNT, other), (other, ACCOUNT)]).map(|(index, (from, to))| {
+        let entry = Entry {
+            id: RequestId::new(PublicKey::default(), index.into()),
+            request_digest: Digest::default(),
+            operation: Operation::Transfer { from, to, amount: 5 },
+            outcome: Outcome::Settled,
+        };
+        StatementRow { position: EntryPosition { height: 1, index }, ledger_time: 0, entry }
+    });
+    rows.collect()
+}
+
+fn create_answer(keyring: &Keyring, fault: Option<Fault>, kind: QueryKind) -> Option<QueryAnswer> {
+    let QueryKind::StatementSummary { scope, period, progress } = kind else {
+        let rows = if fault.is_some() { Vec::new() } else { create_rows() };
+        let page = Page { rows, next: EntryPosition { height: 2, index: 0 }, is_complete: true };
+        return matches!(kind, QueryKind::Statement { .. }).then_some(QueryAnswer::Page(page));
+    };
+    let mut summary = StatementSummary::new(scope, period, (0, 1), 100);
+    if let Some(Fault::NeverFinish | Fault::RepeatProgress) = fault {
+        let mut next = progress.map_or(summary.get_start(), |progress| progress.value.next);
+        next.height += Height::from(fault == Some(Fault::NeverFinish));
+        let progress =
+            StatementProgress { summary, next, anchor_height: Height::MAX, remaining_balance: 0 };
+        return Some(QueryAnswer::StatementProgress(keyring.sign_value(progress).into()));
+    }
+    if fault != Some(Fault::OmitRowsAndSign) {
+        create_rows()
+            .iter()
+            .filter_map(Posting::from_row)
+            .for_each(|row| summary.append_posting(&row));
+    }
+    Some(QueryAnswer::StatementSummary(keyring.sign_value(summary).into()))
+}
+
+async fn serve_queries(
+    keyring: Keyring,
+    fault: Option<Fault>,
+    listener: TcpListener,
+) -> std::io::Result<()> {
+    let config = tls::create_server_config(&derive_seed("transport", keyring.own_id, 0)).unwrap();
+    let mut stream = TlsAcceptor::from(Arc::new(config)).accept(listener.accept().await?.0).await?;
+    loop {
+        let mut frame = vec![0; stream.read_u32_le().await? as usize];
+        stream.read_exact(&mut frame).await?;
+        let Ok(ClientMessage::Query(signed)) = decode(&frame) else { panic!("no query") };
+        let digest = signed.query.compute_digest(&keyring.committee.cluster_id);
+        if let Some(answer) = create_answer(&keyring, fault, signed.query.kind) {
+            stream.write_all(&encode(&encode(&ServerMessage::Answer { digest, answer }))).await?;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_byzantine_home_replica_cannot_omit_rows_or_block_a_statement() {
+    for fault in
+        [Fault::OmitRows, Fault::OmitRowsAndSign, Fault::NeverFinish, Fault::RepeatProgress]
+    {
+        let (mut members, mut listeners) = (Vec::new(), Vec::new());
+        for id in 0..4 {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let client_address = listener.local_addr().unwrap().to_string();
+            members.push(Member { client_address, ..create_member(&Ed25519, id, 1, 1, 100) });
+            listeners.push(listener);
+        }
+        let genesis = Genesis { name: "test".into(), parameters: Parameters::default(), members };
+        let keys = TestCluster::from_genesis(genesis, Arc::new(Ed25519));
+        for (id, listener) in (0..).zip(listeners) {
+            tokio::spawn(serve_queries(
+                keys.create_keyring(id),
+                (id == 0).then_some(fault),
+                listener,
+            ));
+        }
+        let cluster = Cluster::new(keys.genesis.clone()).unwrap();
+        let client =
+            Client::new(cluster, keys.create_signer("terminal", 0, 0), 0, ClientOptions::default());
+        let statement = client
+            .export_statement(PageScope::Account(ACCOUNT), Period::Day(1), false)
+            .await
+            .unwrap();
+        assert_eq!(statement.rows.len(), 2, "{fault:?}");
+        assert_eq!(statement.verify_proof(&keys.committee), Ok(()), "{fault:?}");
+    }
+}
