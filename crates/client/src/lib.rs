@@ -66,6 +66,8 @@ pub enum ClientError {
     FalseRow(EntryPosition),
     #[error("no replica served the rows of the statement: {0}")]
     InvalidStatement(#[from] wulan_types::StatementError),
+    #[error("the replica serves the rows of the statement too slowly")]
+    SlowRows,
     #[error("cannot read the remittances of the statement: {0}")]
     Remittances(Box<ClientError>),
 }

@@ -16,7 +16,7 @@ use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError};
 
 /// The queries of one call that are in flight. Receipts need the replica's disk; statuses do not.
-const RECEIPT_CONCURRENCY: usize = 4;
+pub(crate) const RECEIPT_CONCURRENCY: usize = 4;
 const STATUS_CONCURRENCY: usize = 64;
 
 /// What [`Client::fetch_receipts`] obtained.
@@ -38,7 +38,7 @@ pub struct ReferenceStatuses {
 }
 
 impl Client {
-    fn get_query_timeout(&self) -> Duration {
+    pub(crate) fn get_query_timeout(&self) -> Duration {
         self.0.options.timeout.unwrap_or(Duration::from_micros(DEFAULT_QUERY_TIMEOUT))
     }
 

@@ -1,15 +1,24 @@
 //! Certified statements, the positions of closed days, and the ledger's tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
 
-use futures_util::{StreamExt, stream};
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use wulan_types::{
     ClosedDay, Day, EntryPosition, LedgerTable, MAX_PAGE_ROWS, PageScope, Period, Posting,
     PostingVerifier, QueryAnswer, QueryKind, Refusal, ReplicaId, Signable, Signed, Statement,
-    StatementCertificate, StatementError, StatementSummary, TableRow,
+    StatementCertificate, StatementError, StatementRow, StatementSummary, TableRow,
 };
 
+use crate::payments::RECEIPT_CONCURRENCY;
 use crate::{Client, ClientError};
+
+/// What each row adds to the time in which a replica must serve a statement's rows.
+const ROW_TIMEOUT: Duration = Duration::from_millis(1);
+/// An archive may need long for few rows. So once the other signers have been tried, a slow one
+/// gets ten times as long, up to this factor.
+const MAX_TIMEOUT_FACTOR: u32 = 1_000;
 
 impl Client {
     /// Reads and verifies the statement of `scope` for `period`. For one that does not fit in
@@ -105,20 +114,34 @@ impl Client {
         let mut signers: Vec<_> =
             certificate.signatures.iter().map(|&(signer, _)| signer).collect();
         signers.sort_by_key(|&signer| signer != self.0.home_replica);
+        let rows_timeout =
+            ROW_TIMEOUT.saturating_mul(summary.row_count.try_into().unwrap_or(u32::MAX));
+        let timeout = self.get_query_timeout().saturating_mul(3).saturating_add(rows_timeout);
+        let mut attempts: VecDeque<_> = signers.into_iter().map(|replica| (replica, 1)).collect();
         let mut last_error = ClientError::Timeout;
-        for replica in signers {
-            let verifier = PostingVerifier::new(self.0.cluster.get_committee().cluster_id, summary);
-            let next = summary.get_start();
-            let mut reader =
-                PostingReader { client: self, replica, summary, with_remittances, verifier, next };
+        while let Some((replica, factor)) = attempts.pop_front() {
+            let reader = RowReader {
+                client: self.clone(),
+                replica,
+                summary: summary.clone(),
+                next: summary.get_start(),
+                missing_count: summary.row_count,
+                remaining_time: timeout.saturating_mul(factor),
+            };
+            let mut pages = reader.stream_pages(with_remittances);
+            let mut verifier =
+                PostingVerifier::new(self.0.cluster.get_committee().cluster_id, summary);
             let mut output = create_output()?;
             last_error = loop {
-                match reader.read_page().await {
+                match verify_page(&mut verifier, pages.next().await) {
                     Ok(Some(rows)) => append_rows(&mut output, rows)?,
                     Ok(None) => return Ok(output),
                     Err(error) => break error,
                 }
             };
+            if matches!(last_error, ClientError::SlowRows) && factor < MAX_TIMEOUT_FACTOR {
+                attempts.push_back((replica, 10 * factor));
+            }
         }
         Err(last_error.into())
     }
@@ -147,39 +170,72 @@ impl Client {
     }
 }
 
-/// Reads the rows of a summary from one replica.
-struct PostingReader<'a> {
-    client: &'a Client,
-    replica: ReplicaId,
-    summary: &'a StatementSummary,
-    with_remittances: bool,
-    verifier: PostingVerifier,
-    next: EntryPosition,
+/// Returns `None` after the last page, once all rows are verified.
+fn verify_page(
+    verifier: &mut PostingVerifier,
+    page: Option<Result<Vec<Posting>, ClientError>>,
+) -> Result<Option<Vec<Posting>>, ClientError> {
+    let page = page.transpose()?;
+    match &page {
+        Some(postings) => postings.iter().try_for_each(|posting| verifier.add_posting(posting))?,
+        None => verifier.verify_totals()?,
+    }
+    Ok(page)
 }
 
-impl PostingReader<'_> {
-    /// Returns `None` once all rows have been returned and verified.
-    async fn read_page(&mut self) -> Result<Option<Vec<Posting>>, ClientError> {
-        let (start, missing_count) = (self.next, self.verifier.count_missing_rows());
-        if missing_count == 0 || start.height > self.summary.closing_height {
-            return Ok(self.verifier.verify_totals().map(|()| None)?);
+/// Reads the unverified rows of a summary from one replica.
+struct RowReader {
+    client: Client,
+    replica: ReplicaId,
+    summary: StatementSummary,
+    next: EntryPosition,
+    missing_count: u64,
+    /// For all remaining pages, so that a replica cannot stall the statement with empty ones.
+    remaining_time: Duration,
+}
+
+impl RowReader {
+    async fn read_rows(mut self) -> Result<Option<(Vec<StatementRow>, Self)>, ClientError> {
+        if self.missing_count == 0 || self.next.height > self.summary.closing_height {
+            return Ok(None);
         }
-        let query = self.summary.scope.create_query(start, MAX_PAGE_ROWS);
+        let (query, started_at) =
+            (self.summary.scope.create_query(self.next, MAX_PAGE_ROWS), Instant::now());
         let mut page = match self.client.repeat_query_to(query, Some(self.replica)).await? {
-            QueryAnswer::Page(page) if page.next > start => page,
+            QueryAnswer::Page(page) if page.next > self.next => page,
             _ => return Err(StatementError::WrongRows.into()),
         };
-        self.next = page.next;
-        page.rows.truncate(missing_count.try_into().unwrap_or(usize::MAX));
-        let mut postings: Vec<_> = page.rows.iter().filter_map(Posting::from_row).collect();
-        if self.with_remittances {
-            let receipts = self.client.prove_rows(&page.rows).await;
-            let receipts = receipts.map_err(|error| ClientError::Remittances(error.into()))?;
-            for (posting, receipt) in postings.iter_mut().zip(receipts) {
-                posting.remittance = posting.from.and(posting.to).and(receipt.remittance);
-            }
-        }
-        postings.iter().try_for_each(|posting| self.verifier.add_posting(posting))?;
-        Ok(Some(postings))
+        self.remaining_time =
+            self.remaining_time.checked_sub(started_at.elapsed()).ok_or(ClientError::SlowRows)?;
+        page.rows.truncate(self.missing_count.try_into().unwrap_or(usize::MAX));
+        (self.next, self.missing_count) = (page.next, self.missing_count - page.rows.len() as u64);
+        Ok(Some((page.rows, self)))
     }
+
+    fn stream_pages(
+        self,
+        with_remittances: bool,
+    ) -> BoxStream<'static, Result<Vec<Posting>, ClientError>> {
+        let client = self.client.clone();
+        stream::try_unfold(self, Self::read_rows)
+            .map_ok(move |rows| create_postings(client.clone(), rows, with_remittances))
+            .try_buffered(RECEIPT_CONCURRENCY)
+            .boxed()
+    }
+}
+
+async fn create_postings(
+    client: Client,
+    rows: Vec<StatementRow>,
+    with_remittances: bool,
+) -> Result<Vec<Posting>, ClientError> {
+    let mut postings: Vec<_> = rows.iter().filter_map(Posting::from_row).collect();
+    if with_remittances {
+        let receipts = client.prove_rows(&rows).await;
+        let receipts = receipts.map_err(|error| ClientError::Remittances(error.into()))?;
+        for (posting, receipt) in postings.iter_mut().zip(receipts) {
+            posting.remittance = posting.from.and(posting.to).and(receipt.remittance);
+        }
+    }
+    Ok(postings)
 }

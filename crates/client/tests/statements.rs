@@ -19,6 +19,8 @@ enum Fault {
     OmitRows,
     /// Also signs the summary without the rows.
     OmitRowsAndSign,
+    /// Signs the true summary, and then serves empty pages without end.
+    StallRows,
     NeverFinish,
     RepeatProgress,
 }
@@ -41,8 +43,12 @@ fn create_rows() -> Vec<StatementRow> {
 fn create_answer(keyring: &Keyring, fault: Option<Fault>, kind: QueryKind) -> Option<QueryAnswer> {
     let QueryKind::StatementSummary { scope, period, progress } = kind else {
         let rows = if fault.is_some() { Vec::new() } else { create_rows() };
-        let page = Page { rows, next: EntryPosition { height: 2, index: 0 }, is_complete: true };
-        return matches!(kind, QueryKind::Statement { .. }).then_some(QueryAnswer::Page(page));
+        let QueryKind::Statement { start, .. } = kind else { return None };
+        let next = match fault {
+            Some(Fault::StallRows) => EntryPosition { index: start.index + 1, ..start },
+            _ => EntryPosition { height: 2, index: 0 },
+        };
+        return Some(QueryAnswer::Page(Page { rows, next, is_complete: false }));
     };
     let mut summary = StatementSummary::new(scope, period, (0, 1), 100);
     if let Some(Fault::NeverFinish | Fault::RepeatProgress) = fault {
@@ -81,9 +87,13 @@ async fn serve_queries(
 
 #[tokio::test]
 async fn a_byzantine_home_replica_cannot_omit_rows_or_block_a_statement() {
-    for fault in
-        [Fault::OmitRows, Fault::OmitRowsAndSign, Fault::NeverFinish, Fault::RepeatProgress]
-    {
+    for fault in [
+        Fault::OmitRows,
+        Fault::StallRows,
+        Fault::OmitRowsAndSign,
+        Fault::NeverFinish,
+        Fault::RepeatProgress,
+    ] {
         let (mut members, mut listeners) = (Vec::new(), Vec::new());
         for id in 0..4 {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

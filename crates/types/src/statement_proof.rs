@@ -229,11 +229,6 @@ impl PostingVerifier {
         if self.actual.row_count > self.expected.row_count { self.verify_totals() } else { Ok(()) }
     }
 
-    /// Returns how many more rows the summary covers.
-    pub fn count_missing_rows(&self) -> u64 {
-        self.expected.row_count.saturating_sub(self.actual.row_count)
-    }
-
     /// Verifies that the added rows are exactly the signed ones, and lead to the closing balance.
     pub fn verify_totals(&self) -> Result<(), StatementError> {
         let Self { actual, expected, .. } = self;
