@@ -9,10 +9,10 @@ use wulan_types::{
     ReferencedTransfer, Refusal, Rejection, ReplicaId, RequestId, RulesVersion,
 };
 
-use crate::CommittedView;
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
 use crate::references::PaymentDigests;
 use crate::state::{Authority, Role, State, Totals, Undo};
+use crate::{BalanceCheckpoint, CommittedView};
 
 /// Few enough requests that their state stays in the first-level cache.
 const PREFETCH_LENGTH: usize = 64;
@@ -60,6 +60,7 @@ struct UncommittedBlock {
     entry_count: usize,
     previous_totals: Totals,
     undo_log: Vec<Undo>,
+    checkpoint: Option<Box<BalanceCheckpoint>>,
 }
 
 /// The replicated ledger, with a stack of uncommitted blocks. Reads see those blocks.
@@ -68,6 +69,7 @@ pub struct Ledger {
     pub(crate) state: State,
     pub(crate) duplicates: DuplicateTable,
     uncommitted_blocks: VecDeque<UncommittedBlock>,
+    checkpoint: Option<Box<BalanceCheckpoint>>,
 }
 
 impl Ledger {
@@ -78,6 +80,7 @@ impl Ledger {
             state: State::from_genesis(genesis),
             duplicates: DuplicateTable::default(),
             uncommitted_blocks: VecDeque::new(),
+            checkpoint: None,
         }
     }
 
@@ -111,17 +114,19 @@ impl Ledger {
                 Err(refusal) => refusals.push((request.digest, refusal)),
             }
         }
+        let net_positions = self.state.totals.banks.iter().map(|bank| bank.net_position).collect();
+        let checkpoint = self.state.is_day_end(height).then(|| {
+            self.state.reset_net_positions();
+            BalanceCheckpoint::new(height, &self.state).into()
+        });
         self.uncommitted_blocks.push_back(UncommittedBlock {
             height,
             ledger_time,
             entry_count: entries.len(),
             previous_totals,
             undo_log: std::mem::take(&mut self.state.undo_log),
+            checkpoint,
         });
-        let net_positions = self.state.totals.banks.iter().map(|bank| bank.net_position).collect();
-        if self.state.is_day_end(height) {
-            self.state.reset_net_positions();
-        }
         let totals = &self.state.totals;
         BlockExecution {
             entries,
@@ -199,6 +204,7 @@ impl Ledger {
     /// Commits the oldest uncommitted block.
     pub fn commit_block(&mut self) {
         if let Some(block) = self.uncommitted_blocks.pop_front() {
+            self.checkpoint = block.checkpoint.or(self.checkpoint.take());
             let horizon = self.compute_horizon(block.ledger_time);
             self.duplicates.prune_executions(horizon, block.entry_count);
             let mut record_limit = MIN_PRUNED_REFERENCES + 2 * block.entry_count;
@@ -206,6 +212,11 @@ impl Ledger {
                 record_limit -= table.prune_records(block.ledger_time, record_limit);
             }
         }
+    }
+
+    /// Returns the balances at the latest committed close of a day, once.
+    pub fn take_checkpoint(&mut self) -> Option<Box<BalanceCheckpoint>> {
+        self.checkpoint.take()
     }
 
     /// Undoes all uncommitted blocks.

@@ -5,6 +5,7 @@
 //! they omit. So the random hash keys never reach an output.
 
 mod accounts;
+mod checkpoint;
 mod committed;
 mod duplicates;
 mod hash_index;
@@ -18,6 +19,7 @@ mod snapshot;
 mod state;
 mod version_1;
 
+pub use checkpoint::{BalanceCheckpoint, CheckpointKey};
 pub use committed::CommittedView;
 pub use ledger::{Admission, BlockExecution, Ledger};
 pub use members::{MAX_ADDRESS_CHANGES, MemberRecord};

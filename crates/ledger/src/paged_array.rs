@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 /// Small, so that the first write to a page after a snapshot copies little.
-pub(crate) const PAGE_LENGTH: usize = 128;
+pub(crate) const PAGE_LENGTH: usize = wulan_types::CHECKPOINT_PAGE_LENGTH;
 const DIRECTORY_LENGTH: usize = 128;
 
 type Page<T> = [T; PAGE_LENGTH];

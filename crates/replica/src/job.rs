@@ -5,6 +5,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use wulan_ledger::BalanceCheckpoint;
 use wulan_types::{
     Chunk, Digest, Genesis, Height, Keyring, ReplicaId, RulesVersion, ServerMessage,
     SnapshotCertificate, SnapshotManifest, Store,
@@ -33,6 +34,7 @@ pub(crate) enum Task {
         request: TransferRequest,
         recent_blocks: RecentBlocks,
     },
+    WriteCheckpoint(Box<BalanceCheckpoint>),
     WriteSnapshot(Box<SnapshotDraft>),
     CommitSnapshot(Arc<SnapshotCertificate>),
     StoreChunk {
@@ -54,6 +56,7 @@ pub(crate) enum Task {
 pub(crate) enum TaskResult {
     Read { connection: ConnectionId, message: ServerMessage },
     Served { peer: ReplicaId, id: u64, response: TransferResponse, byte_count: usize },
+    CheckpointWritten,
     SnapshotWritten(SnapshotManifest),
     SnapshotCommitted(Arc<SnapshotCertificate>),
     ChunkStored { peer: ReplicaId, height: Height, index: u32, is_valid: bool },
@@ -70,7 +73,10 @@ impl Job {
     pub fn is_long(&self) -> bool {
         matches!(
             self.0,
-            Task::WriteSnapshot(_) | Task::CommitSnapshot(_) | Task::InstallSnapshot(..)
+            Task::WriteCheckpoint(_)
+                | Task::WriteSnapshot(_)
+                | Task::CommitSnapshot(_)
+                | Task::InstallSnapshot(..)
         )
     }
 
@@ -89,6 +95,10 @@ impl Job {
             Task::Serve { peer, id, request, recent_blocks } => {
                 let (response, byte_count) = read_response(store, &recent_blocks, peer, request);
                 TaskResult::Served { peer, id, response, byte_count }
+            }
+            Task::WriteCheckpoint(checkpoint) => {
+                store.write_checkpoint(checkpoint.height, &mut checkpoint.iterate_pages());
+                TaskResult::CheckpointWritten
             }
             Task::WriteSnapshot(draft) => TaskResult::SnapshotWritten(draft.write_chunks(store)?),
             Task::CommitSnapshot(certificate) => {

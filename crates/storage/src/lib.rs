@@ -9,6 +9,7 @@ mod archive_file;
 mod background;
 mod block_reader;
 mod catalog;
+mod checkpoints;
 mod chunks;
 mod config;
 mod error;

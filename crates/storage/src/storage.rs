@@ -10,15 +10,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, BlockInventory, Chunk, Digest, EntryPosition, Height,
-    Micros, Page, PageScope, Payload, ReplicaId, Request, RequestId, RequestSearch,
-    SnapshotCertificate, Store,
+    Batch, BatchId, Block, BlockCertificate, BlockInventory, CheckpointPage, Chunk, Digest,
+    EntryPosition, Height, Micros, Page, PageScope, Payload, ReplicaId, Request, RequestId,
+    RequestSearch, SnapshotCertificate, Store,
 };
 
 use crate::StorageConfig;
 use crate::allocator::Allocator;
 use crate::archive::Archive;
 use crate::catalog::{Catalog, clip_ranges, count_heights};
+use crate::checkpoints::CheckpointFiles;
 use crate::chunks::{ChunkStore, read_in_parallel};
 use crate::full_block::FullBlock;
 use crate::history::History;
@@ -83,6 +84,7 @@ pub struct Storage {
     payloads: Arc<PayloadFiles>,
     chunks: Arc<ChunkStore>,
     scrub_pass_count: Arc<AtomicU64>,
+    checkpoints: CheckpointFiles,
     lock_file: File,
 }
 
@@ -107,6 +109,7 @@ impl Storage {
         let allocator = Arc::new(Allocator::new(layout.clone(), usage.clone(), &config)?);
         let (chunks, log_queue) =
             (Arc::new(ChunkStore::new(layout.clone())), Arc::<LogQueue>::default());
+        let checkpoints = CheckpointFiles::new(&layout.root);
         let archive = config.archive_directory.clone().map(|directory| {
             Arc::new(Archive::new(
                 directory,
@@ -154,6 +157,7 @@ impl Storage {
             history,
             payloads,
             chunks,
+            checkpoints,
             lock_file,
         })
     }
@@ -260,6 +264,26 @@ impl Store for Storage {
     fn read_page(&self, scope: PageScope, start: EntryPosition, row_limit: u32) -> Option<Page> {
         (self.start_query().collect_page(scope, start, row_limit))
             .or_else(|| collect_archived_page(self.archive.as_ref()?, scope, start, row_limit))
+    }
+
+    fn write_checkpoint(
+        &self,
+        height: Height,
+        pages: &mut dyn ExactSizeIterator<Item = CheckpointPage>,
+    ) {
+        if !self.usage.is_disk_full()
+            && let Err(error) = self.checkpoints.write_file(height, pages)
+        {
+            tracing::warn!(height, %error, "cannot write the balance checkpoint");
+        }
+    }
+
+    fn read_checkpoint(
+        &self,
+        heights: RangeInclusive<Height>,
+        index: u64,
+    ) -> Option<(Height, u64)> {
+        self.checkpoints.find_value(heights, index)
     }
 
     fn find_missing_heights(&self, max_height: Height) -> Option<RangeInclusive<Height>> {

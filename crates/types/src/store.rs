@@ -60,6 +60,11 @@ pub enum PageScope {
     Bank(ReplicaId),
 }
 
+/// The values in one page of a balance checkpoint.
+pub const CHECKPOINT_PAGE_LENGTH: usize = 128;
+/// The index of a page's first value, and its values. Values outside any page are zero.
+pub type CheckpointPage = (u64, [u64; CHECKPOINT_PAGE_LENGTH]);
+
 /// What the index knows of a request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RequestSearch {
@@ -156,6 +161,17 @@ pub trait Store: Send + Sync {
     /// Returns the latest run of heights up to `max_height` that should be stored or archived, but
     /// are missing or damaged.
     fn find_missing_heights(&self, max_height: Height) -> Option<RangeInclusive<Height>>;
+
+    /// Stores the balances after the committed block `height`. A failure only slows statements.
+    fn write_checkpoint(
+        &self,
+        height: Height,
+        pages: &mut dyn ExactSizeIterator<Item = CheckpointPage>,
+    );
+
+    /// Returns the lowest of `heights` that has a readable checkpoint, and its value at `index`.
+    fn read_checkpoint(&self, heights: RangeInclusive<Height>, index: u64)
+    -> Option<(Height, u64)>;
 
     /// Stores a verified block of a missing height.
     fn fill_history(

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, BlockInventory, Chunk, Cut, Digest, EntryPosition,
-    Height, Micros, Page, PageScope, Payload, Record, ReplicaId, Request, RequestId, RequestSearch,
-    SnapshotCertificate, SnapshotLeases, Store,
+    Batch, BatchId, Block, BlockCertificate, BlockInventory, CheckpointPage, Chunk, Cut, Digest,
+    EntryPosition, Height, Micros, Page, PageScope, Payload, Record, ReplicaId, Request, RequestId,
+    RequestSearch, SnapshotCertificate, SnapshotLeases, Store,
 };
 
 /// A certified block with its batches, in the form that every member stores.
@@ -49,6 +49,7 @@ pub(super) struct DiskContents {
     full_batches: BTreeMap<BatchId, Arc<Batch>>,
     added_requests: BTreeMap<Height, Vec<Request>>,
     chunks: BTreeMap<(Height, u32), Chunk>,
+    checkpoints: BTreeMap<Height, BTreeMap<u64, u64>>,
     leases: SnapshotLeases,
 }
 
@@ -315,6 +316,26 @@ impl Store for Disk {
         }
         page.is_complete = contents.history.range(page.next.height..).next().is_none();
         Some(page)
+    }
+
+    fn write_checkpoint(
+        &self,
+        height: Height,
+        pages: &mut dyn ExactSizeIterator<Item = CheckpointPage>,
+    ) {
+        let values = pages.flat_map(|(first_index, values)| (first_index..).zip(values));
+        self.0.lock().checkpoints.insert(height, values.filter(|&(_, value)| value != 0).collect());
+    }
+
+    fn read_checkpoint(
+        &self,
+        heights: RangeInclusive<Height>,
+        index: u64,
+    ) -> Option<(Height, u64)> {
+        let contents = self.0.lock();
+        let (&height, values) =
+            contents.checkpoints.iter().find(|(height, _)| heights.contains(height))?;
+        Some((height, values.get(&index).copied().unwrap_or(0)))
     }
 
     fn find_missing_heights(&self, max_height: Height) -> Option<RangeInclusive<Height>> {

@@ -1,8 +1,9 @@
 //! Computes and signs the summary of a statement, a bounded part for each query.
 //!
-//! The ledger holds only current balances. So the replica reads the rows from the period's start to
-//! its committed block, the anchor, and subtracts them from the balance there.
+//! A replica knows balances only at the close of a day and at its committed block. The first of
+//! these after the period is the anchor, from whose balance the rows since the start are subtracted.
 
+use wulan_ledger::CheckpointKey;
 use wulan_types::{
     Height, Keyring, MAX_PAGE_ROWS, Micros, PageScope, Period, Posting, QueryAnswer, Refusal,
     SECOND, Signed, StatementProgress, StatementSummary, Store,
@@ -23,7 +24,9 @@ pub(crate) enum SummaryRead {
         scope: PageScope,
         period: Period,
         bounds: Bounds,
-        anchor: (Height, u64),
+        key: CheckpointKey,
+        /// The height of the committed block, and the balance after it.
+        committed: (Height, u64),
     },
     /// The signature is not verified yet.
     Continue(Box<Signed<StatementProgress>>),
@@ -53,7 +56,10 @@ pub(super) fn plan_summary(
         };
     }
     let ledger = inputs.ledger.view_committed();
-    let balance = ledger.find_balance(scope).ok_or(Refusal::UnknownAccount)?;
+    let (balance, key) = ledger
+        .find_balance(scope)
+        .zip(inputs.ledger.find_checkpoint_key(scope))
+        .ok_or(Refusal::UnknownAccount)?;
     let bounds = match period {
         Period::Day(day) => {
             let previous_day = day.checked_sub(1).ok_or(Refusal::Malformed)?;
@@ -68,7 +74,13 @@ pub(super) fn plan_summary(
             Bounds::Times { from, until, certified_height: inputs.certified_height }
         }
     };
-    Ok(SummaryRead::Start { scope, period, bounds, anchor: (inputs.committed_height, balance) })
+    Ok(SummaryRead::Start {
+        scope,
+        period,
+        bounds,
+        key,
+        committed: (inputs.committed_height, balance),
+    })
 }
 
 /// Returns the height of the last block whose ledger time is less than `time`, or zero.
@@ -82,7 +94,7 @@ fn find_height_before(
         let middle = low.midpoint(high);
         match store.read_block(middle).map(|(block, _)| block.header.ledger_time) {
             Some(block_time) if block_time >= time => high = middle,
-            // A statement needs every later block, so nothing below a missing one is of use.
+            // Pruning and catch-up leave the oldest blocks missing.
             block_time => (low, is_low_stored) = (middle, block_time.is_some()),
         }
     }
@@ -105,7 +117,7 @@ impl SummaryRead {
                     signed.signer == keyring.own_id && keyring.committee.verify_signed(&signed);
                 is_own.then_some(signed.value).ok_or(Refusal::InvalidSignature)
             }
-            Self::Start { scope, period, bounds, anchor: (anchor_height, remaining_balance) } => {
+            Self::Start { scope, period, bounds, key, committed } => {
                 let heights = match bounds {
                     Bounds::Heights(opening, closing) => (opening, closing),
                     Bounds::Times { from, until, certified_height } => {
@@ -113,6 +125,9 @@ impl SummaryRead {
                         (find_height_before(store, from, closing + 1)?, closing)
                     }
                 };
+                let (anchor_height, remaining_balance) = store
+                    .read_checkpoint(heights.1..=committed.0, key.index)
+                    .map_or(committed, |(height, value)| (height, key.base.wrapping_add(value)));
                 let summary = StatementSummary::new(scope, period, heights, 0);
                 let next = summary.get_start();
                 Ok(StatementProgress { summary, next, anchor_height, remaining_balance })

@@ -318,6 +318,7 @@ impl Replica {
             TaskResult::Served { peer, id, response, byte_count } => {
                 self.transfer_server.handle_served(context, peer, id, response, byte_count)
             }
+            TaskResult::CheckpointWritten => {}
             TaskResult::SnapshotWritten(manifest) => {
                 self.snapshots.handle_written(context, manifest)
             }

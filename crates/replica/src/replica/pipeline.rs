@@ -149,6 +149,9 @@ impl Replica {
             &self.executor.state,
         );
         self.certifier.add_block(now, executed, record_count);
+        if let Some(checkpoint) = self.executor.ledger.take_checkpoint() {
+            self.context.run_task(crate::job::Task::WriteCheckpoint(checkpoint));
+        }
         let latest_configuration = self.executor.state.learner.get_configuration();
         self.context.require_rules_version(latest_configuration.rules_version);
     }
