@@ -46,7 +46,9 @@ impl Client {
         scope: PageScope,
         period: Period,
     ) -> Result<StatementCertificate, ClientError> {
-        let committee = self.0.cluster.get_committee();
+        // A signature by an unknown new key would use up its replica's one attempt.
+        drop(self.refresh_key_history().await);
+        let (committee, started_at) = (self.0.cluster.get_committee(), Instant::now());
         let (threshold, mut remaining_count) = (committee.get_weak_quorum(), committee.get_size());
         let replicas = committee.get_ids().cycle().skip(self.0.home_replica.into());
         // f replicas that never finish leave one call that works through all the others.
@@ -55,9 +57,15 @@ impl Client {
             .buffer_unordered(threshold);
         let (mut signature_sets, mut refusals) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let mut signature_count = 0;
-        while signature_count + remaining_count >= threshold
-            && let Some(result) = results.next().await
-        {
+        while signature_count + remaining_count >= threshold {
+            let timeout = match remaining_count < threshold {
+                // All that remain may be faulty.
+                true => self.get_query_timeout().saturating_add(10 * started_at.elapsed()),
+                false => Duration::MAX,
+            };
+            let Ok(Some(result)) = tokio::time::timeout(timeout, results.next()).await else {
+                break;
+            };
             remaining_count -= 1;
             match result {
                 Ok(Signed { value: summary, signer, signature }) => {
@@ -116,7 +124,7 @@ impl Client {
         signers.sort_by_key(|&signer| signer != self.0.home_replica);
         let rows_timeout =
             ROW_TIMEOUT.saturating_mul(summary.row_count.try_into().unwrap_or(u32::MAX));
-        let timeout = self.get_query_timeout().saturating_mul(3).saturating_add(rows_timeout);
+        let timeout = self.get_query_timeout().saturating_add(rows_timeout);
         let mut attempts: VecDeque<_> = signers.into_iter().map(|replica| (replica, 1)).collect();
         let mut last_error = ClientError::Timeout;
         while let Some((replica, factor)) = attempts.pop_front() {

@@ -2,9 +2,10 @@
 #![allow(clippy::unwrap_used)]
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use wulan_client::{Client, ClientOptions, Cluster};
 use wulan_network::tls;
@@ -40,15 +41,17 @@ fn create_rows() -> Vec<StatementRow> {
     rows.collect()
 }
 
-fn create_answer(keyring: &Keyring, fault: Option<Fault>, kind: QueryKind) -> Option<QueryAnswer> {
+fn create_answer(keyring: &Keyring, fault: Option<Fault>, kind: QueryKind) -> QueryAnswer {
     let QueryKind::StatementSummary { scope, period, progress } = kind else {
         let rows = if fault.is_some() { Vec::new() } else { create_rows() };
-        let QueryKind::Statement { start, .. } = kind else { return None };
+        let QueryKind::Statement { start, .. } = kind else {
+            return QueryAnswer::KeyChanges(Vec::new());
+        };
         let next = match fault {
             Some(Fault::StallRows) => EntryPosition { index: start.index + 1, ..start },
             _ => EntryPosition { height: 2, index: 0 },
         };
-        return Some(QueryAnswer::Page(Page { rows, next, is_complete: false }));
+        return QueryAnswer::Page(Page { rows, next, is_complete: false });
     };
     let mut summary = StatementSummary::new(scope, period, (0, 1), 100);
     if let Some(Fault::NeverFinish | Fault::RepeatProgress) = fault {
@@ -56,7 +59,7 @@ fn create_answer(keyring: &Keyring, fault: Option<Fault>, kind: QueryKind) -> Op
         next.height += Height::from(fault == Some(Fault::NeverFinish));
         let progress =
             StatementProgress { summary, next, anchor_height: Height::MAX, remaining_balance: 0 };
-        return Some(QueryAnswer::StatementProgress(keyring.sign_value(progress).into()));
+        return QueryAnswer::StatementProgress(keyring.sign_value(progress).into());
     }
     if fault != Some(Fault::OmitRowsAndSign) {
         create_rows()
@@ -64,24 +67,24 @@ fn create_answer(keyring: &Keyring, fault: Option<Fault>, kind: QueryKind) -> Op
             .filter_map(Posting::from_row)
             .for_each(|row| summary.append_posting(&row));
     }
-    Some(QueryAnswer::StatementSummary(keyring.sign_value(summary).into()))
+    QueryAnswer::StatementSummary(keyring.sign_value(summary).into())
 }
 
 async fn serve_queries(
     keyring: Keyring,
     fault: Option<Fault>,
-    listener: TcpListener,
+    stream: TcpStream,
 ) -> std::io::Result<()> {
     let config = tls::create_server_config(&derive_seed("transport", keyring.own_id, 0)).unwrap();
-    let mut stream = TlsAcceptor::from(Arc::new(config)).accept(listener.accept().await?.0).await?;
+    let mut stream = TlsAcceptor::from(Arc::new(config)).accept(stream).await?;
     loop {
         let mut frame = vec![0; stream.read_u32_le().await? as usize];
         stream.read_exact(&mut frame).await?;
         let Ok(ClientMessage::Query(signed)) = decode(&frame) else { panic!("no query") };
         let digest = signed.query.compute_digest(&keyring.committee.cluster_id);
-        if let Some(answer) = create_answer(&keyring, fault, signed.query.kind) {
-            stream.write_all(&encode(&encode(&ServerMessage::Answer { digest, answer }))).await?;
-        }
+        let answer = create_answer(&keyring, fault, signed.query.kind);
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        stream.write_all(&encode(&encode(&ServerMessage::Answer { digest, answer }))).await?;
     }
 }
 
@@ -104,15 +107,20 @@ async fn a_byzantine_home_replica_cannot_omit_rows_or_block_a_statement() {
         let genesis = Genesis { name: "test".into(), parameters: Parameters::default(), members };
         let keys = TestCluster::from_genesis(genesis, Arc::new(Ed25519));
         for (id, listener) in (0..).zip(listeners) {
-            tokio::spawn(serve_queries(
-                keys.create_keyring(id),
-                (id == 0).then_some(fault),
-                listener,
-            ));
+            let (keyring, fault) = (keys.create_keyring(id), (id == 0).then_some(fault));
+            tokio::spawn(async move {
+                while let Ok((stream, _)) = listener.accept().await {
+                    tokio::spawn(serve_queries(keyring.clone(), fault, stream));
+                }
+            });
         }
         let cluster = Cluster::new(keys.genesis.clone()).unwrap();
-        let client =
-            Client::new(cluster, keys.create_signer("terminal", 0, 0), 0, ClientOptions::default());
+        let client = Client::new(
+            cluster,
+            keys.create_signer("terminal", 0, 0),
+            0,
+            ClientOptions { timeout: Some(Duration::from_secs(5)), ..ClientOptions::default() },
+        );
         let statement = client
             .export_statement(PageScope::Account(ACCOUNT), Period::Day(1), false)
             .await
