@@ -16,3 +16,4 @@ mod process;
 mod recovery;
 mod references;
 mod setup;
+mod whole_day;
