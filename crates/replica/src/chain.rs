@@ -8,8 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_learner::Learner;
 use wulan_mempool::LaneProgress;
 use wulan_types::{
-    Batch, Cut, DecisionInput, DecisionRecord, Digest, Epoch, EpochConfiguration, Genesis, Height,
-    Micros, Parameters, ProtocolRules, ReplicaId, SEQUENCE_BITS, Slot, Tip, get_incarnation,
+    BASE_RULES_VERSION, Batch, Cut, DecisionInput, DecisionRecord, Digest, Epoch,
+    EpochConfiguration, Genesis, Height, Micros, Parameters, ProtocolRules, ReplicaId,
+    RulesVersion, SEQUENCE_BITS, Slot, Tip, get_incarnation, get_quorum,
 };
 
 use crate::complaints::Complaints;
@@ -42,6 +43,10 @@ pub(crate) struct MemberState {
 }
 
 impl MemberState {
+    pub fn get_supported_rules_version(&self) -> RulesVersion {
+        self.advertised_rules_version.max(BASE_RULES_VERSION)
+    }
+
     /// Moves the executed position past every batch of the current incarnation.
     pub fn start_incarnation(&mut self) {
         let position =
@@ -118,6 +123,19 @@ impl ChainState {
 
     pub fn get_executed_tips(&self) -> Vec<Tip> {
         self.members.iter().map(|member| member.executed).collect()
+    }
+
+    /// Returns the version of an epoch that is decided now: `approved_version` once a quorum
+    /// has ordered its support.
+    pub fn select_rules_version(&self, approved_version: RulesVersion) -> RulesVersion {
+        let supporters = (self.members.iter())
+            .filter(|member| member.get_supported_rules_version() >= approved_version);
+        let active_version = self.configuration.rules_version;
+        if supporters.count() >= get_quorum(self.members.len()) {
+            active_version.max(approved_version)
+        } else {
+            active_version
+        }
     }
 
     pub fn get_lane_progress(&self) -> Vec<LaneProgress> {

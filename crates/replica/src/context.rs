@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use wulan_types::{
     Batch, BatchId, Committee, Digest, Environment, Epoch, Genesis, KeyHistory, Keyring,
-    MILLISECOND, Micros, Recipients, Record, Refusal, ReplicaId, SECOND, ServerMessage,
+    MILLISECOND, Micros, Recipients, Record, Refusal, ReplicaId, RulesVersion, SECOND,
+    ServerMessage,
 };
 
 use crate::job::Task;
@@ -173,6 +174,17 @@ impl Context {
 
     pub fn send_refusal(&mut self, connection: ConnectionId, digest: Digest, reason: Refusal) {
         self.send_reply(connection, ServerMessage::Refusal { digest, reason });
+    }
+
+    /// Returns whether this program executes `version`. If it does not, the replica stops.
+    pub fn require_rules_version(&mut self, version: RulesVersion) -> bool {
+        let supported_version = self.config.get_supported_rules_version();
+        if version > supported_version {
+            self.stop_replica(format!(
+                "the cluster has activated rules version {version}, and this program supports versions up to {supported_version}; install a newer release and start it on the same data directory"
+            ));
+        }
+        version <= supported_version
     }
 
     pub fn stop_replica(&mut self, reason: String) {

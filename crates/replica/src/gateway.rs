@@ -1,5 +1,6 @@
 //! Admits terminals' requests and answers them when their block is certified.
 
+mod query_plans;
 mod quotas;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -8,10 +8,9 @@ use wulan_types::{
     Recipients, Record, ReplicaId, Report, Request, ServerMessage,
 };
 
-use crate::{AdmissionState, Job, JobResult, PeerMessage, ReplicaConfig, ReplicaStatus};
-
-/// The driver's name for a terminal's connection.
-pub type ConnectionId = u64;
+use crate::{
+    AdmissionState, ConnectionId, Job, JobResult, PeerMessage, ReplicaConfig, ReplicaStatus,
+};
 
 /// What a replica needs besides its disk.
 pub struct Setup {

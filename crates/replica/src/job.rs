@@ -11,12 +11,13 @@ use wulan_types::{
     SnapshotCertificate, SnapshotManifest, Store,
 };
 
-use crate::custody::{CustodyResult, CustodyTask, RecentBlocks};
+use crate::custody::jobs::{CustodyResult, CustodyTask};
+use crate::custody::recent::RecentBlocks;
 use crate::executor::Executor;
 use crate::queries::{IncompleteReceipts, Read};
-use crate::snapshots::{LoadError, SnapshotDraft, load_snapshot};
+use crate::snapshot_chunks::{LoadError, SnapshotDraft, link_chunks, load_snapshot};
 use crate::transfer::{
-    DownloadedBlock, FillResult, find_missing_heights, link_chunks, read_response, store_blocks,
+    DownloadedBlock, FillResult, find_missing_heights, read_response, store_blocks,
 };
 use crate::{ConnectionId, TransferRequest, TransferResponse};
 
@@ -88,7 +89,12 @@ impl Job {
     /// Does the work. An error is a failed write, after which the replica must stop.
     pub fn run(self, store: &dyn Store) -> io::Result<JobResult> {
         Ok(JobResult(match self.0 {
-            Task::Read(read, keyring) => read.run_read(store, &keyring),
+            Task::Read(read, keyring) => {
+                let connection = read.connection;
+                read.run_read(store, &keyring).map_or_else(TaskResult::IncompleteRead, |message| {
+                    TaskResult::Read { connection, message }
+                })
+            }
             Task::Custody(task, keyring) => {
                 TaskResult::Custody(task.run_task(store, &keyring)?.into())
             }

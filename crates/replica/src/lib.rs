@@ -15,6 +15,7 @@ mod decision_requests;
 mod epochs;
 mod executor;
 mod gateway;
+mod health;
 mod host;
 mod idle;
 mod interface;
@@ -27,7 +28,9 @@ mod peers;
 mod queries;
 mod replica;
 mod slots;
+mod snapshot_chunks;
 mod snapshots;
+mod status;
 mod transfer;
 
 #[cfg(test)]
@@ -40,12 +43,15 @@ mod gateway_tests;
 mod ledger_time_tests;
 
 pub use config::ReplicaConfig;
-pub use interface::{Action, ConnectionId, Core, Event, Hooks, Setup};
+pub use interface::{Action, Core, Event, Hooks, Setup};
 pub use job::{Job, JobResult};
 pub use ledger_time::PendingJump;
 pub use message::*;
 pub use replica::Replica;
-pub use replica::health::{MemberHealth, Problem};
 pub use replica::recovery::Recovery;
-pub use replica::status::{MemberStatus, ReplicaStatus, Standing};
+pub use status::{MemberHealth, Problem};
+pub use status::{MemberStatus, ReplicaStatus, Standing};
 pub use wulan_mempool::AdmissionState;
+
+/// The driver's name for a terminal's connection.
+pub type ConnectionId = u64;

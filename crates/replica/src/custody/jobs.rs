@@ -9,7 +9,7 @@ use wulan_types::{BlockInventory, Digest, Height, Keyring, Payload, ReplicaId, S
 
 use super::queue::Duty;
 use super::recent::RecentBlocks;
-use super::spot_check::Sample;
+use super::sample::Sample;
 use super::state::Replacements;
 use crate::transfer::{FetchedPayload, MissingPayload};
 

@@ -3,9 +3,10 @@
 //! A replica fetches the payloads that it is to hold, acknowledges them in its lane, and checks
 //! other holders. Execution waits for none of this. See `docs/payload-custody.md`.
 
-mod jobs;
+pub(crate) mod jobs;
 mod queue;
-mod recent;
+pub(crate) mod recent;
+mod sample;
 mod spot_check;
 mod state;
 #[cfg(test)]
@@ -20,11 +21,9 @@ use wulan_types::{
     ReplicaId, Request, SECOND, hash_value,
 };
 
-pub(crate) use self::jobs::{CustodyResult, CustodyTask};
-use self::jobs::{Scan, ScanResult};
+use self::jobs::{CustodyResult, CustodyTask, Scan, ScanResult};
 use self::queue::{Duty, RepairQueue};
-pub(crate) use self::recent::RecentBlocks;
-use self::recent::SubmittedRequests;
+use self::recent::{RecentBlocks, SubmittedRequests};
 use self::spot_check::SpotChecker;
 pub(crate) use self::state::CustodyState;
 use self::state::Replacements;
@@ -207,7 +206,7 @@ impl Custody {
     ) {
         let is_query = |purpose: &&Purpose| matches!(purpose, Purpose::Query(_));
         if self.fetcher.list_tags().filter(is_query).count() >= MAX_WAITING_QUERIES {
-            return receipts.send_reply(context, &[], true);
+            return context.send_reply(receipts.connection, receipts.create_reply(&[], true));
         }
         let missing = receipts.take_missing_payloads();
         self.fetcher.start_fetch(
@@ -374,9 +373,10 @@ impl Custody {
                 }
                 run_task(context, CustodyTask::Store(duty, fetch.payloads));
             }
-            Purpose::Query(receipts) => {
-                receipts.send_reply(context, &fetch.payloads, fetch.has_timed_out)
-            }
+            Purpose::Query(receipts) => context.send_reply(
+                receipts.connection,
+                receipts.create_reply(&fetch.payloads, fetch.has_timed_out),
+            ),
             Purpose::SpotCheck(holder) => {
                 if self.spot_checker.finish_check(now, holder, fetch.payloads.is_empty()) {
                     tracing::warn!(

@@ -4,14 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_types::{
     Access, BlockCertificate, BlockInventory, BlockReceipts, CertifiedBlock, Digest, EntryPosition,
-    EntryProof, MAX_PAGE_ROWS, MAX_SERVER_MESSAGE_BYTES, QueryAnswer, Refusal, Remittance, Request,
-    ServerMessage, Store,
+    EntryProof, MAX_SERVER_MESSAGE_BYTES, QueryAnswer, Refusal, Remittance, Request, ServerMessage,
+    Store,
 };
 
-use super::ReadKind;
 use crate::ConnectionId;
-use crate::context::Context;
-use crate::gateway::GatewayInputs;
 use crate::transfer::{FetchedPayload, MissingPayload};
 
 /// An answer ends after the block that reaches this many entries. Reading a block hashes all its
@@ -23,25 +20,9 @@ const MAX_ANSWER_BLOCKS: usize = 128;
 /// and for the certificates.
 const MAX_PROOF_BYTES: usize = MAX_SERVER_MESSAGE_BYTES / 4;
 
-pub(super) fn plan_receipts(
-    inputs: &GatewayInputs,
-    access: Access,
-    positions: &[EntryPosition],
-) -> Result<ReadKind, Refusal> {
-    if !(1..=MAX_PAGE_ROWS as usize).contains(&positions.len()) {
-        return Err(Refusal::Malformed);
-    }
-    let is_certified = |position: &EntryPosition| position.height <= inputs.certified_height;
-    let positions: BTreeSet<_> = positions.iter().copied().filter(is_certified).collect();
-    if positions.is_empty() {
-        return Err(Refusal::Undecided);
-    }
-    Ok(ReadKind::Receipts { access, positions: positions.into_iter().collect() })
-}
-
 /// The answer to a `Receipts` query, while other replicas may have some of its remittances.
 pub(crate) struct IncompleteReceipts {
-    connection: ConnectionId,
+    pub connection: ConnectionId,
     digest: Digest,
     blocks: Vec<(BlockCertificate, Vec<EntryProof>)>,
     /// By request digest.
@@ -128,11 +109,7 @@ impl IncompleteReceipts {
 
     /// Returns the receipts that have their remittance, or a refusal if none has. `is_busy` means
     /// that not every holder was asked.
-    pub(super) fn create_reply(
-        mut self,
-        fetched: &[FetchedPayload],
-        is_busy: bool,
-    ) -> ServerMessage {
+    pub fn create_reply(mut self, fetched: &[FetchedPayload], is_busy: bool) -> ServerMessage {
         let requests = fetched.iter().flat_map(|item| item.payload.get_single_requests());
         self.remittances.extend(requests.map(copy_remittance));
         let (digest, mut answer, mut byte_count) = (self.digest, Vec::new(), 0);
@@ -156,9 +133,5 @@ impl IncompleteReceipts {
             };
         }
         ServerMessage::Answer { digest, answer: QueryAnswer::Receipts(answer) }
-    }
-
-    pub fn send_reply(self, context: &mut Context, fetched: &[FetchedPayload], is_busy: bool) {
-        context.send_reply(self.connection, self.create_reply(fetched, is_busy));
     }
 }

@@ -6,18 +6,13 @@
 use wulan_ledger::CheckpointKey;
 use wulan_types::{
     Height, Keyring, MAX_PAGE_ROWS, Micros, PageScope, Period, Posting, QueryAnswer, Refusal,
-    SECOND, Signed, StatementProgress, StatementSummary, Store,
+    Signed, StatementProgress, StatementSummary, Store,
 };
-
-use crate::context::Context;
-use crate::gateway::GatewayInputs;
 
 /// Bounds the time of one query. A full page costs 1.
 const READ_BUDGET: usize = 64;
 /// A page that is not full has run into the store's time limit, and took about this many times as long.
 const SHORT_PAGE_COST: usize = 16;
-/// A period that ends at most this long after the replica's clock is refused as `Undecided`.
-const CLOCK_TOLERANCE: Micros = 2 * SECOND;
 
 pub(crate) enum SummaryRead {
     Start {
@@ -36,51 +31,6 @@ pub(crate) enum SummaryRead {
 pub(crate) enum Bounds {
     Heights(Height, Height),
     Times { from: Micros, until: Micros, certified_height: Height },
-}
-
-pub(super) fn plan_summary(
-    context: &Context,
-    inputs: &GatewayInputs,
-    scope: PageScope,
-    period: Period,
-    progress: Option<&Signed<StatementProgress>>,
-) -> Result<SummaryRead, Refusal> {
-    if let Some(progress) = progress {
-        let summary = &progress.value.summary;
-        return if (summary.scope, summary.period) != (scope, period) {
-            Err(Refusal::Malformed)
-        } else if progress.value.next.height > inputs.certified_height {
-            Err(Refusal::Undecided)
-        } else {
-            Ok(SummaryRead::Continue(progress.clone().into()))
-        };
-    }
-    let ledger = inputs.ledger.view_committed();
-    let (balance, key) = ledger
-        .find_balance(scope)
-        .zip(inputs.ledger.find_checkpoint_key(scope))
-        .ok_or(Refusal::UnknownAccount)?;
-    let bounds = match period {
-        Period::Day(day) => {
-            let previous_day = day.checked_sub(1).ok_or(Refusal::Malformed)?;
-            let find_end = |day| super::find_certified_day_end(inputs, day);
-            Bounds::Heights(find_end(previous_day)?, find_end(day)?)
-        }
-        Period::Time { from, until } if from > until => return Err(Refusal::Malformed),
-        Period::Time { until, .. } if until > context.get_unix_time() + CLOCK_TOLERANCE => {
-            return Err(Refusal::PeriodOpen);
-        }
-        Period::Time { from, until } => {
-            Bounds::Times { from, until, certified_height: inputs.certified_height }
-        }
-    };
-    Ok(SummaryRead::Start {
-        scope,
-        period,
-        bounds,
-        key,
-        committed: (inputs.committed_height, balance),
-    })
 }
 
 /// Returns the height of the last block whose ledger time is less than `time`, or zero.

@@ -15,7 +15,7 @@ use crate::job::TaskResult;
 use crate::ledger_time::MAX_CLOCK_STEP;
 use crate::membership::HANDSHAKE_INTERVAL;
 use crate::replica::PEER_DEMAND_INTERVAL;
-use crate::snapshots::LoadError;
+use crate::snapshot_chunks::LoadError;
 use crate::transfer::MemorySources;
 use crate::{Action, ConnectionId, Event, HandshakeAnswer, PeerMessage, Replica, TransferResponse};
 

@@ -4,12 +4,10 @@
 //! order in which they run.
 
 mod dispatch;
-pub(crate) mod health;
 mod key_changes;
 mod pipeline;
 pub(crate) mod recovery;
-mod rules_version;
-pub(crate) mod status;
+mod status;
 mod timers;
 pub(crate) mod upgrade;
 
@@ -30,10 +28,10 @@ use crate::custody::Custody;
 use crate::epochs::Epochs;
 use crate::executor::Executor;
 use crate::gateway::Gateway;
+use crate::health::{HealthMonitor, is_silent};
 use crate::idle::{Activity, IdleDetector};
 use crate::membership::Membership;
 use crate::peers::{IDLE_PROGRESS_INTERVAL, PROGRESS_INTERVAL};
-use crate::replica::health::HealthMonitor;
 use crate::replica::upgrade::Upgrade;
 use crate::snapshots::Snapshots;
 use crate::transfer::{Downloader, HistoryFill, SnapshotFetch, TransferServer};
@@ -275,6 +273,17 @@ impl Replica {
         }
     }
 
+    /// Orders the own supported version until the replicated state has it.
+    fn advertise_rules_version(&mut self) {
+        let (context, state) = (&self.context, &self.executor.state);
+        let version = context.config.get_supported_rules_version();
+        if state.get_member(context.keyring.own_id).get_supported_rules_version() != version
+            && self.advertisement_limit.try_pass(context.now, SECOND)
+        {
+            self.mempool.submit_control(context.now, Control::SupportedRules(version));
+        }
+    }
+
     fn send_progress(&mut self) {
         let (now, height) = (self.context.now, self.certifier.certified_height);
         if height != self.claimed_height || !self.idle.is_idle() {
@@ -341,8 +350,9 @@ impl Replica {
     fn check_activity(&mut self) {
         let (context, state) = (&self.context, &self.executor.state);
         let (committee, height) = (context.get_committee(), self.certifier.certified_height);
-        let heard_ids = || committee.get_ids().filter(|&id| !self.is_silent(context.now, id));
+        let heard_ids = || committee.get_ids().filter(|&id| !is_silent(context, context.now, id));
         let own_position = state.get_member(context.keyring.own_id).executed.position;
+        let inputs = self.create_health_inputs();
         let activity = Activity {
             // An active replica always has a heartbeat under way, so only a late one counts.
             has_pending_work: self.gateway.get_pending_count() > 0
@@ -351,11 +361,11 @@ impl Replica {
                         || self.mempool.get_own_tip().position > own_position
                         || context.peers.count_claims_above(height) >= committee.get_weak_quorum()
                 } else {
-                    self.has_stalled_lane(context.now)
+                    self.health.has_stalled_lane(&inputs, context.now)
                 },
             needs_time: !self.is_serving()
                 || state.custody.needs_review()
-                || heard_ids().any(|id| self.get_claim(id).standing != Standing::Voting)
+                || heard_ids().any(|id| inputs.get_claim(id).standing != Standing::Voting)
                 || state.members.iter().any(|member| member.closed_until > state.ledger_time)
                 || state.clocks.find_pending_jump(state.ledger_time).is_some(),
             silent_member_count: committee.get_size() - heard_ids().count(),

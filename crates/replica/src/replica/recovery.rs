@@ -6,7 +6,7 @@ use wulan_types::{Block, Micros, Record, SnapshotCertificate, Store};
 
 use crate::executor::Executor;
 use crate::replica::upgrade::Upgrade;
-use crate::snapshots::{LoadError, load_snapshot};
+use crate::snapshot_chunks::{LoadError, load_snapshot};
 use crate::{Action, Replica, Setup};
 
 /// A replica that is replaying its log. It sends and writes nothing.

@@ -9,6 +9,7 @@ use wulan_types::{
     ReplicaId, ReplicaSet, SECOND, Signable, compute_summary_digest,
 };
 
+use super::block::{BatchState, DownloadedBlock};
 use super::requests::Requests;
 use super::{MAX_BACKGROUND_BYTES, MAX_ITEM_COUNT};
 use crate::context::Context;
@@ -28,45 +29,6 @@ const SHORT_HEDGING_MARGIN: Micros = 20 * MILLISECOND;
 const SHORT_METADATA_COUNT: usize = 8;
 /// Both the time without a certificate before ancestors are requested, and the time between requests.
 const ANCESTOR_INTERVAL: Micros = SECOND;
-
-#[derive(Clone)]
-enum BatchState {
-    /// The mempool held it when the metadata arrived.
-    Skipped,
-    Missing,
-    Requested,
-    Received(Arc<Batch>),
-}
-
-/// Verified metadata, with the batches that have arrived.
-pub(crate) struct DownloadedBlock {
-    pub metadata: BlockMetadata,
-    pub source: ReplicaId,
-    /// One for each of the batches of the block.
-    states: Vec<BatchState>,
-}
-
-impl DownloadedBlock {
-    pub fn is_complete(&self) -> bool {
-        self.states
-            .iter()
-            .all(|state| matches!(state, BatchState::Skipped | BatchState::Received(_)))
-    }
-
-    pub fn list_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
-        self.states.iter().filter_map(|state| {
-            if let BatchState::Received(batch) = state { Some(batch) } else { None }
-        })
-    }
-
-    /// Fetches the skipped batches too: the mempool has dropped them.
-    pub fn require_all_batches(&mut self) {
-        self.states
-            .iter_mut()
-            .filter(|state| matches!(state, BatchState::Skipped))
-            .for_each(|state| *state = BatchState::Missing);
-    }
-}
 
 #[derive(Clone)]
 enum Tag {

@@ -1,24 +1,27 @@
 //! State transfer: serving and fetching certified blocks, their payloads, and snapshots.
 
+mod block;
 mod chunks;
 mod download;
 #[cfg(test)]
 mod download_tests;
 mod history;
+mod missing_payload;
 mod payloads;
 mod requests;
+mod responses;
 mod server;
 mod snapshot;
 
-pub(crate) use download::{DownloadedBlock, Downloader};
-pub(crate) use history::{
-    FillResult, HistoryFill, find_missing_heights, rebuild_block, store_blocks,
-};
-pub(crate) use payloads::{
-    FetchPolicy, FetchedPayload, FinishedFetch, MissingPayload, PayloadFetcher,
-};
-pub(crate) use server::{MemorySources, TransferServer, read_response};
-pub(crate) use snapshot::{SnapshotFetch, link_chunks};
+pub(crate) use block::DownloadedBlock;
+pub(crate) use block::{FillResult, find_missing_heights, rebuild_block, store_blocks};
+pub(crate) use download::Downloader;
+pub(crate) use history::HistoryFill;
+pub(crate) use missing_payload::{FetchedPayload, MissingPayload};
+pub(crate) use payloads::{FetchPolicy, FinishedFetch, PayloadFetcher};
+pub(crate) use responses::read_response;
+pub(crate) use server::{MemorySources, TransferServer};
+pub(crate) use snapshot::SnapshotFetch;
 
 /// The most blocks, and batches, in one request.
 const MAX_ITEM_COUNT: usize = 64;

@@ -4,36 +4,23 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, Block, BlockCertificate, CertifiedBlock, Height, Payload, RateLimiter, ReplicaId,
-    SnapshotCertificate, Store, compute_cost,
+    CertifiedBlock, Height, RateLimiter, ReplicaId, SnapshotCertificate, compute_cost,
 };
 
-use super::{MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};
+use super::MAX_ITEM_COUNT;
+use super::responses::{METADATA_BYTES, create_metadata};
 use crate::certifier::Certifier;
 use crate::context::Context;
-use crate::custody::RecentBlocks;
+use crate::custody::recent::RecentBlocks;
 use crate::job::Task;
-use crate::{
-    BlockMetadata, BlockResults, PayloadKey, PeerMessage, TransferRequest, TransferResponse,
-};
+use crate::{BlockMetadata, PeerMessage, TransferRequest, TransferResponse};
 
 /// The most reads at a time for one peer.
 const MAX_JOB_COUNT: usize = 4;
-/// A response ends once this many bytes have been read for it.
-const READ_BYTE_LIMIT: usize = 3 * 1024 * 1024;
 /// What a request costs its quota besides the bytes read.
 const REQUEST_COST_BYTES: usize = 32 * 1024;
-/// What the metadata of a block costs for each entry, and for the rest. Finding and decoding a block takes as
-/// long as serving this many bytes of batches.
-const ENTRY_BYTES: usize = 100;
-const METADATA_BYTES: usize = 16 * 1024;
 /// The same for a block in memory.
 const RECENT_METADATA_BYTES: usize = 4 * 1024;
-/// What it costs to find a batch on the disk, and to pass over one request of a batch in memory.
-const BATCH_LOOKUP_BYTES: usize = 4 * 1024;
-const SKIPPED_REQUEST_BYTES: usize = 8;
-/// A piece costs at least this fraction of its chunk, all of which is read to verify the checksum.
-const CHUNK_READ_DIVISOR: usize = 4;
 
 /// What is served without the disk.
 pub(crate) struct MemorySources<'a> {
@@ -131,125 +118,5 @@ impl TransferServer {
         quota.job_count = quota.job_count.saturating_sub(1);
         self.charge_request(context, peer, byte_count);
         context.send_to_peer(peer, PeerMessage::TransferResponse { id, response });
-    }
-}
-
-fn create_metadata(
-    block: &Block,
-    certificate: BlockCertificate,
-    with_results: bool,
-) -> BlockMetadata {
-    let results = with_results.then(|| BlockResults {
-        outcomes: block
-            .entries
-            .iter()
-            .map(|entry| (get_digest_prefix(&entry.request_digest), entry.outcome))
-            .collect(),
-        decision: block.decision.clone(),
-    });
-    BlockMetadata {
-        certificate,
-        cut: block.cut.clone(),
-        batches: block.batches.clone(),
-        net_positions: block.net_positions.clone(),
-        results,
-    }
-}
-
-/// Reads items, each with its size, until one is unavailable or a limit is reached.
-fn read_prefix<K, T>(
-    keys: impl Iterator<Item = K>,
-    read_item: impl Fn(K) -> Option<(T, usize)>,
-) -> (Vec<T>, usize) {
-    let (mut items, mut byte_count) = (Vec::new(), 0);
-    for (item, size) in keys.map_while(read_item) {
-        items.push(item);
-        byte_count += size;
-        if byte_count >= READ_BYTE_LIMIT {
-            break;
-        }
-    }
-    (items, byte_count)
-}
-
-/// Returns the payload if this replica holds its batch in full, and the bytes read.
-fn read_payload(
-    store: &dyn Store,
-    recent_blocks: &RecentBlocks,
-    key: &PayloadKey,
-) -> (Option<Payload>, usize) {
-    let select_payload = |batch: Arc<Batch>| {
-        if key.request_indexes.is_empty() {
-            return Payload::Batch(batch);
-        }
-        Payload::Requests(batch.select_requests(&key.request_indexes))
-    };
-    if let Some(batch) = recent_blocks.find_full_batch(key.height, &key.batch) {
-        let (request_count, payload) = (batch.requests.len(), select_payload(batch));
-        let byte_count = payload.count_bytes().max(SKIPPED_REQUEST_BYTES * request_count);
-        return (Some(payload), byte_count);
-    }
-    let batch = store.read_batch(key.height, &key.batch);
-    let byte_count = BATCH_LOOKUP_BYTES + batch.as_ref().map_or(0, |batch| batch.get_bytes().len());
-    (batch.filter(|batch| batch.is_full()).map(select_payload), byte_count)
-}
-
-/// Returns the response to `request`, and the bytes read for it.
-pub(crate) fn read_response(
-    store: &dyn Store,
-    recent_blocks: &RecentBlocks,
-    peer: ReplicaId,
-    request: TransferRequest,
-) -> (TransferResponse, usize) {
-    match request {
-        TransferRequest::Metadata { first_height, count, with_results } => {
-            let (metadata_list, byte_count) = read_prefix(
-                (first_height..first_height.saturating_add(count.into())).take(MAX_ITEM_COUNT),
-                |height| {
-                    let (block, certificate) = store.read_block(height)?;
-                    Some((
-                        create_metadata(&block, certificate, with_results),
-                        METADATA_BYTES + ENTRY_BYTES * block.entries.len(),
-                    ))
-                },
-            );
-            (TransferResponse::Metadata(metadata_list), byte_count)
-        }
-        TransferRequest::Batches(ids) => {
-            let (batches, byte_count) =
-                read_prefix(ids.into_iter().take(MAX_ITEM_COUNT), |(height, id)| {
-                    let batch = store.read_batch(height, &id)?;
-                    let size = batch.get_bytes().len();
-                    let is_compact = batch.get_assigned_form(peer) < batch.get_form();
-                    Some((
-                        if is_compact { batch.create_compact_form()?.into() } else { batch },
-                        size,
-                    ))
-                });
-            (TransferResponse::Batches(batches), byte_count)
-        }
-        TransferRequest::Payloads(keys) => {
-            let read_item = |key| Some(read_payload(store, recent_blocks, key));
-            let (payloads, byte_count) =
-                read_prefix(keys.iter().take(MAX_PAYLOAD_COUNT), read_item);
-            (TransferResponse::Payloads(payloads), byte_count)
-        }
-        TransferRequest::Chunk { height, index, offset, max_bytes } => {
-            store.lease_snapshot(peer, height);
-            store.read_chunk(height, index).map_or((TransferResponse::Unavailable, 0), |chunk| {
-                let rest = chunk.get(offset as usize..).unwrap_or_default();
-                let piece = &rest[..rest.len().min(max_bytes as usize)];
-                (
-                    TransferResponse::Chunk(piece.to_vec()),
-                    piece.len().max(chunk.len() / CHUNK_READ_DIVISOR),
-                )
-            })
-        }
-        TransferRequest::SnapshotLease { height } if store.lease_snapshot(peer, height) => {
-            (TransferResponse::SnapshotLease, 0)
-        }
-        TransferRequest::Ancestors { .. }
-        | TransferRequest::SnapshotLease { .. }
-        | TransferRequest::SnapshotCertificate => (TransferResponse::Unavailable, 0),
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use wulan_types::{
     Digest, Height, MILLISECOND, Micros, ReplicaId, SECOND, Signable, SnapshotCertificate,
-    SnapshotManifest, Store,
 };
 
 use super::chunks::{ChunkDownload, Piece};
@@ -60,15 +59,6 @@ impl Fetch {
         });
         holders.count() >= context.get_committee().get_weak_quorum()
     }
-}
-
-/// Adds the chunks that other stored snapshots have to the one of `manifest`. Returns the rest.
-pub(crate) fn link_chunks(store: &dyn Store, manifest: &SnapshotManifest) -> BTreeSet<u32> {
-    let chunks = (0..).zip(&manifest.chunk_digests);
-    chunks
-        .filter(|&(index, digest)| !store.link_chunk(manifest.height, index, digest))
-        .map(|(index, _)| index)
-        .collect()
 }
 
 #[derive(Default)]

@@ -19,7 +19,7 @@ use wulan_types::{
 use crate::certifier::{Certifier, SignatureCollector};
 use crate::chain::ChainState;
 use crate::context::Context;
-use crate::replica::health::HealthMonitor;
+use crate::health::HealthMonitor;
 use crate::replica::pipeline::{BLOCKS_PER_POLL, MAX_UNSYNCED_RECORDS};
 use crate::transfer::{Downloader, rebuild_block};
 use crate::{HeightSignature, PeerMessage, Replica, UpgradeStatus, Version1Log};

@@ -1,0 +1,294 @@
+//! Authorises a query, and answers it from memory or plans its read.
+
+use std::collections::BTreeSet;
+use wulan_types::{
+    Access, Day, Digest, EntryPosition, Height, MAX_PAGE_ROWS, MAX_STATUS_TRANSFERS, Micros,
+    PageScope, Period, Query, QueryAnswer, QueryKind, ReferenceStatus, ReferencedTransfer, Refusal,
+    ReplicaId, RequestId, SECOND, ServerMessage, Signed, StatementProgress,
+};
+
+use crate::ConnectionId;
+use crate::context::Context;
+use crate::gateway::{Gateway, GatewayInputs};
+use crate::queries::statements::{Bounds, SummaryRead};
+use crate::queries::{
+    Read, ReadKind, create_positions_answer, create_receipt_answer, find_receipt,
+};
+
+/// A period that ends at most this long after the replica's clock is refused as `Undecided`.
+const CLOCK_TOLERANCE: Micros = 2 * SECOND;
+/// How far a query's creation time may be from the replica's clock.
+const QUERY_VALIDITY: Micros = 60 * SECOND;
+
+/// How a query gets its answer.
+enum Plan {
+    Answer(QueryAnswer),
+    Read(ReadKind),
+}
+
+impl Gateway {
+    /// Answers a verified query from memory, or starts its read.
+    pub fn handle_query(
+        &mut self,
+        context: &mut Context,
+        inputs: &GatewayInputs,
+        connection: ConnectionId,
+        digest: Digest,
+        query: &Query,
+    ) {
+        let result =
+            self.plan_query(context, inputs, connection, query).and_then(|plan| match plan {
+                Plan::Answer(answer) => {
+                    context.send_reply(connection, ServerMessage::Answer { digest, answer });
+                    Ok(())
+                }
+                Plan::Read(kind) => self.start_read(context, Read { connection, digest, kind }),
+            });
+        if let Err(reason) = result {
+            context.send_refusal(connection, digest, reason);
+        }
+    }
+
+    fn answer_from_memory(&self, kind: &ReadKind) -> Option<QueryAnswer> {
+        match *kind {
+            ReadKind::Receipt { height, id, .. } => {
+                find_receipt(self.find_recent_block(height)?, &id).map(QueryAnswer::Receipt)
+            }
+            ReadKind::ReceiptAt(EntryPosition { height, index }) => {
+                create_receipt_answer(self.find_recent_block(height)?, index)
+            }
+            ReadKind::NetPositions { height, only_bank } => {
+                Some(create_positions_answer(&self.find_recent_block(height)?.block, only_bank))
+            }
+            ReadKind::Search { .. }
+            | ReadKind::Page { .. }
+            | ReadKind::Receipts { .. }
+            | ReadKind::ClosedDay(_)
+            | ReadKind::Summary(_)
+            | ReadKind::Filtered { .. } => None,
+        }
+    }
+
+    fn plan_query(
+        &mut self,
+        context: &Context,
+        inputs: &GatewayInputs,
+        connection: ConnectionId,
+        query: &Query,
+    ) -> Result<Plan, Refusal> {
+        if !inputs.is_serving {
+            return Err(Refusal::NotReady);
+        }
+        let access = inputs.ledger.get_access(&query.terminal).ok_or(Refusal::UnknownTerminal)?;
+        let (bank, has_all_accounts) = (access.bank, access.permissions.has_all_accounts());
+        let unix_time = context.get_unix_time();
+        if query.created_at.abs_diff(unix_time) > QUERY_VALIDITY {
+            return Err(if query.created_at > unix_time {
+                Refusal::TooEarly
+            } else {
+                Refusal::TooOld
+            });
+        }
+        self.charge_query(context, connection, bank, query)?;
+        let plan_page = |scope, start, row_limit: u32| {
+            Ok(ReadKind::Page { scope, start, row_limit: row_limit.clamp(1, MAX_PAGE_ROWS) })
+        };
+        let filter_lookup = |lookup| ReadKind::Filtered { access, lookup: Box::new(lookup) };
+        let kind = match query.kind {
+            // A bank that signed with a key that was never enrolled needs proof that nothing executed.
+            QueryKind::Lookup { id }
+                if (has_all_accounts || id.terminal == query.terminal)
+                    && inputs.ledger.get_owner(&id.terminal).is_none_or(|owner| owner == bank) =>
+            {
+                self.plan_lookup(context, inputs, id)
+            }
+            // One refusal stands for every other case, so it reveals nothing of the id.
+            QueryKind::Lookup { id } => (self.plan_lookup(context, inputs, id))
+                .map(filter_lookup)
+                .or(Err(Refusal::NotAuthorized)),
+            QueryKind::KeyChanges { known_count } => {
+                let changes = context.key_history.list_changes_after(known_count);
+                return Ok(Plan::Answer(QueryAnswer::KeyChanges(changes)));
+            }
+            QueryKind::Receipts { ref positions } => plan_receipts(inputs, access, positions),
+            QueryKind::Statement { account, start, row_limit }
+                if access.can_read_account(account) =>
+            {
+                if !inputs.ledger.has_account(account) {
+                    return Err(Refusal::UnknownAccount);
+                }
+                plan_page(PageScope::Account(account), start, row_limit)
+            }
+            QueryKind::Feed { bank: feed_bank, start, row_limit }
+                if access.can_read_scope(PageScope::Bank(feed_bank)) =>
+            {
+                plan_page(PageScope::Bank(bank), start, row_limit)
+            }
+            QueryKind::StatementSummary { scope, period, ref progress }
+                if access.can_read_scope(scope) =>
+            {
+                plan_summary(context, inputs, scope, period, progress.as_deref())
+                    .map(ReadKind::Summary)
+            }
+            QueryKind::ClosedDay { day: 0 } => Err(Refusal::Malformed),
+            QueryKind::ClosedDay { day } if access.is_admin => {
+                find_certified_day_end(inputs, day).map(ReadKind::ClosedDay)
+            }
+            QueryKind::Table { table, start } if access.is_admin => {
+                let page = inputs.ledger.view_committed().list_rows(table, bank, start);
+                return Ok(Plan::Answer(QueryAnswer::Table(page)));
+            }
+            QueryKind::NetPositions { .. } if !has_all_accounts => Err(Refusal::NotAuthorized),
+            QueryKind::NetPositions { height: Some(height) }
+                if height > inputs.certified_height =>
+            {
+                Err(Refusal::TooEarly)
+            }
+            QueryKind::NetPositions { height } => {
+                // An admin key belongs to a member, whose replica holds every block anyway.
+                let only_bank = (!access.is_admin).then_some(bank);
+                Ok(ReadKind::NetPositions {
+                    height: height.unwrap_or(inputs.certified_height),
+                    only_bank,
+                })
+            }
+            QueryKind::Reference { bank: payer_bank, ref reference } if payer_bank == bank => {
+                let height = inputs.certified_height;
+                match inputs.ledger.find_reference(bank, reference) {
+                    Some(position) if position.height > height => Err(Refusal::Undecided),
+                    Some(position) if has_all_accounts => Ok(ReadKind::ReceiptAt(position)),
+                    Some(position) => Ok(filter_lookup(ReadKind::ReceiptAt(position))),
+                    None => return Ok(Plan::Answer(QueryAnswer::UnusedReference { height })),
+                }
+            }
+            QueryKind::ReferenceStatuses { ref transfers }
+                if transfers.iter().all(|transfer| access.can_read_account(transfer.from)) =>
+            {
+                return list_reference_statuses(inputs, bank, transfers).map(Plan::Answer);
+            }
+            QueryKind::Statement { .. }
+            | QueryKind::Feed { .. }
+            | QueryKind::StatementSummary { .. }
+            | QueryKind::ClosedDay { .. }
+            | QueryKind::Table { .. }
+            | QueryKind::Reference { .. }
+            | QueryKind::ReferenceStatuses { .. } => Err(Refusal::NotAuthorized),
+        }?;
+        Ok(self.answer_from_memory(&kind).map_or(Plan::Read(kind), Plan::Answer))
+    }
+
+    fn plan_lookup(
+        &self,
+        context: &Context,
+        inputs: &GatewayInputs,
+        id: RequestId,
+    ) -> Result<ReadKind, Refusal> {
+        let window = context.genesis.parameters.get_validity_window(id.created_at);
+        let certified_time =
+            self.get_recent_blocks().back().map_or(0, |block| block.certificate.header.ledger_time);
+        match inputs.ledger.find_execution(&id) {
+            Some(height) if height <= inputs.certified_height => {
+                Ok(ReadKind::Receipt { height, id, is_query: true })
+            }
+            None if certified_time > *window.end() => Ok(ReadKind::Search { id, window }),
+            _ => Err(Refusal::Undecided),
+        }
+    }
+}
+
+/// The ledger also holds blocks that are not certified, and those may still be undone.
+fn list_reference_statuses(
+    inputs: &GatewayInputs,
+    bank: ReplicaId,
+    transfers: &[ReferencedTransfer],
+) -> Result<QueryAnswer, Refusal> {
+    if transfers.len() > MAX_STATUS_TRANSFERS {
+        return Err(Refusal::Malformed);
+    }
+    let height = inputs.certified_height;
+    let window_us = inputs.ledger.get_reference_limits(bank).ok_or(Refusal::Malformed)?.window_us;
+    let statuses =
+        transfers.iter().map(|transfer| match inputs.ledger.get_reference_status(transfer) {
+            ReferenceStatus::Settled(position) | ReferenceStatus::Conflict(position)
+                if position.height > height =>
+            {
+                Err(Refusal::Undecided)
+            }
+            status => Ok(status),
+        });
+    Ok(QueryAnswer::ReferenceStatuses {
+        height,
+        window_us,
+        statuses: statuses.collect::<Result<_, _>>()?,
+    })
+}
+
+/// Returns the height of the last block of `day`.
+fn find_certified_day_end(inputs: &GatewayInputs, day: Day) -> Result<Height, Refusal> {
+    match inputs.ledger.view_committed().find_day_end(day) {
+        Some(height) if height <= inputs.certified_height => Ok(height),
+        _ if day <= inputs.ledger.count_closed_days() => Err(Refusal::Undecided),
+        _ => Err(Refusal::PeriodOpen),
+    }
+}
+
+fn plan_receipts(
+    inputs: &GatewayInputs,
+    access: Access,
+    positions: &[EntryPosition],
+) -> Result<ReadKind, Refusal> {
+    if !(1..=MAX_PAGE_ROWS as usize).contains(&positions.len()) {
+        return Err(Refusal::Malformed);
+    }
+    let is_certified = |position: &EntryPosition| position.height <= inputs.certified_height;
+    let positions: BTreeSet<_> = positions.iter().copied().filter(is_certified).collect();
+    if positions.is_empty() {
+        return Err(Refusal::Undecided);
+    }
+    Ok(ReadKind::Receipts { access, positions: positions.into_iter().collect() })
+}
+
+fn plan_summary(
+    context: &Context,
+    inputs: &GatewayInputs,
+    scope: PageScope,
+    period: Period,
+    progress: Option<&Signed<StatementProgress>>,
+) -> Result<SummaryRead, Refusal> {
+    if let Some(progress) = progress {
+        let summary = &progress.value.summary;
+        return if (summary.scope, summary.period) != (scope, period) {
+            Err(Refusal::Malformed)
+        } else if progress.value.next.height > inputs.certified_height {
+            Err(Refusal::Undecided)
+        } else {
+            Ok(SummaryRead::Continue(progress.clone().into()))
+        };
+    }
+    let ledger = inputs.ledger.view_committed();
+    let (balance, key) = ledger
+        .find_balance(scope)
+        .zip(inputs.ledger.find_checkpoint_key(scope))
+        .ok_or(Refusal::UnknownAccount)?;
+    let bounds = match period {
+        Period::Day(day) => {
+            let previous_day = day.checked_sub(1).ok_or(Refusal::Malformed)?;
+            let find_end = |day| find_certified_day_end(inputs, day);
+            Bounds::Heights(find_end(previous_day)?, find_end(day)?)
+        }
+        Period::Time { from, until } if from > until => return Err(Refusal::Malformed),
+        Period::Time { until, .. } if until > context.get_unix_time() + CLOCK_TOLERANCE => {
+            return Err(Refusal::PeriodOpen);
+        }
+        Period::Time { from, until } => {
+            Bounds::Times { from, until, certified_height: inputs.certified_height }
+        }
+    };
+    Ok(SummaryRead::Start {
+        scope,
+        period,
+        bounds,
+        key,
+        committed: (inputs.committed_height, balance),
+    })
+}

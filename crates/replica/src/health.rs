@@ -1,0 +1,216 @@
+//! Decides whether requests settle at this replica, and why not, and which members count as faulty.
+//!
+//! Every lane seals heartbeats, which take the path of a request. So an idle cluster is tested too,
+//! twice a minute.
+//! Nothing here affects agreement, and members' claims about themselves are taken on trust.
+
+use wulan_types::{Height, Micros, ReplicaId, SECOND, Tip};
+
+use crate::certifier::Certifier;
+use crate::chain::ChainState;
+use crate::context::Context;
+use crate::idle::IdleDetector;
+use crate::ledger_time::MAX_CLOCK_STEP;
+use crate::{MemberHealth, Problem, Progress, Standing};
+
+/// Blocks, and every lane, normally advance ten times a second.
+const STALL_TIMEOUT: Micros = 3 * SECOND;
+/// A live peer sends every 50 ms, and an idle one every 600 ms.
+const MAX_SILENCE: Micros = 2 * SECOND;
+/// Two seconds at the shortest block interval.
+const MAX_LAG_BLOCKS: Height = 1_000;
+
+/// What the monitor reads of the other parts of a replica.
+pub(crate) struct HealthInputs<'a> {
+    pub context: &'a Context,
+    pub state: &'a ChainState,
+    pub certifier: &'a Certifier,
+    pub idle: &'a IdleDetector,
+    pub own_claim: Progress,
+    pub is_upgrading: bool,
+    pub has_pending_requests: bool,
+}
+
+impl HealthInputs<'_> {
+    /// Returns what member `id` last said about itself.
+    pub fn get_claim(&self, id: ReplicaId) -> Progress {
+        let is_own = id == self.context.keyring.own_id;
+        if is_own { self.own_claim } else { self.context.peers.get_peer(id).progress }
+    }
+}
+
+/// When one member last made each kind of progress.
+#[derive(Clone, Copy, Default)]
+struct MemberProgress {
+    lane_position: Option<u64>,
+    /// Whether the lane has advanced since this process started.
+    has_lane_advanced: bool,
+    lane_advanced_at: Micros,
+    /// When the lane last had a quorum's ack, or could not be expected to.
+    acknowledged_at: Micros,
+    height: Height,
+    height_raised_at: Micros,
+}
+
+#[derive(Default)]
+pub(crate) struct HealthMonitor {
+    members: Vec<MemberProgress>,
+    /// Unix time minus monotonic time, when the own clock last agreed with ledger time.
+    agreed_clock_offset_us: Option<i64>,
+    idle_at: Micros,
+}
+
+impl HealthMonitor {
+    pub fn new(replica_count: usize) -> Self {
+        Self {
+            members: vec![MemberProgress::default(); replica_count],
+            agreed_clock_offset_us: None,
+            idle_at: 0,
+        }
+    }
+
+    /// Samples the progress of every member.
+    pub fn observe_members(&mut self, inputs: &HealthInputs, certified_tips: &[Tip]) {
+        let now = inputs.context.now;
+        if inputs.context.get_unix_time().abs_diff(inputs.state.ledger_time) < STALL_TIMEOUT {
+            self.agreed_clock_offset_us = Some(inputs.context.environment.clock_offset_us);
+        }
+        if inputs.idle.is_idle() {
+            self.idle_at = now;
+        }
+        let committee = inputs.context.get_committee();
+        let is_active = |id| {
+            let claim = inputs.get_claim(id);
+            !is_silent(inputs.context, now, id)
+                && claim.standing == Standing::Voting
+                && !claim.is_disk_full
+        };
+        let activity: Vec<_> = committee.get_ids().map(is_active).collect();
+        let has_quorum = activity[usize::from(inputs.context.keyring.own_id)]
+            && activity.iter().filter(|&&is_active| is_active).count() >= committee.get_quorum();
+        for (index, id) in committee.get_ids().enumerate() {
+            let position = inputs.state.get_member(id).executed.position;
+            let Progress { certified_height: height, is_idle, .. } = inputs.get_claim(id);
+            let member = &mut self.members[index];
+            let previous_position = member.lane_position.replace(position);
+            if previous_position != Some(position) {
+                member.has_lane_advanced = previous_position.is_some();
+            }
+            if previous_position != Some(position) || is_idle {
+                (member.lane_advanced_at, member.acknowledged_at) = (now, now);
+            }
+            if certified_tips[index].position > position || !has_quorum || !activity[index] {
+                member.acknowledged_at = now;
+            }
+            if std::mem::replace(&mut member.height, height) != height
+                || height >= inputs.certifier.certified_height
+            {
+                member.height_raised_at = now;
+            }
+        }
+    }
+
+    /// Returns whether blocks, or the own lane's heartbeats in them, are overdue.
+    pub fn has_stalled_lane(&self, inputs: &HealthInputs, now: Micros) -> bool {
+        let lane = &self.members[usize::from(inputs.context.keyring.own_id)];
+        now > lane.lane_advanced_at.min(inputs.certifier.certified_at) + STALL_TIMEOUT / 3
+    }
+
+    pub fn assess_member(
+        &self,
+        inputs: &HealthInputs,
+        now: Micros,
+        id: ReplicaId,
+        clock_offset_us: Option<i64>,
+    ) -> MemberHealth {
+        let (claim, member) = (inputs.get_claim(id), &self.members[usize::from(id)]);
+        let certified_at = inputs.certifier.certified_at;
+        let lag_blocks = inputs.certifier.certified_height.saturating_sub(claim.certified_height);
+        let is_lagging = lag_blocks > MAX_LAG_BLOCKS
+            || (lag_blocks > 0 && certified_at > member.height_raised_at + STALL_TIMEOUT);
+        // Half of the error at which its clock, once it is the median, makes requests too early.
+        let max_skew = inputs.context.genesis.parameters.validity_before_us / 2;
+        let is_skewed = clock_offset_us.is_some_and(|offset| offset.unsigned_abs() > max_skew);
+        let custody = &inputs.state.custody;
+        let lacks_payloads = custody.is_overdue(id)
+            || custody.has_failed_spot_checks(inputs.context.get_committee(), id);
+        let conditions = [
+            (inputs.state.get_member(id).offence_count > 0, MemberHealth::Equivocated),
+            (is_silent(inputs.context, now, id), MemberHealth::Silent),
+            (claim.standing == Standing::Starting, MemberHealth::Starting),
+            (claim.standing == Standing::Rejoining, MemberHealth::Rejoining),
+            (claim.standing == Standing::CatchingUp, MemberHealth::CatchingUp),
+            (claim.is_disk_full, MemberHealth::DiskFull),
+            (is_skewed, MemberHealth::ClockSkewed),
+            (now > member.acknowledged_at + STALL_TIMEOUT, MemberHealth::BatchesLost),
+            (is_lagging, MemberHealth::Lagging),
+            (certified_at > member.lane_advanced_at + STALL_TIMEOUT, MemberHealth::LaneStalled),
+            (lacks_payloads, MemberHealth::MissingPayloads),
+        ];
+        find_first_condition(conditions).unwrap_or(MemberHealth::Healthy)
+    }
+
+    /// Returns the first cause for which a request that arrives now would not settle.
+    pub fn find_problem(&self, inputs: &HealthInputs, now: Micros) -> Option<Problem> {
+        let (state, own_id) = (inputs.state, inputs.context.keyring.own_id);
+        let (standing, lane) = (inputs.own_claim.standing, &self.members[usize::from(own_id)]);
+        let jump = state.clocks.find_pending_jump(state.ledger_time);
+        let has_clock_stepped = self.agreed_clock_offset_us.is_some_and(|offset| {
+            offset.abs_diff(inputs.context.environment.clock_offset_us) > MAX_CLOCK_STEP
+        });
+        // After an outage and its hold, the first request confirms the jump. Readiness must let it in.
+        let is_jump_blocking = jump.is_some_and(|jump| {
+            !jump.is_hold_complete || has_clock_stepped || inputs.has_pending_requests
+        });
+        let step = jump.map_or(inputs.idle.get_idle_duration(), |jump| jump.size_us);
+        let next_time = state.ledger_time.saturating_add(step);
+        let clock_error = inputs.context.environment.get_unix_time(now).abs_diff(next_time);
+        find_first_condition([
+            (inputs.is_upgrading, Problem::Upgrading),
+            (!inputs.context.keyring.has_current_key(), Problem::UnknownKey),
+            (standing == Standing::Starting, Problem::Starting),
+            (standing == Standing::Rejoining, Problem::Rejoining),
+            (standing == Standing::CatchingUp, Problem::CatchingUp),
+            (inputs.context.environment.is_disk_full, Problem::DiskFull),
+            (state.get_member(own_id).closed_until > state.ledger_time, Problem::LaneClosed),
+            (now > lane.acknowledged_at + STALL_TIMEOUT, Problem::BatchesLost),
+            (
+                now >= inputs.certifier.certified_at.max(self.idle_at) + STALL_TIMEOUT,
+                Problem::Stalled,
+            ),
+            (now > lane.lane_advanced_at + STALL_TIMEOUT, Problem::LaneStalled),
+            (state.ledger_time == 0 || !lane.has_lane_advanced, Problem::Starting),
+            (is_jump_blocking, Problem::ClockJump),
+            (
+                clock_error > inputs.context.genesis.parameters.validity_before_us,
+                Problem::ClockSkewed,
+            ),
+        ])
+    }
+}
+
+fn find_first_condition<T>(conditions: impl IntoIterator<Item = (bool, T)>) -> Option<T> {
+    conditions.into_iter().find_map(|(is_met, value)| is_met.then_some(value))
+}
+
+pub(crate) fn is_silent(context: &Context, now: Micros, id: ReplicaId) -> bool {
+    let link = context.environment.links.get(usize::from(id));
+    id != context.keyring.own_id
+        && (!link.is_some_and(|link| link.is_connected)
+            || now.saturating_sub(context.peers.get_peer(id).heard_at) > MAX_SILENCE)
+}
+
+/// Returns each member's clock minus the median clock, or `None` if the member is silent.
+pub(crate) fn compute_clock_offsets(context: &Context, now: Micros) -> Vec<Option<i64>> {
+    let get_offset = |id| {
+        let offset = context.peers.get_peer(id).clock_offset_us;
+        let own_offset = context.environment.clock_offset_us;
+        let is_own = id == context.keyring.own_id;
+        if is_own { Some(own_offset) } else { offset.filter(|_| !is_silent(context, now, id)) }
+    };
+    let offsets: Vec<_> = context.get_committee().get_ids().map(get_offset).collect();
+    let mut known: Vec<_> = offsets.iter().flatten().copied().collect();
+    let middle = (known.len() - 1) / 2;
+    let median = *known.select_nth_unstable(middle).1;
+    offsets.iter().map(|offset| offset.map(|offset| offset.saturating_sub(median))).collect()
+}

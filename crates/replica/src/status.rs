@@ -1,0 +1,148 @@
+//! What a replica tells its operator.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use wulan_types::{
+    Epoch, Height, LinkMeasurement, Micros, ProtocolKind, ReplicaId, ReplicaSet, RulesVersion,
+    TipMode, View,
+};
+
+use crate::PendingJump;
+
+/// How far a replica takes part.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It waits for its peers' answers to the start-up handshake, or upgrades its state.
+    #[default]
+    Starting,
+    /// Its disk is intact, and it fetches the blocks that it missed.
+    CatchingUp,
+    /// Its disk is old, empty or damaged, so it may not vote yet.
+    Rejoining,
+    Voting,
+}
+
+/// A replica's view of one member.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// The member's own claim.
+    pub certified_height: Height,
+    /// Time since its last message.
+    pub silence_us: Micros,
+    /// Its clock minus the median of all clocks. It is unknown while the member is silent.
+    pub clock_offset_us: Option<i64>,
+    pub link: LinkMeasurement,
+    pub lane_position: u64,
+    pub is_lane_closed: bool,
+    pub is_suspended: bool,
+    /// Ordered proofs that it signed conflicting statements.
+    pub offence_count: u32,
+    /// The latest rules version that it has advertised in its lane.
+    pub supported_rules_version: RulesVersion,
+}
+
+/// A replica's state.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub replica_id: ReplicaId,
+    pub standing: Standing,
+    /// Whether requests settle here. `problem` says why not.
+    pub is_ready: bool,
+    /// Whether blocks are rare for lack of requests.
+    pub is_idle: bool,
+    pub problem: Option<Problem>,
+    /// f minus the members that are not healthy, and below zero if the cluster settles nothing.
+    pub fault_margin: i64,
+    pub member_health: Vec<MemberHealth>,
+    /// The latest decided epoch. The next four fields describe it.
+    pub epoch: Epoch,
+    pub protocol: ProtocolKind,
+    pub view: View,
+    pub leader: ReplicaId,
+    pub tip_mode: TipMode,
+    /// The version of the next block.
+    pub rules_version: RulesVersion,
+    /// An approved version that is not active yet.
+    pub pending_rules_version: Option<RulesVersion>,
+    /// What the upgrade from rules version 1 waits for.
+    pub upgrade_progress: Option<String>,
+    pub executed_height: Height,
+    pub certified_height: Height,
+    pub snapshot_height: Height,
+    /// Up to this height, f + 3 members have acknowledged a synced copy of each payload.
+    pub replicated_height: Height,
+    /// The blocks in which this replica has yet to check or fetch payloads.
+    pub payload_backlog_blocks: u64,
+    /// The members for whose payloads others are substitutes.
+    pub replaced_holders: ReplicaSet,
+    /// The substitutes that hold `replicated_height` back.
+    pub late_substitutes: ReplicaSet,
+    pub ledger_time: Micros,
+    pub pending_jump: Option<PendingJump>,
+    /// Views entered since this start.
+    pub view_change_count: u64,
+    /// Speculative blocks undone since this start.
+    pub rollback_count: u64,
+    pub pending_request_count: usize,
+    pub members: Vec<MemberStatus>,
+}
+
+/// How a member looks from this replica. All but the first count as a fault.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberHealth {
+    Healthy,
+    /// The ledger holds evidence that it signed conflicting statements.
+    Equivocated,
+    Silent,
+    Starting,
+    Rejoining,
+    CatchingUp,
+    DiskFull,
+    /// Its clock is far from the median of the members that are not silent.
+    ClockSkewed,
+    /// Its short messages arrive, but its batches do not reach a quorum.
+    BatchesLost,
+    /// Blocks are certified, but none executes a batch of its lane.
+    LaneStalled,
+    Lagging,
+    /// It has not acknowledged its share of the payloads, or has failed spot checks of it.
+    MissingPayloads,
+}
+
+/// Why requests do not settle at this replica.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Problem {
+    /// The state is still of rules version 1.
+    Upgrading,
+    /// No known change names the keys of this replica.
+    UnknownKey,
+    Starting,
+    Rejoining,
+    CatchingUp,
+    DiskFull,
+    LaneClosed,
+    /// No block is certified.
+    Stalled,
+    /// The own batches do not reach a quorum.
+    BatchesLost,
+    /// Blocks do not execute the own lane.
+    LaneStalled,
+    /// A jump of most clocks is pending.
+    ClockJump,
+    /// The own clock is far from ledger time.
+    ClockSkewed,
+}

@@ -1,0 +1,123 @@
+//! A downloaded block, and how it enters the history without an execution.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use wulan_types::{
+    Batch, Block, BlockCertificate, Committee, Entry, Height, ReplicaId, Signable, Store,
+};
+
+use crate::BlockMetadata;
+use crate::transfer::get_digest_prefix;
+
+#[derive(Clone)]
+pub(super) enum BatchState {
+    /// The mempool held it when the metadata arrived.
+    Skipped,
+    Missing,
+    Requested,
+    Received(Arc<Batch>),
+}
+
+/// Verified metadata, with the batches that have arrived.
+pub(crate) struct DownloadedBlock {
+    pub metadata: BlockMetadata,
+    pub source: ReplicaId,
+    /// One for each of the batches of the block.
+    pub(super) states: Vec<BatchState>,
+}
+
+impl DownloadedBlock {
+    pub fn is_complete(&self) -> bool {
+        self.states
+            .iter()
+            .all(|state| matches!(state, BatchState::Skipped | BatchState::Received(_)))
+    }
+
+    pub fn list_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
+        self.states.iter().filter_map(|state| {
+            if let BatchState::Received(batch) = state { Some(batch) } else { None }
+        })
+    }
+
+    /// Fetches the skipped batches too: the mempool has dropped them.
+    pub fn require_all_batches(&mut self) {
+        self.states
+            .iter_mut()
+            .filter(|state| matches!(state, BatchState::Skipped))
+            .for_each(|state| *state = BatchState::Missing);
+    }
+}
+
+/// Returns the latest run of missing heights that does not end in `skipped`.
+pub(crate) fn find_missing_heights(
+    store: &dyn Store,
+    skipped: Option<RangeInclusive<Height>>,
+) -> Option<RangeInclusive<Height>> {
+    let latest = store.find_missing_heights(Height::MAX)?;
+    match skipped.filter(|skipped| skipped.contains(latest.end())) {
+        Some(skipped) => store.find_missing_heights(skipped.start() - 1),
+        None => Some(latest),
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct FillResult {
+    pub stored_heights: Vec<Height>,
+    /// The peer whose results did not match the next block's header.
+    pub invalid_source: Option<ReplicaId>,
+    /// The next block cannot be verified until its child is stored.
+    pub is_child_missing: bool,
+}
+
+/// Stores `blocks`, up to the first invalid one.
+pub(crate) fn store_blocks(
+    store: &dyn Store,
+    committee: &Committee,
+    blocks: Vec<DownloadedBlock>,
+) -> io::Result<FillResult> {
+    let mut result = FillResult::default();
+    for downloaded in blocks {
+        let source = downloaded.source;
+        let Some((block, certificate, batches)) = rebuild_block(downloaded) else {
+            return Ok(FillResult { invalid_source: Some(source), ..result });
+        };
+        // An attacker may hold f + 1 retired keys, so only the hash chain proves their blocks.
+        if committee.is_retired_epoch(block.header.epoch) {
+            let Some((child, _)) = store.read_block(block.header.height + 1) else {
+                return Ok(FillResult { is_child_missing: true, ..result });
+            };
+            if child.header.parent != block.header.compute_digest(&committee.cluster_id) {
+                return Ok(FillResult { invalid_source: Some(source), ..result });
+            }
+        }
+        result.stored_heights.push(block.header.height);
+        store.fill_history(Arc::new(block), certificate, batches)?;
+    }
+    Ok(result)
+}
+
+/// Rebuilds a block's entries from its batches and its metadata's results, and verifies them.
+pub(crate) fn rebuild_block(
+    downloaded: DownloadedBlock,
+) -> Option<(Block, BlockCertificate, Vec<Arc<Batch>>)> {
+    let batches: Vec<_> = downloaded.list_batches().cloned().collect();
+    let metadata = downloaded.metadata;
+    let results = metadata.results?;
+    // The entries are a subsequence of the requests.
+    let mut requests = batches.iter().flat_map(|batch| &batch.requests);
+    let entries = results.outcomes.into_iter().map_while(|(prefix, outcome)| {
+        let request = requests.find(|request| get_digest_prefix(&request.digest) == prefix)?;
+        Some(Entry::new(request, outcome))
+    });
+    let block = Block {
+        header: metadata.certificate.header.clone(),
+        cut: metadata.cut,
+        batches: metadata.batches,
+        entries: entries.collect(),
+        net_positions: metadata.net_positions,
+        decision: results.decision,
+    };
+    block.verify_contents().then_some((block, metadata.certificate, batches))
+}
