@@ -9,7 +9,8 @@ use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 use wulan_types::{Digest, Genesis};
 
-use crate::checker::{ViolationKind, Witness, check_host};
+use crate::checker::witness::Witness;
+use crate::checker::{ViolationKind, check_host};
 use crate::records::{Observations, RecordStream, ReplicaHistory, RequestRecord, RunDescription};
 use crate::statistics::LoadStatistics;
 

@@ -3,6 +3,7 @@
 
 pub mod byzantine;
 pub mod checker;
+mod clock;
 mod command;
 pub mod comparison;
 mod demo;

@@ -10,7 +10,7 @@ use wulan_types::{
 
 use crate::config::MAX_RESPONSE_MEMORY;
 use crate::context::Context;
-use crate::lane::{Lane, Need, Response};
+use crate::lane::{FetchAttempts, Lane, Need, Response};
 use crate::recent_batches::RecentBatches;
 use crate::{FetchRange, Message, Output};
 
@@ -27,20 +27,6 @@ const HEDGED_SOURCE_COUNT: usize = 3;
 const HEDGED_FETCHES_PER_S: u64 = 200;
 const HEDGING_BURST: Micros = 100 * MILLISECOND;
 const MIN_RELIABILITY: i8 = -8;
-
-/// The attempts to fetch one batch.
-pub struct FetchAttempts {
-    pub due_at: Micros,
-    pub attempt_count: u32,
-    /// The peers asked in the latest attempt.
-    pub sources: Vec<ReplicaId>,
-}
-
-impl Default for FetchAttempts {
-    fn default() -> Self {
-        Self { due_at: Micros::MAX, attempt_count: 0, sources: Vec::new() }
-    }
-}
 
 struct Source {
     /// Positive if the peer has been delivering, negative if it has been failing.

@@ -16,12 +16,12 @@ use wulan_types::{
     ReplicaSet, SECOND, Signed, Tip, get_incarnation,
 };
 
+pub use self::missing::FetchAttempts;
 pub use self::missing::{MissingBatch, Need, Response};
 pub use self::ordering::OrderingState;
 pub use self::pipeline::{Durability, Validity};
 use crate::config::compute_batch_memory;
 use crate::context::Context;
-use crate::fetcher::FetchAttempts;
 use crate::{LaneProgress, Output};
 
 /// How many forks of one position the owner can make a receiver store.

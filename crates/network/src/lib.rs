@@ -6,6 +6,7 @@
 mod address;
 pub mod client_datagram;
 mod config;
+mod context;
 mod datagram;
 mod dial_schedule;
 #[cfg(not(fuzzing))]

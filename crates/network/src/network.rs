@@ -4,38 +4,16 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crate::address::PeerAddress;
+use crate::context::Context;
 use crate::datagram::DatagramTransport;
 use crate::egress::InterfaceCounter;
 use crate::emulator::Bottleneck;
 use crate::peer_keys::PeerKeys;
 use crate::tcp::TcpTransport;
 use crate::{
-    EgressStatistics, LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, Micros, NetworkConfig,
+    EgressStatistics, LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, NetworkConfig,
     NetworkError, Outgoing, Peer, Priority, Receiver, Transport, tls,
 };
-
-/// What the threads of all transports share.
-pub(crate) struct Context {
-    /// Its `peers` are those of the start.
-    pub config: NetworkConfig,
-    pub keys: PeerKeys,
-    pub receiver: Arc<dyn Receiver>,
-    pub bottleneck: Bottleneck,
-    pub interface_counter: InterfaceCounter,
-    pub started_at: Instant,
-    /// By replica index.
-    addresses: Vec<Arc<PeerAddress>>,
-}
-
-impl Context {
-    pub fn get_address(&self, peer_index: u16) -> &Arc<PeerAddress> {
-        &self.addresses[usize::from(peer_index)]
-    }
-
-    pub fn get_time(&self) -> Micros {
-        self.started_at.elapsed().as_micros() as Micros
-    }
-}
 
 /// The links from one replica to all others. Dropping the last clone shuts them down.
 #[derive(Clone)]

@@ -18,7 +18,8 @@ use crate::peers::Peers;
 use crate::status::StatusSource;
 use crate::terminals::{Gateway, Reply};
 use crate::trace::Tracer;
-use crate::verifier::{MemberWork, Verifier, Work};
+use crate::verifier::work::Work;
+use crate::verifier::{MemberWork, Verifier};
 use crate::workers::{JobQueues, Recorder};
 
 /// The time after which an iteration moves on from one peer, so that a flood delays others little.

@@ -12,6 +12,7 @@
 mod activity;
 mod api;
 mod clock;
+mod codes;
 mod config;
 mod core_loop;
 mod cpu;
@@ -38,6 +39,7 @@ mod verifier;
 mod workers;
 
 pub use clock::get_unix_time;
+pub use codes::get_code;
 pub use config::{ApiConfig, ClientPortConfig, LogFormat, NodeConfig};
 pub use home::{
     Home, ReplicaSecrets, create_home, create_home_with_config_text, read_genesis_file,
@@ -47,7 +49,6 @@ pub use offenders::Offenders;
 pub use process::{TerminationSignals, raise_file_limit};
 pub use run::run_node;
 pub use status::{NodeStatus, fetch_status};
-pub use summary::get_code;
 pub use terminals::Gateway;
 pub use verifier::MemberWork;
 pub use wulan_replica::Problem;

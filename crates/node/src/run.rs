@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use wulan_replica::{Core, Event, Replica, Setup};
-use wulan_storage::{Log, Storage};
+use wulan_storage::{Log, Recovery, Storage};
 use wulan_types::{Digest, Keyring};
 
 use crate::activity::Activity;
@@ -57,7 +57,7 @@ fn run_replica(home: Home, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Resul
     let keyring = home.create_keyring();
     let limits = ConnectionLimits::new(raise_file_limit(), home.config.client_port.max_connections);
     let cluster_id = keyring.committee.cluster_id;
-    let recovery = Storage::open(
+    let recovery = Recovery::open_directory(
         &home.data_directory,
         cluster_id,
         home.replica_id,

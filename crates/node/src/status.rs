@@ -18,7 +18,8 @@ use wulan_types::{Digest, Genesis, Micros, Policy, SECOND};
 
 use crate::Gateway;
 use crate::clock::{Clock, get_unix_time};
-use crate::summary::{describe_health, get_code};
+use crate::codes::get_code;
+use crate::summary::describe_health;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STATUS_BYTES: usize = 1024 * 1024;
@@ -41,7 +42,6 @@ pub struct NodeStatus {
     pub time: Micros,
     /// One for each member.
     pub links: Vec<LinkStatistics>,
-    #[serde(default)]
     pub egress: EgressStatistics,
     /// The size that the kernel granted to the UDP buffers, if the transport has any.
     pub socket_buffer_bytes: Option<usize>,

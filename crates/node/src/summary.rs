@@ -2,17 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
 use wulan_replica::{MemberHealth, Problem};
 use wulan_types::{Micros, SECOND};
 
 use crate::NodeStatus;
-
-/// Returns the name that JSON gives to a variant without fields.
-pub fn get_code(variant: impl Serialize) -> String {
-    let value = serde_json::to_value(variant).unwrap_or_default();
-    value.as_str().unwrap_or_default().into()
-}
+use crate::codes::get_code;
 
 pub(crate) fn describe_health(status: &NodeStatus) -> String {
     let replica = &status.replica;

@@ -16,7 +16,7 @@ use std::{fs, thread};
 use chain::{CLUSTER_ID, create_snapshot, create_test_block, get_ledger_time};
 use clap::Parser;
 use rand::RngExt;
-use wulan_storage::{Log, Storage, StorageConfig};
+use wulan_storage::{Log, Recovery, Storage, StorageConfig};
 use wulan_types::testing::TestCluster;
 use wulan_types::{
     AccountId, Batch, Chunk, Digest, Entry, EntryPosition, Height, Operation, Outcome, PageScope,
@@ -226,7 +226,7 @@ fn main() -> Result<()> {
         direct_io: !arguments.buffered,
         ..StorageConfig::default()
     };
-    let recovery = Storage::open(directory.path(), CLUSTER_ID, 0, config.clone())?;
+    let recovery = Recovery::open_directory(directory.path(), CLUSTER_ID, 0, config.clone())?;
     let (store, (sender, syncs)) = (recovery.get_store(), crossbeam_channel::unbounded());
     let log =
         recovery.start_log(Box::new(move |count| drop(sender.send((count, Instant::now())))))?;
@@ -248,8 +248,8 @@ fn main() -> Result<()> {
     drop(store);
 
     let started_at = Instant::now();
-    let summary =
-        Storage::open(directory.path(), CLUSTER_ID, 0, config)?.replay_records(&mut drop)?;
+    let summary = Recovery::open_directory(directory.path(), CLUSTER_ID, 0, config)?
+        .replay_records(&mut drop)?;
     println!("recovery: {:.2?} for {summary:?}", started_at.elapsed());
     Ok(())
 }

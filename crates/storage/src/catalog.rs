@@ -18,10 +18,10 @@ use wulan_types::{Block, Height, Micros, encode, encode_into};
 
 use crate::error::{PathContext, create_data_error};
 use crate::files::{allow_missing, open_for_writing, sync_parent, sync_path};
-use crate::frame::{FrameKind, StoredCertificate};
 use crate::full_block::FullBlock;
 use crate::layout::{BUCKET_HEIGHTS, BucketId, FileId, Layout, Location, SegmentId, get_bucket};
 use crate::manifest::Manifest;
+use crate::records::read_certificate;
 
 const SLOT_BYTES: usize = 64;
 const SLOT_BODY_BYTES: usize = SLOT_BYTES - 4;
@@ -79,13 +79,6 @@ impl Slot {
         crc.copy_from_slice(&compute_slot_crc(height, body));
         bytes
     }
-}
-
-pub(crate) fn read_certificate(
-    layout: &Layout,
-    location: Location,
-) -> io::Result<StoredCertificate> {
-    borsh::from_slice(&layout.read_payload(location, FrameKind::Certificate)?)
 }
 
 /// A height that is known to be certified. Its block may not be stored.

@@ -13,11 +13,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use wulan_types::{Batch, BatchId, BlockCertificate, Record, encode, encode_into};
+use wulan_types::{Batch, encode_into};
 
 use crate::error::create_data_error;
-use crate::layout::Location;
-use crate::packed_block::{CompactFrame, encode_block};
 
 pub(crate) const HEADER_BYTES: usize = 29;
 const CHECKED_HEADER_BYTES: usize = HEADER_BYTES - 4;
@@ -50,26 +48,6 @@ pub(crate) struct FrameHeader {
     /// The bytes of the file that were durable before this frame was written.
     pub synced_offset: u64,
     payload_crc: u32,
-}
-
-/// Where the frames of one block are.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct BlockLocations {
-    pub block: Location,
-    pub batches: Vec<(BatchId, Location)>,
-}
-
-/// The payload of a certificate frame. It has no locations if the log lacks part of the block.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct StoredCertificate {
-    pub certificate: BlockCertificate,
-    pub locations: Option<BlockLocations>,
-}
-
-impl StoredCertificate {
-    pub fn take_locations(&mut self) -> io::Result<BlockLocations> {
-        self.locations.take().ok_or_else(|| create_data_error("the certificate has no locations"))
-    }
 }
 
 fn compute_header_crc(bytes: &[u8], offset: u64) -> [u8; 4] {
@@ -204,49 +182,6 @@ impl FrameGroup {
     }
 }
 
-/// Returns the frame of `record`. `locations` belong to a certificate's block, and
-/// `compact_frames` to a block.
-pub(crate) fn encode_record(
-    record: &Record,
-    locations: Option<&BlockLocations>,
-    compact_frames: &[CompactFrame],
-) -> (FrameKind, Bytes) {
-    match record {
-        Record::Batch(batch) => (FrameKind::Batch, batch.get_bytes().clone()),
-        Record::Block(block) => encode_block(block, compact_frames),
-        Record::Certificate(certificate) => {
-            (FrameKind::Certificate, encode(&(certificate, locations)).into())
-        }
-        Record::Consensus { epoch, payload } => {
-            (FrameKind::Consensus, encode(&(epoch, payload)).into())
-        }
-        Record::Standing { is_rejoining } => (FrameKind::Standing, encode(is_rejoining).into()),
-        Record::Version1Tip(tip) => (FrameKind::Version1Tip, encode(tip).into()),
-    }
-}
-
 pub(crate) fn decode_batch(payload: Bytes) -> io::Result<Arc<Batch>> {
     Batch::decode(payload).map(Arc::new).map_err(|error| create_data_error(error.0))
-}
-
-/// Returns the record in a frame, if frames of `kind` hold a whole one.
-pub(crate) fn decode_record(kind: FrameKind, payload: &[u8]) -> io::Result<Option<Record>> {
-    Ok(Some(match kind {
-        FrameKind::Batch => Record::Batch(decode_batch(Bytes::copy_from_slice(payload))?),
-        FrameKind::Block => Record::Block(borsh::from_slice(payload)?),
-        FrameKind::Certificate => {
-            Record::Certificate(borsh::from_slice::<StoredCertificate>(payload)?.certificate)
-        }
-        FrameKind::Consensus => {
-            let (epoch, payload) = borsh::from_slice(payload)?;
-            Record::Consensus { epoch, payload }
-        }
-        FrameKind::Standing => Record::Standing { is_rejoining: borsh::from_slice(payload)? },
-        FrameKind::Version1Tip => Record::Version1Tip(borsh::from_slice(payload)?),
-        FrameKind::SyncPoint
-        | FrameKind::Seal
-        | FrameKind::Chunk
-        | FrameKind::PackedBlock
-        | FrameKind::Payload => return Ok(None),
-    }))
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use wulan_types::{Batch, Block, BlockCertificate, Height};
 
-use crate::catalog::read_certificate;
 use crate::error::create_data_error;
 use crate::layout::{Layout, Location};
 use crate::packed_block::read_block;
+use crate::records::read_certificate;
 
 /// A block, its certificate and its batches, which are known to belong together. Signatures and the
 /// header's digests are not verified.

@@ -10,13 +10,14 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use wulan_types::{Batch, BatchId, Block, BlockCertificate, BlockInventory, Height, Record};
 
-use crate::catalog::{self, Catalog, CertifiedHeight, Coverage, Slot};
+use crate::catalog::{Catalog, CertifiedHeight, Coverage, Slot};
 use crate::error::PathContext;
 use crate::files::{SYNC_INTERVAL_BYTES, open_for_writing};
-use crate::frame::{BlockLocations, FrameGroup, encode_record};
+use crate::frame::FrameGroup;
 use crate::full_block::FullBlock;
 use crate::layout::{FileId, Layout, Location, get_bucket};
 use crate::packed_block::read_block;
+use crate::records::{BlockLocations, encode_record, read_certificate};
 use crate::usage::DiskUsage;
 
 /// Each read returns `None` unless the height is stored. A failed read marks it as damaged.
@@ -71,14 +72,14 @@ impl History {
 
     pub fn read_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)> {
         self.read_stored(height, |slot| {
-            let stored = catalog::read_certificate(&self.layout, slot.certificate)?;
+            let stored = read_certificate(&self.layout, slot.certificate)?;
             Ok((read_block(&self.layout, slot.block, height)?.block, stored.certificate))
         })
     }
 
     pub fn read_batch(&self, height: Height, id: &BatchId) -> Option<Arc<Batch>> {
         self.read_stored(height, |slot| {
-            let mut stored = catalog::read_certificate(&self.layout, slot.certificate)?;
+            let mut stored = read_certificate(&self.layout, slot.certificate)?;
             let batches = stored.take_locations()?.batches;
             let Some((_, location)) = batches.iter().find(|(stored, _)| stored == id) else {
                 return Ok(None);

@@ -14,15 +14,16 @@ use wulan_types::{
 
 use crate::StorageError;
 use crate::archive_file::{ArchiveFile, list_archived_buckets};
-use crate::catalog::{Slot, read_certificate};
+use crate::catalog::Slot;
 use crate::chunks::ChunkStore;
 use crate::error::{PathContext, create_data_error};
-use crate::frame::{FrameKind, StoredCertificate};
+use crate::frame::FrameKind;
 use crate::full_block::FullBlock;
 use crate::layout::{FileId, Layout, Location, SegmentId, get_bucket, get_bucket_heights};
 use crate::manifest::Manifest;
 use crate::packed_block::read_block;
 use crate::payload_files::PayloadFiles;
+use crate::records::{StoredCertificate, read_certificate};
 use crate::segment_scan::SegmentScan;
 
 /// One stored copy of a block. Its batches have been read, and match the ids that it lists. The

@@ -1,6 +1,6 @@
 //! A replica's disk: a segmented write-ahead log that is also the history, its indexes, and snapshots.
 //!
-//! Call [`Storage::open`], [`Recovery::replay_records`] and [`Recovery::start_log`], in this order.
+//! Call [`Recovery::open_directory`], [`Recovery::replay_records`] and [`Recovery::start_log`], in this order.
 //! `docs/storage.md` describes the files and what happens when they are damaged.
 
 mod allocator;
@@ -26,6 +26,7 @@ mod manifest;
 mod packed_block;
 mod payload_files;
 mod queries;
+mod records;
 mod recovery;
 mod reference_search;
 mod retention;
@@ -42,7 +43,9 @@ pub use config::StorageConfig;
 pub use error::StorageError;
 pub use history_reader::{HistoryReader, StoredBlock};
 pub use log::Log;
-pub use manifest::FORMAT_VERSION;
 pub use recovery::{Recovery, ReplaySummary};
 pub use reference_search::ReferenceSearch;
 pub use storage::{HistoryHealth, Storage, StorageStatistics};
+
+/// The version of the disk format that this program writes. It also reads the earlier ones.
+pub const FORMAT_VERSION: u32 = 2;

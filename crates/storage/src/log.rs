@@ -11,9 +11,10 @@ use wulan_types::{Batch, Record, SnapshotManifest};
 
 use crate::background::Workers;
 use crate::catalog::CertifiedHeight;
-use crate::frame::{FrameKind, encode_record};
+use crate::frame::FrameKind;
 use crate::layout::{FileId, Location};
 use crate::log_queue::Command;
+use crate::records::encode_record;
 use crate::segment_writer::SegmentWriter;
 use crate::tracker::{Checkpoint, Tracker};
 use crate::{Storage, StorageError};

@@ -13,13 +13,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use wulan_types::{Digest, Height, ReplicaId, SnapshotCertificate, encode};
 
-use crate::StorageError;
 use crate::error::PathContext;
 use crate::files::{allow_missing, get_file_length, open_for_writing, replace_file};
 use crate::layout::{BucketId, SegmentId};
-
-/// The version of the disk format that this program writes. It also reads the earlier ones.
-pub const FORMAT_VERSION: u32 = 2;
+use crate::{FORMAT_VERSION, StorageError};
 
 const MAGIC: [u8; 8] = *b"WULANLOG";
 const PAGE_BYTES: usize = 4096;

@@ -1,20 +1,20 @@
 //! Opening a data directory: choosing the snapshot, replaying the log after it, closing its tail.
 
 use std::fs::TryLockError;
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::thread;
+use std::{io, thread};
 
 use bytes::Bytes;
 use wulan_types::{Digest, Record, ReplicaId, SnapshotCertificate};
 
 use crate::error::PathContext;
 use crate::files::{open_for_writing, restrict_permissions, sync_parent, sync_path};
-use crate::frame::{FrameGroup, FrameKind, decode_record};
+use crate::frame::{FrameGroup, FrameKind};
 use crate::layout::{FileId, Location, SegmentId};
 use crate::manifest::ManifestFile;
 use crate::packed_block::PackedBlock;
+use crate::records::decode_record;
 use crate::segment_scan::{ScannedFrame, SegmentScan};
 use crate::tracker::Tracker;
 use crate::{Log, Storage, StorageConfig, StorageError};
@@ -49,14 +49,14 @@ struct Replay {
     next_segment: SegmentId,
 }
 
-impl Storage {
+impl Recovery {
     /// Locks and opens `data_directory`, which exists and may be empty, for the member `owner`.
-    pub fn open(
+    pub fn open_directory(
         data_directory: &Path,
         cluster_id: Digest,
         owner: ReplicaId,
         mut config: StorageConfig,
-    ) -> Result<Recovery, StorageError> {
+    ) -> Result<Self, StorageError> {
         config.validate_values()?;
         config.archive_directory = config.archive_directory.map(std::path::absolute).transpose()?;
         let root = data_directory.canonicalize().with_path(data_directory)?;
@@ -80,7 +80,7 @@ impl Storage {
         if let Err(error) = storage.pruner.free_disk_space() {
             tracing::error!(%error, "cannot prune; the history is kept");
         }
-        Ok(Recovery {
+        Ok(Self {
             replay_segment: snapshot
                 .as_ref()
                 .map_or(replay_segment, |snapshot| snapshot.replay_segment),
@@ -90,9 +90,7 @@ impl Storage {
             replay: None,
         })
     }
-}
 
-impl Recovery {
     /// Returns the store. Before the replay it serves only the snapshot and older history.
     pub fn get_store(&self) -> Arc<Storage> {
         self.storage.clone()

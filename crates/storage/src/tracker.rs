@@ -9,9 +9,9 @@ use wulan_types::{
 };
 
 use crate::catalog::{CertifiedHeight, Slot};
-use crate::frame::BlockLocations;
 use crate::layout::{Location, SegmentId};
 use crate::packed_block::CompactFrame;
+use crate::records::BlockLocations;
 
 struct LoggedBatch {
     location: Location,

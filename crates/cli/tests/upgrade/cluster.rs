@@ -77,7 +77,13 @@ impl Cluster {
     pub fn open_disk(&self, bank: ReplicaId) -> wulan_storage::Recovery {
         let home = self.open_home(bank);
         let cluster_id = home.genesis.compute_cluster_id();
-        Storage::open(&home.data_directory, cluster_id, bank, home.config.storage).unwrap()
+        wulan_storage::Recovery::open_directory(
+            &home.data_directory,
+            cluster_id,
+            bank,
+            home.config.storage,
+        )
+        .unwrap()
     }
 
     /// Returns the certified blocks in the data directory and the archive.

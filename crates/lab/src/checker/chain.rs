@@ -3,64 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::mpsc::SyncSender;
 
-use serde::{Deserialize, Serialize};
-use wulan_types::{
-    AgreedConditions, BlockHeader, Decision, Digest, Epoch, Height, Micros, ProtocolKind,
-    ReplicaId, Replication, Signable, TipMode,
-};
+use wulan_types::{BlockHeader, Digest, Epoch, Height, ProtocolKind, ReplicaId, Signable};
 
-use super::{ViolationKind, Witness};
+use super::ViolationKind;
+use super::witness::{DecisionSummary, EpochRecord};
+use crate::checker::witness::Witness;
 use crate::records::{BlockRecord, ReplicaHistory, get_digest_prefix};
-
-/// What a replica saw of one epoch.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct EpochRecord {
-    pub protocol: ProtocolKind,
-    /// When the first block was certified.
-    pub started_at: Micros,
-    /// The proposer of the first block that has one.
-    pub leader: Option<ReplicaId>,
-    pub block_count: u64,
-    pub request_count: u64,
-    /// The decision that configured this epoch.
-    pub decision: Option<DecisionSummary>,
-}
-
-/// What a report shows of a decision, besides the protocol.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct DecisionSummary {
-    pub reason: String,
-    pub tip_mode: TipMode,
-    pub replication: Replication,
-    pub inactive_lanes: Vec<ReplicaId>,
-    pub conditions: Option<AgreedConditions>,
-}
-
-impl DecisionSummary {
-    fn from_decision(decision: &Decision) -> Self {
-        Self {
-            reason: wulan_learner::describe_reasons(&decision.reasons),
-            tip_mode: decision.configuration.tip_mode,
-            replication: decision.configuration.replication,
-            inactive_lanes: decision.configuration.list_inactive_lanes(),
-            conditions: decision.conditions,
-        }
-    }
-}
-
-impl EpochRecord {
-    /// Keeps the more complete view. A replica that caught up late has a late start time.
-    pub(super) fn merge_record(&mut self, other: Self) {
-        let started_at = self.started_at.min(other.started_at);
-        // Only a replica that has the decision can tell `leaderless` from `zyzzyva`.
-        let protocol = if self.decision.is_some() { self.protocol } else { other.protocol };
-        let decision = self.decision.take().or(other.decision.clone());
-        if other.block_count > self.block_count {
-            *self = other;
-        }
-        (self.started_at, self.protocol, self.decision) = (started_at, protocol, decision);
-    }
-}
 
 struct ChainChecker {
     replica_id: ReplicaId,

@@ -14,93 +14,23 @@ mod references;
 mod replay;
 mod tables;
 mod violations;
-
-use std::collections::BTreeMap;
+pub(crate) mod witness;
 
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
-use wulan_types::{Epoch, Genesis, Height, Micros, ReplicaId};
+use wulan_types::Genesis;
 
+pub use self::witness::Witness;
 use crate::records::{RecordStream, ReplicaHistory, RequestRecord, RunDescription};
 use crate::statistics::{LoadStatistics, Traces};
 use receipts::ReceiptChecker;
 use replay::Replay;
-use tables::{HeaderTable, OrderTable};
 
-pub use chain::EpochRecord;
 pub use violations::{ViolationKind, Violations};
+pub use witness::EpochRecord;
 
 /// How far the clocks of two hosts may differ. Within one host the tolerance is zero.
 pub const CLOCK_TOLERANCE_MS: u32 = 50;
 const REPLAY_QUEUE_BLOCKS: usize = 256;
-
-/// What other hosts need to know of one host's history.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Witness {
-    pub violations: Violations,
-    /// The submissions that had a receipt.
-    pub receipt_count: u64,
-    /// The model has replayed all blocks up to this height.
-    pub replayed_height: Height,
-    pub final_heights: BTreeMap<ReplicaId, Height>,
-    pub epochs: BTreeMap<Epoch, EpochRecord>,
-    replica_headers: HeaderTable,
-    /// The headers of receipts that no replica on this host confirmed.
-    receipt_headers: HeaderTable,
-    highest_receipt_height: Height,
-    order: OrderTable,
-}
-
-impl Witness {
-    /// Makes the encoding smaller and the checks between hosts less precise.
-    pub fn reduce_precision(&mut self) {
-        self.replica_headers.shorten_prefixes();
-        self.receipt_headers.shorten_prefixes();
-        self.order.double_stride();
-    }
-
-    /// Returns how many bits of each header digest are compared.
-    pub fn get_header_bits(&self) -> u32 {
-        self.replica_headers.get_bit_count().min(self.receipt_headers.get_bit_count())
-    }
-
-    /// Returns how many consecutive heights the real-time check treats as one.
-    pub fn get_order_stride(&self) -> u64 {
-        self.order.get_stride()
-    }
-
-    fn merge_witness(&mut self, other: Self) {
-        self.violations.merge_violations(other.violations);
-        self.receipt_count += other.receipt_count;
-        self.replayed_height = self.replayed_height.max(other.replayed_height);
-        self.highest_receipt_height = self.highest_receipt_height.max(other.highest_receipt_height);
-        if let Some(height) = self.replica_headers.merge_table(other.replica_headers) {
-            let (ids, other_ids) = (self.final_heights.keys(), other.final_heights.keys());
-            self.violations.add_violation(ViolationKind::Fork, || {
-                format!("replicas {other_ids:?} and {ids:?} disagree on header {height}")
-            });
-        }
-        if let Some(height) = self.receipt_headers.merge_table(other.receipt_headers) {
-            self.violations.add_violation(ViolationKind::Fork, || {
-                format!("terminals hold receipts of two different headers at height {height}")
-            });
-        }
-        self.final_heights.extend(other.final_heights);
-        self.order.merge_table(other.order);
-        for (epoch, record) in other.epochs {
-            self.epochs.entry(epoch).or_insert_with(|| record.clone()).merge_record(record);
-        }
-    }
-
-    /// Drops the receipts' headers that a replica's chain confirms or contradicts.
-    fn match_receipt_headers(&mut self) {
-        if let Some(height) = self.receipt_headers.subtract_table(&self.replica_headers) {
-            self.violations.add_violation(ViolationKind::Fork, || {
-                format!("a receipt's header at height {height} differs from the replicas' header")
-            });
-        }
-    }
-}
 
 /// Checks the history of one host, and counts its requests. Every stream gets its own thread.
 pub fn check_host(
@@ -180,9 +110,4 @@ pub fn check_witnesses(witnesses: Vec<Witness>) -> Witness {
         });
     }
     merged
-}
-
-/// Converts a time of the records to whole milliseconds since the start of the first phase.
-pub(crate) fn get_elapsed_ms(run: &RunDescription, time: Micros) -> u32 {
-    u32::try_from(time.saturating_sub(run.started_at) / 1_000).unwrap_or(u32::MAX - 1)
 }

@@ -2,8 +2,9 @@
 
 use wulan_types::{Genesis, PublicKey, ReplicaId, RequestId};
 
+use super::ViolationKind;
 use super::replay::{Fingerprint, Replay};
-use super::{ViolationKind, Witness, get_elapsed_ms};
+use crate::checker::witness::{Witness, get_elapsed_ms};
 use crate::records::{Answer, RecordStream, RequestRecord, RunDescription};
 use crate::statistics::{LoadCounter, LoadStatistics};
 

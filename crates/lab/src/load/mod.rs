@@ -3,52 +3,27 @@
 //! The process connects its terminals and prints [`LoadMessage::Connected`]. It then reads the
 //! start time from its standard input, and exits when every request has ended.
 
+pub(crate) mod plan;
 mod worker;
 
 use std::fs::OpenOptions;
 use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use borsh::BorshSerialize;
-use serde::{Deserialize, Serialize};
 use wulan_client::Cluster;
 use wulan_types::Micros;
 
+use self::plan::{LoadMessage, LoadPlan};
 use crate::records::RequestRecord;
-use crate::scenario::Scenario;
 use crate::statistics::{Latencies, get_saved_latency};
-use crate::workload::{TerminalIndex, Workload};
+use crate::workload::Workload;
 use worker::{Shared, run_worker};
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(100);
-
-/// What one load process does.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct LoadPlan {
-    pub scenario: Scenario,
-    pub genesis_file: PathBuf,
-    pub record_file: PathBuf,
-    /// The terminals of each thread.
-    pub terminals: Vec<Vec<TerminalIndex>>,
-    /// How many terminals share their connections to other replicas than their home replica.
-    pub connection_group_size: usize,
-    pub emulates_links: bool,
-    /// Connects on demand, and skips the requests that were due before the process started.
-    pub is_resumed: bool,
-    /// The Unix time from which a request counts as unanswered, since replicas may then stop.
-    pub drain_deadline: Option<Micros>,
-}
-
-/// One line of the process's standard output, as JSON.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum LoadMessage {
-    Connected,
-    /// The requests that ended since the previous message.
-    Progress(Latencies),
-}
 
 fn print_message(message: &LoadMessage) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string(message)?)?)

@@ -13,9 +13,9 @@ use wulan_client::{Client, ClientOptions, Cluster, DelayFunction, Resolution};
 use wulan_node::get_unix_time;
 use wulan_types::{CompactRequest, Ed25519, Micros, ReplicaId, Request};
 
-use super::LoadPlan;
+use crate::clock::sleep_until;
+use crate::load::plan::LoadPlan;
 use crate::records::{Answer, RequestRecord};
-use crate::run::sleep_until;
 use crate::workload::{Arrival, TerminalIndex, Workload};
 
 const CONCURRENT_HANDSHAKES: usize = 32;

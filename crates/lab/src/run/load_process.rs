@@ -12,7 +12,7 @@ use super::child::Child;
 use super::plan::{Plan, count_cores};
 use super::replica::SAMPLE_INTERVAL;
 use super::usage::UsageMeter;
-use crate::load::{LoadMessage, LoadPlan};
+use crate::load::plan::{LoadMessage, LoadPlan};
 use crate::records::Observations;
 use crate::statistics::Latencies;
 

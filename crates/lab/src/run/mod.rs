@@ -20,7 +20,6 @@ use std::fs::File;
 use std::io::{BufReader, IsTerminal};
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::task::JoinSet;
@@ -51,14 +50,6 @@ struct RunRecord {
     started_at: Micros,
     honest_replicas: Vec<ReplicaId>,
     observations: Observations,
-}
-
-/// Sleeps until the Unix time `time`.
-pub(crate) async fn sleep_until(time: Micros) {
-    let now = get_unix_time();
-    if time > now {
-        tokio::time::sleep(Duration::from_micros(time - now)).await;
-    }
 }
 
 /// Runs `lab run`.

@@ -11,8 +11,8 @@ use wulan_types::{DecisionRecord, EpochConfiguration, Leadership, ReplicaId, SEC
 
 use super::load_process::{LoadProgress, LoadSchedule};
 use super::plan::Plan;
-use super::sleep_until;
 use super::timeline::Statuses;
+use crate::clock::sleep_until;
 use crate::records::BlockRecord;
 use crate::scenario::{FaultTargets, Phase};
 use crate::summary::format_milliseconds;

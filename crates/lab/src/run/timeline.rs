@@ -17,8 +17,8 @@ use super::load_process::{LoadProgress, LoadSchedule};
 use super::placement::Port;
 use super::plan::Plan;
 use super::replica::{Command, DesiredState, Supervisor};
-use super::sleep_until;
 use crate::checker::CLOCK_TOLERANCE_MS;
+use crate::clock::sleep_until;
 use crate::records::Observations;
 use crate::scenario::{FaultKind, FaultTargets};
 

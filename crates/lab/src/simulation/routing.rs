@@ -6,7 +6,8 @@ use rand::RngExt;
 use wulan_replica::PeerMessage;
 use wulan_types::{ClientMessage, Micros, Recipients, ReplicaId, SECOND, encode};
 
-use super::adversary::{Adversary, Context, Injection};
+use super::adversary::Adversary;
+use super::adversary::context::{Context, Injection};
 use super::check::CheckResult;
 use super::plan::Plan;
 use super::queue::{MachineIndex, ProcessEvent, UNIX_START, WorldEvent};

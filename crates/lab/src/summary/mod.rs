@@ -8,7 +8,8 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use wulan_types::{Epoch, Micros, Policy, ProtocolKind, ReplicaId, SECOND, TipMode};
 
-use crate::checker::{CLOCK_TOLERANCE_MS, ViolationKind, Witness, check_witnesses};
+use crate::checker::witness::Witness;
+use crate::checker::{CLOCK_TOLERANCE_MS, ViolationKind, check_witnesses};
 use crate::host_summary::HostSummary;
 use crate::records::{FaultRecord, RunDescription};
 use crate::scenario::FaultTargets;

@@ -5,7 +5,6 @@ use wulan_types::{Batch, Micros, ReplicaId, ReplicaSet, Tip};
 use super::{Lane, get_parent_tip, get_tip_range};
 use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory};
 use crate::context::Context;
-use crate::fetcher::FetchAttempts;
 
 /// How many acks for missing batches are kept for each lane and peer.
 const MAX_UNRESOLVED_ACKS: usize = 128;
@@ -213,5 +212,19 @@ impl Lane {
         let fetched_separately =
             missing.find(|(_, entry)| entry.need >= Some(need.min(Need::WeaklyCertified)));
         pending.max(fetched_separately.map(|(tip, _)| tip.position)).unwrap_or(executed)
+    }
+}
+
+/// The attempts to fetch one batch.
+pub struct FetchAttempts {
+    pub due_at: Micros,
+    pub attempt_count: u32,
+    /// The peers asked in the latest attempt.
+    pub sources: Vec<ReplicaId>,
+}
+
+impl Default for FetchAttempts {
+    fn default() -> Self {
+        Self { due_at: Micros::MAX, attempt_count: 0, sources: Vec::new() }
     }
 }

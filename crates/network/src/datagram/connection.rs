@@ -5,8 +5,8 @@ use quinn_proto::{ConnectionError, ConnectionEvent, ConnectionHandle};
 use super::exported_keys::{self, PacketKeys};
 use super::output::PacketOutput;
 use super::session::{PollContext, Router, Session};
+use crate::context::Context;
 use crate::link::{Link, LinkConfig, LinkError, Packet, PacketWriter};
-use crate::network::Context;
 use crate::{LinkStatistics, MILLISECOND, Micros, SECOND};
 
 /// quinn's timers run before the last packet of a burst, which then carries QUIC's ack, but at most

@@ -12,7 +12,7 @@ use quinn_proto::{
 };
 
 use crate::config::{MAX_PACKET_BYTES, MIN_PACKET_BYTES};
-use crate::network::Context;
+use crate::context::Context;
 use crate::{NetworkConfig, NetworkError, NetworkOptions, tls};
 
 const CONNECTION_ID_BYTES: usize = 8;

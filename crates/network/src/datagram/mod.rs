@@ -21,7 +21,7 @@ use std::thread;
 use self::mailbox::Mailbox;
 use self::socket::Sockets;
 use self::worker::Worker;
-use crate::network::Context;
+use crate::context::Context;
 use crate::{EgressStatistics, LinkConditions, LinkStatistics, NetworkError, Outgoing};
 
 /// Returns the thread that serves `peer_index`. The kernel's steering program does the same.

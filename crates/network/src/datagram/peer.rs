@@ -18,9 +18,9 @@ use super::endpoint::create_client_config;
 use super::output::PacketOutput;
 use super::session::{PollContext, Router, Session};
 use crate::address::PeerAddress;
+use crate::context::Context;
 use crate::dial_schedule::DialSchedule;
 use crate::link::Link;
-use crate::network::Context;
 use crate::{LinkStatistics, MILLISECOND, Micros, NetworkError, SECOND, tls};
 
 /// The selector looks for a new connection when its link has been silent for this long.

@@ -13,8 +13,8 @@ use rustls::pki_types::CertificateDer;
 use super::admission::HandshakeLimiter;
 use super::burst::{Burst, MAX_BURST_BYTES, Route};
 use super::output::PacketOutput;
+use crate::context::Context;
 use crate::egress::Egress;
-use crate::network::Context;
 use crate::{Micros, tls};
 
 /// What a peer needs from its thread during one iteration of the event loop.

@@ -19,8 +19,8 @@ use super::peer::RemotePeer;
 use super::session::{PollContext, Router};
 use super::socket::{ReceiveBatch, Sockets};
 use super::{endpoint, exported_keys, get_thread_index};
+use crate::context::Context;
 use crate::egress::{Egress, UPDATE_INTERVAL};
-use crate::network::Context;
 use crate::{Micros, NetworkError, Priority, SECOND};
 
 /// Receive calls in one iteration, so that a flood of packets cannot keep the thread from sending.

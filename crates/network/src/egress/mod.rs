@@ -5,6 +5,7 @@
 //! neither fake nor hide it, and a slow peer slows only its own link.
 
 mod backlog;
+mod feedback;
 mod meters;
 mod overflow;
 mod pacer;
@@ -17,9 +18,10 @@ pub use self::backlog::InterfaceCounter;
 use self::meters::Meters;
 pub use self::meters::PacketKind;
 pub use self::pacer::{Pacer, advance_schedule};
-pub use self::rate_control::{Congestion, Feedback, RateController};
+pub use self::rate_control::{Congestion, RateController};
 use crate::link::Link;
 use crate::{EgressStatistics, MILLISECOND, Micros, NetworkOptions, Priority, SECOND};
+pub use feedback::Feedback;
 
 /// The interval of [`Egress::update_rates`].
 pub const UPDATE_INTERVAL: Micros = 20 * MILLISECOND;

@@ -4,7 +4,7 @@
 //! overflows the buffer again, the path has shown its peak rate, and the sender stays near it.
 //! Unlike a confirmed bottleneck, this never holds the rate below what the path has just carried.
 
-use super::Feedback;
+use super::feedback::Feedback;
 use crate::{MILLISECOND, Micros};
 
 /// Overflows belong to one series if they are at most this and a round trip apart.

@@ -13,6 +13,7 @@
 //!
 //! `journal/transport-congestion.md` has the reasons.
 
+use super::feedback::Feedback;
 use super::overflow::{MAX_OVERFLOW_GAP, OverflowLimit};
 use crate::{MILLISECOND, Micros, SECOND};
 
@@ -40,21 +41,6 @@ const INITIAL_PROBE_GAIN: f64 = 0.98;
 /// A probe doubles the rate in this time plus four round trips, along a cubic curve. After twice
 /// that time it lifts the limit.
 const PROBE_TIME: Micros = 500 * MILLISECOND;
-
-/// What the acks of one interval showed.
-#[derive(Clone, Copy, Default)]
-pub struct Feedback {
-    /// The least recent one-way delay, plus an unknown constant.
-    pub delay_us: f64,
-    /// The share of the recent bytes that were lost.
-    pub loss: f64,
-    /// The share that was lost in short runs.
-    pub isolated_loss: f64,
-    /// When a longer run was last detected, or 0.
-    pub overflowed_at: Micros,
-    pub delivered_bytes: u64,
-    pub round_trip: Micros,
-}
 
 /// The extent of congestion.
 #[derive(Clone, Copy, Default)]

@@ -16,8 +16,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use super::{PING, STREAM_BUFFER_BYTES, TIMEOUT, run_unless_isolated, sleep_until};
+use crate::context::Context;
 use crate::emulator::EmulatedPath;
-use crate::network::Context;
 use crate::{LinkConditions, MAX_MESSAGE_BYTES, Micros, NetworkError, Priority, tls};
 
 /// A handshake is cancelled when this many newer ones have begun.

@@ -16,8 +16,8 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::{PING, STREAM_BUFFER_BYTES, TIMEOUT, sleep_until};
+use crate::context::Context;
 use crate::emulator::EmulatedPath;
-use crate::network::Context;
 use crate::{LinkConditions, LinkStatistics, MESSAGE_OVERHEAD_BYTES, Micros, Priority, tls};
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);

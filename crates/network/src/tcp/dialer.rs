@@ -16,8 +16,8 @@ use tokio_rustls::TlsConnector;
 use super::channel::Channel;
 use super::{TIMEOUT, run_unless_isolated};
 use crate::LinkConditions;
+use crate::context::Context;
 use crate::dial_schedule::DialSchedule;
-use crate::network::Context;
 
 /// The resolution of the dial schedule.
 const DIAL_POLL_INTERVAL: Duration = Duration::from_millis(25);

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 
 use self::channel::Channel;
 use self::dialer::Dialer;
-use crate::network::Context;
+use crate::context::Context;
 use crate::{LinkConditions, LinkStatistics, Micros, NetworkError, Outgoing, Priority};
 
 /// Stands for the length in a ping frame.

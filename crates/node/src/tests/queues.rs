@@ -1,7 +1,8 @@
 //! The inbox and the signature pools.
 
 use super::*;
-use crate::verifier::{MemberWork, Work};
+use crate::verifier::MemberWork;
+use crate::verifier::work::Work;
 
 fn create_batch(fixture: &Fixture, lane: ReplicaId, requests: Vec<Request>) -> Arc<Batch> {
     let keyring = fixture.cluster.create_keyring(lane);

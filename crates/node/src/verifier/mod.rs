@@ -5,93 +5,27 @@
 
 mod member_work;
 mod pool;
+pub(crate) mod work;
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::RwLock;
 use wulan_replica::Event;
-use wulan_types::{ClientMessage, Committee, Digest, Refusal, ReplicaId, SignatureCheck};
+use wulan_types::{ClientMessage, Committee, Digest, Refusal, ReplicaId};
 
 pub use self::member_work::MemberWork;
 use self::pool::Pool;
+use self::work::{Work, verify_group};
 use crate::activity::Activity;
 use crate::clock::{Clock, get_unix_time};
-use crate::inbox::{Inbox, MESSAGE_OVERHEAD_BYTES};
+use crate::inbox::Inbox;
 use crate::offenders::Offenders;
 use crate::pacing::Pacing;
 use crate::process::spawn_thread;
 use crate::terminals::Session;
 use crate::trace::Milestone;
-
-/// Something whose signatures are not yet verified.
-pub(crate) enum Work {
-    Member(MemberWork),
-    Terminal { session: Arc<Session>, message: ClientMessage },
-}
-
-impl Work {
-    fn get_signature_count(&self) -> usize {
-        match self {
-            Self::Member(work) => work.get_signature_count(),
-            Self::Terminal { .. } => 1,
-        }
-    }
-
-    /// The mempool bounds the work of members, so only that of terminals counts here.
-    fn get_terminal_bytes(&self) -> usize {
-        match self {
-            Self::Terminal { message: ClientMessage::Request(request), .. } => {
-                request.get_bytes().len() + MESSAGE_OVERHEAD_BYTES
-            }
-            Self::Terminal { .. } => MESSAGE_OVERHEAD_BYTES,
-            Self::Member(_) => 0,
-        }
-    }
-
-    fn get_member(&self) -> Option<ReplicaId> {
-        match self {
-            Self::Member(work) => Some(work.get_member()),
-            Self::Terminal { .. } => None,
-        }
-    }
-
-    /// Appends the signatures. Returns false if the work is invalid whatever they yield.
-    fn add_checks(&self, committee: &Committee, checks: &mut Vec<SignatureCheck>) -> bool {
-        let cluster_id = &committee.cluster_id;
-        match self {
-            Self::Member(work) => work.add_checks(committee, checks),
-            Self::Terminal { message: ClientMessage::Request(request), .. } => {
-                request.add_checks(cluster_id, checks)
-            }
-            Self::Terminal { message: ClientMessage::Query(query), .. } => {
-                checks.push(query.create_check(cluster_id));
-                true
-            }
-        }
-    }
-}
-
-/// Returns whether each element of `group` is valid. Valid input costs one batch verification.
-fn verify_group(committee: &Committee, group: &[Work]) -> Vec<bool> {
-    let mut checks = Vec::with_capacity(group.iter().map(Work::get_signature_count).sum());
-    let add_work = |work: &Work| {
-        let start = checks.len();
-        let is_plausible = work.add_checks(committee, &mut checks);
-        if !is_plausible {
-            checks.truncate(start);
-        }
-        is_plausible.then_some(start..checks.len())
-    };
-    let ranges: Vec<Option<Range<usize>>> = group.iter().map(add_work).collect();
-    let is_group_valid = committee.scheme.verify_all(&checks);
-    let verify_range = |range: Range<usize>| {
-        is_group_valid || (group.len() > 1 && committee.scheme.verify_all(&checks[range]))
-    };
-    ranges.into_iter().map(|range| range.is_some_and(verify_range)).collect()
-}
 
 /// The signature threads and their queues.
 pub(crate) struct Verifier {

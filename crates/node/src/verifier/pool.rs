@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::Work;
+use super::work::Work;
 
 /// Bounds the wait where this replica's CPU is the limit.
 const TERMINAL_QUEUE_BYTES: usize = 8 * 1024 * 1024;

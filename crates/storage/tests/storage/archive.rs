@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use tempfile::tempdir;
-use wulan_storage::{HistoryHealth, HistoryReader, Storage, StorageConfig, StorageError};
+use wulan_storage::{HistoryHealth, HistoryReader, Recovery, StorageConfig, StorageError};
 use wulan_types::{Height, Record, Store};
 
 use crate::chain::{CLUSTER_ID, Chain};
@@ -45,7 +45,7 @@ fn a_missing_archive_directory_is_an_error_and_stops_pruning() {
     let (directory, parent, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
     let archive_path = parent.path().join("archive");
     let config = create_archiving_config(&archive_path);
-    let error = Storage::open(directory.path(), CLUSTER_ID, 0, config.clone()).err();
+    let error = Recovery::open_directory(directory.path(), CLUSTER_ID, 0, config.clone()).err();
     assert!(
         matches!(error, Some(StorageError::InvalidConfig(message)) if message.contains("archive_directory"))
     );

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use tempfile::{TempDir, tempdir};
-use wulan_storage::{Storage, StorageConfig, StorageError};
+use wulan_storage::{Recovery, StorageConfig, StorageError};
 use wulan_types::{Record, Store};
 
 use crate::chain::{CLUSTER_ID, Chain};
@@ -186,8 +186,9 @@ fn the_manifest_survives_the_loss_of_either_copy() {
         assert_eq!(recover_directory(directory.path()).records, chain.create_records(1..=2));
         flip_byte(&path, offset);
     }
-    let open_directory =
-        || Storage::open(directory.path(), CLUSTER_ID, 0, StorageConfig::default()).err();
+    let open_directory = || {
+        Recovery::open_directory(directory.path(), CLUSTER_ID, 0, StorageConfig::default()).err()
+    };
     flip_byte(&path, 50);
     flip_byte(&path, PAGE_BYTES + 50);
     assert!(matches!(open_directory(), Some(StorageError::InvalidManifest(_))));

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use tempfile::tempdir;
-use wulan_storage::{FORMAT_VERSION, Storage, StorageConfig, StorageError};
+use wulan_storage::{FORMAT_VERSION, Recovery, StorageConfig, StorageError};
 use wulan_types::{EntryPosition, Record, RequestSearch, Store};
 
 use crate::chain::{CLUSTER_ID, Chain, create_chunks};
@@ -85,7 +85,8 @@ fn refuses_a_newer_version() {
     let mut copy = [&b"WULANLOG"[..], &(FORMAT_VERSION + 1).to_le_bytes()].concat();
     copy.extend(crc32fast::hash(&copy).to_le_bytes());
     fs::write(directory.path().join("manifest"), copy.repeat(2)).unwrap();
-    let error = Storage::open(directory.path(), CLUSTER_ID, 0, StorageConfig::default()).err();
+    let error =
+        Recovery::open_directory(directory.path(), CLUSTER_ID, 0, StorageConfig::default()).err();
     assert!(
         matches!(error, Some(StorageError::UnsupportedVersion { found, .. }) if found == FORMAT_VERSION + 1)
     );

@@ -1,15 +1,14 @@
 //! Drives a storage directory as a replica does.
 
-use std::fs;
-use std::io;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
-use wulan_storage::{HistoryReader, Log, Storage, StorageConfig, StorageError};
+use wulan_storage::{HistoryReader, Log, Recovery, Storage, StorageConfig, StorageError};
 use wulan_types::{Chunk, Height, Record, Store};
 
 use crate::chain::{CLUSTER_ID, Chain, create_chunks, create_snapshot};
@@ -39,7 +38,7 @@ fn replay_directory(
     directory: &Path,
     config: &StorageConfig,
 ) -> (wulan_storage::Recovery, Recovered) {
-    let mut recovery = Storage::open(directory, CLUSTER_ID, 0, config.clone()).unwrap();
+    let mut recovery = Recovery::open_directory(directory, CLUSTER_ID, 0, config.clone()).unwrap();
     let mut records = Vec::new();
     let is_damaged =
         recovery.replay_records(&mut |record| records.push(record)).unwrap().is_damaged;

@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use tempfile::tempdir;
-use wulan_storage::{Storage, StorageConfig, StorageError};
+use wulan_storage::{Recovery, StorageConfig, StorageError};
 use wulan_types::{Digest, Record, Store};
 
 use crate::chain::{CLUSTER_ID, Chain};
@@ -61,7 +61,8 @@ fn syncs_a_lone_certificate_and_serves_its_block_at_once() {
 fn shutting_down_syncs_the_queue() {
     let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
     let recovery =
-        Storage::open(directory.path(), CLUSTER_ID, 0, StorageConfig::default()).unwrap();
+        Recovery::open_directory(directory.path(), CLUSTER_ID, 0, StorageConfig::default())
+            .unwrap();
     let (store, (sender, counts)) = (recovery.get_store(), mpsc::channel());
     let log =
         recovery.start_log(Box::new(move |count| sender.send(count.unwrap()).unwrap())).unwrap();
@@ -95,8 +96,9 @@ fn certifies_a_block_of_the_previous_run_whose_record_repeats() {
 #[test]
 fn refuses_a_locked_directory_another_cluster_and_an_invalid_config() {
     let (directory, config) = (tempdir().unwrap(), StorageConfig::default());
-    let open_directory =
-        |cluster_id, config| Storage::open(directory.path(), cluster_id, 0, config).err();
+    let open_directory = |cluster_id, config| {
+        Recovery::open_directory(directory.path(), cluster_id, 0, config).err()
+    };
     let harness = Harness::open(directory.path(), &config);
     assert!(matches!(open_directory(CLUSTER_ID, config.clone()), Some(StorageError::Locked(_))));
     drop(harness);

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use tempfile::tempdir;
-use wulan_storage::{Storage, StorageConfig, StorageError};
+use wulan_storage::{Recovery, StorageConfig, StorageError};
 
 use crate::archive::create_archiving_config;
 use crate::chain::{CLUSTER_ID, Chain};
@@ -18,8 +18,9 @@ fn a_new_or_released_directory_belongs_to_the_first_member_that_opens_it() {
     let (new, released) = (tempdir().unwrap(), tempdir().unwrap());
     copy_directory(&get_sample_path(1), released.path());
     for directory in [new.path(), released.path()] {
-        let open_as =
-            |owner| Storage::open(directory, CLUSTER_ID, owner, StorageConfig::default()).err();
+        let open_as = |owner| {
+            Recovery::open_directory(directory, CLUSTER_ID, owner, StorageConfig::default()).err()
+        };
         assert!(open_as(2).is_none());
         assert!(matches!(
             open_as(0),

@@ -9,8 +9,8 @@ use wulan_replica::PeerMessage;
 use wulan_types::{BatchId, Cut, Epoch, Micros, ReplicaId, Slot, Tip, View, Vote, VoteKind};
 
 use super::ack_log::AckLog;
+use super::context::{Context, Injection};
 use super::strategy::{Closing, LeaderStrategy};
-use super::{Context, Injection};
 use crate::byzantine::create_false_acks;
 
 /// One view of a stable leader, from the first slot that the adversary proposes.

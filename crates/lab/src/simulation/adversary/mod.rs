@@ -2,59 +2,20 @@
 //! schedules their messages, and until the healing those of all others too.
 
 mod ack_log;
+pub(super) mod context;
 mod leader;
 mod rounds;
 mod strategy;
 mod terminals;
 
-use rand_chacha::ChaCha8Rng;
 use wulan_replica::PeerMessage;
-use wulan_types::testing::TestCluster;
-use wulan_types::{Micros, ReplicaId, Request};
+use wulan_types::{Micros, ReplicaId};
 
+use self::context::Context;
 use self::leader::Leader;
 use self::rounds::RoundAttacker;
 pub use self::strategy::*;
 use self::terminals::Terminals;
-use super::choices::ReplicaSet;
-use super::invariants::Invariants;
-
-/// A message that the adversary has created.
-pub(super) struct Injection {
-    pub from: ReplicaId,
-    /// `None` for all peers.
-    pub to: Option<ReplicaId>,
-    pub message: PeerMessage,
-    pub delay: Micros,
-}
-
-/// What the adversary knows at one time, and what it outputs.
-pub(super) struct Context<'a> {
-    pub now: Micros,
-    pub keys: &'a TestCluster,
-    /// The chain and the epochs' configurations.
-    pub invariants: &'a Invariants,
-    pub rng: &'a mut ChaCha8Rng,
-    pub controlled: ReplicaSet,
-    pub injections: Vec<Injection>,
-    /// Requests, each with the replica that receives it.
-    pub submissions: Vec<(ReplicaId, Request)>,
-    pub proposal_count: usize,
-}
-
-impl Context<'_> {
-    fn controls_member(&self, member: ReplicaId) -> bool {
-        self.controlled >> member & 1 == 1
-    }
-
-    fn list_controlled(&self) -> Vec<ReplicaId> {
-        self.keys.committee.get_ids().filter(|&member| self.controls_member(member)).collect()
-    }
-
-    fn broadcast_message(&mut self, from: ReplicaId, message: PeerMessage, delay: Micros) {
-        self.injections.push(Injection { from, to: None, message, delay });
-    }
-}
 
 pub(super) struct Adversary<'a> {
     strategy: &'a Strategy,

@@ -10,8 +10,8 @@ use wulan_types::{
     BatchId, Digest, Epoch, Leadership, Micros, ReplicaId, Signed, Slot, Vote, VoteKind,
 };
 
+use super::context::{Context, Injection};
 use super::strategy::{RoundAttack, RoundStrategy, VoteAttack};
-use super::{Context, Injection};
 
 pub(super) struct RoundAttacker<'a> {
     strategy: &'a RoundStrategy,

@@ -12,7 +12,7 @@ use wulan_types::{
     Request, SECOND, Signable, Signer,
 };
 
-use super::Context;
+use super::context::Context;
 use crate::simulation::queue::UNIX_START;
 
 const MAX_OBSERVED_COUNT: usize = 16;
