@@ -3,6 +3,7 @@
 mod key_changes;
 mod router;
 mod submission;
+mod window;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -17,6 +18,7 @@ use wulan_types::{
 use self::key_changes::KeyTracker;
 use self::router::Router;
 use self::submission::{AttemptState, Routing, Submission};
+use self::window::{POLL_INTERVAL, RequestWindow};
 use crate::{Cluster, Resolution};
 
 /// Names one submission. The same bytes may be submitted several times at once.
@@ -87,6 +89,7 @@ pub struct Terminal {
     signer: Arc<dyn Signer>,
     router: Router,
     submissions: BTreeMap<Ticket, Box<Submission>>,
+    window: RequestWindow,
     /// The certificate of the last full receipt on each connection.
     certificates: BTreeMap<ReplicaId, BlockCertificate>,
     key_tracker: KeyTracker,
@@ -102,6 +105,7 @@ impl Terminal {
             cluster,
             signer,
             submissions: BTreeMap::new(),
+            window: RequestWindow::default(),
             certificates: BTreeMap::new(),
             key_tracker: KeyTracker::default(),
             last_created_at: 0,
@@ -131,7 +135,10 @@ impl Terminal {
 
     /// Returns whether the next request ends as `Busy` without being sent, and then counts it.
     pub fn claim_local_refusal(&self, now: Micros) -> bool {
-        self.cluster.lock_health().overload.claim_local_refusal(now)
+        let mut health = self.cluster.lock_health();
+        health.overload.claim_local_refusal(now)
+            || (health.overload.is_ongoing(now)
+                && self.window.is_full(now, health.latency.get_threshold()))
     }
 
     /// Submits `request` to `replica`, or by default to the entry replica. During an overload
@@ -201,13 +208,37 @@ impl Terminal {
             message,
             attempts: Vec::with_capacity(1),
             submitted_at: now,
-            retry_at: now,
+            retry_at: now + POLL_INTERVAL,
             latest_retry_at: now,
             expires_at: now.saturating_add(timeout),
         });
-        self.router.start_submission(now, &mut self.cluster.lock_health(), &mut submission);
+        if submission.is_request() && routing == Routing::Entry {
+            self.window.defer_request(now, ticket);
+        } else {
+            self.router.start_submission(now, &mut self.cluster.lock_health(), &mut submission);
+        }
         self.submissions.insert(ticket, submission);
+        self.release_requests(now);
         ticket
+    }
+
+    /// Sends the requests that the window allows. In an overload it refuses the others.
+    fn release_requests(&mut self, now: Micros) {
+        if !self.window.has_deferred_requests() {
+            return;
+        }
+        let mut health = self.cluster.lock_health();
+        while let Some(ticket) = self.window.release_request(now, health.latency.get_threshold())
+            && let Some(submission) = self.submissions.get_mut(&ticket)
+        {
+            submission.submitted_at = now;
+            self.router.start_submission(now, &mut health, submission);
+        }
+        let is_overloaded = health.overload.is_ongoing(now);
+        drop(health);
+        while is_overloaded && let Some(ticket) = self.window.pop_deferred_request() {
+            self.complete_submission(ticket, Completion::Refused(Refusal::Busy));
+        }
     }
 
     /// Returns when to call [`Self::handle_timer`], or `None` if the submission has ended.
@@ -222,13 +253,17 @@ impl Terminal {
         let Some(submission) = self.submissions.get_mut(&ticket) else { return };
         if now >= submission.expires_at {
             self.complete_submission(ticket, Completion::Timeout);
+        } else if submission.attempts.is_empty() {
+            submission.retry_at = now + POLL_INTERVAL;
         } else if now >= submission.retry_at && !submission.is_pinned() {
             self.router.hedge_submission(now, &mut self.cluster.lock_health(), submission);
         }
+        self.release_requests(now);
     }
 
     /// Forgets a submission without a completion.
     pub fn cancel_submission(&mut self, ticket: Ticket) {
+        self.window.remove_request(ticket);
         if self.submissions.remove(&ticket).is_some() {
             self.cluster.lock_health().budget.release_search(ticket.digest);
         }
@@ -319,6 +354,7 @@ impl Terminal {
             self.request_changes(now, replica, known_count);
             self.fail_attempts(now, replica);
         }
+        self.release_requests(now);
     }
 
     /// Removes and returns the outputs, in order.
@@ -352,6 +388,7 @@ impl Terminal {
         let tickets = self.list_tickets(digest, replica);
         let receipts = std::iter::repeat_n(receipt, tickets.len());
         for (ticket, receipt) in tickets.into_iter().zip(receipts) {
+            self.window.record_receipt(now);
             self.router.record_receipt(
                 now,
                 &mut self.cluster.lock_health(),

@@ -215,6 +215,19 @@ fn fivefold_overload_is_mostly_refused_before_it_is_sent() {
 }
 
 #[test]
+fn overload_that_silences_the_replicas_is_mostly_refused_before_it_is_sent() {
+    let mut sent_count = 0;
+    let run = run_terminals(NORMAL_INTERVAL / 20, |elapsed, _, _| {
+        sent_count += usize::from(elapsed < 4 * SECOND);
+        React(RefuseAfter(750 * MILLISECOND, Refusal::Busy))
+    });
+    assert!(sent_count <= 4_000, "{sent_count} copies of the first 12,000 requests");
+    let mut completions =
+        run.trace.completions.iter().filter(|entry| entry.0 >= FAULT_END + 5 * SECOND);
+    assert!(completions.all(|entry| matches!(entry.2, Completion::Receipt(_))));
+}
+
+#[test]
 fn home_and_standby_that_refuse_half_do_not_keep_their_terminals() {
     let mut standbys = HashMap::new();
     let run = run_terminals(NORMAL_INTERVAL, |_, replica, request| {

@@ -89,8 +89,7 @@ fn overloaded_links_keep_their_throughput_and_recover() {
 #[test]
 fn overloaded_interfaces_keep_their_throughput_and_recover() {
     let hardware = Hardware { packets_per_s: Some(145_000), ..create_hardware() };
-    // Five times the capacity misses the limit of 90%. See `journal/admission.md`.
-    check_overload(hardware, "rtt_ms = 30", 1_400, &[2]);
+    check_overload(hardware, "rtt_ms = 30", 1_400, &[2, 5]);
 }
 
 #[test]
