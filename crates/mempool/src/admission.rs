@@ -27,6 +27,8 @@ pub struct AdmissionState {
     pub refused_banks: ReplicaSet,
     /// Whether half of all lanes queue, so that a terminal's second copy would only add load.
     pub is_cluster_queueing: bool,
+    /// Whether the links need so many packets that the client port should take fewer.
+    pub is_load_high: bool,
     /// Whether other replicas have their receipts so much sooner that terminals should use those.
     pub is_lagging: bool,
 }

@@ -1,8 +1,8 @@
 //! Moves requests from the entry queue to the own lane or to another, as far as lanes have capacity.
 
 use wulan_types::{
-    Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, RateLimiter, Refusal, ReplicaId,
-    ReplicaSet, Request, Tip,
+    Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, NANOS_PER_SECOND, RateLimiter,
+    Refusal, ReplicaId, ReplicaSet, Request, SECOND, Tip,
 };
 
 use crate::LaneStatus;
@@ -18,6 +18,9 @@ use crate::producer::Producer;
 /// A receiver takes from one sender at most its lane's rate divided by this.
 const QUOTA_DIVISOR: u64 = 2;
 const QUOTA_BURST: Micros = 400 * MILLISECOND;
+/// The load is high above the cluster's rate limits divided by this, and for a timeout afterwards.
+const HIGH_LOAD_DIVISOR: u64 = 6;
+const HIGH_LOAD_TIMEOUT: Micros = 5 * SECOND;
 const FULL_EGRESS_PERMILLE: u16 = 850;
 
 pub struct Router {
@@ -30,6 +33,7 @@ pub struct Router {
     is_lagging: bool,
     /// Whether only citations order the own lane, which takes one delay more than a forward.
     needs_citations: bool,
+    high_load_until: Micros,
     /// Whether own terminals' requests wait for a lane. They go before other replicas' forwards.
     has_backlog: bool,
     /// What the current block has executed in the own lane, and in all lanes.
@@ -49,6 +53,7 @@ impl Router {
             is_own_lane_inactive: false,
             is_lagging: false,
             needs_citations: false,
+            high_load_until: 0,
             has_backlog: false,
             own_block_memory: 0,
             total_block_memory: 0,
@@ -66,9 +71,15 @@ impl Router {
 
     pub fn update_admission(&mut self, context: &Context) -> (AdmissionState, Vec<Digest>) {
         let (refused_banks, expired) = self.entry_queue.update_admission(context);
+        let is_load_high = context.now < self.high_load_until;
         let is_cluster_queueing = self.forwarder.is_cluster_queueing();
         (
-            AdmissionState { refused_banks, is_cluster_queueing, is_lagging: self.is_lagging },
+            AdmissionState {
+                refused_banks,
+                is_cluster_queueing,
+                is_load_high,
+                is_lagging: self.is_lagging,
+            },
             expired,
         )
     }
@@ -170,6 +181,11 @@ impl Router {
         }
         let mean_load = self.forwarder.update_targets(context);
         context.total_load = mean_load * self.forwarder.count_live_lanes(context) as u64;
+        if context.total_load * HIGH_LOAD_DIVISOR
+            > NANOS_PER_SECOND * context.get_replica_count() as u64
+        {
+            self.high_load_until = context.now + HIGH_LOAD_TIMEOUT;
+        }
         let is_alone = self.forwarder.count_queueing_lanes() < context.get_replica_count() / 4;
         let state = match self.window.is_queueing(context) {
             _ if self.is_own_lane_inactive => LaneState::Inactive,

@@ -103,6 +103,7 @@ pub struct ClientPortConfig {
     /// Above this rate, in both directions together, the replica redirects terminals to other
     /// replicas. It still serves every request. Below a round trip of 120 ms between replicas,
     /// redirects cost less and start sooner, from half of this rate.
+    /// Half of it also applies while the cluster carries over a sixth of its rate limits.
     pub max_packets_per_s: u32,
     /// Also listens for UDP on the client port, which halves the packets of a request. It is off
     /// because those datagrams use this project's own record layer. Turn it on where the host's

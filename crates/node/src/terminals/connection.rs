@@ -266,8 +266,8 @@ impl ClientPort {
         let admission = self.gateway.get_admission();
         let is_slower_than =
             |age| admission.is_cluster_queueing || self.monitor.is_latency_above(now, age);
-        let is_above_rate =
-            !self.monitor.charge_packets(now, packet_count, self.gateway.get_round_trip());
+        let round_trip = if admission.is_load_high { 0 } else { self.gateway.get_round_trip() };
+        let is_above_rate = !self.monitor.charge_packets(now, packet_count, round_trip);
         if now >= session.next_notice_at.load(Relaxed) {
             let notices = [
                 (is_above_rate || admission.is_lagging).then_some(Notice::Redirect),
