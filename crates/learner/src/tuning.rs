@@ -35,6 +35,8 @@ pub(crate) struct Tuning {
     least_round_trip_us: Micros,
     /// The factor by which CPU pressure lengthens the interval.
     stretch_permille: u64,
+    /// Falls slowly, since a stall or a collapse lowers the executed load but not the offered one.
+    peak_requests_per_s: u64,
     sync_us: Micros,
     reported_latency_us: Micros,
     /// How long after a quorum of votes the last vote arrives.
@@ -65,6 +67,7 @@ impl Tuning {
             round_trip_us: INITIAL_ROUND_TRIP_US,
             least_round_trip_us: INITIAL_ROUND_TRIP_US,
             stretch_permille: 1_000,
+            peak_requests_per_s: 0,
             sync_us: 0,
             reported_latency_us: 0,
             last_vote_lag_us: 0,
@@ -74,8 +77,11 @@ impl Tuning {
     }
 
     pub fn update_from_conditions(&mut self, conditions: &Conditions) {
+        self.peak_requests_per_s = (self.peak_requests_per_s * 7 / 8)
+            .max(conditions.requests_per_s.into())
+            .min(3 * UNSTRETCHED_REQUESTS_PER_S);
         let target = compute_stretch_permille(conditions.cpu_permille.into())
-            .max(compute_load_stretch_permille(conditions.requests_per_s.into()));
+            .max(compute_load_stretch_permille(self.peak_requests_per_s));
         // A longer interval lowers the utilisation, so a full step would oscillate. A backlog
         // builds up while the interval is too short, so it rises faster than it falls.
         let weight = if target > self.stretch_permille { 2 } else { 1 };
