@@ -84,8 +84,9 @@ impl Context {
     /// Returns the leader, if it saves a message delay by receiving every batch in full.
     pub fn get_verifying_leader(&self) -> Option<ReplicaId> {
         let is_delay_long = self.timing.base_round_trip >= self.config.holding_leader_round_trip_us;
-        let has_capacity =
-            self.mean_egress_permille <= MAX_EGRESS_PERMILLE && !self.is_egress_queueing();
+        let has_capacity = self.mean_egress_permille <= MAX_EGRESS_PERMILLE
+            && !self.is_egress_queueing()
+            && !self.timing.is_cpu_saturated();
         let max_load = self.limits.compute_payload_cost(self.config.holding_leader_bytes_per_s, 0);
         let is_faster = is_delay_long || self.total_load < max_load;
         self.leader.filter(|_| self.has_optimistic_leader && is_faster && has_capacity)

@@ -82,11 +82,14 @@ impl Timing {
         fastest_delay.max(self.round_trip) * 3 / 2 + 2 * self.get_ack_delay() + JITTER_MARGIN
     }
 
+    pub fn is_cpu_saturated(&self) -> bool {
+        self.batch_interval > SATURATED_BATCH_INTERVAL
+    }
+
     /// Returns how long a spare holder waits for the other holders' acks before it verifies, if the
     /// cluster lacks CPU time. That saves 2 of 13 verifications, but waits for the slowest of the rest.
     pub fn get_spare_holder_delay(&self) -> Option<Micros> {
-        (self.batch_interval > SATURATED_BATCH_INTERVAL)
-            .then(|| self.round_trip + 2 * self.get_ack_delay() + JITTER_MARGIN)
+        self.is_cpu_saturated().then(|| self.round_trip + 2 * self.get_ack_delay() + JITTER_MARGIN)
     }
 
     /// Returns the time without a message after which a late holder counts as crashed.
