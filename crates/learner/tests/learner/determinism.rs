@@ -36,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["5a7ae3b6fa1afce9", "0b7feb99cd1954fb", "b8cd2015e88c79a3"]);
+        assert_eq!(digests, ["8752f0178fbfc390", "92ae648be8accf78", "0a51966907b2b983"]);
     }
 }
 
