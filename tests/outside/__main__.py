@@ -15,7 +15,7 @@ from .checker import check_record
 from .conditions import SECOND_US
 from .lab import load_conditions, start_lab, wait_for_genesis
 from .record import load_record, save_record
-from .traffic import record_traffic
+from .traffic import STAGE_TIMEOUT_S, KeyReplacement, Schedule, record_traffic
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -24,7 +24,6 @@ def parse_arguments() -> argparse.Namespace:
     recording.add_argument("scenario", type=Path, help="its last phase is for the verification")
     recording.add_argument("--output-directory", type=Path, required=True)
     recording.add_argument("--rate", type=float, default=20, help="actions a second")
-    recording.add_argument("--timeout", type=float, default=60, help="seconds for each other stage")
     options = {"parents": [recording], "formatter_class": argparse.ArgumentDefaultsHelpFormatter}
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", epilog="Other options go to `wulan lab run`.", **options)
@@ -44,14 +43,25 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
+def create_schedule(scenario_path: Path, rate: float, start_s: float) -> Schedule:
+    """Replaces keys in the middle of the scenario's `replace_keys` fault, or else an admin key."""
+    *phases, last_phase = tomllib.loads(scenario_path.read_text())["phase"]
+    duration_s, replacement = 0, None
+    for phase in phases:
+        for fault in phase.get("fault", []):
+            if fault["kind"] == "replace_keys":
+                time_s = duration_s + fault.get("at_s", 0) + fault["for_s"] / 2
+                replacement = KeyReplacement(*fault["replicas"], time_s, includes_replica_keys=True)
+        duration_s += phase["duration_s"]
+    replacement = replacement or KeyReplacement(0, duration_s / 2, includes_replica_keys=False)
+    drain_s = last_phase["duration_s"] / 2
+    return Schedule(duration_s, replacement, rate, drain_s, int(start_s * SECOND_US))
+
+
 def write_record(arguments: argparse.Namespace, genesis_path: Path, start_s: float = 0) -> None:
-    phases = tomllib.loads(arguments.scenario.read_text())["phase"]
-    duration_s = sum(phase["duration_s"] for phase in phases[:-1])
-    genesis = wait_for_genesis(genesis_path, max(time.time(), start_s) + arguments.timeout)
-    recording = record_traffic(
-        genesis, int(start_s * SECOND_US), duration_s, arguments.rate, arguments.timeout
-    )
-    save_record(asyncio.run(recording), arguments.output_directory)
+    schedule = create_schedule(arguments.scenario, arguments.rate, start_s)
+    genesis = wait_for_genesis(genesis_path, max(time.time(), start_s) + STAGE_TIMEOUT_S)
+    save_record(asyncio.run(record_traffic(genesis, schedule)), arguments.output_directory)
 
 
 def check_directory(directory: Path, host_faults_path: Path | None = None) -> bool:

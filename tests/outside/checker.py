@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 
-from . import payment_promises, promises
+from . import consortium_promises, payment_promises, promises
 from .conditions import Conditions
 from .history import History
 from .messages import Refusal
@@ -29,6 +29,13 @@ MINIMUM_COUNTS = {
     "references_found": 3,
     "remittances_from_third_parties": 10,
     "epochs": 3,
+    "amount_limit_exceeded": 1,
+    "key_changes": 1,
+    "insufficient_approvals": 1,
+    "revoked_key_refusals": 1,
+    "closed_days": 3,
+    "wrong_day": 3,
+    "certified_statements": 6,
 }
 MAX_PRINTED_VIOLATIONS = 3
 
@@ -48,6 +55,16 @@ class CheckResult:
             lines.append(f"{promise}: {f'{len(messages)} violations' if messages else 'passed'}")
             lines += [f"  {message}" for message in messages[:MAX_PRINTED_VIOLATIONS]]
         return "\n".join([*lines, f"check={'passed' if self.has_passed() else 'failed'}"])
+
+
+def count_new_key_signatures(history: History) -> int:
+    return sum(
+        history.genesis.members[signer].signing_key != keys.members[signer].signing_key
+        for keys in history.genesis.retired_keys[-1:]
+        for certificate in history.certificates
+        if certificate.header.epoch > keys.last_epoch
+        for signer, _ in certificate.signatures
+    )
 
 
 def count_evidence(history: History) -> Counter[str]:
@@ -78,6 +95,14 @@ def count_evidence(history: History) -> Counter[str]:
         probes=len(probes),
         served_banks=len({event.replica for event, latency_us in probes if latency_us}),
         slowest_probe_ms=max((latency_us or 0 for _, latency_us in probes), default=0) // 1000,
+        key_changes=len(history.genesis.retired_keys),
+        new_key_signatures=count_new_key_signatures(history),
+        revoked_key_refusals=history.refusal_counts[Refusal.UNKNOWN_TERMINAL],
+        closed_days=len(history.closed_days),
+        certified_statements=sum(
+            len(signers) > history.genesis.fault_limit
+            for signers in history.summary_signers.values()
+        ),
         too_early_refusals=history.refusal_counts[Refusal.TOO_EARLY],
         absence_proofs=sum(map(history.is_proven_absent, history.absence_signers)),
         statements=sum(bool(statement.rows) for statement in history.statements),
@@ -103,6 +128,7 @@ def check_coverage(history: History, counts: Counter[str]) -> Iterator[str]:
     """The record has enough of each kind of evidence, and the fate of every request."""
     minimum_counts = MINIMUM_COUNTS | {
         "protocols": 6 if history.genesis.policy == "rotate" else 1,
+        "new_key_signatures": counts["replace_keys_faults"],
         "served_banks": len(history.genesis.members) - len(history.byzantine_members),
     }
     if history.conditions.summary is not None:
@@ -145,6 +171,8 @@ def check_record(record: Record, conditions: Conditions) -> CheckResult:
         "references": payment_promises.check_references(history),
         "remittances": payment_promises.check_remittances(history),
         "service": payment_promises.check_service(history),
+        "key_changes": consortium_promises.check_key_changes(history),
+        "days": consortium_promises.check_days(history),
         "audit": promises.check_audits(history),
         "lab": promises.check_lab(history),
         "coverage": check_coverage(history, counts),

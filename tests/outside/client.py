@@ -10,19 +10,26 @@ from dataclasses import replace
 from functools import partial
 
 from .connection import Connection
+from .days import ClosedDay, SignedSummary, encode_summary, find_closed_day_error, verify_summary
 from .encoding import Signer, compute_hash, encode_bytes, encode_integer, encode_list
 from .genesis import Genesis
+from .key_changes import apply_key_change
 from .messages import (
+    KeyChanges,
     Page,
     Refusal,
     Remittances,
     Reply,
+    SummaryProgress,
     UnusedReference,
+    encode_closed_day_query,
+    encode_key_changes_query,
     encode_lookup,
     encode_receipts_query,
     encode_reference_query,
     encode_request_message,
     encode_statement_query,
+    encode_summary_query,
     sign_query,
 )
 from .operations import (
@@ -46,6 +53,7 @@ from .receipts import (
     encode_absence,
     encode_receipt,
     encode_row,
+    encode_signature,
     find_receipt_error,
     verify_absence,
     verify_remittance,
@@ -57,6 +65,7 @@ PAGE_TIMEOUT_S = 5.0
 FIRST_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 2.0
 MAX_STATEMENT_PAGES = 1000
+MAX_SUMMARY_REFUSALS = 8
 REMITTANCE_PREFIX = b"confidential invoice "
 REMITTANCE_PADDING_BYTES = (0, 0, 100, 850, 850, 5000)
 
@@ -94,6 +103,10 @@ class Client:
             for index, member in enumerate(genesis.members)
         ]
         self.signers: dict[bytes, Signer] = {}
+        self.successors: dict[bytes, Signer] = {}
+        """For each revoked key, the key of its bank that signs instead."""
+        self.deferred_replies: list[tuple[int, bytes, Reply]] | None = None
+        """While a key change is expected, the replies that the known keys do not verify."""
         self.requests: dict[bytes, Request] = {}
         self.request_ids: set[RequestId] = set()
         self.lookups: dict[bytes, tuple[RequestId, EventKind]] = {}
@@ -165,6 +178,8 @@ class Client:
 
     def handle_reply(self, replica: int, digest: bytes, reply: Reply) -> None:
         """Records a reply, also a late one, and passes it to its waiters if it is valid."""
+        if self.deferred_replies is not None and not self.has_valid_signatures(reply):
+            return self.deferred_replies.append((replica, digest, reply))
         lookup_id, receipt_kind = self.lookups.get(digest, (None, EventKind.RECEIPT))
         is_accepted = True
         reference_key = self.reference_queries.get(digest)
@@ -181,6 +196,17 @@ class Client:
                 kind = self.remittance_kinds.get(digest, EventKind.REMITTANCE)
                 results = [self.accept_remittance(kind, replica, proof) for proof in proofs]
                 is_accepted = all(results)
+            case KeyChanges(changes):
+                for change in changes:
+                    is_accepted = apply_key_change(self.genesis, change) is None
+                    self.append_event(EventKind.KEY_CHANGE, replica, change.encoding, is_accepted)
+            case ClosedDay(receipt=receipt):
+                is_accepted = not find_closed_day_error(reply) and self.accept_receipt(receipt)
+                self.append_event(EventKind.CLOSED_DAY, replica, reply.encoding, is_accepted)
+            case SignedSummary(summary, signer, signature):
+                is_accepted = verify_summary(self.genesis, reply)
+                data = encode_summary(summary) + encode_signature(signer, signature)
+                self.append_event(EventKind.SUMMARY, replica, data, is_accepted)
             case Receipt():
                 is_accepted = self.accept_receipt(reply, lookup_id)
                 self.append_event(receipt_kind, replica, encode_receipt(reply), is_accepted)
@@ -198,6 +224,30 @@ class Client:
             for waiter in self.waiters.pop((replica, digest), []):
                 if not waiter.done():
                     waiter.set_result(reply)
+
+    def has_valid_signatures(self, reply: Reply) -> bool:
+        match reply:
+            case Receipt():
+                return find_receipt_error(self.genesis, reply) is None
+            case Remittances(proofs):
+                return all(self.has_valid_signatures(proof.receipt) for proof in proofs)
+            case _:
+                return not isinstance(reply, Absence) or verify_absence(self.genesis, reply)
+
+    async def await_key_change(self, signer: Signer) -> None:
+        """Asks for the next key change until one is certified."""
+        known_count, self.deferred_replies = len(self.genesis.retired_keys), []
+        query = encode_key_changes_query(known_count)
+        while len(self.genesis.retired_keys) == known_count:
+            replicas = self.shuffle_replicas()[:3]
+            queries = (
+                self.exchange_message(replica, *self.sign_query(signer, query), 0.3)
+                for replica in replicas
+            )
+            await asyncio.gather(asyncio.sleep(0.1), *queries)
+        replies, self.deferred_replies = self.deferred_replies, None
+        for reply in replies:
+            self.handle_reply(*reply)
 
     def accept_remittance(self, kind: EventKind, replica: int, proof: RemittanceProof) -> bool:
         is_matching = verify_remittance(self.genesis, proof.receipt.proof.entry, proof.remittance)
@@ -261,6 +311,7 @@ class Client:
         await self.resolve_id(request.id)
 
     def sign_query(self, signer: Signer, query_kind: bytes) -> tuple[bytes, bytes]:
+        signer = self.successors.get(signer.public_key, signer)
         return sign_query(self.genesis.cluster_id, signer, self.get_time_us(), query_kind)
 
     async def look_up_reference(self, replica: int, signer: Signer, key: ReferenceKey) -> None:
@@ -322,3 +373,22 @@ class Client:
                 data = encode_account(account) + encode_list([encode_row(row) for row in rows])
                 self.append_event(EventKind.STATEMENT, replica, data, True)
                 return
+
+    async def fetch_closed_day(self, signer: Signer, day: int) -> None:
+        for replica in self.shuffle_replicas():
+            query = self.sign_query(signer, encode_closed_day_query(day))
+            if isinstance(await self.exchange_message(replica, *query, PAGE_TIMEOUT_S), ClosedDay):
+                return
+
+    async def fetch_summary(self, replica: int, signer: Signer, account: Account, day: int) -> None:
+        progress, refusal_count = None, 0
+        for _ in range(MAX_STATEMENT_PAGES):
+            query = self.sign_query(signer, encode_summary_query(account, day, progress))
+            match await self.exchange_message(replica, *query, PAGE_TIMEOUT_S):
+                case SummaryProgress(progress):
+                    continue
+                case Refusal.UNDECIDED | Refusal.BUSY if refusal_count < MAX_SUMMARY_REFUSALS:
+                    refusal_count += 1
+                    await asyncio.sleep(FIRST_RETRY_DELAY_S)
+                case _:
+                    return

@@ -10,12 +10,15 @@ from pathlib import Path
 import pytest
 
 from .conditions import Conditions, Fault
+from .history import History
 from .lab import Lab, start_lab, wait_for_genesis
 from .record import Record, load_record, save_record
-from .traffic import record_traffic
+from .tampering import TamperedRun
+from .traffic import STAGE_TIMEOUT_S, KeyReplacement, Schedule, record_traffic
 
 PACKAGE_DIRECTORY = Path(__file__).parent
 BYZANTINE_MEMBERS = frozenset({2})
+SCHEDULE = Schedule(30, KeyReplacement(bank=3, time_s=16, includes_replica_keys=False), rate=20)
 ROUND_US = 20_000
 # A short validity window makes ids expire, and leave the duplicate table, within the run.
 PARAMETERS = {
@@ -43,10 +46,20 @@ def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
 
 @pytest.fixture(scope="package")
 def run(lab: Lab) -> Run:
-    genesis = wait_for_genesis(lab.get_genesis_path(), time.time() + 60)
-    record = asyncio.run(record_traffic(genesis, start_us=0, duration_s=30, rate=20, timeout_s=60))
+    genesis = wait_for_genesis(lab.get_genesis_path(), time.time() + STAGE_TIMEOUT_S)
+    record = asyncio.run(record_traffic(genesis, SCHEDULE))
     save_record(record, lab.directory)
     assert lab.process.poll() is None, f"the lab exited early with code {lab.process.returncode}"
     # The lab reports the times of its faults only when it ends.
     faults = tuple(Fault("wrong_replies", member, 0, 0) for member in BYZANTINE_MEMBERS)
     return Run(load_record(lab.directory), Conditions(lab.audit_replicas(), faults, ROUND_US))
+
+
+@pytest.fixture(scope="package")
+def history(run: Run) -> History:
+    return History(run.record, run.conditions)
+
+
+@pytest.fixture
+def tampered(run: Run, history: History) -> TamperedRun:
+    return TamperedRun(run.record, history)

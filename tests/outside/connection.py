@@ -29,6 +29,7 @@ class Connection:
         handle_error: Callable[[str], None],
     ) -> None:
         self.member = member
+        self.transport_keys = {member.transport_key}
         self.handle_reply = handle_reply
         self.handle_error = handle_error
         self.queue: asyncio.Queue[bytes] = asyncio.Queue(MAX_QUEUED_MESSAGES)
@@ -70,9 +71,9 @@ class Connection:
 
     def verify_pinned_key(self, certificate: bytes) -> None:
         key = x509.load_der_x509_certificate(certificate).public_key()
-        expected_key = self.member.transport_key
-        if not isinstance(key, Ed25519PublicKey) or key.public_bytes_raw() != expected_key:
-            raise DecodeError(f"the certificate's key is not transport_key {expected_key.hex()}")
+        raw_key = key.public_bytes_raw() if isinstance(key, Ed25519PublicKey) else b""
+        if raw_key not in self.transport_keys:
+            raise DecodeError(f"the certificate's key {raw_key.hex()} is not transport_key")
 
     async def write_messages(self, writer: asyncio.StreamWriter) -> None:
         while True:

@@ -33,6 +33,9 @@ class Reader:
         value, self.offset = self.data[self.offset : end], end
         return value
 
+    def get_bytes_since(self, start: int) -> bytes:
+        return self.data[start : self.offset]
+
     def read_integer(self, size: int) -> int:
         return int.from_bytes(self.read_fixed(size), "little")
 
@@ -75,6 +78,10 @@ def encode_bytes(value: bytes) -> bytes:
     return encode_integer(len(value), 4) + value
 
 
+def encode_option(value: bytes | None) -> bytes:
+    return b"\x00" if value is None else b"\x01" + value
+
+
 def encode_list(elements: list[bytes]) -> bytes:
     return encode_integer(len(elements), 4) + b"".join(elements)
 
@@ -104,11 +111,11 @@ def verify_signature(public_key: bytes, digest: bytes, signature: bytes) -> bool
     return True
 
 
-def derive_lab_seed(role: str, bank: int) -> bytes:
-    """Returns the bank's first key of `role`; see "Lab keys" in docs/wire-format.md."""
-    data = encode_bytes(role.encode()) + encode_integer(bank, 2) + encode_integer(0, 4)
+def derive_lab_seed(role: str, bank: int, index: int = 0) -> bytes:
+    """Returns the bank's key of `role` after `index` replacements; see docs/wire-format.md."""
+    data = encode_bytes(role.encode()) + encode_integer(bank, 2) + encode_integer(index, 4)
     return compute_hash("test-seed", data)
 
 
-def derive_lab_signer(role: str, bank: int) -> Signer:
-    return Signer(derive_lab_seed(role, bank))
+def derive_lab_signer(role: str, bank: int, index: int = 0) -> Signer:
+    return Signer(derive_lab_seed(role, bank, index))

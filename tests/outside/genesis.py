@@ -38,9 +38,22 @@ class Member:
     admin_key: bytes
     client_address: str
 
+    def get_keys(self) -> list[bytes]:
+        return [self.signing_key, self.transport_key, self.admin_key]
+
+
+@dataclass(frozen=True)
+class RetiredKeys:
+    """The members before a key change, and the last header that they signed."""
+
+    members: list[Member]
+    last_epoch: int
+    last_height: int
+    last_ledger_time: int
+
 
 class Genesis:
-    """The fields of `genesis.json` that a terminal needs."""
+    """The fields of `genesis.json` that a terminal needs, after the key changes that it knows."""
 
     def __init__(self, text: str) -> None:
         fields = json.loads(text)
@@ -50,7 +63,7 @@ class Genesis:
         self.validity_before_us: int = fields["parameters"]["validity_before_us"]
         self.validity_after_us: int = fields["parameters"]["validity_after_us"]
         self.duplicate_grace_us: int = fields["parameters"]["duplicate_grace_us"]
-        self.members = [
+        self.first_members = self.members = [
             Member(
                 bytes.fromhex(member["signing_key"]),
                 bytes.fromhex(member["transport_key"]),
@@ -59,6 +72,7 @@ class Genesis:
             )
             for member in fields["members"]
         ]
+        self.retired_keys: list[RetiredKeys] = []
         self.fault_limit = (len(self.members) - 1) // 3
         self.quorum_size = (len(self.members) + self.fault_limit + 2) // 2
 

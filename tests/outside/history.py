@@ -2,12 +2,24 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from typing import TypeVar
 
 from .conditions import Conditions
+from .days import (
+    ClosedDay,
+    Summary,
+    find_closed_day_error,
+    read_closed_day,
+    read_signed_summary,
+    verify_summary,
+)
 from .encoding import Reader
+from .genesis import Genesis
+from .key_changes import apply_key_change, read_key_change
 from .messages import Refusal
 from .operations import (
     Account,
+    Proposal,
     ReferenceKey,
     Request,
     RequestId,
@@ -17,6 +29,8 @@ from .operations import (
     read_request_id,
 )
 from .receipts import (
+    APPLIED,
+    Certificate,
     Header,
     Receipt,
     Row,
@@ -28,6 +42,8 @@ from .receipts import (
     verify_remittance,
 )
 from .record import Event, EventKind, Record
+
+Action = TypeVar("Action")
 
 
 @dataclass(frozen=True)
@@ -41,7 +57,11 @@ class History:
     """All that a record proves. Byzantine members may send anything; others must be right."""
 
     def __init__(self, record: Record, conditions: Conditions) -> None:
-        self.genesis = record.genesis
+        # It follows the record's key changes.
+        self.genesis = Genesis(record.genesis.text)
+        self.certificates: set[Certificate] = set()
+        self.closed_days: dict[bytes, ClosedDay] = {}
+        self.summary_signers: dict[Summary, set[int]] = defaultdict(set)
         self.conditions = conditions
         self.byzantine_members = conditions.get_byzantine_members()
         self.probes: dict[RequestId, Event] = {}
@@ -92,6 +112,15 @@ class History:
             case EventKind.UNUSED_REFERENCE:
                 key, height = read_reference_key(reader), reader.read_integer(8)
                 self.unused_references.append((event.replica, key, height))
+            case EventKind.KEY_CHANGE:
+                return apply_key_change(self.genesis, read_key_change(reader))
+            case EventKind.CLOSED_DAY:
+                return self.add_closed_day(event, read_closed_day(reader))
+            case EventKind.SUMMARY:
+                signed = read_signed_summary(reader)
+                if not verify_summary(self.genesis, signed):
+                    return f"the summary signature of member {signed.signer} is invalid"
+                self.summary_signers[signed.summary].add(signed.signer)
             case EventKind.ABSENCE:
                 absence = read_absence(reader)
                 if not verify_absence(self.genesis, absence):
@@ -116,11 +145,27 @@ class History:
             return error
         header, entry = receipt.certificate.header, receipt.proof.entry
         self.headers.add(header)
+        self.certificates.add(receipt.certificate)
         request = self.requests.get(entry.request_digest)
         if request is None or (request.id, request.operation) != (entry.id, entry.operation):
             return "the entry matches no request that was sent before"
         self.receipt_events[Row(receipt.get_position(), header.ledger_time, entry)].append(event)
         return None if event.is_accepted else "the receipt does not answer its lookup"
+
+    def add_closed_day(self, event: Event, closed_day: ClosedDay) -> str | None:
+        error = find_closed_day_error(closed_day) or self.add_receipt(event, closed_day.receipt)
+        if error is None:
+            self.closed_days[closed_day.summary_digest] = closed_day
+        return error
+
+    def list_applied_actions(self, kind: type[Action]) -> list[tuple[Action, Row]]:
+        return [
+            (operation.action, row)
+            for row in self.rows
+            if row.entry.outcome == APPLIED
+            and isinstance(operation := row.entry.operation, Proposal)
+            and isinstance(operation.action, kind)
+        ]
 
     def is_proven_absent(self, request_id: RequestId) -> bool:
         return len(self.absence_signers.get(request_id, ())) > self.genesis.fault_limit

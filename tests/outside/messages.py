@@ -3,6 +3,14 @@
 from dataclasses import dataclass
 from enum import IntEnum
 
+from .days import (
+    ClosedDay,
+    SignedSummary,
+    encode_scope_and_period,
+    read_closed_day,
+    read_signed_summary,
+    read_summary,
+)
 from .encoding import (
     DecodeError,
     Reader,
@@ -11,7 +19,9 @@ from .encoding import (
     encode_bytes,
     encode_integer,
     encode_list,
+    encode_option,
 )
+from .key_changes import KeyChange, read_key_change
 from .operations import (
     Account,
     ReferenceKey,
@@ -52,6 +62,7 @@ class Refusal(IntEnum):
     NOT_AUTHORIZED = 7
     UNDECIDED = 8
     UNKNOWN_ACCOUNT = 9
+    PERIOD_OPEN = 10
 
 
 @dataclass(frozen=True)
@@ -71,7 +82,28 @@ class Remittances:
     proofs: tuple[RemittanceProof, ...]
 
 
-Reply = Receipt | Refusal | Absence | Page | UnusedReference | Remittances
+@dataclass(frozen=True)
+class SummaryProgress:
+    encoding: bytes
+
+
+@dataclass(frozen=True)
+class KeyChanges:
+    changes: tuple[KeyChange, ...]
+
+
+Reply = (
+    Receipt
+    | Refusal
+    | Absence
+    | Page
+    | UnusedReference
+    | Remittances
+    | ClosedDay
+    | SignedSummary
+    | SummaryProgress
+    | KeyChanges
+)
 
 
 def encode_request_message(request: Request) -> bytes:
@@ -93,6 +125,18 @@ def encode_reference_query(key: ReferenceKey) -> bytes:
 
 def encode_receipts_query(positions: list[Position]) -> bytes:
     return b"\x06" + encode_list(list(map(encode_position, positions[:MAX_QUERIED_POSITIONS])))
+
+
+def encode_closed_day_query(day: int) -> bytes:
+    return b"\x07" + encode_integer(day, 4)
+
+
+def encode_summary_query(account: Account, day: int, progress: bytes | None) -> bytes:
+    return b"\x08" + encode_scope_and_period(account, day) + encode_option(progress)
+
+
+def encode_key_changes_query(known_count: int) -> bytes:
+    return b"\x0a" + encode_integer(known_count, 4)
 
 
 def sign_query(
@@ -149,5 +193,15 @@ def read_answer(reader: Reader) -> Reply:
             return UnusedReference(reader.read_integer(8))
         case 6:
             return Remittances(sum(reader.read_list(read_block_remittances), ()))
+        case 7:
+            return read_closed_day(reader)
+        case 8:
+            return read_signed_summary(reader)
+        case 9:
+            start, _ = reader.offset, read_summary(reader)
+            reader.read_fixed(12 + 8 + 8 + 2 + 64)  # Only its signer reads the other fields.
+            return SummaryProgress(reader.get_bytes_since(start))
+        case 11:
+            return KeyChanges(reader.read_list(read_key_change))
         case tag:
             raise DecodeError(f"this client sends no query with answer {tag}")

@@ -1,13 +1,18 @@
 """A sequential ledger, for the accounts and terminals that the record itself creates."""
 
+from typing import NamedTuple
+
 from .genesis import Genesis
 from .operations import (
     Account,
+    CloseDay,
     EnrolTerminal,
     Issue,
     OpenAccount,
+    Permissions,
     Proposal,
     ReadBalance,
+    ReplaceKeys,
     RequestId,
     SetFrozen,
     Transfer,
@@ -22,19 +27,35 @@ from .receipts import (
     OutcomeKind,
     Position,
     Rejection,
+    Row,
     encode_position,
 )
 
 
+class Authority(NamedTuple):
+    bank: int
+    permissions: Permissions = Permissions()
+    enrolled_at: int = 0
+
+    def covers_account(self, account: Account) -> bool:
+        first_account, last_account, _ = self.permissions
+        return account.bank == self.bank and first_account <= account.number <= last_account
+
+    def may_debit(self, account: Account) -> bool:
+        return self.covers_account(account) and self.permissions.max_amount > 0
+
+
 class Ledger:
-    """Administrative operations in the workload are all valid, so they must be applied.
+    """The workload's bank actions are all valid, so they must be applied.
 
     A record is too short for a reference to expire or for a table to fill.
     """
 
     def __init__(self, genesis: Genesis) -> None:
         self.genesis = genesis
-        self.key_banks = {member.admin_key: bank for bank, member in enumerate(genesis.members)}
+        self.admin_keys = [member.admin_key for member in genesis.first_members]
+        self.authorities = {key: Authority(bank) for bank, key in enumerate(self.admin_keys)}
+        self.open_day = 1
         self.balances: dict[Account, int] = {}
         self.frozen_accounts: set[Account] = set()
         self.executed_digests: dict[RequestId, bytes] = {}
@@ -49,9 +70,11 @@ class Ledger:
             return set() if is_retry else {CONFLICT}
         if ledger_time > entry.id.created_at + self.genesis.validity_after_us:
             return {EXPIRED}
+        if entry.id.terminal not in self.authorities:
+            return set()
         if outcome := self.find_reference_outcome(entry):
             return {outcome}
-        if rejections := self.find_rejections(entry):
+        if rejections := self.find_rejections(entry, ledger_time):
             return {Outcome(OutcomeKind.REJECTED, rejection) for rejection in rejections}
         match entry.operation:
             case Transfer():
@@ -63,10 +86,10 @@ class Ledger:
 
     def find_reference_outcome(self, entry: Entry) -> Outcome | None:
         """Returns the outcome of a transfer whose reference its bank has settled."""
-        transfer, bank = entry.operation, self.key_banks.get(entry.id.terminal)
-        if not isinstance(transfer, Transfer) or transfer.source.bank != bank:
+        transfer, authority = entry.operation, self.authorities[entry.id.terminal]
+        if not isinstance(transfer, Transfer) or not authority.may_debit(transfer.source):
             return None
-        if (key := (transfer.source.bank, transfer.reference)) not in self.settlements:
+        if (key := transfer.get_reference_key()) not in self.settlements:
             return None
         first_transfer, position = self.settlements[key]
         if transfer != first_transfer:
@@ -74,13 +97,14 @@ class Ledger:
         value = int.from_bytes(encode_position(position), "little")
         return Outcome(OutcomeKind.ALREADY_SETTLED, value)
 
-    def find_rejections(self, entry: Entry) -> list[Rejection]:
-        bank = self.key_banks.get(entry.id.terminal)
+    def find_rejections(self, entry: Entry, ledger_time: int) -> list[Rejection]:
+        authority = self.authorities[entry.id.terminal]
         conditions = {}
         match entry.operation:
             case Transfer(source, target, amount):
                 conditions = {
-                    Rejection.NOT_AUTHORIZED: bank != source.bank,
+                    Rejection.NOT_AUTHORIZED: not authority.may_debit(source),
+                    Rejection.AMOUNT_LIMIT_EXCEEDED: amount > authority.permissions.max_amount,
                     Rejection.INVALID_AMOUNT: amount == 0,
                     Rejection.SAME_ACCOUNT: source == target,
                     Rejection.UNKNOWN_ACCOUNT: not {source, target} <= self.balances.keys(),
@@ -89,13 +113,21 @@ class Ledger:
                 }
             case ReadBalance(account):
                 conditions = {
-                    Rejection.NOT_AUTHORIZED: bank != account.bank,
+                    Rejection.NOT_AUTHORIZED: not authority.covers_account(account),
                     Rejection.UNKNOWN_ACCOUNT: account not in self.balances,
                 }
+            case Proposal(action, approvals=approvals):
+                approvers = {approval[:32] for approval in approvals}.intersection(self.admin_keys)
+                is_approved = len(approvers) >= self.genesis.quorum_size
+                conditions = {Rejection.INSUFFICIENT_APPROVALS: not is_approved}
+                if isinstance(action, CloseDay):
+                    conditions[Rejection.WRONG_DAY] = action.day != self.open_day
+                    conditions[Rejection.CLOSE_TOO_EARLY] = ledger_time < action.not_before
         return [rejection for rejection, applies in conditions.items() if applies]
 
-    def apply_entry(self, entry: Entry, position: Position) -> None:
+    def apply_row(self, row: Row) -> None:
         """Applies the recorded outcome, so that one wrong outcome is reported only once."""
+        entry, position = row.entry, row.position
         if entry.is_execution():
             self.executed_digests.setdefault(entry.id, entry.request_digest)
         if entry.outcome not in (SETTLED, APPLIED):
@@ -114,8 +146,20 @@ class Ledger:
                 self.frozen_accounts.add(account)
             case SetFrozen(account, False):
                 self.frozen_accounts.discard(account)
-            case EnrolTerminal(_, key):
-                self.key_banks[key] = self.key_banks[entry.id.terminal]
+            case EnrolTerminal(bank, key, _, permissions):
+                permissions = permissions or Permissions()
+                self.authorities[key] = Authority(bank, permissions, row.ledger_time)
+            case Proposal(CloseDay(day)):
+                self.open_day = day + 1
+            case Proposal(ReplaceKeys(bank, admin_key, revoke_terminals_from)):
+                self.authorities = {
+                    key: authority
+                    for key, authority in self.authorities.items()
+                    if key != admin_key.old_key
+                    and (authority.bank != bank or authority.enrolled_at < revoke_terminals_from)
+                }
+                self.authorities[admin_key.key] = Authority(bank)
+                self.admin_keys[bank] = admin_key.key
 
     def credit_account(self, account: Account, amount: int) -> None:
         self.balances[account] = self.balances.get(account, 0) + amount

@@ -8,10 +8,15 @@ from .encoding import (
     Reader,
     Signer,
     compute_hash,
+    derive_lab_signer,
     encode_bytes,
     encode_integer,
     encode_list,
+    encode_option,
 )
+
+KEY_ROLES = ("signing", "transport", "admin")
+PERMISSION_FIELD_BYTES = (4, 4, 8)
 
 
 class Account(NamedTuple):
@@ -23,6 +28,18 @@ class RequestId(NamedTuple):
     terminal: bytes
     created_at: int
     nonce: int = 0
+
+
+class Permissions(NamedTuple):
+    first_account: int = 0
+    last_account: int = 2**32 - 1
+    max_amount: int = 2**64 - 1
+
+
+class NewKey(NamedTuple):
+    old_key: bytes
+    key: bytes
+    proof: bytes
 
 
 class ReferenceKey(NamedTuple):
@@ -64,6 +81,7 @@ class EnrolTerminal:
     bank: int
     key: bytes
     proof: bytes
+    permissions: Permissions | None = None
 
 
 @dataclass(frozen=True)
@@ -78,7 +96,22 @@ class PinReplication:
     """An index in `REPLICATION_MODES`. None leaves the choice to the policy."""
 
 
-ConsortiumAction = Issue | PinReplication
+@dataclass(frozen=True)
+class CloseDay:
+    day: int
+    not_before: int = 0
+
+
+@dataclass(frozen=True)
+class ReplaceKeys:
+    bank: int
+    admin_key: NewKey
+    revoke_terminals_from: int
+    replica_keys: tuple[NewKey, ...] = ()
+    """The signing key and the transport key, or neither."""
+
+
+ConsortiumAction = Issue | PinReplication | CloseDay | ReplaceKeys
 
 
 @dataclass(frozen=True)
@@ -142,6 +175,16 @@ def encode_action(action: ConsortiumAction) -> bytes:
             return b"\x00" + encode_account(account) + encode_integer(amount, 8)
         case PinReplication(mode):
             return bytes([6, 0] if mode is None else [6, 1, mode])
+        case CloseDay(day, not_before):
+            return b"\x07" + encode_integer(day, 4) + encode_integer(not_before, 8)
+        case ReplaceKeys(bank, admin_key, revoke_terminals_from, replica_keys):
+            admin = b"".join(admin_key) + encode_integer(revoke_terminals_from, 8)
+            replica = b"".join(map(b"".join, replica_keys)) or None
+            return b"\x08" + encode_integer(bank, 2) + encode_option(admin) + encode_option(replica)
+
+
+def read_new_key(reader: Reader) -> NewKey:
+    return NewKey(*map(reader.read_fixed, (32, 32, 64)))
 
 
 def read_action(reader: Reader) -> ConsortiumAction:
@@ -150,6 +193,15 @@ def read_action(reader: Reader) -> ConsortiumAction:
             return Issue(read_account(reader), reader.read_integer(8))
         case 6:
             return PinReplication(reader.read_integer(1) if reader.read_bool() else None)
+        case 7:
+            return CloseDay(reader.read_integer(4), reader.read_integer(8))
+        case 8:
+            bank = reader.read_integer(2)
+            if not reader.read_bool():
+                raise DecodeError("this client always replaces the admin key")
+            admin_key, revoke_terminals_from = read_new_key(reader), reader.read_integer(8)
+            replica_keys = tuple(read_new_key(reader) for _ in range(2 * reader.read_bool()))
+            return ReplaceKeys(bank, admin_key, revoke_terminals_from, replica_keys)
         case tag:
             raise DecodeError(f"this client proposes no action with tag {tag}")
 
@@ -167,8 +219,10 @@ def encode_operation(operation: Operation) -> bytes:
             return b"\x02\x00" + encode_account(account)
         case SetFrozen(account, is_frozen):
             return b"\x02\x01" + encode_account(account) + bytes([is_frozen])
-        case EnrolTerminal(bank, key, proof):
-            return b"\x02\x04" + encode_integer(bank, 2) + key + proof
+        case EnrolTerminal(bank, key, proof, permissions):
+            tags = b"\x02\x04" if permissions is None else b"\x02\x05"
+            limits = b"".join(map(encode_integer, permissions or (), PERMISSION_FIELD_BYTES))
+            return tags + encode_integer(bank, 2) + key + proof + limits
         case Proposal():
             return b"\x03" + operation.encode_body() + encode_list(list(operation.approvals))
 
@@ -186,9 +240,10 @@ def read_operation(reader: Reader) -> Operation:
             return OpenAccount(read_account(reader))
         case [2, 1]:
             return SetFrozen(read_account(reader), reader.read_bool())
-        case [2, 4]:
-            bank = reader.read_integer(2)
-            return EnrolTerminal(bank, reader.read_fixed(32), reader.read_fixed(64))
+        case [2, 4 | 5 as tag]:
+            fields = reader.read_integer(2), reader.read_fixed(32), reader.read_fixed(64)
+            limits = map(reader.read_integer, PERMISSION_FIELD_BYTES)
+            return EnrolTerminal(*fields, Permissions(*limits) if tag == 5 else None)
         case [3]:
             fields = read_action(reader), reader.read_integer(8), reader.read_integer(8)
             return Proposal(*fields, reader.read_list(lambda _: reader.read_fixed(96)))
@@ -201,6 +256,14 @@ def read_operation(reader: Reader) -> Operation:
 def sign_enrolment(cluster_id: bytes, signer: Signer, bank: int) -> EnrolTerminal:
     digest = compute_hash("enrolment", cluster_id + encode_integer(bank, 2) + signer.public_key)
     return EnrolTerminal(bank, signer.public_key, signer.sign_digest(digest))
+
+
+def sign_new_key(cluster_id: bytes, bank: int, role: str) -> NewKey:
+    """Replaces the bank's first lab key of `role` by its second."""
+    old_key, signer = derive_lab_signer(role, bank).public_key, derive_lab_signer(role, bank, 1)
+    fields = encode_integer(bank, 2) + bytes([KEY_ROLES.index(role)]) + old_key + signer.public_key
+    proof = signer.sign_digest(compute_hash("new-key", cluster_id + fields))
+    return NewKey(old_key, signer.public_key, proof)
 
 
 def encode_request_body(
@@ -234,6 +297,6 @@ def read_request(reader: Reader) -> Request:
     reader.read_fixed(1 + 32)  # The version and the cluster id.
     request_id, operation = read_request_id(reader), read_operation(reader)
     reader.read_bytes()  # The remittance.
-    digest = compute_hash("request", reader.data[start : reader.offset])
+    digest = compute_hash("request", reader.get_bytes_since(start))
     reader.read_fixed(64)  # The signature.
-    return Request(request_id, operation, digest, reader.data[start : reader.offset])
+    return Request(request_id, operation, digest, reader.get_bytes_since(start))

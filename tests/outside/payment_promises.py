@@ -1,8 +1,10 @@
 """The promises about references, remittances and service. Each yields every violation."""
 
+import math
 from collections.abc import Iterator
 
 from .history import History
+from .operations import ReplaceKeys
 from .promises import describe_row
 from .receipts import SETTLED
 from .record import Event, EventKind
@@ -55,10 +57,16 @@ def compute_service_bound_us(history: History) -> int:
 def measure_probes(history: History) -> Iterator[tuple[Event, int | None]]:
     """Yields each probe to which the bound applies, with its latency if it was served.
 
-    The bound does not apply once the bank's replica, or more than f replicas, are faulty.
+    The bound does not apply once the bank's replica, or more than f replicas, are faulty,
+    or once the probe's key is retired.
     """
     bound_us = compute_service_bound_us(history)
+    replacements = history.list_applied_actions(ReplaceKeys)
+    retired_at = {item.admin_key.old_key: history.get_saved_at(row) for item, row in replacements}
     for request_id, event in history.probes.items():
+        is_revoked = retired_at.get(request_id.terminal, math.inf) < event.time_us + bound_us
+        if is_revoked and request_id not in history.executions:
+            continue
         receipts = [
             receipt
             for row in history.executions.get(request_id, [])

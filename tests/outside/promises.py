@@ -79,7 +79,7 @@ def check_linearizability(history: History) -> Iterator[str]:
                 f"{describe_row(row)} has {row.entry.outcome}, "
                 f"but the model allows {sorted(expected_outcomes) or 'no entry'}"
             )
-        ledger.apply_entry(row.entry, row.position)
+        ledger.apply_row(row)
     last_sent_at, last_sent_row = 0, None
     for row in history.rows:
         if last_sent_row is not None and history.get_saved_at(row) < last_sent_at:

@@ -4,7 +4,14 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import NamedTuple
 
-from .encoding import Reader, compute_hash, encode_integer, encode_list, verify_signature
+from .encoding import (
+    Reader,
+    compute_hash,
+    encode_integer,
+    encode_list,
+    encode_option,
+    verify_signature,
+)
 from .genesis import Genesis
 from .operations import (
     Operation,
@@ -45,6 +52,10 @@ class Rejection(IntEnum):
     PROOF_REQUIRED = 14
     REFERENCE_CONFLICT = 15
     REFERENCE_TABLE_FULL = 16
+    AMOUNT_LIMIT_EXCEEDED = 17
+    WRONG_DAY = 18
+    CLOSE_TOO_EARLY = 19
+    BANK_SUSPENDED = 20
 
 
 class Outcome(NamedTuple):
@@ -192,7 +203,7 @@ def encode_header(header: Header) -> bytes:
         + encode_integer(header.entry_count, 4)
         + header.entries_root
         + header.summary_digest
-        + (b"\x00" if header.decision_digest is None else b"\x01" + header.decision_digest)
+        + encode_option(header.decision_digest)
         + bytes([header.ends_epoch])
     )
 
@@ -217,14 +228,18 @@ def read_receipt(reader: Reader) -> Receipt:
     return Receipt(read_proof(reader), read_certificate(reader))
 
 
+def encode_certificate(certificate: Certificate) -> bytes:
+    signatures = [encode_signature(*pair) for pair in certificate.signatures]
+    return encode_header(certificate.header) + encode_list(signatures)
+
+
 def encode_receipt(receipt: Receipt) -> bytes:
-    proof, certificate = receipt.proof, receipt.certificate
+    proof = receipt.proof
     return (
         encode_entry(proof.entry)
         + encode_integer(proof.index, 4)
         + encode_list(list(proof.path))
-        + encode_header(certificate.header)
-        + encode_list([encode_signature(*pair) for pair in certificate.signatures])
+        + encode_certificate(receipt.certificate)
     )
 
 
@@ -277,28 +292,40 @@ def compute_root(proof: Proof, entry_count: int) -> bytes | None:
     return None if path else node
 
 
-def is_signed_by(genesis: Genesis, signer: int, digest: bytes, signature: bytes) -> bool:
-    members = genesis.members
-    return signer < len(members) and verify_signature(
-        members[signer].signing_key, digest, signature
+def verify_member_signature(genesis: Genesis, signer: int, digest: bytes, signature: bytes) -> bool:
+    """Also accepts a retired key, so that a correct member answers for what it signed earlier."""
+    return signer < len(genesis.members) and any(
+        verify_signature(members[signer].signing_key, digest, signature)
+        for members in (genesis.members, *(keys.members for keys in genesis.retired_keys))
     )
 
 
-def find_receipt_error(genesis: Genesis, receipt: Receipt) -> str | None:
-    """Returns why the receipt is invalid, or None. The caller compares the request digest."""
-    header, signatures = receipt.certificate.header, receipt.certificate.signatures
-    if compute_root(receipt.proof, header.entry_count) != header.entries_root:
-        return "the Merkle path does not lead to entries_root"
-    signers = [signer for signer, _ in signatures]
+def find_certificate_error(genesis: Genesis, certificate: Certificate) -> str | None:
+    header, members = certificate.header, genesis.members
+    signers = [signer for signer, _ in certificate.signatures]
     if signers != sorted(set(signers)):
         return f"signers {signers} are not strictly increasing"
     if len(signers) <= genesis.fault_limit:
         return f"{len(signers)} signatures are fewer than f + 1"
+    for keys in reversed(genesis.retired_keys):
+        if keys.last_epoch >= header.epoch:
+            if header.height > keys.last_height or header.ledger_time > keys.last_ledger_time:
+                return f"the keys of epoch {header.epoch} were retired before this header"
+            members = keys.members
     digest = compute_header_digest(genesis, header)
-    for signer, signature in signatures:
-        if not is_signed_by(genesis, signer, digest, signature):
+    for signer, signature in certificate.signatures:
+        is_member = signer < len(members)
+        if not (is_member and verify_signature(members[signer].signing_key, digest, signature)):
             return f"the signature of member {signer} is invalid"
     return None
+
+
+def find_receipt_error(genesis: Genesis, receipt: Receipt) -> str | None:
+    """Returns why the receipt is invalid, or None. The caller compares the request digest."""
+    header = receipt.certificate.header
+    if compute_root(receipt.proof, header.entry_count) != header.entries_root:
+        return "the Merkle path does not lead to entries_root"
+    return find_certificate_error(genesis, receipt.certificate)
 
 
 def verify_remittance(genesis: Genesis, entry: Entry, remittance: bytes) -> bool:
@@ -308,4 +335,4 @@ def verify_remittance(genesis: Genesis, entry: Entry, remittance: bytes) -> bool
 
 def verify_absence(genesis: Genesis, absence: Absence) -> bool:
     digest = compute_absence_digest(genesis, absence.id)
-    return is_signed_by(genesis, absence.signer, digest, absence.signature)
+    return verify_member_signature(genesis, absence.signer, digest, absence.signature)

@@ -28,6 +28,9 @@ class EventKind(IntEnum):
     FINAL_REMITTANCE = 11  # The same, after the traffic has ended
     REFERENCE_RECEIPT = 12  # The bank and reference of a `reference` query, and its Receipt
     UNUSED_REFERENCE = 13  # The same bank and reference, and the height of the answer
+    KEY_CHANGE = 14  # CertifiedChange
+    CLOSED_DAY = 15  # ClosedDay
+    SUMMARY = 16  # A statement's Summary, signer, signature
 
 
 @dataclass(frozen=True)

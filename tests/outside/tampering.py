@@ -4,18 +4,19 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from .checker import check_record
-from .conftest import Run
 from .encoding import compute_hash, derive_lab_signer
 from .history import History
-from .operations import Operation, RequestId, sign_request
+from .operations import Account, Operation, ReadBalance, RequestId, sign_request
 from .receipts import (
     Absence,
     Certificate,
     Entry,
     Header,
     Outcome,
+    OutcomeKind,
     Proof,
     Receipt,
+    Rejection,
     Row,
     compute_absence_digest,
     compute_header_digest,
@@ -26,17 +27,18 @@ from .receipts import (
 from .record import Event, EventKind, Record
 
 CORRECT_REPLICA = 0
+UNKNOWN_ACCOUNT = Outcome(OutcomeKind.REJECTED, Rejection.UNKNOWN_ACCOUNT)
 
 
 class TamperedRun:
     """A copy of a run, to which a test adds events after the last real one."""
 
-    def __init__(self, run: Run, history: History) -> None:
-        self.genesis = run.record.genesis
+    def __init__(self, record: Record, history: History) -> None:
+        self.genesis = history.genesis
         self.history = history
-        self.events = list(run.record.events)
-        self.audits = dict(run.conditions.audits)
-        self.conditions = run.conditions
+        self.events = list(record.events)
+        self.audits = dict(history.conditions.audits)
+        self.conditions = history.conditions
         self.last_header = max(history.headers, key=lambda header: header.height)
 
     def find_violations(self, promise: str) -> str:
@@ -55,12 +57,17 @@ class TamperedRun:
     def remove_events(self, is_removed: Callable[[Event], bool]) -> None:
         self.events = [event for event in self.events if not is_removed(event)]
 
-    def append_request(self, operation: Operation, outcome: Outcome, age_us: int = 0) -> Entry:
-        """Sends a new request as bank 0, and returns its entry with `outcome`."""
-        signer, created_at = derive_lab_signer("admin", 0), self.last_header.ledger_time - age_us
+    def append_request(
+        self, operation: Operation, outcome: Outcome, age_us: int = 0, bank: int = 0
+    ) -> Entry:
+        """Sends a new request with the first admin key of `bank`, and returns its entry."""
+        signer, created_at = derive_lab_signer("admin", bank), self.last_header.ledger_time - age_us
         request = sign_request(self.genesis.cluster_id, signer, created_at, operation, b"")
         self.append_event(EventKind.SENT_REQUEST, request.encoding)
         return Entry(request.id, request.digest, operation, outcome)
+
+    def append_harmless_request(self, age_us: int = 0) -> Entry:
+        return self.append_request(ReadBalance(Account(0, 1 << 30)), UNKNOWN_ACCOUNT, age_us)
 
     def create_next_header(self) -> Header:
         header = self.last_header

@@ -6,40 +6,21 @@ import pytest
 
 from .client import add_reference
 from .conditions import Fault
-from .conftest import BYZANTINE_MEMBERS, Run
+from .conftest import BYZANTINE_MEMBERS
 from .encoding import encode_integer, encode_list
-from .history import History
 from .operations import Account, ReadBalance, Transfer, encode_account, encode_reference_key
 from .payment_promises import compute_service_bound_us
 from .promises import collect_statement_rows
 from .receipts import (
     EXPIRED,
     SETTLED,
-    Entry,
     Outcome,
     OutcomeKind,
-    Rejection,
     encode_receipt,
     encode_row,
 )
 from .record import EventKind
 from .tampering import TamperedRun
-
-UNKNOWN_ACCOUNT = Outcome(OutcomeKind.REJECTED, Rejection.UNKNOWN_ACCOUNT)
-
-
-@pytest.fixture(scope="module")
-def history(run: Run) -> History:
-    return History(run.record, run.conditions)
-
-
-@pytest.fixture
-def tampered(run: Run, history: History) -> TamperedRun:
-    return TamperedRun(run, history)
-
-
-def append_harmless_request(tampered: TamperedRun, age_us: int = 0) -> Entry:
-    return tampered.append_request(ReadBalance(Account(0, 1 << 30)), UNKNOWN_ACCOUNT, age_us)
 
 
 def get_accounts(tampered: TamperedRun) -> list[Account]:
@@ -48,7 +29,7 @@ def get_accounts(tampered: TamperedRun) -> list[Account]:
 
 def test_accepts_consistent_forgery(tampered: TamperedRun) -> None:
     """The tests below fail because of their change, and not because of how they forge."""
-    tampered.append_receipt(append_harmless_request(tampered))
+    tampered.append_receipt(tampered.append_harmless_request())
     for promise in (
         "signatures",
         "durability",
@@ -67,14 +48,14 @@ def test_accepts_consistent_forgery(tampered: TamperedRun) -> None:
 def test_rejects_wrong_signers(
     tampered: TamperedRun, signers: tuple[int, ...], expected_error: str
 ) -> None:
-    entry = append_harmless_request(tampered)
+    entry = tampered.append_harmless_request()
     receipt = tampered.forge_receipt(entry, tampered.create_next_header(), signers)
     tampered.append_event(EventKind.RECEIPT, encode_receipt(receipt))
     assert expected_error in tampered.find_violations("signatures")
 
 
 def test_rejects_forgery_from_correct_replica(tampered: TamperedRun) -> None:
-    receipt = tampered.forge_receipt(append_harmless_request(tampered), tampered.last_header)
+    receipt = tampered.forge_receipt(tampered.append_harmless_request(), tampered.last_header)
     tampered.append_event(EventKind.RECEIPT, encode_receipt(receipt)[:-64] + bytes(64), False)
     assert "correct replica 0 sent an invalid reply" in tampered.find_violations("signatures")
 
@@ -120,14 +101,14 @@ def test_rejects_settled_overdraft(tampered: TamperedRun) -> None:
 
 def test_rejects_execution_after_expiry(tampered: TamperedRun) -> None:
     age_us = tampered.genesis.validity_after_us + 1
-    tampered.append_receipt(append_harmless_request(tampered, age_us))
+    tampered.append_receipt(tampered.append_harmless_request(age_us))
     assert "EXPIRED" in tampered.find_violations("linearizability")
 
 
 def test_rejects_order_against_real_time(tampered: TamperedRun) -> None:
     earlier_header = tampered.create_next_header()
-    tampered.append_receipt(append_harmless_request(tampered))
-    tampered.append_receipt(append_harmless_request(tampered, 1), earlier_header)
+    tampered.append_receipt(tampered.append_harmless_request())
+    tampered.append_receipt(tampered.append_harmless_request(1), earlier_header)
     assert "was saved before" in tampered.find_violations("linearizability")
 
 
@@ -161,21 +142,21 @@ def test_rejects_contradicted_absence(tampered: TamperedRun) -> None:
 
 
 def test_rejects_second_header_at_one_height(tampered: TamperedRun) -> None:
-    tampered.append_receipt(append_harmless_request(tampered), tampered.last_header)
+    tampered.append_receipt(tampered.append_harmless_request(), tampered.last_header)
     assert "two headers at one height" in tampered.find_violations("headers")
 
 
 def test_rejects_second_protocol_in_one_epoch(tampered: TamperedRun) -> None:
-    tampered.append_receipt(append_harmless_request(tampered))
+    tampered.append_receipt(tampered.append_harmless_request())
     header = tampered.create_next_header()
     header = replace(header, protocol=(header.protocol + 1) % 6)
-    tampered.append_receipt(append_harmless_request(tampered, 1), header)
+    tampered.append_receipt(tampered.append_harmless_request(1), header)
     assert "two protocols in epoch" in tampered.find_violations("headers")
 
 
 def test_rejects_wrong_parent(tampered: TamperedRun) -> None:
     header = replace(tampered.create_next_header(), parent=bytes(32))
-    tampered.append_receipt(append_harmless_request(tampered), header)
+    tampered.append_receipt(tampered.append_harmless_request(), header)
     assert "parent is not the digest" in tampered.find_violations("headers")
 
 
@@ -198,7 +179,7 @@ def test_rejects_empty_record(tampered: TamperedRun) -> None:
 
 
 def test_rejects_unresolved_request(tampered: TamperedRun) -> None:
-    append_harmless_request(tampered)
+    tampered.append_harmless_request()
     assert "neither a receipt nor f + 1 absences" in tampered.find_violations("coverage")
 
 
@@ -257,7 +238,7 @@ def test_rejects_audits_that_leave_payloads_unchecked(tampered: TamperedRun) -> 
 def append_probe(tampered: TamperedRun, excess_us: int | None) -> int:
     """Replaces all probes by one that takes `excess_us` over the bound. Returns its start."""
     tampered.remove_events(lambda event: event.kind == EventKind.SENT_PROBE)
-    entry = append_harmless_request(tampered)
+    entry = tampered.append_harmless_request()
     probe = tampered.events[-1] = replace(tampered.events[-1], kind=EventKind.SENT_PROBE)
     if excess_us is not None:
         tampered.append_receipt(entry)

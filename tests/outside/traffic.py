@@ -7,25 +7,32 @@ import random
 import sys
 from collections.abc import Iterator
 from dataclasses import replace
+from functools import partial
+from typing import NamedTuple
 
 from .client import Client, add_reference
 from .conditions import SECOND_US
 from .encoding import Signer, compute_hash, derive_lab_signer
 from .genesis import REPLICATION_MODES, Genesis
 from .operations import (
+    KEY_ROLES,
     Account,
+    CloseDay,
     ConsortiumAction,
     Issue,
     OpenAccount,
     Operation,
+    Permissions,
     PinReplication,
     Proposal,
     ReadBalance,
+    ReplaceKeys,
     Request,
     RequestId,
     SetFrozen,
     Transfer,
     sign_enrolment,
+    sign_new_key,
 )
 from .receipts import SETTLED, Receipt
 from .record import EventKind, Record
@@ -36,15 +43,24 @@ FINAL_LOOKUP_REPLICA_COUNT = 3
 FINAL_LOOKUP_CONCURRENCY = 64
 PROBE_INTERVAL_S = 1.0
 FULL, PARTIAL = map(REPLICATION_MODES.index, ("full", "partial"))
-# Each action starts at its fraction of the traffic's duration. In scenarios/outside-check.toml,
-# replication is partial during the wipes, the power loss and the first Byzantine phase.
-ADMINISTRATION_SCHEDULE: list[tuple[float, ConsortiumAction]] = [
-    (0.0, PinReplication(PARTIAL)),
-    (0.33, PinReplication(FULL)),
-    (0.42, PinReplication(None)),
-    (0.62, PinReplication(PARTIAL)),
-    (0.85, PinReplication(None)),
-]
+DAY_COUNT = 3
+STAGE_TIMEOUT_S = 120
+
+
+class KeyReplacement(NamedTuple):
+    bank: int
+    time_s: float
+    includes_replica_keys: bool
+
+
+class Schedule(NamedTuple):
+    duration_s: float
+    key_replacement: KeyReplacement
+    rate: float
+    """Actions a second."""
+    drain_s: float = STAGE_TIMEOUT_S
+    start_us: int = 0
+    """Unix time. 0 is as soon as the accounts exist."""
 
 
 def find_payee_bank(receipt: Receipt) -> int | None:
@@ -70,12 +86,20 @@ class Traffic:
         self.accounts = [Account(bank, first_number + index) for bank in banks for index in (0, 1)]
         self.unopened_account = Account(0, first_number + 2)
         self.terminals = {bank: Signer(self.generator.randbytes(32)) for bank in banks}
+        self.restricted_terminals = {
+            Permissions(first_number, first_number, max_amount): Signer(
+                self.generator.randbytes(32)
+            )
+            for max_amount in (0, INITIAL_BALANCE // 4)
+        }
+        """Both belong to bank 0."""
         self.end_us = 0
         self.payments: list[Transfer] = []
 
     async def execute_operation(self, signer: Signer, operation: Operation) -> None:
         """Signs `operation` again whenever its request is proven never to have executed."""
         while True:
+            signer = self.client.successors.get(signer.public_key, signer)
             request = self.client.sign_request(signer, operation)
             await self.client.submit_request(request, 2)
             if request.id in self.client.executions:
@@ -88,9 +112,12 @@ class Traffic:
         await self.client.wait_for_connections(self.genesis.quorum_size)
         admins, terminals = self.admins, self.terminals.items()
         cluster_id = self.genesis.cluster_id
-        await self.execute_operations(
-            [(admins[bank], sign_enrolment(cluster_id, signer, bank)) for bank, signer in terminals]
-        )
+        enrolments = [sign_enrolment(cluster_id, signer, bank) for bank, signer in terminals]
+        enrolments += [
+            replace(sign_enrolment(cluster_id, signer, 0), permissions=permissions)
+            for permissions, signer in self.restricted_terminals.items()
+        ]
+        await self.execute_operations([(admins[item.bank], item) for item in enrolments])
         await self.execute_operations(
             [(admins[account.bank], OpenAccount(account)) for account in self.accounts]
         )
@@ -98,20 +125,66 @@ class Traffic:
             *(self.execute_action(Issue(account, INITIAL_BALANCE)) for account in self.accounts)
         )
 
-    async def execute_action(self, action: ConsortiumAction) -> None:
-        """Proposes `action` with the approvals of a quorum."""
+    async def execute_action(
+        self, action: ConsortiumAction, approvers: list[Signer] | None = None
+    ) -> None:
+        """Proposes `action`, by default with the approvals of all banks."""
         expires_at = self.client.get_time_us() + 3600 * SECOND_US
         proposal = Proposal(action, self.generator.getrandbits(64), expires_at)
         digest = compute_hash("proposal", self.genesis.cluster_id + proposal.encode_body())
-        approvers = self.admins[: self.genesis.quorum_size]
-        approvals = tuple(admin.public_key + admin.sign_digest(digest) for admin in approvers)
-        await self.execute_operation(approvers[0], replace(proposal, approvals=approvals))
+        approvals = (key.public_key + key.sign_digest(digest) for key in approvers or self.admins)
+        await self.execute_operation(self.admins[1], replace(proposal, approvals=tuple(approvals)))
 
-    async def run_administration(self) -> None:
-        start_us = self.client.get_time_us()
-        for fraction, action in ADMINISTRATION_SCHEDULE:
+    async def close_day(self, day: int) -> None:
+        """Proposes the close too early, and then twice at once."""
+        await self.execute_action(CloseDay(day, self.client.get_time_us() + 3600 * SECOND_US))
+        await asyncio.gather(*(self.execute_action(CloseDay(day)) for _ in range(2)))
+
+    async def run_administration(self, start_us: int) -> None:
+        """Starts each step at its fraction of the traffic's duration.
+
+        In scenarios/outside-check.toml, replication is then partial during the wipes, the power
+        loss and the first Byzantine phase.
+        """
+        pins = {0.0: PARTIAL, 0.33: FULL, 0.42: None, 0.58: PARTIAL, 0.85: None}
+        steps = {time: partial(self.execute_action, PinReplication(pins[time])) for time in pins}
+        steps |= {0.27 * day: partial(self.close_day, day) for day in range(1, DAY_COUNT + 1)}
+        for fraction, run_step in sorted(steps.items()):
             await self.client.sleep_until(start_us + int(fraction * (self.end_us - start_us)))
-            await self.execute_action(action)
+            await run_step()
+
+    async def replace_keys(self, start_us: int, plan: KeyReplacement) -> None:
+        """A thief enrols a terminal with a bank's admin key, and uses both during the change."""
+        client, cluster_id, bank = self.client, self.genesis.cluster_id, plan.bank
+        old_admin, new_admin = self.admins[bank], derive_lab_signer("admin", bank, 1)
+        transport_key = derive_lab_signer("transport", bank, 1).public_key
+        client.connections[bank].transport_keys.add(transport_key)
+        headers = (receipt.certificate.header for receipt in client.executions.values())
+        stolen_at = max((header.ledger_time for header in headers), default=0) + 1
+        thief = Signer(self.generator.randbytes(32))
+        await client.sleep_until(start_us + int(plan.time_s * SECOND_US) // 2)
+        await self.execute_operation(old_admin, sign_enrolment(cluster_id, thief, bank))
+        await client.sleep_until(start_us + int(plan.time_s * SECOND_US))
+        *replica_keys, admin_key = (sign_new_key(cluster_id, bank, role) for role in KEY_ROLES)
+        replica_keys = replica_keys if plan.includes_replica_keys else []
+        source = self.accounts[0]._replace(bank=bank)
+        async with asyncio.TaskGroup() as tasks:
+            change = tasks.create_task(client.await_key_change(self.admins[1]))
+            action = ReplaceKeys(bank, admin_key, stolen_at, tuple(replica_keys))
+            tasks.create_task(self.execute_action(action))
+            is_replaced = False
+            while not is_replaced:
+                is_replaced = change.done()
+                for signer in (old_admin, thief):
+                    request = client.sign_request(signer, self.generate_transfer(source))
+                    tasks.create_task(client.submit_request(request, 2))
+                await asyncio.sleep(0.05)
+            self.admins[bank] = new_admin
+            client.successors |= {signer.public_key: new_admin for signer in (old_admin, thief)}
+            others = [admin for admin in self.admins if admin is not new_admin]
+            for admin in (old_admin, new_admin):
+                approvers = [admin, *others[: self.genesis.quorum_size - 1]]
+                await self.execute_action(Issue(self.accounts[0], 1), approvers)
 
     async def send_probes(self, tasks: asyncio.TaskGroup) -> None:
         """Sends a balance read for each bank in turn, to that bank's replica alone."""
@@ -155,13 +228,25 @@ class Traffic:
         transfer = self.generate_transfer(source)
         invalid_transfers = [
             replace(transfer, amount=0),
-            replace(transfer, amount=len(self.accounts) * INITIAL_BALANCE + 1),
+            replace(transfer, amount=2 * len(self.accounts) * INITIAL_BALANCE),
             replace(transfer, target=source),
             replace(transfer, target=self.unopened_account),
             self.generate_transfer(self.accounts[-1]),
         ]
         operation = self.generator.choice(invalid_transfers)
         await self.execute_operation(self.terminals[source.bank], operation)
+
+    async def use_restricted_terminals(self) -> None:
+        """Uses each at and beyond its amount limit, inside or outside its account range."""
+        account = self.generator.choice(self.accounts[:2])
+        operations: list[tuple[Signer, Operation]] = []
+        for permissions, signer in self.restricted_terminals.items():
+            amounts = max(1, permissions.max_amount), permissions.max_amount + 1
+            transfers = (
+                replace(self.generate_transfer(account), amount=item) for item in {*amounts}
+            )
+            operations += [(signer, operation) for operation in (*transfers, ReadBalance(account))]
+        await self.execute_operations(operations)
 
     async def freeze_account(self) -> None:
         account = self.generator.choice(self.accounts)
@@ -250,6 +335,7 @@ class Traffic:
             self.send_expired,
             self.send_too_early,
             self.freeze_account,
+            self.use_restricted_terminals,
         ]
         while self.client.get_time_us() < self.end_us:
             self.generator.shuffle(cycle)
@@ -284,6 +370,12 @@ class Traffic:
         others = [replica for replica in self.client.shuffle_replicas() if replica != bank]
         await asyncio.gather(fetch_in_turn([bank]), fetch_in_turn(others))
 
+    async def fetch_statements(self, replica: int, account: Account) -> None:
+        signer = self.terminals[account.bank]
+        await self.client.fetch_statement(replica, signer, account)
+        for day in range(1, DAY_COUNT + 1):
+            await self.client.fetch_summary(replica, signer, account, day)
+
     async def verify_history(self) -> None:
         """Repeats every reference, then reads every balance, id, remittance and statement."""
         client, terminals = self.client, self.terminals
@@ -295,37 +387,34 @@ class Traffic:
         await asyncio.gather(
             *(self.repeat_lookups(request_ids) for _ in range(FINAL_LOOKUP_CONCURRENCY)),
             *map(self.fetch_credits, terminals),
+            *(client.fetch_closed_day(self.admins[1], day + 1) for day in range(DAY_COUNT)),
         )
-        await asyncio.gather(
-            *(
-                client.fetch_statement(replica, terminals[account.bank], account)
-                for replica in client.shuffle_replicas()
-                for account in self.accounts
-            )
-        )
+        pairs = itertools.product(client.shuffle_replicas(), self.accounts)
+        await asyncio.gather(*itertools.starmap(self.fetch_statements, pairs))
 
 
-async def record_traffic(
-    genesis: Genesis, start_us: int, duration_s: float, rate: float, timeout_s: float
-) -> Record:
-    """Runs the workload. Setup, draining and verification each get `timeout_s`.
+async def record_traffic(genesis: Genesis, schedule: Schedule) -> Record:
+    """Runs the workload.
 
     A stage that times out leaves an incomplete record, which the checker rejects.
     """
     client = Client(genesis, random.Random())
     traffic = Traffic(client)
     async with client.open_connections():
-        await client.sleep_until(start_us)
+        await client.sleep_until(schedule.start_us)
         with log_stage(client, "setup"):
-            await asyncio.wait_for(traffic.create_accounts(), timeout_s)
-        traffic.end_us = (start_us or client.get_time_us()) + int(duration_s * SECOND_US)
+            await asyncio.wait_for(traffic.create_accounts(), STAGE_TIMEOUT_S)
+        start_us = schedule.start_us or client.get_time_us()
+        traffic.end_us = start_us + int(schedule.duration_s * SECOND_US)
         with log_stage(client, "traffic"):
-            async with asyncio.timeout(duration_s + timeout_s), asyncio.TaskGroup() as tasks:
-                tasks.create_task(traffic.run_administration())
+            timeout = asyncio.timeout(schedule.duration_s + schedule.drain_s)
+            async with timeout, asyncio.TaskGroup() as tasks:
+                tasks.create_task(traffic.run_administration(start_us))
+                tasks.create_task(traffic.replace_keys(start_us, schedule.key_replacement))
                 tasks.create_task(traffic.send_probes(tasks))
-                await traffic.send_bursts(tasks, rate)
+                await traffic.send_bursts(tasks, schedule.rate)
         with log_stage(client, "verification"):
-            await asyncio.wait_for(traffic.verify_history(), timeout_s)
+            await asyncio.wait_for(traffic.verify_history(), STAGE_TIMEOUT_S)
     return client.record
 
 
