@@ -11,7 +11,7 @@ AuditResults = dict[str, JsonObject]
 SECOND_US = 1_000_000
 # Every other kind of fault makes its replica Byzantine.
 OUTAGE_KINDS = frozenset(
-    {"crash", "wipe", "rollback", "pause", "isolate", "slow_host"}
+    {"crash", "wipe", "rollback", "pause", "isolate", "slow_host", "replace_keys"}
     | {"power_loss", "one_way_partition", "clock_step"}
 )
 # Two syncs, two ticks and a verification, which a round has beside its round trip.

@@ -27,7 +27,8 @@ def read_update(reader: Reader) -> tuple[int, Member]:
 
 def read_key_change(reader: Reader) -> KeyChange:
     start = reader.offset
-    number, updates = reader.read_integer(4), reader.read_list(read_update)
+    number, _closed_day_count = reader.read_integer(4), reader.read_integer(4)
+    updates = reader.read_list(read_update)
     reader.read_digest()  # The record digest.
     digest = compute_hash("key-change", reader.get_bytes_since(start))
     certificate = read_certificate(reader)

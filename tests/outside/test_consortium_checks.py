@@ -26,7 +26,7 @@ def append_signing_key_change(tampered: TamperedRun, bank: int) -> None:
     )
     identity = b"".join(member.get_keys()) + 2 * encode_bytes(member.client_address.encode())
     update = b"\x00" + encode_integer(bank, 2) + identity + bytes(8)
-    change = encode_integer(2, 4) + encode_list([update]) + bytes(32)
+    change = encode_integer(2, 4) + encode_integer(3, 4) + encode_list([update]) + bytes(32)
     header = tampered.create_next_header()
     header = replace(header, ends_epoch=True, decision_digest=compute_hash("key-change", change))
     receipt = tampered.forge_receipt(tampered.history.rows[0].entry, header)

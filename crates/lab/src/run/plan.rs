@@ -108,6 +108,10 @@ impl Plan {
         self.work_directory.join(format!("replica-{replica_id}"))
     }
 
+    pub fn get_key_file(&self, replica_id: ReplicaId) -> PathBuf {
+        self.get_home_directory(replica_id).join("replica.key")
+    }
+
     pub fn get_link_file(&self, replica_id: ReplicaId) -> PathBuf {
         self.get_home_directory(replica_id).join("links.json")
     }
@@ -198,11 +202,9 @@ impl Plan {
             self.remove_earlier_run()?;
         }
         for replica_id in self.placement.list_local_replicas() {
-            let secrets = ReplicaSecrets {
-                bank: None,
-                signing_seed: derive_seed("signing", replica_id, 0),
-                transport_seed: derive_seed("transport", replica_id, 0),
-            };
+            // A resumed run may have replaced them.
+            let secrets = ReplicaSecrets::read_file(&self.get_key_file(replica_id))
+                .unwrap_or_else(|_| derive_secrets(replica_id, 0));
             let (home, config) =
                 (self.get_home_directory(replica_id), self.create_config(replica_id)?);
             wulan_node::create_home(&home, &self.genesis, &secrets, &config)?;
@@ -222,6 +224,15 @@ impl Plan {
             ["summary.json", "report.html", &get_host_summary_name(self.placement.host_index)];
         let results = results.map(|name| self.arguments.output_directory.join(name));
         ids.map(|id| self.get_block_file(id)).chain(results).try_for_each(|path| remove_file(&path))
+    }
+}
+
+/// Returns the keys of a replica after `replacement_count` replacements.
+pub(super) fn derive_secrets(replica_id: ReplicaId, replacement_count: u32) -> ReplicaSecrets {
+    ReplicaSecrets {
+        bank: (replacement_count > 0).then_some(replica_id),
+        signing_seed: derive_seed("signing", replica_id, replacement_count),
+        transport_seed: derive_seed("transport", replica_id, replacement_count),
     }
 }
 

@@ -16,9 +16,9 @@ use wulan_replica::Standing;
 use wulan_types::{Micros, ReplicaId};
 
 use super::child::Child;
-use super::files::{empty_directory, list_tree, remove_directory, replace_json};
+use super::files::{empty_directory, list_tree, remove_directory, remove_file, replace_json};
 use super::mirror::{Mirror, TIMESTAMP_RESOLUTION};
-use super::plan::Plan;
+use super::plan::{Plan, derive_secrets};
 use super::usage::UsageMeter;
 use crate::byzantine::FaultSet;
 use crate::clock::sleep_until;
@@ -99,6 +99,10 @@ impl Supervisor {
         mut commands: mpsc::UnboundedReceiver<Command>,
         mut statuses: watch::Receiver<Option<NodeStatus>>,
     ) -> Result<()> {
+        // A resumed run also reports the earlier faults.
+        if let Ok(bytes) = std::fs::read(self.get_record_file()) {
+            self.fault_records = serde_json::from_slice(&bytes)?;
+        }
         let mut sample_timer = tokio::time::interval(SAMPLE_INTERVAL);
         loop {
             let slice_end = self.apply_cpu_share();
@@ -109,10 +113,14 @@ impl Supervisor {
                     Some(Command::CopyDisk(fault_index)) => self.start_copy(fault_index),
                     None => return Ok(()),
                 },
-                Some(error) = wait_for_exit(&mut self.child) => return Err(error),
+                Some(error) = wait_for_exit(&mut self.child) => {
+                    // A replica stops once its keys are retired.
+                    ensure!(self.has_fault(FaultKind::ReplaceKeys), error);
+                    self.child = None;
+                }
                 Some(mirror) = self.copies.join_next() => self.finish_copy(mirror??).await?,
                 Ok(()) = statuses.changed() => {
-                    statuses.borrow().iter().for_each(|status| self.handle_status(status));
+                    statuses.borrow().iter().try_for_each(|status| self.handle_status(status))?;
                 }
                 _ = sample_timer.tick() => self.sample_usage(),
             }
@@ -158,10 +166,7 @@ impl Supervisor {
         let fault_indexes = self.desired_state.fault_indexes.clone();
         let is_down = self.list_faults().any(|fault| fault.kind.stops_process());
         if is_down {
-            self.sample_usage();
-            if let Some(mut child) = self.child.take() {
-                child.process.kill().await?;
-            }
+            self.kill_replica().await?;
         }
         replace_json(&self.plan.get_link_file(self.replica_id), &self.create_link_conditions())?;
         if self.plan.may_be_byzantine(self.replica_id) {
@@ -173,17 +178,41 @@ impl Supervisor {
             self.start_fault(index).await?;
         }
         for index in previous.fault_indexes {
-            if !fault_indexes.contains(&index) && !self.plan.faults[index].fault.kind.is_byzantine()
-            {
+            let kind = self.plan.faults[index].fault.kind;
+            if !fault_indexes.contains(&index) && !kind.is_byzantine() {
+                if kind == FaultKind::ReplaceKeys {
+                    self.install_next_keys().await?;
+                }
                 self.returns.push((index, get_unix_time()));
             }
         }
-        if !is_down && self.child.is_none() {
+        if !is_down && self.child.is_none() && !self.has_fault(FaultKind::ReplaceKeys) {
             self.child = Some(self.spawn_replica()?);
             self.view_change_count = 0;
         }
         self.set_paused(self.has_fault(FaultKind::Pause));
         Ok(())
+    }
+
+    async fn kill_replica(&mut self) -> Result<()> {
+        self.sample_usage();
+        if let Some(mut child) = self.child.take() {
+            child.process.kill().await?;
+        }
+        Ok(())
+    }
+
+    async fn install_next_keys(&mut self) -> Result<()> {
+        self.kill_replica().await?;
+        let records = self.fault_records.values();
+        let count = records.filter(|record| record.kind == FaultKind::ReplaceKeys).count();
+        let secrets = derive_secrets(self.replica_id, count as u32);
+        let path = self.plan.get_key_file(self.replica_id);
+        remove_file(&path).and_then(|()| secrets.write_file(&path))
+    }
+
+    fn get_record_file(&self) -> PathBuf {
+        self.plan.get_host_directory().join(format!("replica-{}.faults", self.replica_id))
     }
 
     fn get_faults_file(&self) -> PathBuf {
@@ -255,7 +284,7 @@ impl Supervisor {
             _ => {}
         }
         self.fault_records.insert(fault_index, record);
-        Ok(())
+        replace_json(&self.get_record_file(), &self.fault_records)
     }
 
     fn start_copy(&mut self, fault_index: usize) {
@@ -275,10 +304,10 @@ impl Supervisor {
         Ok(())
     }
 
-    fn handle_status(&mut self, status: &NodeStatus) {
+    fn handle_status(&mut self, status: &NodeStatus) -> Result<()> {
         let status = &status.replica;
         if self.child.is_none() {
-            return;
+            return Ok(());
         }
         let previous_count =
             std::mem::replace(&mut self.view_change_count, status.view_change_count);
@@ -286,16 +315,18 @@ impl Supervisor {
             usage.view_changes += status.view_change_count.saturating_sub(previous_count);
         }
         if status.standing != Standing::Voting {
-            return;
+            return Ok(());
         }
         // Ledger time proves that the replica has caught up, and that the status is not stale.
         let recoveries = self.returns.extract_if(.., |(_, time)| status.ledger_time >= *time);
-        for (fault_index, returned_at) in recoveries {
+        for (fault_index, returned_at) in recoveries.collect::<Vec<_>>() {
             let delay_s = convert_to_seconds(get_unix_time().saturating_sub(returned_at));
             self.fault_records
                 .entry(fault_index)
                 .and_modify(|record| record.voting_after_s = Some(delay_s));
+            replace_json(&self.get_record_file(), &self.fault_records)?;
         }
+        Ok(())
     }
 
     fn sample_usage(&mut self) {

@@ -92,6 +92,7 @@ pub enum FaultKind {
     WithholdFullForms,
     SlowRounds,
     SkipAdmission,
+    ReplaceKeys,
 }
 
 impl FaultKind {
@@ -114,7 +115,8 @@ impl FaultKind {
 
     /// Returns whether the replica departs from the protocol, so that it needs the lying wrapper.
     pub fn is_byzantine(self) -> bool {
-        !self.stops_process() && !matches!(self, Self::Pause | Self::Isolate | Self::SlowHost)
+        !self.stops_process()
+            && !matches!(self, Self::Pause | Self::Isolate | Self::SlowHost | Self::ReplaceKeys)
     }
 }
 

@@ -158,7 +158,7 @@ impl Disruptions {
             }
             let machine = &mut world.machines[target];
             match fault.kind {
-                FaultKind::Crash | FaultKind::SlowHost => {}
+                FaultKind::Crash | FaultKind::SlowHost | FaultKind::ReplaceKeys => {}
                 FaultKind::Wipe | FaultKind::Rollback => {
                     let mut contents =
                         self.states[index].copies.get(target).cloned().unwrap_or_default();
