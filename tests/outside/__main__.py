@@ -54,7 +54,7 @@ def create_schedule(scenario_path: Path, rate: float, start_s: float) -> Schedul
                 replacement = KeyReplacement(*fault["replicas"], time_s, includes_replica_keys=True)
         duration_s += phase["duration_s"]
     replacement = replacement or KeyReplacement(0, duration_s / 2, includes_replica_keys=False)
-    drain_s = last_phase["duration_s"] / 2
+    drain_s = last_phase["duration_s"] / 3
     return Schedule(duration_s, replacement, rate, drain_s, int(start_s * SECOND_US))
 
 

@@ -119,7 +119,7 @@ def count_evidence(history: History) -> Counter[str]:
     )
     counts.update(f"{fault.kind}_faults" for fault in history.conditions.faults)
     for epoch in (history.conditions.summary or {}).get("epochs", []):
-        if epoch["requests"]:
+        if epoch["requests"] and epoch["replication"]:
             counts[f"{epoch['replication']}_epochs"] += 1
     return counts
 

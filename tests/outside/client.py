@@ -65,7 +65,7 @@ PAGE_TIMEOUT_S = 5.0
 FIRST_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 2.0
 MAX_STATEMENT_PAGES = 1000
-MAX_SUMMARY_REFUSALS = 8
+MAX_READ_ATTEMPTS = 8
 REMITTANCE_PREFIX = b"confidential invoice "
 REMITTANCE_PADDING_BYTES = (0, 0, 100, 850, 850, 5000)
 
@@ -314,6 +314,19 @@ class Client:
         signer = self.successors.get(signer.public_key, signer)
         return sign_query(self.genesis.cluster_id, signer, self.get_time_us(), query_kind)
 
+    async def read_history(
+        self, replica: int, signer: Signer, query: bytes, kind: EventKind = EventKind.REMITTANCE
+    ) -> Reply | None:
+        """Repeats `query` after a temporary refusal. Remittances are recorded as `kind`."""
+        for _ in range(MAX_READ_ATTEMPTS):
+            digest, message = self.sign_query(signer, query)
+            self.remittance_kinds[digest] = kind
+            reply = await self.exchange_message(replica, digest, message, PAGE_TIMEOUT_S)
+            if reply not in (Refusal.BUSY, Refusal.UNDECIDED):
+                return reply
+            await asyncio.sleep(FIRST_RETRY_DELAY_S)
+        return None
+
     async def look_up_reference(self, replica: int, signer: Signer, key: ReferenceKey) -> None:
         digest, message = self.sign_query(signer, encode_reference_query(key))
         self.reference_queries[digest] = key
@@ -324,9 +337,8 @@ class Client:
     ) -> set[Position]:
         """Asks `replica` until it proves no further position. Returns those that it did not."""
         while positions:
-            digest, message = self.sign_query(signer, encode_receipts_query(sorted(positions)))
-            self.remittance_kinds[digest] = kind
-            reply = await self.exchange_message(replica, digest, message, PAGE_TIMEOUT_S)
+            query = encode_receipts_query(sorted(positions))
+            reply = await self.read_history(replica, signer, query, kind)
             proofs = reply.proofs if isinstance(reply, Remittances) else ()
             proven_positions = {proof.receipt.get_position() for proof in proofs}
             if positions.isdisjoint(proven_positions):
@@ -363,8 +375,7 @@ class Client:
         rows: list[Row] = []
         start = Position(0, 0)
         for _ in range(MAX_STATEMENT_PAGES):
-            digest, message = self.sign_query(signer, encode_statement_query(account, start))
-            page = await self.exchange_message(replica, digest, message, PAGE_TIMEOUT_S)
+            page = await self.read_history(replica, signer, encode_statement_query(account, start))
             if not isinstance(page, Page):
                 return
             rows += page.rows
@@ -376,19 +387,15 @@ class Client:
 
     async def fetch_closed_day(self, signer: Signer, day: int) -> None:
         for replica in self.shuffle_replicas():
-            query = self.sign_query(signer, encode_closed_day_query(day))
-            if isinstance(await self.exchange_message(replica, *query, PAGE_TIMEOUT_S), ClosedDay):
+            reply = await self.read_history(replica, signer, encode_closed_day_query(day))
+            if isinstance(reply, ClosedDay):
                 return
 
     async def fetch_summary(self, replica: int, signer: Signer, account: Account, day: int) -> None:
-        progress, refusal_count = None, 0
+        progress = None
         for _ in range(MAX_STATEMENT_PAGES):
-            query = self.sign_query(signer, encode_summary_query(account, day, progress))
-            match await self.exchange_message(replica, *query, PAGE_TIMEOUT_S):
-                case SummaryProgress(progress):
-                    continue
-                case Refusal.UNDECIDED | Refusal.BUSY if refusal_count < MAX_SUMMARY_REFUSALS:
-                    refusal_count += 1
-                    await asyncio.sleep(FIRST_RETRY_DELAY_S)
-                case _:
-                    return
+            query = encode_summary_query(account, day, progress)
+            reply = await self.read_history(replica, signer, query)
+            if not isinstance(reply, SummaryProgress):
+                return
+            progress = reply.encoding

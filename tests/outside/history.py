@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import TypeVar
 
 from .conditions import Conditions
@@ -13,7 +14,7 @@ from .days import (
     read_signed_summary,
     verify_summary,
 )
-from .encoding import Reader
+from .encoding import Reader, decode_value
 from .genesis import Genesis
 from .key_changes import apply_key_change, read_key_change
 from .messages import Refusal
@@ -51,6 +52,11 @@ class Statement:
     replica: int
     account: Account
     rows: tuple[Row, ...]
+
+
+@lru_cache(maxsize=1 << 16)
+def decode_receipt(data: bytes) -> Receipt:
+    return decode_value(data, read_receipt)
 
 
 class History:
@@ -98,7 +104,7 @@ class History:
                 if event.kind == EventKind.SENT_PROBE:
                     self.probes.setdefault(request.id, event)
             case EventKind.RECEIPT | EventKind.LOOKUP_RECEIPT | EventKind.FINAL_RECEIPT:
-                return self.add_receipt(event, read_receipt(reader))
+                return self.add_receipt(event, decode_receipt(event.data))
             case EventKind.REMITTANCE | EventKind.FINAL_REMITTANCE:
                 receipt = read_receipt(reader)
                 if not verify_remittance(self.genesis, receipt.proof.entry, reader.read_bytes()):

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import lru_cache
 from typing import NamedTuple
 
 from .encoding import (
@@ -276,6 +277,7 @@ def compute_absence_digest(genesis: Genesis, request_id: RequestId) -> bytes:
     return compute_hash("absence", genesis.cluster_id + encode_request_id(request_id))
 
 
+@lru_cache(maxsize=1 << 16)
 def compute_root(proof: Proof, entry_count: int) -> bytes | None:
     """Returns the Merkle root, or None if the index or the path's length does not fit the tree."""
     if proof.index >= entry_count:

@@ -93,6 +93,7 @@ class Traffic:
             for max_amount in (0, INITIAL_BALANCE // 4)
         }
         """Both belong to bank 0."""
+        self.restricted_accounts = itertools.cycle(self.accounts[:2])
         self.end_us = 0
         self.payments: list[Transfer] = []
 
@@ -238,7 +239,7 @@ class Traffic:
 
     async def use_restricted_terminals(self) -> None:
         """Uses each at and beyond its amount limit, inside or outside its account range."""
-        account = self.generator.choice(self.accounts[:2])
+        account = next(self.restricted_accounts)
         operations: list[tuple[Signer, Operation]] = []
         for permissions, signer in self.restricted_terminals.items():
             amounts = max(1, permissions.max_amount), permissions.max_amount + 1
