@@ -20,6 +20,7 @@ from typing import Any
 BANKS = [f"bank-{index}" for index in range(4)]
 ACCOUNT_COUNT = 10
 BALANCE = 1_000_000
+LOG_TAIL_CHARACTERS = 1_000
 
 
 class Cluster:
@@ -49,8 +50,12 @@ class Cluster:
 
     def start_replicas(self) -> list[subprocess.Popen[bytes]]:
         replicas = [self.start_process(f"start --home {bank}", bank) for bank in BANKS]
-        for bank in BANKS:
-            self.run_command(f"status --home {bank} --wait 60")
+        for bank, replica in zip(BANKS, replicas, strict=True):
+            try:
+                self.run_command(f"status --home {bank} --wait 60")
+            except RuntimeError as error:
+                log = (self.directory / f"{bank}.txt").read_text()[-LOG_TAIL_CHARACTERS:]
+                raise RuntimeError(f"{bank} has exit code {replica.poll()}: {log}") from error
         return replicas
 
     def apply_proposal(self, name: str, arguments: str) -> None:
