@@ -52,6 +52,25 @@ partitioned one way for 5 s, and three clocks were off by 3 s for 20 s. Both che
 Service is not whole while ten replicas equivocate, corrupt and forge at once: in the last two runs 1.7% and 7.6% of that
 phase's load was refused, and terminals that failed over raised a replica's open files to 18,000. We did not find the cause.
 
+## References, remittances, service, keys and days
+
+These checks were again written from the manual, before the code of those features was read. Their first runs passed, so the new encodings on the page were right.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| A probe goes only to its bank's replica | Time the ordinary requests | Those fail over, which hides a censored lane. |
+| The audits prove the lab's payloads | Fetch every remittance of the load | Any n − f − 2 complete shares cover all of them, at no cost in traffic. |
+| The Byzantine members come from the lab's summary | An option | A fault on the leader hits an unforeseen replica, and the service bound needs the times too. |
+| The lab installs a replica's next keys, and the client submits the replacement | The lab does both | The client then tests the proposal's encoding and the proof of the change. |
+| The short run in CI does not assert the service bound | A longer bound there | It is real time on a shared machine. Tampered records test the check itself. |
+
+Two rehearsals ran on two-core virtual machines, with one-way partitions, clock steps and a real power loss of every replica.
+
+| Replicas, policy, load | Result |
+|---|---|
+| 7, `rotate`, 6,000/s, pruning to 400 MB | No promise was broken, but the check failed for two reasons of its own. Seven backdated requests fell into pruned history, and waiting for their absence used up the verification phase. And a resumed host forgot its earlier faults, so a probe to a paused replica counted. The wait is now a third of that phase, and the lab keeps its fault records. |
+| 31, `learned`, 3,000/s, with the key replacement and three closed days | Passed. All 378,983 requests of the lab were saved, and all 31 audits passed. This client sent 7,835 requests, rejected 1,479 forged replies and proved all 896 remittances. The slowest of 1,999 probes took 1.3 s, against a bound of 25.6 s. The power loss cost 3.5 s. |
+
 ## Does it catch real bugs?
 
 Tampered records test only the checker. To test the traffic too, seven bugs were put into the product, one at a time, and the
