@@ -169,7 +169,11 @@ impl Archive {
         result?.ok()?
     }
 
+    /// Also reads a queued block, because the verification of its parent may need it.
     pub fn read_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)> {
+        if let Some(fetched) = self.state.lock().fetched.get(&height) {
+            return Some((fetched.block.clone(), fetched.certificate.clone()));
+        }
         self.read_archived(height, |file| file.read_block(height))
     }
 

@@ -108,7 +108,10 @@ fn heights_that_an_outage_skipped_are_reported_and_fetched_into_the_archive() {
     let harness = Harness::open(directory.path(), &config);
     wait_until(|| harness.store.find_missing_heights(Height::MAX) == Some(101..=600));
     assert_eq!(harness.store.find_missing_heights(300), Some(101..=300));
-    harness.fill_blocks(&chain, (101..=600).rev());
+    for height in (101..=600).rev() {
+        assert!(harness.store.read_block(height + 1).is_some(), "the child of block {height}");
+        harness.fill_blocks(&chain, height..=height);
+    }
     assert_eq!(harness.store.find_missing_heights(Height::MAX), None);
     wait_until(|| get_health(&harness).unarchived_height_count == 0);
     assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=1100));
