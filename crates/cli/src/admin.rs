@@ -12,7 +12,7 @@ use wulan_types::{
 };
 
 use crate::files::{GenesisFile, read_key_file};
-use crate::members::{AddressArguments, wait_for_change};
+use crate::members::{AddressArguments, wait_for_change, warn_of_shared_addresses};
 use crate::output::{Exit, Printer};
 use crate::proposals::{
     ApproveArguments, ProposeCommand, SubmitArguments, run_approve, run_propose, run_submit,
@@ -188,6 +188,11 @@ pub async fn submit_admin_operation(
     printer: Printer,
 ) -> Result<Exit> {
     let bank = resolve_admin_key(terminal, terminal.public_key).await?;
+    if let Operation::Bank(action) = &operation
+        && let BankAction::SetAddresses(addresses) = &**action
+    {
+        warn_of_shared_addresses(&terminal.cluster.get_key_history(), bank, addresses, printer);
+    }
     let exit = submission.submit_operation(terminal, operation.clone(), &[], printer).await?;
     if exit == Exit::Success {
         let file = submission.terminal.genesis.get_change_file();

@@ -146,6 +146,22 @@ impl AddressArguments {
     }
 }
 
+/// Only warns, because a refusal would let a faulty bank reserve another bank's next address.
+pub fn warn_of_shared_addresses(
+    history: &KeyHistory,
+    bank: ReplicaId,
+    new: &Addresses,
+    printer: Printer,
+) {
+    for (other_bank, Identity { addresses, .. }) in (0..).zip(history.get_identities()) {
+        for address in [&addresses.peer_address, &addresses.client_address] {
+            if other_bank != bank && [&new.peer_address, &new.client_address].contains(&address) {
+                printer.print_note(&format!("warning: bank {other_bank} also has {address:?}"));
+            }
+        }
+    }
+}
+
 /// Returns whether `history` shows the effect of `operation`, which the admin key of `bank` signed.
 fn has_taken_effect(history: &KeyHistory, bank: ReplicaId, operation: &Operation) -> Option<bool> {
     let get_identity = |bank| history.get_identities().get(usize::from(bank));

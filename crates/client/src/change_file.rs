@@ -45,7 +45,9 @@ impl ChangeFile {
     fn read_changes(&self) -> io::Result<Vec<CertifiedChange>> {
         match fs::read_to_string(&self.0) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-            text => Ok(serde_json::from_str(text?.trim_start_matches('\u{feff}'))?),
+            text => serde_json::from_str(text?.trim_start_matches('\u{feff}')).map_err(|error| {
+                io::Error::other(format!("{error}; replace the file with any member's copy"))
+            }),
         }
     }
 

@@ -61,7 +61,8 @@ fn verify_block(committee: &Committee, stored: &StoredBlock) -> Result<()> {
     let (height, path) = (stored.block.header.height, stored.path.display());
     ensure!(
         stored.certificate.verify_signatures(committee),
-        "block {height} in {path} lacks a valid certificate"
+        "block {height} in {path} lacks a valid certificate after {} known key changes; if earlier blocks are pruned, genesis.changes.json must list their changes",
+        committee.get_change_count()
     );
     ensure!(
         stored.block.verify_contents(),
