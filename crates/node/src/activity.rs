@@ -151,12 +151,11 @@ impl Activity {
         self.count_block(block, certified_at);
         let Some(record) = block.decision.get_record() else { return };
         let (decision, configuration) = (&record.decision, &record.decision.configuration);
-        if configuration.protocol != header.protocol {
+        if self.switches.lock().record_decision(block, decision) {
             self.counters.protocol_switches.inc();
             let reason = wulan_learner::describe_reasons(&decision.reasons);
             tracing::info!(epoch = configuration.epoch, protocol = %configuration.protocol, reason, "switching protocol");
         }
-        self.switches.lock().record_decision(header, decision);
     }
 
     fn count_block(&self, block: &Block, certified_at: Micros) {

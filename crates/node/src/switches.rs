@@ -7,7 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use wulan_types::{BlockHeader, Decision, Epoch, Micros, ProtocolKind, ReplicaId, TipMode};
+use wulan_types::{Block, Decision, Epoch, Micros, ProtocolKind, ReplicaId, TipMode};
 
 const MAX_SWITCHES: usize = 200;
 
@@ -45,9 +45,30 @@ impl SwitchLog {
         Self { switches: switches.unwrap_or_default(), newest_decision: None, path: Some(path) }
     }
 
-    /// Records the decision of the block with `header`.
-    pub fn record_decision(&mut self, header: &BlockHeader, decision: &Decision) {
-        let configuration = &decision.configuration;
+    /// Returns the protocol of the epoch of `block`. Its header names `leaderless` as `zyzzyva`.
+    fn find_epoch_protocol(&self, block: &Block) -> ProtocolKind {
+        let header = &block.header;
+        let decided =
+            self.newest_decision.as_ref().map(|previous| &previous.decision.configuration);
+        let switch = self.switches.iter().rfind(|switch| switch.epoch <= header.epoch);
+        match (decided, switch) {
+            (Some(configuration), _) if configuration.epoch == header.epoch => {
+                configuration.protocol
+            }
+            (_, Some(switch))
+                if switch.protocol != header.protocol
+                    && switch.protocol.get_header_protocol() == header.protocol =>
+            {
+                switch.protocol
+            }
+            _ => block.get_ordering_protocol(),
+        }
+    }
+
+    /// Records the decision of `block`, and returns whether it changes the protocol.
+    pub fn record_decision(&mut self, block: &Block, decision: &Decision) -> bool {
+        let (header, configuration) = (&block.header, &decision.configuration);
+        let has_new_protocol = configuration.protocol != self.find_epoch_protocol(block);
         let reason = wulan_learner::describe_reasons(&decision.reasons);
         let described = DescribedDecision { decision: decision.clone(), reason: reason.clone() };
         // After a restart or a fetched snapshot, the previous tip mode is unknown.
@@ -56,8 +77,8 @@ impl SwitchLog {
             previous.epoch == header.epoch && previous.tip_mode != configuration.tip_mode
         });
         let is_known = self.switches.back().is_some_and(|last| last.epoch >= configuration.epoch);
-        if is_known || (configuration.protocol == header.protocol && !has_new_tip_mode) {
-            return;
+        if is_known || !(has_new_protocol || has_new_tip_mode) {
+            return has_new_protocol;
         }
         self.switches.push_back(Switch {
             time: header.ledger_time,
@@ -71,6 +92,7 @@ impl SwitchLog {
         if let Err(error) = self.write_file() {
             tracing::debug!(%error, "cannot store the timeline of switches");
         }
+        has_new_protocol
     }
 
     fn write_file(&self) -> io::Result<()> {

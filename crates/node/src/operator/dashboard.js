@@ -164,7 +164,7 @@ function renderDecisions(status, { switches, newest_decision: decision }) {
     ["Tips", "", (row) => row.tip_mode],
   ];
   renderTable("switches", [
-    ["Time", "wrap", (entry) => formatTime(entry.time)],
+    ["Time", "wrap time", (entry) => formatTime(entry.time)],
     ["Epoch", "number", (entry) => entry.epoch],
     ...choiceColumns,
     ["Reason", "reason", (entry) => entry.reason],

@@ -6,6 +6,7 @@ mod cpu;
 mod files;
 mod http_limits;
 mod queues;
+mod switches;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,0 +1,44 @@
+//! The timeline of protocol switches.
+
+use wulan_types::ProtocolKind::{Leaderless, Zyzzyva};
+use wulan_types::testing::TestCluster;
+use wulan_types::*;
+
+use crate::switches::SwitchLog;
+
+/// Records the decision of `epoch`, in a block that a leader has proposed.
+fn record_epoch(log: &mut SwitchLog, epoch: Epoch, [protocol, next]: [ProtocolKind; 2]) -> bool {
+    let learner = wulan_learner::Learner::new(&TestCluster::new(4).genesis);
+    let configuration = EpochConfiguration {
+        epoch: epoch + 1,
+        protocol: next,
+        ..learner.get_configuration().clone()
+    };
+    let mut block: Block =
+        borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+    (block.header.epoch, block.header.protocol) = (epoch, protocol.get_header_protocol());
+    log.record_decision(
+        &block,
+        &Decision { configuration, conditions: None, reasons: Vec::new(), scores: Vec::new() },
+    )
+}
+
+#[test]
+fn the_timeline_distinguishes_leaderless_from_zyzzyva_also_after_a_restart() {
+    for is_restarted in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = || SwitchLog::open(directory.path().join("switches.json"));
+        let mut log = open_log();
+        for (epoch, &pair) in
+            (0..).zip([Zyzzyva, Leaderless, Leaderless, Zyzzyva, Zyzzyva].array_windows())
+        {
+            assert_eq!(record_epoch(&mut log, epoch, pair), pair[0] != pair[1], "epoch {epoch}");
+            log = if is_restarted { open_log() } else { log };
+        }
+        let switches = serde_json::json!(log)["switches"].take();
+        assert_eq!(
+            Vec::from_iter(switches.as_array().unwrap().iter().map(|switch| &switch["epoch"])),
+            [1, 3]
+        );
+    }
+}
