@@ -249,7 +249,12 @@ fn comparison_counts_the_start_of_a_phase_and_rejects_runs_of_different_sizes() 
     assert!(pbft_ms > 500.0 && page.contains(&format!("<td>{pbft_ms:.1}</td></tr>")));
     let winner = if pbft_ms <= hotstuff2_ms { "pbft" } else { "hotstuff2" };
     assert!(page.contains(&format!("Winner: fixed:{winner},")));
-    lab.spawn_command("out", &format!("{arguments} fixed:sbft --reuse --replicas 7"))
+    lab.spawn_command("out", &format!("{arguments} fixed:pbft --reuse --replicas 7"))
+        .assert_failure("contradicts --replicas");
+    let larger =
+        "compare scenario.toml --simulate --policy fixed:sbft --against fixed:sbft --replicas 7";
+    lab.spawn_command("out", larger).assert_success();
+    lab.spawn_command("out", &format!("{arguments} fixed:sbft --reuse"))
         .assert_failure("fixed:sbft with 7 replicas");
 }
 

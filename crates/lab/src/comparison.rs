@@ -141,6 +141,14 @@ impl CompareArguments {
             summary_file.display(),
             scenario.name
         );
+        let ScenarioOptions { rate_scale, replicas, terminals, .. } = self.scenario_options;
+        ensure!(
+            replicas.is_none_or(|count| count == summary.replicas)
+                && terminals.is_none_or(|count| count == summary.terminals)
+                && [1.0, summary.rate_scale].contains(&rate_scale),
+            "{policy} ran with {}, which contradicts --replicas, --terminals or --rate-scale; repeat the command without --reuse",
+            crate::report::describe_setup(&summary)
+        );
         Ok(Some(summary))
     }
 
