@@ -164,6 +164,8 @@ def run_measurements():
             if day != 2:
                 measure_reads(network, client, day)
                 measure_administration(network, day)
+        run_wulan("statement 0-999 --day 2 --output day-2.csv")
+        report_command("rebuild-statement 0-999 --day 3 --home bank-0 --after day-2.csv")
         print("Earlier days")
         for scope, day in [(0, 1), ("0-999", 2), ("0-0", 2), (0, 2)]:
             measure_statement(network, client, scope, day, 1)

@@ -145,12 +145,45 @@ impl<W: Write> CsvWriter<W> {
 }
 
 /// A row with one cell for each column.
-struct Row(StringRecord);
+#[derive(Default)]
+struct Row {
+    cells: StringRecord,
+    /// Where the file has each column of [`HEADER`].
+    column_indexes: Cells<usize>,
+}
 
 impl Row {
+    /// Only the payer's text may end with white space.
+    fn get_cell_at(&self, column_index: usize) -> &str {
+        let cell =
+            self.cells.get(self.column_indexes[column_index]).unwrap_or_default().trim_start();
+        if cell.starts_with('\'') { cell } else { cell.trim_end() }
+    }
+
     fn get_cell(&self, column: &str) -> &str {
-        let index = HEADER.iter().position(|&name| name == column);
-        index.and_then(|index| self.0.get(index)).unwrap_or_default()
+        HEADER.iter().position(|&name| name == column).map_or("", |index| self.get_cell_at(index))
+    }
+
+    /// Takes this row as the header.
+    fn locate_columns(&mut self) -> Result<()> {
+        for (index, name) in self.column_indexes.iter_mut().zip(HEADER) {
+            *index = (self.cells.iter().position(|cell| cell.trim().eq_ignore_ascii_case(name))).with_context(|| {
+                format!("the first row lacks the column {name:?}; expected JSON or CSV in UTF-8, with nothing above the header")
+            })?;
+        }
+        self.check_extra_cells()
+    }
+
+    fn check_extra_cells(&self) -> Result<()> {
+        let is_extra = |(index, cell): &(usize, &str)| {
+            !self.column_indexes.contains(index) && !cell.trim().is_empty()
+        };
+        match self.cells.iter().enumerate().find(is_extra) {
+            Some((index, cell)) => {
+                bail!("cell {} is {cell:?}, but no proof covers an added column", index + 1)
+            }
+            None => Ok(()),
+        }
     }
 
     fn decode_cell<T>(&self, column: &str, decode: impl FnOnce(&str) -> Option<T>) -> Result<T> {
@@ -200,10 +233,15 @@ impl Row {
     }
 
     fn compare_cells(&self, expected_cells: Cells<String>) -> Result<()> {
-        for ((column, actual), expected) in HEADER.iter().zip(&self.0).zip(expected_cells) {
-            ensure!(actual == expected, "{column} is {actual:?}, expected {expected:?}");
+        for (index, (column, expected)) in HEADER.into_iter().zip(expected_cells).enumerate() {
+            let actual = self.get_cell_at(index);
+            let is_equal = actual == expected
+                || (column == "ledger_time"
+                    && parse_time(actual)
+                        .is_ok_and(|time| parse_time(&expected).ok() == Some(time)));
+            ensure!(is_equal, "{column} is {actual:?}, expected {expected:?}");
         }
-        Ok(())
+        self.check_extra_cells()
     }
 }
 
@@ -215,12 +253,8 @@ struct CsvReader<R> {
 impl<R: BufRead> CsvReader<R> {
     /// Reads the next row that is not empty. Returns false at the end of the file.
     fn advance_row(&mut self) -> Result<bool> {
-        let (cells, expected) = (&mut self.row.0, HEADER.len());
-        while self.reader.read_record(cells)? {
-            if cells.iter().any(|cell| !cell.trim().is_empty()) {
-                let has_columns =
-                    cells.len() >= expected && cells.iter().skip(expected).all(str::is_empty);
-                ensure!(has_columns, "the row has {} cells, expected {expected}", cells.len());
+        while self.reader.read_record(&mut self.row.cells)? {
+            if self.row.cells.iter().any(|cell| !cell.trim().is_empty()) {
                 return Ok(true);
             }
         }
@@ -228,18 +262,8 @@ impl<R: BufRead> CsvReader<R> {
     }
 
     fn read_rows(&mut self, genesis: &Genesis) -> Result<StatementCheck> {
-        let has_header = self.advance_row().unwrap_or(false)
-            && self
-                .row
-                .0
-                .iter()
-                .zip(HEADER)
-                .all(|(cell, name)| cell.trim().eq_ignore_ascii_case(name));
-        ensure!(
-            has_header,
-            "expected a statement in UTF-8: JSON, or the header {}",
-            HEADER.join(",")
-        );
+        self.advance_row()?;
+        self.row.locate_columns()?;
         let is_opening = self.advance_row()? && self.row.get_cell("type") == "opening";
         ensure!(is_opening, "expected the row of type \"opening\"");
         let certificate: StatementCertificate =
@@ -265,9 +289,9 @@ pub(super) fn read_csv(mut input: impl BufRead, genesis: &Genesis) -> Result<Sta
     let delimiter = input.fill_buf()?.iter().copied().find(|byte| DELIMITERS.contains(byte));
     let mut builder = csv::ReaderBuilder::new();
     builder.delimiter(delimiter.unwrap_or(b',')).has_headers(false).flexible(true);
-    let mut reader =
-        CsvReader { reader: builder.from_reader(input), row: Row(StringRecord::new()) };
+    let mut reader = CsvReader { reader: builder.from_reader(input), row: Row::default() };
     let result = reader.read_rows(genesis);
-    result
-        .with_context(|| format!("line {}", reader.row.0.position().map_or(1, csv::Position::line)))
+    result.with_context(|| {
+        format!("line {}", reader.row.cells.position().map_or(1, csv::Position::line))
+    })
 }

@@ -1,10 +1,11 @@
 //! Streams the JSON form of [`wulan_types::Statement`].
 
+use std::collections::BTreeSet;
 use std::fmt;
-use std::io::{Read, Write};
+use std::io::{BufReader, Read, Seek, Write};
 
 use anyhow::Result;
-use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
+use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use wulan_types::{Genesis, Posting, StatementCertificate};
 
 use super::StatementCheck;
@@ -31,31 +32,34 @@ impl<W: Write> JsonWriter<W> {
     }
 }
 
-struct StatementVisitor<'a>(&'a Genesis);
-
-fn expect_field<'de, A: MapAccess<'de>>(fields: &mut A, name: &str) -> Result<(), A::Error> {
-    match fields.next_key::<String>()? {
-        Some(actual) if actual == name => Ok(()),
-        _ => Err(Error::custom(format!("expected the field {name:?} of a statement"))),
-    }
+/// Yields whether it has checked the rows. It skips rows that precede the certificate.
+struct StatementVisitor<'a> {
+    genesis: &'a Genesis,
+    check: &'a mut Option<StatementCheck>,
 }
 
 impl<'de> Visitor<'de> for StatementVisitor<'_> {
-    type Value = StatementCheck;
+    type Value = bool;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("a statement")
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<StatementCheck, A::Error> {
-        expect_field(&mut fields, "certificate")?;
-        let mut check = StatementCheck::new(self.0, fields.next_value()?);
-        expect_field(&mut fields, "rows")?;
-        fields.next_value_seed(&mut check)?;
-        match fields.next_key::<String>()? {
-            Some(name) => Err(Error::custom(format!("unexpected field {name:?} after the rows"))),
-            None => Ok(check),
+    fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<bool, A::Error> {
+        let (mut missing_names, mut is_checked) = (BTreeSet::from(["certificate", "rows"]), false);
+        while let Some(name) = fields.next_key::<String>()? {
+            if !missing_names.remove(name.as_str()) {
+                return Err(Error::custom(format!("unexpected field {name:?} in a statement")));
+            } else if name == "certificate" {
+                self.check.get_or_insert(StatementCheck::new(self.genesis, fields.next_value()?));
+            } else if let Some(check) = self.check {
+                fields.next_value_seed(check)?;
+                is_checked = true;
+            } else {
+                fields.next_value::<IgnoredAny>()?;
+            }
         }
+        missing_names.first().map_or(Ok(is_checked), |name| Err(Error::missing_field(name)))
     }
 }
 
@@ -82,9 +86,16 @@ impl<'de> Visitor<'de> for &mut StatementCheck {
     }
 }
 
-pub(super) fn read_json(input: impl Read, genesis: &Genesis) -> Result<StatementCheck> {
-    let mut deserializer = serde_json::Deserializer::from_reader(input);
-    let check = deserializer.deserialize_map(StatementVisitor(genesis))?;
-    deserializer.end()?;
-    Ok(check)
+pub(super) fn read_json(mut input: impl Read + Seek, genesis: &Genesis) -> Result<StatementCheck> {
+    let mut check = None;
+    loop {
+        let mut deserializer = serde_json::Deserializer::from_reader(BufReader::new(&mut input));
+        let is_checked =
+            deserializer.deserialize_map(StatementVisitor { genesis, check: &mut check })?;
+        deserializer.end()?;
+        if let Some(check) = check.take_if(|_| is_checked) {
+            return Ok(check);
+        }
+        input.rewind()?;
+    }
 }

@@ -149,8 +149,6 @@ fn describe_signatures(certificate: &StatementCertificate) -> String {
     format!("{} replica signatures", certificate.signatures.len())
 }
 
-const REPLAY_PROOF: &str = "every certified block since the genesis";
-
 pub async fn export_statement(
     terminal: &Terminal,
     (scope, period): (PageScope, Period),
@@ -209,7 +207,7 @@ pub fn run_rebuild(arguments: RebuildArguments, printer: Printer) -> Result<Exit
         let certificate = StatementCertificate { summary, signatures: Vec::new() };
         let mut writer = writer.write_opening(&certificate)?;
         replay.read_postings(&certificate.summary, |posting| writer.write_posting(posting))?;
-        writer.finish_statement(REPLAY_PROOF)
+        writer.finish_statement(replay.describe_proof())
     };
     rebuild().or_else(|error| report_replay_error(error, printer))
 }
@@ -266,7 +264,7 @@ pub fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<Exit> 
         return Ok(turnover.print_report(summary, &describe_signatures(&certificate), printer));
     };
     match replay.verify_summary(summary) {
-        Ok(()) => Ok(turnover.print_report(summary, REPLAY_PROOF, printer)),
+        Ok(()) => Ok(turnover.print_report(summary, replay.describe_proof(), printer)),
         Err(error) => report_replay_error(error, printer),
     }
 }

@@ -1,15 +1,16 @@
-//! Computes a statement from stored blocks. It trusts only the genesis, so it starts at block 1.
+//! Computes a statement from stored blocks, starting at the genesis or at a signed statement.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use wulan_client::Cluster;
 use wulan_node::Home;
 use wulan_storage::BlockReader;
 use wulan_types::{
-    BankAction, Block, BlockCertificate, CertifiedChange, Digest, Genesis, Height, KeyHistory,
+    BankAction, Block, BlockCertificate, CertifiedChange, Day, Digest, Genesis, Height, KeyHistory,
     Operation, Outcome, Page, PageScope, Period, Posting, PostingVerifier, Signable,
     StatementSummary,
 };
@@ -23,6 +24,9 @@ pub struct HistoryArguments {
     /// Replay the blocks in this archive; it needs no --home
     #[arg(long, value_name = "DIRECTORY")]
     archive_directory: Option<PathBuf>,
+    /// Replay only the blocks after this signed statement of the same account or bank
+    #[arg(long, value_name = "STATEMENT_FILE")]
+    after: Option<PathBuf>,
 }
 
 /// The context of an error that is a failed verification.
@@ -39,6 +43,8 @@ pub(super) struct Replay<'a> {
     genesis: &'a Genesis,
     history: KeyHistory,
     reader: BlockReader,
+    /// The verified summary of `--after`.
+    previous: Option<StatementSummary>,
 }
 
 impl HistoryArguments {
@@ -49,12 +55,28 @@ impl HistoryArguments {
             data_directory = config.data_directory;
             archive_directory = archive_directory.or(config.storage.archive_directory);
         } else if archive_directory.is_none() {
+            ensure!(self.after.is_none(), "--after needs --home or --archive-directory");
             return Ok(None);
         }
         let reader = BlockReader::open(data_directory.as_deref(), archive_directory.as_deref())?;
         let history = KeyHistory::clone(&cluster.get_key_history());
-        Ok(Some(Replay { genesis: cluster.get_genesis(), history, reader }))
+        let previous = self.after.as_ref().map(|path| {
+            read_signed_summary(path, cluster)
+                .with_context(|| format!("--after {}", path.display()))
+        });
+        Ok(Some(Replay {
+            genesis: cluster.get_genesis(),
+            history,
+            reader,
+            previous: previous.transpose()?,
+        }))
     }
+}
+
+fn read_signed_summary(path: &Path, cluster: &Cluster) -> Result<StatementSummary> {
+    let check = super::file::read_statement_file(File::open(path)?, cluster.get_genesis())?;
+    check.verify_signatures(&cluster.get_committee())?;
+    Ok(check.certificate.summary)
 }
 
 fn list_postings(block: &Block, scope: PageScope) -> Vec<Posting> {
@@ -72,7 +94,7 @@ fn opens_account(block: &Block, scope: PageScope) -> bool {
 
 fn verify_link(block: &Block, parent: Digest) -> Result<()> {
     let height = block.header.height;
-    ensure!(block.header.parent == parent, "block {height} does not descend from the genesis");
+    ensure!(block.header.parent == parent, "block {height} does not follow its parent");
     ensure!(block.verify_contents(), "the contents of block {height} do not match its header");
     Ok(())
 }
@@ -99,8 +121,33 @@ impl Replay<'_> {
             "the history ends at block {last_height}, before the period does"
         );
         self.reader.read_block(height).with_context(|| format!(
-            "block {height} is pruned or damaged; a replay needs every block since the genesis, so name a complete archive with --archive-directory"
+            "block {height} is pruned or damaged; a replay needs every block since the genesis or since --after; name a complete archive with --archive-directory"
         ))
+    }
+
+    pub fn describe_proof(&self) -> &'static str {
+        match self.previous {
+            Some(_) => "a signed statement, and every certified block since",
+            None => "every certified block since the genesis",
+        }
+    }
+
+    /// Returns the header digest and the open business day after the `previous` statement.
+    fn resume_after(
+        &mut self,
+        previous: &StatementSummary,
+        period: Period,
+    ) -> Result<(Digest, Day)> {
+        let header = &self.read_block(previous.closing_height)?.0.header;
+        let open_day = match (previous.period, period) {
+            (Period::Day(previous_day), Period::Day(day)) if previous_day < day => previous_day + 1,
+            (_, Period::Day(_)) => {
+                bail!("--after must be the statement of an earlier business day")
+            }
+            (_, Period::Time { from, .. }) if header.ledger_time < from => 1,
+            (_, Period::Time { .. }) => bail!("--after must end before --from"),
+        };
+        Ok((header.compute_digest(&self.history.get_committee().cluster_id), open_day))
     }
 
     /// The certificate of the last block proves all earlier ones, through their digests.
@@ -115,6 +162,14 @@ impl Replay<'_> {
             StatementSummary::new(scope, period, (0, 0), genesis_balance.unwrap_or(0));
         let cluster_id = self.history.get_committee().cluster_id;
         let (mut parent, mut open_day) = (cluster_id, 1);
+        if let Some(previous) = self.previous.clone().filter(|previous| previous.closing_height > 0)
+        {
+            ensure!(previous.scope == scope, "--after is the statement of another account or bank");
+            let heights = (previous.closing_height, previous.closing_height);
+            (parent, open_day) = self.resume_after(&previous, period)?;
+            (summary, is_known) =
+                (StatementSummary::new(scope, period, heights, previous.closing_balance), true);
+        }
         let certificate = loop {
             let height = summary.closing_height + 1;
             let (block, certificate) = self.read_block(height)?;

@@ -125,6 +125,17 @@ fn a_statement_verifies_offline_and_every_alteration_is_detected() {
     run_wulan(path, "verify-statement rebuilt.csv --home bank-1", 0);
     expect_error(path, "rebuild-statement 0 --day 3 --home bank-0", "before the period does");
 
+    let replay = "verify-statement time.csv --home bank-0 --after";
+    run_wulan(path, &format!("{replay} bank.csv"), 0);
+    expect_error(path, &format!("{replay} day.csv"), "another account or bank");
+    expect_error(path, &format!("{replay} time.csv"), "must end before");
+    expect_error(path, &format!("{replay} rebuilt.csv"), "no signatures");
+    let rebuild = "rebuild-statement 0 --day 2 --home bank-0";
+    assert_eq!(
+        run_wulan(path, &format!("{rebuild} --after bank.csv"), 0),
+        run_wulan(path, rebuild, 0)
+    );
+
     let csv = fs::read_to_string(path.join("day.csv")).unwrap();
     assert!(csv.contains(r",'=A1,'=B1;\u0040C1,"), "{csv}");
     let lines: Vec<_> = csv.lines().collect();
@@ -136,6 +147,7 @@ fn a_statement_verifies_offline_and_every_alteration_is_detected() {
         ("=B1", "=B2", "line 5: the remittance"),
         (",99999013,", ",99999014,", "balance is"),
         (",0,1,1,1,500,", ",0,1,2,1,500,", "the remittance"),
+        (",\n", ",,approved\n", "an added column"),
         ("business day 2", "business day 3", "line 2"),
     ] {
         assert_invalid(path, "altered.csv", &csv.replace(original, replacement), expected_message);
@@ -155,6 +167,13 @@ fn a_statement_verifies_offline_and_every_alteration_is_detected() {
     );
     fs::write(path.join("saved.csv"), csv.replace('\n', "\r\n\r\n").replace(',', "\t")).unwrap();
     assert_eq!(run_wulan(path, "verify-statement saved.csv", 0), report);
+    fs::write(path.join("offset.csv"), csv.replace("Z,", "+00:00, ")).unwrap();
+    assert_eq!(run_wulan(path, "verify-statement offset.csv", 0), report);
+    let file = read_json(&path.join("day.json"));
+    let reordered = format!(r#"{{"rows":{},"certificate":{}}}"#, file["rows"], file["certificate"]);
+    fs::write(path.join("reordered.json"), &reordered).unwrap();
+    assert_eq!(run_wulan(path, "verify-statement reordered.json", 0), report);
+    assert_invalid(path, "altered.json", &reordered.replace("=B1", "=B2"), "the remittance");
 }
 
 #[test]
