@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    BatchId, BlockCertificate, Cut, Digest, Micros, ReplicaId, Signable, SignatureSet, Signed,
-    Slot, View, Vote, VoteKind, hash_value,
+    BatchId, BlockCertificate, Cut, Digest, Micros, ReplicaId, ReplicaSet, Signable, SignatureSet,
+    Signed, Slot, View, Vote, VoteKind, hash_value,
 };
 
 /// A message between the instances of one epoch.
@@ -41,6 +41,8 @@ pub enum Message {
     Round(Arc<RoundHeader>),
     /// Asks for headers, each by its round and lane.
     FetchRounds(Vec<(Slot, ReplicaId)>),
+    /// The sender withholds its vote in `round` until the members agree whether to omit `lanes`.
+    LateLanes { round: Slot, lanes: ReplicaSet },
 }
 
 /// The subject of a vote. Ballots are ordered by view first.

@@ -157,6 +157,11 @@ impl Timeouts {
         (self.round_trip / 2).max(PROCESSING_MARGIN) + 2 * self.sync_duration + self.block_interval
     }
 
+    /// Returns how long after a quorum a lane is late for a round. Omitting it takes one more delay.
+    pub fn get_lane_timeout(&self) -> Micros {
+        (self.round_trip / 4).max(PROCESSING_MARGIN) + 2 * self.sync_duration + self.block_interval
+    }
+
     /// Returns for how long rounds may exceed their allowance before a leader is requested.
     pub fn get_round_timeout(&self) -> Micros {
         self.round_trip + ROUND_TIMEOUT_MARGIN

@@ -27,17 +27,30 @@ const BACKOFF_DECAY_US: Micros = 120 * SECOND;
 struct Backoff {
     next_level: u64,
     ends_at: Micros,
+    /// The delay limit at the latest failure.
+    delay_limit_us: u32,
 }
 
 impl Backoff {
+    /// Hosts that are too noisy for short links say nothing about links of twice the delay.
+    fn is_active(&self, now: Micros, delay_limit_us: u32) -> bool {
+        now < self.ends_at && delay_limit_us <= 2 * self.delay_limit_us.max(LANE_SLACK_US)
+    }
+
     /// Starts the next back-off, and returns its duration.
-    fn record_failure(&mut self, now: Micros, first_duration_us: Micros) -> Micros {
+    fn record_failure(
+        &mut self,
+        now: Micros,
+        first_duration_us: Micros,
+        delay_limit_us: u32,
+    ) -> Micros {
         let level =
             self.next_level.saturating_sub(now.saturating_sub(self.ends_at) / BACKOFF_DECAY_US);
         let duration_us = first_duration_us << (2 * level);
         *self = Self {
             next_level: (level + 1).min(MAX_BACKOFF_LEVEL),
             ends_at: now.saturating_add(duration_us),
+            delay_limit_us,
         };
         duration_us
     }
@@ -134,13 +147,20 @@ impl LaneSelection {
             if delay_us > self.delay_limit_us {
                 let has_failed = delay_us > MAX_DELAY_US / 2;
                 let backoff_us = if has_failed { FAILED_LANE_BACKOFF_US } else { FIRST_BACKOFF_US };
-                self.lane_backoffs[usize::from(lane)].record_failure(input.ledger_time, backoff_us);
+                self.lane_backoffs[usize::from(lane)].record_failure(
+                    input.ledger_time,
+                    backoff_us,
+                    self.delay_limit_us,
+                );
                 reasons.push(Reason::LaneLate { lane, delay_us: delay_us.into() });
             }
         }
         if input.last_proposer.is_some() || !reasons.is_empty() {
-            let suspension_us =
-                self.protocol_backoff.record_failure(input.ledger_time, FIRST_BACKOFF_US);
+            let suspension_us = self.protocol_backoff.record_failure(
+                input.ledger_time,
+                FIRST_BACKOFF_US,
+                self.delay_limit_us,
+            );
             reasons.push(Reason::RoundsStalled { suspension_us });
         }
         reasons
@@ -148,7 +168,7 @@ impl LaneSelection {
 
     /// Returns whether a policy that has a choice must avoid `leaderless`.
     pub fn is_leaderless_suspended(&self, input: &DecisionInput) -> bool {
-        input.ledger_time < self.protocol_backoff.ends_at
+        self.protocol_backoff.is_active(input.ledger_time, self.delay_limit_us)
     }
 
     /// Lists at least a quorum of lanes, in ascending order.
@@ -157,7 +177,8 @@ impl LaneSelection {
             [
                 input.barred_leaders.contains(&lane),
                 self.delays_us[usize::from(lane)] > self.delay_limit_us,
-                self.lane_backoffs[usize::from(lane)].ends_at > input.ledger_time,
+                self.lane_backoffs[usize::from(lane)]
+                    .is_active(input.ledger_time, self.delay_limit_us),
             ]
         };
         let mut lanes = Vec::from_iter(0..self.delays_us.len() as ReplicaId);

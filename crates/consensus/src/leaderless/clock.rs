@@ -14,7 +14,7 @@ pub struct RoundClock {
     due_at: Micros,
     is_paused: bool,
     /// The first round after the latest pause. Earlier rounds say nothing about the schedule.
-    resumed_round: Option<Slot>,
+    resumed_round: Slot,
     /// Each member's highest round, and the estimated local time at which it was sealed.
     samples: Vec<(Slot, Micros)>,
 }
@@ -27,17 +27,13 @@ impl RoundClock {
             next_round: 1,
             due_at: first_round_at,
             is_paused: false,
-            resumed_round: None,
+            resumed_round: 1,
             samples: vec![(0, 0); replica_count],
         }
     }
 
     pub fn get_next_round(&self) -> Slot {
         self.next_round
-    }
-
-    pub fn get_resumed_round(&self) -> Option<Slot> {
-        self.resumed_round
     }
 
     /// Returns when the next round is due, unless it is overdue and was not sealed.
@@ -93,7 +89,7 @@ impl RoundClock {
     /// one-way delay to a quorum.
     pub fn advance_round(&mut self, now: Micros, delay: Micros) {
         if std::mem::take(&mut self.is_paused) {
-            (self.due_at, self.resumed_round) = (now, Some(self.next_round));
+            (self.due_at, self.resumed_round) = (now, self.next_round);
         }
         // Overdue rounds are made up only as far as f + 1 peers can have sealed them. The others
         // would be empty blocks, whose cost can make the next epoch's rounds overdue again.
@@ -103,8 +99,7 @@ impl RoundClock {
         }
         self.next_round += 1;
         let own_time = self.due_at.min(now) + self.interval;
-        let first_round = self.resumed_round.unwrap_or(1);
-        let predict_time = |&sample: &(Slot, Micros)| match sample.0 >= first_round {
+        let predict_time = |&sample: &(Slot, Micros)| match sample.0 >= self.resumed_round {
             true => self.extrapolate_time(sample, self.next_round),
             false => own_time,
         };

@@ -12,7 +12,6 @@ use crate::{Host, Output, RoundHeader};
 
 /// A longer time between two updates means that this process was paused.
 const MAX_UPDATE_INTERVAL: Micros = 40 * MILLISECOND;
-const START_MARGIN: Micros = 20 * MILLISECOND;
 
 #[derive(Default)]
 struct RoundArrivals {
@@ -94,24 +93,25 @@ impl LagMonitor {
         self.rounds.get(&round)?.quorum_at
     }
 
-    /// Returns when a lane at a distance of `round_trip` has used up its allowance for `round`. What
-    /// its link explains does not count, so that replicas at all sites judge it alike.
+    /// Returns when `lane` is late for `round`, for which it is not ready. Its timeout runs from its
+    /// first such round, so the later rounds of a stall do not wait again.
     pub fn compute_deadline(
         &self,
         context: &Context,
+        host: &dyn Host,
         round: Slot,
-        round_trip: Micros,
-        resumed_round: Option<Slot>,
-    ) -> Option<Micros> {
-        let excess = round_trip.saturating_sub(context.timeouts.get_round_trip()).min(SECOND);
-        // A remote or slow member also executes the decision, and so starts the epoch, later.
-        let started_at = self.get_quorum_time(1).map_or(0, |time| time + excess + START_MARGIN);
-        let expected_at = self.get_quorum_time(round)? + excess / 2;
-        // After a pause, a member seals only when it has seen a header.
-        let resumed_at = resumed_round
-            .and_then(|round| self.get_quorum_time(round))
-            .map_or(0, |time| time + round_trip.min(SECOND));
-        Some(expected_at.max(started_at).max(resumed_at) + context.timeouts.get_round_allowance())
+        lane: ReplicaId,
+    ) -> Micros {
+        let earlier_rounds = self.rounds.range(..=round).rev().map(|(_, arrivals)| arrivals);
+        let missed_rounds =
+            earlier_rounds.take_while(|arrivals| !arrivals.ready_times.contains_key(&lane));
+        let expected_at =
+            missed_rounds.filter_map(|arrivals| arrivals.quorum_at).min().unwrap_or(0);
+        let excess = host
+            .get_environment()
+            .get_round_trip(lane)
+            .saturating_sub(context.timeouts.get_round_trip());
+        expected_at + excess.min(SECOND) / 2 + context.timeouts.get_lane_timeout()
     }
 
     /// Returns the active lanes that were not ready for `round` within `max_lag` of a quorum.

@@ -1,7 +1,7 @@
 //! The leaderless protocol: Zyzzyva whose view 0 has no proposals. `docs/leaderless.md` specifies it.
 //!
 //! Every member signs one header for each round. A replica derives the cut of slot s from the active
-//! lanes' headers of round s, and votes for it as for a proposal. It omits a lane that is late.
+//! lanes' headers of round s, and votes for it as for a proposal. It omits a lane that a quorum finds late.
 //! Votes, decisions and later views are those of `stable`, and their safety depends on nothing in this module.
 
 mod clock;
@@ -14,18 +14,21 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Cut, Micros, Observation, Recipients, ReplicaId, ReplicaSet, SECOND, Slot, VoteKind,
+    Cut, MILLISECOND, Micros, Observation, Recipients, ReplicaId, ReplicaSet, SECOND, Slot,
+    VoteKind,
 };
 
 use self::clock::RoundClock;
 use self::cut::derive_cut;
 use self::lag::LagMonitor;
-use self::omission::{Omissions, get_group_end};
+use self::omission::OmissionTally;
 use crate::context::{Context, send_after_sync, send_at_once};
 use crate::{Host, Message, Output, RoundContent, RoundHeader, Setup};
 
 /// How many certified rounds still report the lag of late lanes and prove a fork.
 const RETAINED_ROUND_COUNT: Slot = 64;
+/// A lane has failed once its omitted rounds in one epoch last this long. A pause of a host is shorter.
+const FAILURE_DURATION: Micros = 200 * MILLISECOND;
 /// The most headers that one message requests.
 pub const MAX_FETCHED_HEADERS: usize = 128;
 
@@ -33,8 +36,9 @@ pub const MAX_FETCHED_HEADERS: usize = 128;
 struct Round {
     /// Each member's first header. Those of active lanes are verified.
     headers: BTreeMap<ReplicaId, Arc<RoundHeader>>,
-    /// How many voters for another cut were asked for their headers.
-    asked_voter_count: usize,
+    /// The voters for another cut that were asked for their headers.
+    asked_voters: BTreeSet<ReplicaId>,
+    omission: OmissionTally,
 }
 
 /// The rounds of one epoch.
@@ -44,11 +48,13 @@ pub struct Rounds {
     changed_rounds: BTreeSet<Slot>,
     clock: RoundClock,
     lag_monitor: LagMonitor,
-    omissions: Omissions,
-    /// When the lanes that delay the next vote have used up their allowance.
-    omission_deadline: Option<Micros>,
-    /// For each voter, the end of the latest group in which it was asked for its headers.
-    asked_rounds: Vec<Slot>,
+    /// The first round for which a lane may still become late here.
+    timed_round: Slot,
+    lane_deadline: Option<Micros>,
+    /// The rounds whose own vote waits for the agreement on late lanes, and since when.
+    withheld_rounds: BTreeMap<Slot, Micros>,
+    /// In how many rounds each lane was omitted.
+    omission_counts: BTreeMap<ReplicaId, u64>,
     closing_round_count: u64,
     fetch_count: usize,
 }
@@ -72,16 +78,17 @@ impl Rounds {
             changed_rounds: BTreeSet::new(),
             clock: RoundClock::new(replica_count, interval, first_round_at),
             lag_monitor: LagMonitor::new(replica_count, setup.now),
-            omissions: Omissions::new(replica_count),
-            omission_deadline: None,
-            asked_rounds: vec![0; replica_count],
+            timed_round: 1,
+            lane_deadline: None,
+            withheld_rounds: BTreeMap::new(),
+            omission_counts: BTreeMap::new(),
             closing_round_count: 0,
             fetch_count: 0,
         }
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
-        self.clock.get_deadline().into_iter().chain(self.omission_deadline).min()
+        self.clock.get_deadline().into_iter().chain(self.lane_deadline).min()
     }
 
     pub fn get_header(&self, round: Slot, lane: ReplicaId) -> Option<&Arc<RoundHeader>> {
@@ -100,8 +107,17 @@ impl Rounds {
         lanes.map(move |&lane| Some(&self.get_header(round, lane)?.content))
     }
 
-    /// Returns the cut of `round` without the lanes in `omitted`, if a correct lane remains.
-    fn derive_round(&self, context: &Context, round: Slot, omitted: ReplicaSet) -> Option<Cut> {
+    fn get_omitted_lanes(&self, context: &Context, round: Slot) -> ReplicaSet {
+        let replica_count = context.get_committee().get_size();
+        self.rounds
+            .get(&round)
+            .map(|round| round.omission.get_omitted_lanes(replica_count))
+            .unwrap_or_default()
+    }
+
+    /// Returns the cut of `round`, if its headers are here and a correct lane remains.
+    fn derive_round(&self, context: &Context, round: Slot) -> Option<Cut> {
+        let omitted = self.get_omitted_lanes(context, round);
         let contents = self.list_contents(context, round, omitted).collect::<Option<Vec<_>>>()?;
         (omitted.is_empty() || contents.len() >= context.get_committee().get_weak_quorum())
             .then(|| derive_cut(&context.configuration, &contents))
@@ -150,9 +166,9 @@ impl Rounds {
         }
         let lead = context.configuration.get_round_lead(context.get_own_id());
         self.clock.advance_round(now, context.timeouts.get_round_trip() / 2 + lead);
-        let active_lanes =
-            ReplicaSet::from_iter(context.configuration.active_lanes.iter().copied());
-        let input = host.seal_round(active_lanes.subtract(self.omissions.get_unreliable_lanes()));
+        let lanes = context.configuration.active_lanes.iter().copied();
+        let input = host
+            .seal_round(lanes.filter(|lane| !self.omission_counts.contains_key(lane)).collect());
         self.closing_round_count += u64::from(input.is_closing);
         let content = RoundContent {
             tips: input.tips,
@@ -207,55 +223,72 @@ impl Rounds {
         self.store_header(context, header);
     }
 
-    /// Returns the cuts of the rounds whose last active header has arrived since the previous call.
+    /// Returns the cuts of the rounds that have become complete since the previous call.
     pub fn take_cuts(&mut self, context: &Context, host: &mut dyn Host) -> Vec<(Slot, Cut)> {
         self.lag_monitor.record_ready_lanes(context, host);
-        let changed_rounds = std::mem::take(&mut self.changed_rounds);
-        let derive_round = |round| {
-            let omitted = self.omissions.get_omitted_lanes(round);
-            Some((round, self.derive_round(context, round, omitted)?))
-        };
-        changed_rounds.into_iter().filter_map(derive_round).collect()
+        let (now, replica_count) = (host.get_time(), context.get_committee().get_size());
+        let timeout = context.timeouts.get_round_trip() + context.timeouts.get_lane_timeout();
+        let released_rounds = self.withheld_rounds.extract_if(.., |round, named_at| {
+            now >= *named_at + timeout
+                || self.rounds.get(round).is_none_or(|round| round.omission.is_final(replica_count))
+        });
+        self.changed_rounds.extend(released_rounds.map(|(round, _)| round));
+        (std::mem::take(&mut self.changed_rounds).into_iter())
+            .filter(|round| !self.withheld_rounds.contains_key(round))
+            .filter_map(|round| Some((round, self.derive_round(context, round)?)))
+            .collect()
     }
 
-    /// Returns the lanes that have delayed the vote in `round` for longer than a leader would, and
-    /// the cut without them. Until then it sets a timer.
-    pub fn find_omission(
+    /// Names the late lanes of the next of `open_rounds` that has any, and returns that round. Its
+    /// cut is withheld until the members agree, or until silent members must have prevented that.
+    pub fn name_late_lanes(
         &mut self,
         context: &Context,
-        host: &dyn Host,
-        round: Option<Slot>,
-    ) -> Option<(Slot, ReplicaSet, Cut)> {
-        self.omission_deadline = None;
-        let round = round?;
-        let omitted = self.omissions.get_omitted_lanes(round);
-        let late_lanes =
-            self.lag_monitor.find_late_lanes(context, round, Micros::MAX).subtract(omitted);
-        let round_trips =
-            late_lanes.list_members().map(|lane| host.get_environment().get_round_trip(lane));
-        let resumed_round = self.clock.get_resumed_round().map(|resumed| resumed.min(round));
-        let deadline =
-            self.lag_monitor.compute_deadline(context, round, round_trips.max()?, resumed_round)?;
-        if deadline > host.get_time() {
-            self.omission_deadline = Some(deadline);
-            return None;
+        host: &mut dyn Host,
+        open_rounds: RangeInclusive<Slot>,
+    ) -> Option<Slot> {
+        let now = host.get_time();
+        self.lane_deadline = None;
+        for round in self.timed_round.max(*open_rounds.start())..=*open_rounds.end() {
+            self.lag_monitor.get_quorum_time(round)?;
+            let lanes = self.lag_monitor.find_late_lanes(context, round, Micros::MAX);
+            let compute_deadline =
+                |lane| self.lag_monitor.compute_deadline(context, host, round, lane);
+            self.lane_deadline =
+                lanes.list_members().map(compute_deadline).max().filter(|&time| time > now);
+            if self.lane_deadline.is_some() {
+                return None;
+            }
+            self.timed_round = round + 1;
+            if !lanes.is_empty() {
+                self.withheld_rounds.insert(round, now);
+                self.add_position(context, host, round, context.get_own_id(), lanes);
+                send_at_once(host, Recipients::AllPeers, Message::LateLanes { round, lanes });
+                return Some(round);
+            }
         }
-        let omitted = omitted.unite(late_lanes);
-        Some((round, omitted, self.derive_round(context, round, omitted)?))
+        None
     }
 
-    /// Derives the cuts from `round` to the end of its group without `lanes`.
-    pub fn omit_lanes(
+    /// Records the lanes that `member` finds late for `round`, which is in the voting window.
+    pub fn add_position(
         &mut self,
         context: &Context,
         host: &mut dyn Host,
         round: Slot,
-        lanes: ReplicaSet,
+        member: ReplicaId,
+        late_lanes: ReplicaSet,
     ) {
-        let epoch = context.configuration.epoch;
-        self.changed_rounds.extend(round..=get_group_end(round));
-        for lane in self.omissions.omit_lanes(round, lanes).list_members() {
-            host.emit(Output::Observation(Observation::LaneFailure { epoch, lane }));
+        let previous_lanes = self.get_omitted_lanes(context, round);
+        self.rounds.entry(round).or_default().omission.add_position(member, late_lanes);
+        for lane in self.get_omitted_lanes(context, round).subtract(previous_lanes).list_members() {
+            self.changed_rounds.insert(round);
+            let count = self.omission_counts.entry(lane).or_default();
+            *count += 1;
+            if *count == FAILURE_DURATION.div_ceil(context.configuration.block_interval_us.max(1)) {
+                let epoch = context.configuration.epoch;
+                host.emit(Output::Observation(Observation::LaneFailure { epoch, lane }));
+            }
         }
     }
 
@@ -277,7 +310,7 @@ impl Rounds {
     }
 
     /// Asks up to f + 1 voters for another cut for their headers. Those of a correct one prove a fork,
-    /// unless an omission explains the difference, so each is asked once in a group.
+    /// unless an omission explains the difference.
     pub fn fetch_conflicting_headers(
         &mut self,
         context: &Context,
@@ -285,12 +318,11 @@ impl Rounds {
         round: Slot,
         voter: ReplicaId,
     ) {
-        if let Some(Round { asked_voter_count, .. }) = self.rounds.get_mut(&round)
-            && *asked_voter_count < context.get_committee().get_weak_quorum()
-            && let Some(asked_round) = self.asked_rounds.get_mut(usize::from(voter))
-            && *asked_round < round
+        if self.get_omitted_lanes(context, round).is_empty()
+            && let Some(Round { asked_voters, .. }) = self.rounds.get_mut(&round)
+            && asked_voters.len() < context.get_committee().get_weak_quorum()
+            && asked_voters.insert(voter)
         {
-            (*asked_round, *asked_voter_count) = (get_group_end(round), *asked_voter_count + 1);
             let lanes = context.configuration.active_lanes.iter();
             let message = Message::FetchRounds(lanes.map(|&lane| (round, lane)).collect());
             send_at_once(host, Recipients::One(voter), message);
@@ -308,7 +340,7 @@ impl Rounds {
         let due_before = host.get_time().saturating_sub(context.timeouts.get_round_allowance() / 2);
         let list_awaited_lanes = |round| {
             let late_lanes = self.lag_monitor.find_late_lanes(context, round, Micros::MAX);
-            let awaited_lanes = late_lanes.subtract(self.omissions.get_omitted_lanes(round));
+            let awaited_lanes = late_lanes.subtract(self.get_omitted_lanes(context, round));
             awaited_lanes.list_members().map(move |lane| (round, lane))
         };
         let missing: Vec<_> = open_rounds
@@ -339,12 +371,17 @@ impl Rounds {
         now: Micros,
         blocked_round: Option<Slot>,
     ) -> bool {
+        // The agreement on late lanes has an allowance of its own.
+        let named_before = now.saturating_sub(context.timeouts.get_round_allowance());
+        let blocked_round = blocked_round.filter(|round| {
+            self.withheld_rounds.get(round).is_none_or(|&time| time < named_before)
+        });
         self.lag_monitor.check_timeout(context, now, blocked_round)
             || context.configuration.active_lanes.iter().any(|&lane| context.is_offender(lane))
     }
 
     /// Reports the end of view 0, and the lanes that this replica has seen cause it. Half of the
-    /// allowance suffices, because a lane that was just in time here may have been omitted elsewhere.
+    /// allowance suffices, because a lane that was just in time here may have been late elsewhere.
     pub fn report_fallback(
         &self,
         context: &Context,

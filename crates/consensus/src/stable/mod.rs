@@ -230,6 +230,7 @@ impl Protocol for StableLeader {
             }
             Message::Round(header) => self.handle_round(host, from, header),
             Message::FetchRounds(requested) => self.handle_round_fetch(host, from, requested),
+            Message::LateLanes { round, lanes } => self.handle_late_lanes(host, from, round, lanes),
             Message::Block(_) | Message::ChainStatus(_) => {}
         }
     }
@@ -243,9 +244,6 @@ impl Protocol for StableLeader {
         self.advance_rounds(host);
         self.propose_fresh_cut(host);
         self.advance_marked_slots(host);
-        while self.omit_late_lanes(host) {
-            self.advance_marked_slots(host);
-        }
         self.deliver_decisions(host);
         if is_tick {
             self.check_leader(host);

@@ -1,7 +1,8 @@
 //! Admission of the messages that concern one slot.
 
 use wulan_types::{
-    Digest, NO_LEADER, Recipients, ReplicaId, Signature, Signed, Slot, View, Vote, VoteKind,
+    Digest, NO_LEADER, Recipients, ReplicaId, ReplicaSet, Signature, Signed, Slot, View, Vote,
+    VoteKind,
 };
 
 use super::StableLeader;
@@ -119,6 +120,7 @@ impl StableLeader {
             }
             return;
         }
+        self.handle_late_lanes(host, from, ballot.slot, ReplicaSet::default());
         let (state, context) = self.mark_slot(host.get_time(), ballot.slot);
         if vote.value.kind == VoteKind::Commit {
             state.commits.add_vote(vote, false);

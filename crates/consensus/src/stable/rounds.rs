@@ -5,13 +5,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Cut, Micros, NO_LEADER, Recipients, ReplicaId, Signature, Signed, Slot, VoteKind,
+    Cut, Micros, NO_LEADER, Recipients, ReplicaId, ReplicaSet, Signature, Signed, Slot, VoteKind,
 };
 
 use super::slot::{Record, SlotState};
 use super::{StableLeader, VOTING_WINDOW};
 use crate::context::{persist_record, send_after_sync};
-use crate::leaderless::{MAX_FETCHED_HEADERS, Rounds};
+use crate::leaderless::MAX_FETCHED_HEADERS;
 use crate::{Ballot, Host, Message, Proposal, Protocol, RoundHeader};
 
 impl StableLeader {
@@ -34,42 +34,47 @@ impl StableLeader {
             persist_record(host, &Record::Round(header.clone()));
             send_after_sync(host, Recipients::AllPeers, Message::Round(header));
         }
-        self.store_complete_rounds(host);
-    }
-
-    fn store_complete_rounds(&mut self, host: &mut dyn Host) {
-        let Some(rounds) = &mut self.rounds else { return };
         for (slot, cut) in rounds.take_cuts(&self.context, host) {
             self.store_derived_cut(host, self.create_unsigned_proposal(slot, Arc::new(cut)));
         }
+        self.withhold_late_rounds(host);
     }
 
-    /// Omits the lanes that have delayed the next vote for too long, and returns whether it did.
-    pub(super) fn omit_late_lanes(&mut self, host: &mut dyn Host) -> bool {
-        if !self.is_leaderless() {
-            return false;
+    fn withhold_late_rounds(&mut self, host: &mut dyn Host) {
+        let open_rounds = self.get_open_rounds();
+        while let Some(rounds) = &mut self.rounds
+            && let Some(round) = rounds.name_late_lanes(&self.context, host, open_rounds.clone())
+        {
+            self.discard_derived_cut(round);
         }
-        let unvoted_round = self.get_open_rounds().find(|&round| self.is_unvoted(round));
-        let find_omission =
-            |rounds: &mut Rounds| rounds.find_omission(&self.context, host, unvoted_round);
-        let Some((round, lanes, cut)) = self.rounds.as_mut().and_then(find_omission) else {
-            return false;
-        };
-        // The votes of members that had the lanes in time have arrived by now. If there are any,
-        // the lanes are late only here, and an omission would split the votes.
-        let ballot = Ballot { view: 0, slot: round, digest: cut.compute_digest() };
-        let is_outvoted = self.slots.get(&round).is_some_and(|SlotState { prepares, .. }| {
-            let others = prepares.list_ballots(0).filter(|&other| other != ballot);
-            let voters = others.flat_map(|other| prepares.list_voters(other));
-            voters.filter(|&voter| !lanes.contains(voter)).count() > prepares.get_count(&ballot)
-        });
-        if !is_outvoted {
-            self.rounds
-                .iter_mut()
-                .for_each(|rounds| rounds.omit_lanes(&self.context, host, round, lanes));
-            self.store_complete_rounds(host);
+    }
+
+    /// Keeps the cut of `round` only if this replica, or another correct one, has voted for it.
+    fn discard_derived_cut(&mut self, round: Slot) {
+        let weak_quorum = self.context.get_committee().get_weak_quorum();
+        if let Some(state) = self.slots.get_mut(&round).filter(|state| state.prepare.is_none())
+            && let Some(ballot) = state.proposals.get(&NO_LEADER).map(Proposal::get_ballot)
+            && state.prepares.get_count(&ballot) < weak_quorum
+        {
+            state.proposals.remove(&NO_LEADER);
+            state.proposed_view.take_if(|view| *view == 0);
+            state.accepted_view.take_if(|view| *view == 0);
         }
-        !is_outvoted
+    }
+
+    /// Takes the position of `from` on the late lanes of `round`. A vote names none.
+    pub(super) fn handle_late_lanes(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        round: Slot,
+        lanes: ReplicaSet,
+    ) {
+        if self.is_in_window(round)
+            && let Some(rounds) = &mut self.rounds
+        {
+            rounds.add_position(&self.context, host, round, from, lanes);
+        }
     }
 
     fn is_unvoted(&self, round: Slot) -> bool {
@@ -123,21 +128,12 @@ impl StableLeader {
         if !self.is_in_window(ballot.slot) {
             return;
         }
+        self.discard_derived_cut(ballot.slot);
         let (state, context) = self.mark_slot(host.get_time(), ballot.slot);
-        if let Some(stored) = state.proposals.get(&NO_LEADER).map(Proposal::get_ballot) {
-            let weak_quorum = context.get_committee().get_weak_quorum();
-            if stored == ballot
-                || state.prepare.is_some()
-                || state.prepares.get_count(&stored) >= weak_quorum
-            {
-                return;
-            }
-            state.proposed_view.take_if(|view| *view == 0);
-            state.accepted_view.take_if(|view| *view == 0);
-        } else {
+        state.proposals.entry(NO_LEADER).or_insert_with(|| {
             context.observe_proposal(host, &ballot);
-        }
-        state.proposals.insert(NO_LEADER, proposal);
+            proposal
+        });
     }
 
     /// Takes a fetched cut of view 0. Nobody signs such a cut, so only a decision or the votes of

@@ -141,6 +141,9 @@ pub fn mutate_message(keyring: &Keyring, message: &mut Message, choice: u8) {
         Message::Proposal(proposal) => mutate_vote(&mut proposal.vote),
         Message::Block(block) => mutate_vote(&mut Arc::make_mut(block).vote),
         Message::Round(header) => mutate_vote(&mut Arc::make_mut(header).vote),
+        Message::LateLanes { round, lanes } => {
+            (*round, *lanes) = (round.wrapping_add(extreme), (0..extreme as ReplicaId).collect())
+        }
         Message::FetchRounds(requested) => requested.push((extreme, extreme as ReplicaId)),
         Message::Decided { digest, .. } => *digest = Cut::default().compute_digest(),
         Message::Fetch { slot, .. } => *slot = extreme,

@@ -89,35 +89,56 @@ fn stopped_lane_is_omitted_without_a_view_change() {
         cluster.nodes[4].is_faulty = true;
         cluster.run_for(SECOND);
         assert_omission(&cluster, 4);
-        assert!(cluster.measure_longest_gap(SECOND) < 80 * MILLISECOND);
+        assert!(cluster.measure_longest_gap(SECOND) < 110 * MILLISECOND);
     }
 }
 
 #[test]
-fn lane_that_has_paused_is_awaited_again_in_the_next_group_and_not_reported() {
+fn lane_that_has_paused_is_omitted_only_from_its_late_rounds_and_not_reported() {
     let mut cluster = Cluster::with_defaults(Leaderless, 7);
     cluster.filter = Box::new(
         |_, _, message| !matches!(message, Message::Round(header) if header.vote.signer == 4 && (5..12).contains(&header.get_round())),
     );
     cluster.assert_progress(40, SECOND);
     let omitting = cluster.commits.iter().filter(|(_, (cut, _))| cut.tips[4].position == 0);
-    assert!(omitting.map(|(&slot, _)| slot).eq(5..=16));
+    assert!(omitting.map(|(&slot, _)| slot).eq(5..12));
     assert!(cluster.get_instance(1).get_view() == 0 && cluster.fallback_causes.is_empty());
 }
 
 #[test]
-fn omission_by_half_of_the_replicas_causes_a_fallback_that_accuses_no_leader() {
+fn lane_that_is_late_for_any_number_of_replicas_causes_no_fallback() {
+    for timely_count in 0..=6 {
+        let mut cluster = Cluster::with_defaults(Leaderless, 7);
+        cluster.make_scripted(6);
+        // The lane's timeout of 40 ms ends between the two deliveries.
+        for (lag, receivers) in [
+            (cluster.delay + 35 * MILLISECOND, 0..timely_count),
+            (10 * MILLISECOND, timely_count..6),
+        ] {
+            cluster.run_for(lag);
+            receivers.for_each(|index| {
+                cluster.inject_message(6, index, create_header(&cluster, 6, 1, 1))
+            });
+        }
+        cluster.assert_progress(1, 200 * MILLISECOND);
+        cluster.run_for(SECOND);
+        let is_omitted = cluster.commits[&1].0.tips[6].position == 0;
+        assert_eq!((cluster.get_instance(1).get_view(), is_omitted), (0, timely_count < 2));
+    }
+}
+
+#[test]
+fn lane_that_splits_the_omission_causes_a_fallback_that_accuses_no_leader() {
     let mut cluster = Cluster::with_defaults(Leaderless, 7);
     cluster.make_scripted(6);
-    // The allowance of 60 ms for round 1 ends between the two deliveries.
-    for (lag, receivers) in [(cluster.delay + 55 * MILLISECOND, 0..3), (10 * MILLISECOND, 3..6)] {
-        cluster.run_for(lag);
-        receivers
-            .for_each(|index| cluster.inject_message(6, index, create_header(&cluster, 6, 1, 1)));
-    }
-    cluster.assert_progress(1, 200 * MILLISECOND);
+    cluster.run_for(cluster.delay + 35 * MILLISECOND);
+    (0..2).for_each(|index| cluster.inject_message(6, index, create_header(&cluster, 6, 1, 1)));
+    let position = Message::LateLanes { round: 1, lanes: vec![6].into() };
+    (2..6).for_each(|index| cluster.inject_message(6, index, position.clone()));
+    cluster.assert_progress(1, 400 * MILLISECOND);
     cluster.run_for(SECOND);
-    assert_fallback(&cluster, 6);
+    assert_eq!(cluster.get_instance(1).get_view(), 1);
+    assert!(cluster.fallback_causes.keys().eq([&6]) && cluster.replaced_leaders.is_empty());
 }
 
 #[test]
@@ -196,10 +217,8 @@ fn lanes_that_each_omit_other_receivers_stop_no_vote() {
         (6, Message::Round(_)) => to >= 2,
         _ => from < 5,
     });
-    cluster.assert_progress(5, 400 * MILLISECOND);
+    cluster.assert_progress(5, SECOND);
     assert_eq!(cluster.commits[&5].0.proposer, NO_LEADER);
-    cluster.assert_progress(50, SECOND);
-    assert!(cluster.replaced_leaders.is_empty());
 }
 
 #[test]

@@ -135,6 +135,11 @@ impl<'a> RoundAttacker<'a> {
                 }
                 _ => vec![&altered],
             };
+            // Only the victims count this towards an omission, which can split the votes.
+            if is_victim && victim_delay != Some(0) {
+                let position = Message::LateLanes { round, lanes: vec![lane].into() };
+                inject_message(context, (lane, peer), epoch, position, 0);
+            }
             let Some(delay) = (if is_victim { victim_delay } else { Some(0) }) else { continue };
             for copy in copies {
                 inject_message(context, (lane, peer), epoch, Message::Round(copy.clone()), delay);
