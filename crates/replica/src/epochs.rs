@@ -157,18 +157,18 @@ impl Epochs {
             .find_map(|instance| instance.protocol.as_ref()?.get_latest_vote(signer))
     }
 
-    /// Starts a protocol for each epoch from `first_voting_epoch` on that has none.
+    /// Starts a protocol for each of `voting_epochs` that has none.
     pub fn start_protocols(
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
-        first_voting_epoch: Epoch,
+        voting_epochs: std::ops::Range<Epoch>,
     ) {
         let mut has_started = false;
         for (&epoch, instance) in &mut self.instances {
             match &instance.protocol {
                 Some(protocol) => self.timeout_level = protocol.get_timeout_level(),
-                None if epoch >= first_voting_epoch => {
+                None if voting_epochs.contains(&epoch) => {
                     instance.protocol = Some(instance.create_protocol(context, self.timeout_level));
                     instance.records = Vec::new();
                     instance.started_at = context.now;

@@ -5,6 +5,7 @@
 //! a `Rejoin` record with a fresh nonce has been ordered.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use wulan_mempool::Mempool;
 use wulan_types::{
@@ -28,6 +29,8 @@ pub(crate) struct Membership {
     is_rejoining: bool,
     /// Whether the executed state has this replica's signing key.
     pub has_current_key: bool,
+    /// The epochs of a key that execution has retired. Peers may still need its votes in them.
+    pub retired_voting_epochs: Option<Range<Epoch>>,
     /// The record count that makes the end of a rejoin durable.
     rejoin_record_count: u64,
     /// The latest position that this replica knows it has signed.
@@ -44,6 +47,7 @@ impl Membership {
             version_1_answer_count: 0,
             is_rejoining: false,
             has_current_key: true,
+            retired_voting_epochs: None,
             rejoin_record_count: 0,
             signed_position: 0,
             send_at: 0,
@@ -60,12 +64,20 @@ impl Membership {
         !self.is_starting() && !self.is_rejoining && self.has_current_key
     }
 
-    pub fn get_first_voting_epoch(&self, context: &Context, state: &ChainState) -> Epoch {
-        if self.is_admitted() {
-            state.get_member(context.keyring.own_id).first_voting_epoch
+    /// Returns the epochs in which the replica may vote now.
+    pub fn get_voting_epochs(&self, context: &Context, state: &ChainState) -> Range<Epoch> {
+        let has_known_key = self.has_current_key || self.retired_voting_epochs.is_some();
+        if has_known_key && !self.is_starting() && !self.is_rejoining {
+            self.get_key_epochs(context, state)
         } else {
-            Epoch::MAX
+            0..0
         }
+    }
+
+    /// Returns the epochs from the latest rejoin to the key's retirement.
+    fn get_key_epochs(&self, context: &Context, state: &ChainState) -> Range<Epoch> {
+        let first_epoch = state.get_member(context.keyring.own_id).first_voting_epoch;
+        self.retired_voting_epochs.clone().unwrap_or(first_epoch..Epoch::MAX)
     }
 
     /// Returns whether a power loss now would make the replica rejoin again.
@@ -115,7 +127,7 @@ impl Membership {
         let has_lost_vote = answer.vote.as_ref().is_some_and(|vote| {
             // The replica casts no vote in the epochs before its latest rejoin.
             vote.signer == own_id
-                && vote.value.epoch >= state.get_member(own_id).first_voting_epoch
+                && vote.value.epoch >= self.get_key_epochs(context, state).start
                 && context.keyring.verify_own(vote)
                 && !epochs.has_signed(context, &vote.value)
         });

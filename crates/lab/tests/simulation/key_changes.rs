@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::ChangeKind::{Addresses, Rotation, Theft};
-use wulan_lab::simulation::{ChangeKind, NEVER, Plan, PlannedChange, RunOutcome};
+use wulan_lab::simulation::{ChangeKind, NEVER, Plan, PlannedChange, RunOutcome, Traffic};
 use wulan_replica::{PeerMessage, TransferRequest, TransferResponse};
 use wulan_types::*;
 
@@ -82,6 +82,20 @@ fn power_loss_of_all_replicas_at_any_moment_of_a_change_loses_nothing() {
             wulan_lab::simulation::DisruptionKind::PowerLoss { replicas: vec![0, 1, 2, 3] };
         add_disruption(&mut plan, start..start + 50 * MILLISECOND, power_loss);
         add_changes(&mut plan, &[(300, 2, Theft)]);
+        assert_eq!(count_changes(&run_checked(&plan)), 1);
+    }
+}
+
+/// With member 3 down, members 0 and 2 cannot commit the change without the old key's votes.
+#[test]
+fn member_that_alone_executed_its_retirement_still_votes_in_that_epoch_after_a_restart() {
+    for delay_ms in (0..60).step_by(3) {
+        let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), SECOND);
+        let (start, end) = ((300 + delay_ms) * MILLISECOND, 500 * MILLISECOND);
+        add_disruption(&mut plan, 1..NEVER, create_fault(FaultKind::Crash, &[3]));
+        add_disruption(&mut plan, start..end, create_partition(&[1], &[0, 2], Traffic::All));
+        add_disruption(&mut plan, 450 * MILLISECOND..end, create_fault(FaultKind::Crash, &[1]));
+        add_changes(&mut plan, &[(300, 1, Rotation)]);
         assert_eq!(count_changes(&run_checked(&plan)), 1);
     }
 }

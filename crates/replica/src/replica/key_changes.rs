@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Block, CertifiedChange, Committee, Micros, ReplicaId, SECOND};
+use wulan_types::{Block, CertifiedChange, Committee, Epoch, Micros, ReplicaId, SECOND};
 
 use super::PEER_DEMAND_INTERVAL;
 use crate::{Action, PeerMessage, Replica};
@@ -16,14 +16,20 @@ const RETIREMENT_DELAY: Micros = 2 * SECOND;
 
 impl Replica {
     /// Makes the keys that `block` has decided known before its certificate exists.
-    pub(super) fn apply_executed_change(&mut self, block: &Block) {
+    /// `first_voting_epoch` is this replica's, from before the block.
+    pub(super) fn apply_executed_change(&mut self, block: &Block, first_voting_epoch: Epoch) {
         let record = block.decision.get_record();
         let Some(change) = record.and_then(|record| record.input.key_change.as_ref()) else {
             return;
         };
         let committee = &self.context.keyring.committee;
         self.raise_committee(committee.create_successor(&block.header, change).into());
+        let had_current_key = self.membership.has_current_key;
         self.follow_executed_keys();
+        if had_current_key && !self.membership.has_current_key {
+            self.membership.retired_voting_epochs =
+                Some(first_voting_epoch..block.header.epoch + 1);
+        }
     }
 
     /// Gives the lanes and the membership the keys of the executed state.

@@ -216,9 +216,8 @@ impl Replica {
     }
 
     fn poll_protocols(&mut self) {
-        let first_voting_epoch =
-            self.membership.get_first_voting_epoch(&self.context, &self.executor.state);
-        self.epochs.start_protocols(&mut self.context, &mut self.mempool, first_voting_epoch);
+        let voting_epochs = self.membership.get_voting_epochs(&self.context, &self.executor.state);
+        self.epochs.start_protocols(&mut self.context, &mut self.mempool, voting_epochs);
         self.epochs.poll_protocols(&mut self.context, &mut self.mempool);
         let (_, leader, ..) = self.epochs.get_latest_progress();
         self.mempool.set_leader(leader);

@@ -108,8 +108,10 @@ impl Replica {
             )?;
             self.executor.execute_tentatively(committee, cut, batches);
         }
+        let own_id = self.context.keyring.own_id;
+        let first_voting_epoch = self.executor.state.get_member(own_id).first_voting_epoch;
         let executed = self.executor.commit_block(committee, &self.context.genesis.parameters)?;
-        self.apply_executed_change(&executed.block);
+        self.apply_executed_change(&executed.block, first_voting_epoch);
         Some(executed)
     }
 

@@ -8,10 +8,10 @@ use crate::{MemberHealth, MemberStatus, Progress, Replica, ReplicaStatus, Standi
 impl Replica {
     pub(super) fn get_standing(&self) -> Standing {
         let state = &self.executor.state;
-        let first_voting_epoch = self.membership.get_first_voting_epoch(&self.context, state);
+        let voting_epochs = self.membership.get_voting_epochs(&self.context, state);
         if self.membership.is_starting() || self.upgrade.is_some() {
             Standing::Starting
-        } else if first_voting_epoch > state.configuration.epoch
+        } else if !voting_epochs.contains(&state.configuration.epoch)
             || self.membership.is_rejoin_volatile(&self.context)
         {
             Standing::Rejoining

@@ -33,6 +33,11 @@ impl PlanSampler {
             });
         }
         changes.sort_by_key(|change| change.start);
+        // A late resubmission of a bank's first address change would undo its second one.
+        let mut moved_banks = std::collections::BTreeSet::new();
+        changes.retain(|change| {
+            change.kind != ChangeKind::Addresses || moved_banks.insert(change.bank)
+        });
         changes
     }
 }
