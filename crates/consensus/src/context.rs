@@ -310,8 +310,7 @@ impl Context {
         peer: ReplicaId,
         certificate: &BlockCertificate,
     ) {
-        let header_digest = certificate.header.compute_digest(&self.get_committee().cluster_id);
-        host.emit(Output::Behind { peer, height: certificate.header.height, header_digest });
+        host.emit(Output::Behind { peer, height: certificate.header.height });
     }
 
     /// Asks f + 1 of `holders`, and so one correct replica, for the value of `ballot`.

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Availability, BatchId, BlockCertificate, Cut, Digest, Environment, EpochConfiguration,
-    Evidence, Height, Keyring, MILLISECOND, Micros, Observation, Recipients, ReplicaId, ReplicaSet,
-    Signed, Slot, View, Vote,
+    Availability, BatchId, BlockCertificate, Cut, Environment, EpochConfiguration, Evidence,
+    Height, Keyring, MILLISECOND, Micros, Observation, Recipients, ReplicaId, ReplicaSet, Signed,
+    Slot, View, Vote,
 };
 
 use crate::Message;
@@ -30,7 +30,7 @@ pub enum Output {
     /// Strictly in order, from the slot after the executed slot or the checkpoint.
     Committed { slot: Slot, cut: Arc<Cut> },
     /// `peer` showed a verified checkpoint above this replica's.
-    Behind { peer: ReplicaId, height: Height, header_digest: Digest },
+    Behind { peer: ReplicaId, height: Height },
     /// A leader signed conflicting proposals.
     Evidence(Evidence),
     /// A sample for the monitor.

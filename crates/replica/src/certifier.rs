@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use wulan_types::{
-    BlockCertificate, BlockHeader, CertifiedBlock, Committee, Cut, Digest, Height, MILLISECOND,
-    Micros, Recipients, Refusal, ReplicaId, SignatureSet,
+    BlockCertificate, CertifiedBlock, Committee, Digest, Height, MILLISECOND, Micros, Recipients,
+    Refusal, ReplicaId, SignatureSet,
 };
 
 use crate::context::Context;
@@ -78,15 +78,6 @@ impl Certifier {
             collectors: BTreeMap::new(),
             sent_at: now,
         }
-    }
-
-    /// Lists the uncertified blocks up to `height`, if that is one of them.
-    pub fn list_blocks_up_to(&self, height: Height) -> Option<Vec<(BlockHeader, Cut)>> {
-        let count = height.checked_sub(self.certified_height)?;
-        (1..=self.blocks.len() as u64).contains(&count).then(|| {
-            let blocks = self.blocks.iter().take(count as usize).map(|block| &block.executed.block);
-            blocks.map(|block| (block.header.clone(), block.cut.clone())).collect()
-        })
     }
 
     pub fn add_block(&mut self, now: Micros, executed: ExecutedBlock, record_count: u64) {

@@ -466,8 +466,8 @@ impl Epochs {
             }
             // The slot is executed or void.
             Output::Proposed { .. } | Output::Speculate { .. } | Output::Committed { .. } => {}
-            Output::Behind { peer, height, header_digest } => {
-                context.peers.record_checkpoint(peer, height, header_digest);
+            Output::Behind { peer, height } => {
+                context.peers.record_checkpoint(peer, height);
             }
             Output::Evidence(evidence) => self.evidence.push(evidence),
             Output::Observation(observation) => {

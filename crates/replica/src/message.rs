@@ -158,10 +158,6 @@ pub enum TransferRequest {
     /// Each batch with the height that executed it. Only a batch's holders get its full form.
     Batches(Vec<(Height, BatchId)>),
     Payloads(Vec<PayloadKey>),
-    /// The blocks up to `height` that the receiver has executed but not certified.
-    Ancestors {
-        height: Height,
-    },
     SnapshotCertificate,
     /// A piece of a chunk. A response of less than `max_bytes` ends the chunk.
     Chunk {
@@ -191,8 +187,6 @@ pub enum TransferResponse {
     Metadata(Vec<BlockMetadata>),
     Batches(Vec<Arc<Batch>>),
     Payloads(Vec<Option<Payload>>),
-    /// Consecutive blocks, oldest first.
-    Ancestors(Vec<(BlockHeader, Cut)>),
     SnapshotCertificate(Box<SnapshotCertificate>),
     Chunk(Vec<u8>),
     Unavailable,

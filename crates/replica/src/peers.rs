@@ -1,6 +1,6 @@
 //! When each peer was last heard, and what it claims to hold.
 
-use wulan_types::{Digest, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet};
+use wulan_types::{Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet};
 
 use crate::Progress;
 
@@ -32,17 +32,11 @@ pub(crate) struct Peers {
     peers: Vec<Peer>,
     /// The lowest height that is not certified here, and since when a peer has claimed it.
     first_missing: Option<(Height, Micros)>,
-    /// The height and digest of the highest header whose certificate a peer has shown.
-    checkpoint: (Height, Digest),
 }
 
 impl Peers {
     pub fn new(replica_count: usize) -> Self {
-        Self {
-            peers: vec![Peer::default(); replica_count],
-            first_missing: None,
-            checkpoint: Default::default(),
-        }
+        Self { peers: vec![Peer::default(); replica_count], first_missing: None }
     }
 
     pub fn get_peer(&self, id: ReplicaId) -> &Peer {
@@ -85,14 +79,9 @@ impl Peers {
         }
     }
 
-    pub fn record_checkpoint(&mut self, id: ReplicaId, height: Height, header_digest: Digest) {
-        self.checkpoint = self.checkpoint.max((height, header_digest));
+    pub fn record_checkpoint(&mut self, id: ReplicaId, height: Height) {
         let peer = self.get_peer_mut(id);
         peer.overdue_height = peer.overdue_height.max(height);
-    }
-
-    pub fn get_checkpoint(&self) -> (Height, Digest) {
-        self.checkpoint
     }
 
     /// Returns the members that satisfy `is_eligible`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use wulan_consensus::Message;
+use wulan_consensus::{Message, NewView};
 use wulan_types::ProtocolKind::{self, HotStuff2, Prime};
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{MILLISECOND, SECOND, SignatureCheck, SignatureScheme, Signer, VoteKind};
@@ -12,27 +12,34 @@ use crate::cluster::{Cluster, STABLE_PROTOCOLS, create_configuration};
 use crate::forgery::create_ballot;
 use crate::host::create_cut;
 
-/// Member 0 lets only node 1 commit slot 1, and adds its own header signature to node 1's. It
-/// shows that certificate to every new leader, and serves the block to nobody.
+/// Member 0 lets only node 1 commit slot 1, so it can add its own header signature to node 1's.
+/// It serves the block to nobody.
+fn create_cluster_with_a_withheld_block(protocol: ProtocolKind) -> Cluster {
+    let mut cluster = Cluster::with_defaults(protocol, 4);
+    cluster.certifies_blocks = false;
+    cluster.make_scripted(0);
+    let cut = create_cut(4, 0, 1);
+    for index in [1, 2] {
+        cluster.inject_message(0, index, cluster.create_proposal(0, 1, &cut));
+    }
+    let commit = cluster.sign_vote(0, VoteKind::Commit, create_ballot(0, 1, &cut));
+    cluster.inject_message(0, 1, Message::Vote(commit));
+    cluster.filter = Box::new(|_, to, message| match message {
+        Message::Certificate(certificate) if certificate.kind == VoteKind::Commit => false,
+        _ => to != 3,
+    });
+    cluster.run_for(100 * MILLISECOND);
+    assert_eq!(cluster.commits[&1].1.len(), 1, "{protocol}");
+    cluster.filter =
+        Box::new(|_, _, message| !matches!(message, Message::Vote(vote) if vote.value.view == 0));
+    cluster
+}
+
+/// Member 0 shows the certificate to every new leader.
 #[test]
 fn checkpoint_that_only_a_faulty_member_holds_does_not_empty_the_new_view() {
     for protocol in STABLE_PROTOCOLS {
-        let mut cluster = Cluster::with_defaults(protocol, 4);
-        cluster.certifies_blocks = false;
-        cluster.make_scripted(0);
-        let cut = create_cut(4, 0, 1);
-        for index in [1, 2] {
-            cluster.inject_message(0, index, cluster.create_proposal(0, 1, &cut));
-        }
-        let commit = cluster.sign_vote(0, VoteKind::Commit, create_ballot(0, 1, &cut));
-        cluster.inject_message(0, 1, Message::Vote(commit));
-        cluster.filter = Box::new(|_, to, message| match message {
-            Message::Certificate(certificate) if certificate.kind == VoteKind::Commit => false,
-            _ => to != 3,
-        });
-        cluster.run_for(100 * MILLISECOND);
-        assert_eq!(cluster.commits[&1].1.len(), 1, "{protocol}");
-
+        let mut cluster = create_cluster_with_a_withheld_block(protocol);
         for view in 1..4 {
             let mut report = cluster.create_report(0, view, &[], &[], &[]);
             report.report.value.checkpoint_slot = 1;
@@ -41,10 +48,35 @@ fn checkpoint_that_only_a_faulty_member_holds_does_not_empty_the_new_view() {
             let leader = cluster.get_view_leader(view).into();
             cluster.inject_message(0, leader, Message::ViewChange(Arc::new(report)));
         }
-        cluster.filter = Box::new(
-            |_, _, message| !matches!(message, Message::Vote(vote) if vote.value.view == 0),
-        );
         cluster.assert_progress(3, 2 * SECOND);
+    }
+}
+
+/// Member 0 starts its own view above the certificate, and keeps proposing there.
+#[test]
+fn leader_that_starts_above_a_withheld_block_is_replaced_and_the_block_is_decided_again() {
+    for protocol in STABLE_PROTOCOLS {
+        let mut cluster = create_cluster_with_a_withheld_block(protocol);
+        let reports =
+            [0, 2, 3].map(|signer| cluster.create_report(signer, 4, &[], &[], &[]).report);
+        let checkpoint = Some(cluster.create_checkpoint(1));
+        let new_view = Arc::new(NewView {
+            view: 4,
+            reports: reports.into(),
+            checkpoint,
+            certificates: Vec::new(),
+        });
+        (1..4)
+            .for_each(|index| cluster.inject_message(0, index, Message::NewView(new_view.clone())));
+        for slot in 2..100 {
+            let proposal = cluster.create_proposal(4, slot, &create_cut(4, 0, slot));
+            (1..4).for_each(|index| cluster.inject_message(0, index, proposal.clone()));
+            cluster.run_for(20 * MILLISECOND);
+        }
+        assert!(cluster.sent_votes.contains_key(&(2, VoteKind::Prepare, 4, 2)), "{protocol}");
+        assert_eq!(cluster.commits[&1].1.len(), 3, "{protocol}");
+        cluster.resume_certification();
+        cluster.assert_progress(3, SECOND);
     }
 }
 

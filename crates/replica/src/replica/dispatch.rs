@@ -220,7 +220,6 @@ impl Replica {
                 let sources = MemorySources {
                     snapshot: self.snapshots.committed.as_deref(),
                     recent_blocks: self.custody.get_recent_blocks(),
-                    certifier: &self.certifier,
                     certified_blocks: self.gateway.get_recent_blocks(),
                 };
                 self.transfer_server.handle_request(context, sources, from, id, request);
@@ -268,11 +267,7 @@ impl Replica {
 
     fn handle_transfer_response(&mut self, from: ReplicaId, id: u64, response: TransferResponse) {
         let context = &mut self.context;
-        if let Some(upgrade) =
-            self.upgrade.as_mut().filter(|own| own.downloader.has_request(from, id))
-        {
-            upgrade.downloader.handle_response(context, from, id, response, |_| false);
-        } else if self.downloader.has_request(from, id) {
+        if self.downloader.has_request(from, id) {
             self.downloader
                 .handle_response(context, from, id, response, |id| self.mempool.holds_batch(id));
         } else if self.history_fill.downloader.has_request(from, id) {

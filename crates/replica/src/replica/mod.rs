@@ -34,7 +34,7 @@ use crate::membership::Membership;
 use crate::peers::{IDLE_PROGRESS_INTERVAL, PROGRESS_INTERVAL};
 use crate::replica::upgrade::Upgrade;
 use crate::snapshots::Snapshots;
-use crate::transfer::{Downloader, HistoryFill, SnapshotFetch, TransferServer};
+use crate::transfer::{Downloader, HistoryFill, Purpose, SnapshotFetch, TransferServer};
 use crate::{Action, Core, Event, Hooks, PeerMessage, ReplicaStatus, Setup, Standing};
 
 const MAINTENANCE_INTERVAL: Micros = 50 * MILLISECOND;
@@ -43,7 +43,6 @@ const MONITOR_INTERVAL: Micros = 5 * MILLISECOND;
 pub(crate) const PEER_DEMAND_INTERVAL: Micros = 200 * MILLISECOND;
 /// A replica is behind if f + 1 peers are ahead and its ledger time is this old.
 const MAX_LEDGER_AGE: Micros = 2 * SECOND;
-const DOWNLOAD_REQUEST_COUNT: usize = 12;
 
 struct SealedBatch {
     pub position: u64,
@@ -109,7 +108,7 @@ impl Replica {
             health: HealthMonitor::new(state.members.len()),
             idle: IdleDetector::new(state.members.len()),
             snapshots: Snapshots::default(),
-            downloader: Downloader::new(false, DOWNLOAD_REQUEST_COUNT),
+            downloader: Downloader::new(Purpose::Execution),
             snapshot_fetch: SnapshotFetch::default(),
             history_fill: HistoryFill::new(),
             custody: Custody::new(&context.keyring, &nonce, state),

@@ -72,7 +72,7 @@ impl Replica {
         let height = state.height + 1;
         let committed_cut =
             self.epochs.get_committed_cut(&self.context, state.configuration.epoch, state.slot + 1);
-        if let Some(cut) = committed_cut.or_else(|| self.downloader.get_proven_cut(height))
+        if let Some(cut) = committed_cut
             && let Some(executed) = self.execute_cut(cut)
         {
             return Some(executed);
@@ -240,11 +240,6 @@ impl Replica {
     /// Fetches the blocks, or the snapshot, that consensus has not delivered in time.
     pub(super) fn catch_up(&mut self) {
         let context = &mut self.context;
-        self.downloader.request_ancestors(
-            context,
-            self.executor.state.height,
-            self.certifier.certified_at,
-        );
         self.snapshot_fetch.advance_fetch(
             context,
             self.executor.state.height,

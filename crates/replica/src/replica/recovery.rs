@@ -5,7 +5,6 @@ use std::sync::Arc;
 use wulan_types::{Block, Micros, Record, SnapshotCertificate, Store};
 
 use crate::executor::Executor;
-use crate::replica::upgrade::Upgrade;
 use crate::snapshot_chunks::{LoadError, load_snapshot};
 use crate::{Action, Replica, Setup};
 
@@ -41,7 +40,7 @@ impl Recovery {
         if let Some(LoadError::Unsupported(version)) = error {
             replica.context.require_rules_version(version);
         } else if replica.executor.state.is_version_1() {
-            replica.upgrade = Some(Upgrade::new(snapshot.as_ref().map(|own| own.block.clone())));
+            replica.resume_upgrade(snapshot.as_ref().map(|own| own.block.clone()));
         }
         replica.snapshots.committed = snapshot.filter(|_| !is_damaged).map(Arc::new);
         Self { replica, is_damaged }

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, BlockHeader, Committee, Cut, Height, IntervalLimit, MILLISECOND, Micros,
-    ReplicaId, ReplicaSet, SECOND, Signable, compute_summary_digest,
+    Batch, BatchId, Committee, Height, MILLISECOND, Micros, ReplicaId, ReplicaSet, Signable,
+    compute_summary_digest,
 };
 
 use super::block::{BatchState, DownloadedBlock};
@@ -22,13 +22,14 @@ const MAX_BUFFERED_BYTES: usize = 128 * 1024 * 1024;
 /// Metadata is requested from one more peer after two round trips and this margin. Otherwise
 /// each silent peer would stop the download for a whole timeout.
 const HEDGING_MARGIN: Micros = 100 * MILLISECOND;
+const REQUEST_COUNT: usize = 12;
+/// Compact batches are small, so fewer requests would not reach the rate on long links.
+const BACKGROUND_REQUEST_COUNT: usize = 8;
 const MAX_METADATA_REQUEST_COUNT: usize = 4;
 /// Peers time out on a replica that is kept behind. So the metadata of the next few blocks is requested from a
 /// second peer after a round trip and this margin, and from f + 1 peers after twice that.
 const SHORT_HEDGING_MARGIN: Micros = 20 * MILLISECOND;
 const SHORT_METADATA_COUNT: usize = 8;
-/// Both the time without a certificate before ancestors are requested, and the time between requests.
-const ANCESTOR_INTERVAL: Micros = SECOND;
 
 #[derive(Clone)]
 enum Tag {
@@ -40,20 +41,23 @@ enum Tag {
     Batches(Vec<(Height, usize)>),
 }
 
+/// What the downloaded blocks are for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Execution,
+    /// Blocks of rules version 1, which are applied by their recorded results.
+    Upgrade,
+    /// Blocks below the executed state. The highest comes first, with its results, in the background.
+    History,
+}
+
 pub(crate) struct Downloader {
-    with_results: bool,
-    /// Whether it fills the history, which takes the highest block first.
-    is_background: bool,
-    max_request_count: usize,
+    purpose: Purpose,
     blocks: BTreeMap<Height, DownloadedBlock>,
     buffered_bytes: usize,
     /// The moving average size of the received batches.
     mean_batch_bytes: usize,
     requests: Requests<Tag>,
-    /// Separate, because most correct peers refuse them.
-    ancestor_requests: Requests<()>,
-    ancestor_limit: IntervalLimit,
-    proven_cuts: BTreeMap<Height, Arc<Cut>>,
 }
 
 fn verify_metadata(committee: &Committee, metadata: &BlockMetadata) -> bool {
@@ -65,23 +69,22 @@ fn verify_metadata(committee: &Committee, metadata: &BlockMetadata) -> bool {
 }
 
 impl Downloader {
-    pub fn new(with_results: bool, max_request_count: usize) -> Self {
+    pub fn new(purpose: Purpose) -> Self {
         Self {
-            with_results,
-            is_background: false,
-            max_request_count,
+            purpose,
             blocks: BTreeMap::new(),
             buffered_bytes: 0,
             mean_batch_bytes: 0,
             requests: Requests::default(),
-            ancestor_requests: Requests::default(),
-            ancestor_limit: IntervalLimit::default(),
-            proven_cuts: BTreeMap::new(),
         }
     }
 
-    pub fn create_background(max_request_count: usize) -> Self {
-        Self { is_background: true, ..Self::new(true, max_request_count) }
+    fn needs_results(&self) -> bool {
+        self.purpose != Purpose::Execution
+    }
+
+    fn is_background(&self) -> bool {
+        self.purpose == Purpose::History
     }
 
     pub fn get_block_mut(&mut self, height: Height) -> Option<&mut DownloadedBlock> {
@@ -105,7 +108,7 @@ impl Downloader {
     }
 
     pub fn has_request(&self, from: ReplicaId, id: u64) -> bool {
-        self.requests.has_request(from, id) || self.ancestor_requests.has_request(from, id)
+        self.requests.has_request(from, id)
     }
 
     /// Requests what is missing of `heights`, from peers whose `get_height` covers it.
@@ -130,7 +133,7 @@ impl Downloader {
             let request = TransferRequest::Metadata {
                 first_height,
                 count: count as u32,
-                with_results: self.with_results,
+                with_results: self.needs_results(),
             };
             self.requests.send_request(
                 context,
@@ -139,12 +142,13 @@ impl Downloader {
                 Tag::Metadata { first_height, count },
             );
         }
-        while self.requests.list_in_flight().len() < self.max_request_count
+        let max_count = if self.is_background() { BACKGROUND_REQUEST_COUNT } else { REQUEST_COUNT };
+        while self.requests.list_in_flight().len() < max_count
             && self.request_batches(context).is_some()
         {}
     }
 
-    /// Returns the peer to ask for metadata and their count, unless the pending requests suffice.
+    /// Returns the peer to ask for metadata and the block count, unless the pending requests suffice.
     fn choose_metadata_source(
         &self,
         context: &Context,
@@ -156,10 +160,10 @@ impl Downloader {
             |tag| matches!(tag, Tag::Metadata { first_height, .. } if *first_height == height),
         );
         let long = self.requests.list_pending(|tag| {
-            matches!(tag, Tag::Metadata { count, .. } if *count > SHORT_METADATA_COUNT || self.with_results)
+            matches!(tag, Tag::Metadata { count, .. } if *count > SHORT_METADATA_COUNT || self.needs_results())
         });
         // Metadata with results is large, and only fills the history.
-        let max_long_count = if self.with_results { 1 } else { MAX_METADATA_REQUEST_COUNT };
+        let max_long_count = if self.needs_results() { 1 } else { MAX_METADATA_REQUEST_COUNT };
         let is_long_due = long.len() < max_long_count
             && long
                 .iter()
@@ -168,7 +172,7 @@ impl Downloader {
         let max_pending_count =
             match (context.now - waiting_since) / (round_trip + SHORT_HEDGING_MARGIN) {
                 // A download that has batches to fetch is not held up by a peer.
-                _ if self.with_results || !self.blocks.is_empty() => 0,
+                _ if self.needs_results() || !self.blocks.is_empty() => 0,
                 0 => 1,
                 1 => 2,
                 _ => context.get_committee().get_weak_quorum(),
@@ -182,60 +186,12 @@ impl Downloader {
         Some((self.requests.choose_peer(context, peers.subtract(asked_peers))?, count))
     }
 
-    pub fn get_proven_cut(&self, height: Height) -> Option<Arc<Cut>> {
-        self.proven_cuts.get(&height).cloned()
-    }
-
-    /// Asks all peers for the checkpoint's ancestors if the replica has stalled below it.
-    ///
-    /// Faulty members and one correct replica can certify a block whose ancestors have no
-    /// certificate at any correct replica. A view change then starts above that block, so consensus
-    /// never decides those slots again. The hash chain still proves their cuts.
-    pub fn request_ancestors(
-        &mut self,
-        context: &mut Context,
-        executed_height: Height,
-        certified_at: Micros,
-    ) {
-        self.proven_cuts.extract_if(..=executed_height, |_, _| true).for_each(drop);
-        let (height, _) = context.peers.get_checkpoint();
-        if height > executed_height
-            && context.now >= certified_at + ANCESTOR_INTERVAL
-            && self.ancestor_limit.try_pass(context.now, ANCESTOR_INTERVAL)
-        {
-            self.ancestor_requests.take_expired(context.now);
-            for peer in context.keyring.get_peers() {
-                self.ancestor_requests.send_request(
-                    context,
-                    peer,
-                    TransferRequest::Ancestors { height },
-                    (),
-                );
-            }
-        }
-    }
-
-    /// Keeps the cuts of those `blocks` that form a chain down from the checkpoint.
-    fn add_ancestors(&mut self, context: &Context, blocks: Vec<(BlockHeader, Cut)>) {
-        let (_, mut expected_digest) = context.peers.get_checkpoint();
-        for (header, cut) in blocks.into_iter().rev() {
-            if header.compute_digest(&context.get_committee().cluster_id) != expected_digest
-                || header.cut_digest != cut.compute_digest()
-            {
-                return;
-            }
-            expected_digest = header.parent;
-            self.proven_cuts.insert(header.height, Arc::new(cut));
-        }
-    }
-
     fn request_batches(&mut self, context: &mut Context) -> Option<()> {
         let block_count = if self.buffered_bytes < MAX_BUFFERED_BYTES { usize::MAX } else { 1 };
         let mut blocks = self.blocks.iter();
-        let blocks =
-            std::iter::from_fn(
-                || if self.is_background { blocks.next_back() } else { blocks.next() },
-            );
+        let blocks = std::iter::from_fn(|| {
+            if self.is_background() { blocks.next_back() } else { blocks.next() }
+        });
         let missing = blocks.take(block_count).flat_map(|(&height, block)| {
             block
                 .states
@@ -249,7 +205,7 @@ impl Downloader {
         let peers =
             context.peers.select_peers(|peer| peer.progress.certified_height >= first_height);
         let peer = self.requests.choose_peer(context, peers)?;
-        let max_bytes = if self.is_background { MAX_BACKGROUND_BYTES } else { usize::MAX };
+        let max_bytes = if self.is_background() { MAX_BACKGROUND_BYTES } else { usize::MAX };
         items.truncate(
             (self.requests.get_byte_budget(peer).min(max_bytes) / self.mean_batch_bytes.max(1))
                 .max(1),
@@ -269,7 +225,7 @@ impl Downloader {
         Some(())
     }
 
-    /// Handles the response to request `id`. Batches that satisfy `is_held` are not fetched.
+    /// Handles the response to request `id`. Batches that satisfy `is_in_mempool` are not fetched.
     /// Returns the bytes of the batches that it added.
     pub fn handle_response(
         &mut self,
@@ -277,14 +233,8 @@ impl Downloader {
         from: ReplicaId,
         id: u64,
         response: TransferResponse,
-        is_held: impl Fn(&BatchId) -> bool,
+        is_in_mempool: impl Fn(&BatchId) -> bool,
     ) -> usize {
-        if self.ancestor_requests.take_request(context.now, id).is_some() {
-            if let TransferResponse::Ancestors(blocks) = response {
-                self.add_ancestors(context, blocks);
-            }
-            return 0;
-        }
         let is_late = self.requests.has_timed_out(id);
         let Some(tag) = self.requests.take_request(context.now, id) else { return 0 };
         let bytes_before = self.buffered_bytes;
@@ -293,14 +243,14 @@ impl Downloader {
                 let valid = (first_height..).zip(metadata_list).take(count).take_while(
                     |(height, metadata)| {
                         metadata.certificate.header.height == *height
-                            && metadata.results.is_some() == self.with_results
+                            && metadata.results.is_some() == self.needs_results()
                             && verify_metadata(context.get_committee(), metadata)
                     },
                 );
                 let valid: Vec<_> = valid.collect();
                 let is_useful = !valid.is_empty();
                 valid.into_iter().for_each(|(height, metadata)| {
-                    self.add_metadata(from, height, metadata, &is_held)
+                    self.add_metadata(from, height, metadata, &is_in_mempool)
                 });
                 is_useful
             }
@@ -330,12 +280,12 @@ impl Downloader {
         source: ReplicaId,
         height: Height,
         metadata: BlockMetadata,
-        is_held: impl Fn(&BatchId) -> bool,
+        is_in_mempool: impl Fn(&BatchId) -> bool,
     ) {
         let states = metadata
             .batches
             .iter()
-            .map(|id| if is_held(id) { BatchState::Skipped } else { BatchState::Missing })
+            .map(|id| if is_in_mempool(id) { BatchState::Skipped } else { BatchState::Missing })
             .collect();
         self.blocks.entry(height).or_insert(DownloadedBlock { metadata, source, states });
     }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use wulan_types::{Height, Micros, RateLimiter, ReplicaId, SECOND, compute_cost};
 
 use super::block::FillResult;
-use super::{Downloader, MAX_ITEM_COUNT};
+use super::{Downloader, MAX_ITEM_COUNT, Purpose};
 use crate::TransferResponse;
 use crate::context::Context;
 use crate::job::Task;
@@ -14,8 +14,6 @@ use crate::job::Task;
 const SEARCH_INTERVAL: Micros = 2 * SECOND;
 const STALL_TIMEOUT: Micros = 10 * SECOND;
 const CHILD_RETRY_INTERVAL: Micros = SECOND / 2;
-/// Compact batches are small, so fewer requests would not reach the rate on long links.
-const REQUEST_COUNT: usize = 8;
 
 pub(crate) struct HistoryFill {
     pub downloader: Downloader,
@@ -37,7 +35,7 @@ pub(crate) struct HistoryFill {
 impl HistoryFill {
     pub fn new() -> Self {
         Self {
-            downloader: Downloader::create_background(REQUEST_COUNT),
+            downloader: Downloader::new(Purpose::History),
             heights: None,
             run_start: 0,
             window_length: MAX_ITEM_COUNT as u64,

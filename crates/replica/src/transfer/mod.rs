@@ -15,7 +15,7 @@ mod snapshot;
 
 pub(crate) use block::DownloadedBlock;
 pub(crate) use block::{FillResult, find_missing_heights, rebuild_block, store_blocks};
-pub(crate) use download::Downloader;
+pub(crate) use download::{Downloader, Purpose};
 pub(crate) use history::HistoryFill;
 pub(crate) use missing_payload::{FetchedPayload, MissingPayload};
 pub(crate) use payloads::{FetchPolicy, FinishedFetch, PayloadFetcher};

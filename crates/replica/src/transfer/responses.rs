@@ -15,7 +15,7 @@ const READ_BYTE_LIMIT: usize = 3 * 1024 * 1024;
 /// long as serving this many bytes of batches.
 const ENTRY_BYTES: usize = 100;
 
-pub(super) const METADATA_BYTES: usize = 16 * 1024;
+const METADATA_BYTES: usize = 16 * 1024;
 
 /// What it costs to find a batch on the disk, and to pass over one request of a batch in memory.
 const BATCH_LOOKUP_BYTES: usize = 4 * 1024;
@@ -139,8 +139,8 @@ pub(crate) fn read_response(
         TransferRequest::SnapshotLease { height } if store.lease_snapshot(peer, height) => {
             (TransferResponse::SnapshotLease, 0)
         }
-        TransferRequest::Ancestors { .. }
-        | TransferRequest::SnapshotLease { .. }
-        | TransferRequest::SnapshotCertificate => (TransferResponse::Unavailable, 0),
+        TransferRequest::SnapshotLease { .. } | TransferRequest::SnapshotCertificate => {
+            (TransferResponse::Unavailable, 0)
+        }
     }
 }

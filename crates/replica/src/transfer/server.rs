@@ -8,8 +8,7 @@ use wulan_types::{
 };
 
 use super::MAX_ITEM_COUNT;
-use super::responses::{METADATA_BYTES, create_metadata};
-use crate::certifier::Certifier;
+use super::responses::create_metadata;
 use crate::context::Context;
 use crate::custody::recent::RecentBlocks;
 use crate::job::Task;
@@ -26,7 +25,6 @@ const RECENT_METADATA_BYTES: usize = 4 * 1024;
 pub(crate) struct MemorySources<'a> {
     pub snapshot: Option<&'a SnapshotCertificate>,
     pub recent_blocks: &'a RecentBlocks,
-    pub certifier: &'a Certifier,
     /// The latest certified blocks, in order.
     pub certified_blocks: &'a VecDeque<Arc<CertifiedBlock>>,
 }
@@ -79,15 +77,6 @@ impl TransferServer {
             TransferRequest::SnapshotCertificate => {
                 self.charge_request(context, peer, 0);
                 sources.snapshot.cloned().map(Box::new).map(TransferResponse::SnapshotCertificate)
-            }
-            TransferRequest::Ancestors { height } => {
-                let blocks = sources.certifier.list_blocks_up_to(height);
-                self.charge_request(
-                    context,
-                    peer,
-                    METADATA_BYTES * blocks.as_ref().map_or(0, Vec::len),
-                );
-                blocks.map(TransferResponse::Ancestors)
             }
             // A replica that was kept behind must follow within a view's timeout, also on slow disks.
             TransferRequest::Metadata { first_height, count, with_results: false }

@@ -21,18 +21,16 @@ use crate::chain::ChainState;
 use crate::context::Context;
 use crate::health::HealthMonitor;
 use crate::replica::pipeline::{BLOCKS_PER_POLL, MAX_UNSYNCED_RECORDS};
-use crate::transfer::{Downloader, rebuild_block};
+use crate::transfer::{Downloader, Purpose, rebuild_block};
 use crate::{HeightSignature, PeerMessage, Replica, UpgradeStatus, Version1Log};
 use agreement::{Agreement, compute_tip};
 
 const STATUS_INTERVAL: Micros = 200 * MILLISECOND;
 const WARNING_INTERVAL: Micros = 5 * SECOND;
-const DOWNLOAD_REQUEST_COUNT: usize = 12;
 /// Version 1 paused its execution at this many uncertified blocks. A restart could add as many.
 const MAX_UNCERTIFIED_COUNT: usize = 512;
 
 pub(crate) struct Upgrade {
-    pub downloader: Downloader,
     /// The certificate of the latest applied block.
     certificate: Option<BlockCertificate>,
     /// The logged blocks above it.
@@ -48,7 +46,6 @@ impl Upgrade {
     /// `certificate` belongs to the block that the ledger has reached.
     pub fn new(certificate: Option<BlockCertificate>) -> Self {
         Self {
-            downloader: Downloader::new(true, DOWNLOAD_REQUEST_COUNT),
             certificate,
             uncertified_blocks: BTreeMap::new(),
             agreement: Agreement::default(),
@@ -176,7 +173,11 @@ impl Upgrade {
     }
 
     /// Returns the certificate of the next block, once the log holds that block.
-    fn certify_next_block(&mut self, context: &mut Context) -> Option<BlockCertificate> {
+    fn certify_next_block(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+    ) -> Option<BlockCertificate> {
         let height = self.get_height() + 1;
         if let Some((block, collector)) = self.uncertified_blocks.get_mut(&height) {
             let committee = context.get_committee();
@@ -185,11 +186,11 @@ impl Upgrade {
                 return Some(BlockCertificate { header: block.header.clone(), signatures });
             }
         }
-        self.downloader.get_block_mut(height).filter(|block| block.is_complete())?;
-        let downloaded = self.downloader.take_block(height)?;
+        downloader.get_block_mut(height).filter(|block| block.is_complete())?;
+        let downloaded = downloader.take_block(height)?;
         let source = downloaded.source;
         let Some((mut block, certificate, batches)) = rebuild_block(downloaded) else {
-            self.downloader.penalize_peer(context, source);
+            downloader.penalize_peer(context, source);
             return None;
         };
         // Replay depends on this variant, which no certificate covers.
@@ -211,8 +212,14 @@ impl Replica {
         if self.upgrade.is_none() && self.executor.state.height == 0 {
             self.executor.state = ChainState::create_version_1(&self.context.genesis, None);
             self.reset_mempool();
-            self.upgrade = Some(Upgrade::new(None));
+            self.resume_upgrade(None);
         }
+    }
+
+    /// Continues from a version 1 state, whose last block has `certificate`.
+    pub(super) fn resume_upgrade(&mut self, certificate: Option<BlockCertificate>) {
+        self.upgrade = Some(Upgrade::new(certificate));
+        self.downloader = Downloader::new(Purpose::Upgrade);
     }
 
     /// Takes a logged version 1 block. Returns false if its parent is missing from the log.
@@ -251,7 +258,7 @@ impl Replica {
         self.executor.ledger.apply_version_1_block(&block);
         self.executor.state.set_header(&self.context.get_committee().cluster_id, &block.header);
         self.certifier = Certifier::new(height, self.context.now);
-        while upgrade.downloader.take_block_up_to(height).is_some() {}
+        while self.downloader.take_block_up_to(height).is_some() {}
         upgrade.certificate = Some(certificate);
         self.try_finish_upgrade();
     }
@@ -289,6 +296,7 @@ impl Replica {
 
     fn end_upgrade(&mut self) {
         self.upgrade = None;
+        self.downloader = Downloader::new(Purpose::Execution);
         // The restart of the lanes is no sign that they advance.
         self.health = HealthMonitor::new(self.executor.state.members.len());
         self.reset_mempool();
@@ -307,15 +315,14 @@ impl Replica {
         self.snapshot_fetch.advance_fetch(context, height, true);
         if !self.snapshot_fetch.is_progressing(context.now) {
             let heights = height + 1..=boundary.position;
-            upgrade
-                .downloader
-                .send_requests(context, heights, |peer| peer.progress.certified_height);
+            self.downloader.send_requests(context, heights, |peer| peer.progress.certified_height);
         }
         let mut block_count = 0;
         while block_count < BLOCKS_PER_POLL
             && self.context.get_unsynced_count() < MAX_UNSYNCED_RECORDS
             && let Some(upgrade) = &mut self.upgrade
-            && let Some(certificate) = upgrade.certify_next_block(&mut self.context)
+            && let Some(certificate) =
+                upgrade.certify_next_block(&mut self.context, &mut self.downloader)
         {
             block_count += 1;
             self.context.append_record(Record::Certificate(certificate.clone()));
