@@ -14,7 +14,7 @@ use wulan_lab::records::*;
 use wulan_lab::scenario::{Rate, Scenario};
 use wulan_lab::summary::Summary;
 use wulan_lab::workload::Workload;
-use wulan_types::testing::HashScheme;
+use wulan_types::testing::{HashScheme, create_header};
 use wulan_types::*;
 
 const LOAD_PROCESS_COUNT: usize = 4;
@@ -51,18 +51,9 @@ fn write_history(
         });
         let entries: Vec<_> = entries.collect();
         let header = BlockHeader {
-            height,
-            epoch: 0,
-            slot: height,
-            protocol: ProtocolKind::Pbft,
             parent,
-            cut_digest: Digest::default(),
             ledger_time: entries.first().map_or(0, |entry| entry.id.created_at),
-            entry_count: entries.len() as u32,
-            entries_root: MerkleTree::new(&entries).get_root(),
-            summary_digest: Digest::default(),
-            decision_digest: None,
-            ends_epoch: false,
+            ..create_header(height, &entries)
         };
         parent = header.compute_digest(&cluster_id);
         for (index, ((arrival, _), entry)) in (0..).zip(block.iter().zip(&entries)) {

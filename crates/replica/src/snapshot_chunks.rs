@@ -15,7 +15,6 @@ use crate::executor::Executor;
 
 /// The chunks that are read at once when a snapshot is loaded.
 const READ_GROUP_LENGTH: u32 = 64;
-
 /// Precedes the rules version in chunk 0. Under version 1 the chunk began with its height.
 const VERSION_MARKER: Height = 0;
 

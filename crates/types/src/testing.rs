@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use crate::{
-    AccountRange, Approval, Committee, ConsortiumAction, ConsortiumProposal, ConsortiumRequest,
-    Digest, Genesis, Hasher, KeyReplacement, KeyRole, Keyring, Member, Micros, NewAdminKey, NewKey,
-    NewReplicaKeys, Operation, Parameters, PublicKey, ReplicaId, Signable, Signature,
-    SignatureCheck, SignatureScheme, Signer, hash_bytes, hash_value,
+    AccountRange, Approval, BlockHeader, Committee, ConsortiumAction, ConsortiumProposal,
+    ConsortiumRequest, Digest, Entry, Genesis, Hasher, Height, KeyReplacement, KeyRole, Keyring,
+    Member, MerkleTree, Micros, NewAdminKey, NewKey, NewReplicaKeys, Operation, Parameters,
+    ProtocolKind, PublicKey, ReplicaId, Signable, Signature, SignatureCheck, SignatureScheme,
+    Signer, hash_bytes, hash_value,
 };
 
 /// A forgeable scheme that costs one hash. It still rejects a signature on another digest or by another key.
@@ -155,5 +156,23 @@ pub fn create_member(
         client_address: String::new(),
         accounts: vec![AccountRange { first_number: 0, count: account_count, balance }],
         terminals: (0..terminal_count).map(|index| derive_key("terminal", index)).collect(),
+    }
+}
+
+/// Returns the header of a block of epoch 0 with `entries`. Its other digests are zero.
+pub fn create_header(height: Height, entries: &[Entry]) -> BlockHeader {
+    BlockHeader {
+        height,
+        epoch: 0,
+        slot: height,
+        protocol: ProtocolKind::Pbft,
+        parent: Digest::default(),
+        cut_digest: Digest::default(),
+        ledger_time: 0,
+        entry_count: entries.len() as u32,
+        entries_root: MerkleTree::new(entries).get_root(),
+        summary_digest: Digest::default(),
+        decision_digest: None,
+        ends_epoch: false,
     }
 }

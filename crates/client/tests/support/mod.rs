@@ -1,6 +1,6 @@
 //! Receipts that a test cluster would sign.
 
-use wulan_types::testing::TestCluster;
+use wulan_types::testing::{TestCluster, create_header};
 use wulan_types::*;
 
 pub const READ: Operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
@@ -14,18 +14,8 @@ pub fn create_receipt(cluster: &TestCluster, request: &Request) -> Box<Receipt> 
         outcome: Outcome::Balance(7),
     };
     let header = BlockHeader {
-        height: request.id.created_at,
-        epoch: 0,
         slot: 1,
-        protocol: ProtocolKind::Pbft,
-        parent: Digest::default(),
-        cut_digest: Digest::default(),
-        ledger_time: 0,
-        entry_count: 1,
-        entries_root: MerkleTree::new(std::slice::from_ref(&entry)).get_root(),
-        summary_digest: Digest::default(),
-        decision_digest: None,
-        ends_epoch: false,
+        ..create_header(request.id.created_at, std::slice::from_ref(&entry))
     };
     let signatures = (cluster.committee.get_ids().take(cluster.committee.get_weak_quorum()))
         .map(|id| (id, cluster.create_keyring(id).sign_value(header.clone()).signature))

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use wulan_types::{Digest, Micros, Slot, View};
 
-use super::get_parent_view;
 use crate::context::Context;
 use crate::{Ballot, Certificate, ChainBlock, Host};
 
@@ -130,4 +129,8 @@ impl Chain {
         }
         committed_view
     }
+}
+
+pub(super) fn get_parent_view(block: &ChainBlock) -> Option<View> {
+    block.parent.as_ref().map(|parent| parent.ballot.view)
 }

@@ -27,7 +27,7 @@ use wulan_types::{
     Signed, Slot, View, Vote, VoteKind, decode,
 };
 
-use self::chain::Chain;
+use self::chain::{Chain, get_parent_view};
 use self::reputation::Reputation;
 use crate::context::{Context, get_trusted_count, persist_record, send_after_sync};
 use crate::pacemaker::Pacemaker;
@@ -63,10 +63,6 @@ pub struct HotStuff2 {
     /// When this leader's wait for its turn to propose ends.
     proposal_deadline: Option<Micros>,
     reputation: Reputation,
-}
-
-fn get_parent_view(block: &ChainBlock) -> Option<View> {
-    block.parent.as_ref().map(|parent| parent.ballot.view)
 }
 
 impl HotStuff2 {

@@ -378,7 +378,7 @@ impl Invariants {
 #[cfg(test)]
 mod tests {
     use wulan_types::Cut;
-    use wulan_types::testing::TestCluster;
+    use wulan_types::testing::{TestCluster, create_header};
 
     use super::*;
 
@@ -389,18 +389,10 @@ mod tests {
         let protocol = invariants.configurations[0].protocol;
         let create_block = |ledger_time| {
             let header = wulan_types::BlockHeader {
-                height: 1,
-                epoch: 0,
-                slot: 1,
                 protocol,
                 parent: cluster.committee.cluster_id,
-                cut_digest: Digest::default(),
                 ledger_time,
-                entry_count: 0,
-                entries_root: Digest::default(),
-                summary_digest: Digest::default(),
-                decision_digest: None,
-                ends_epoch: false,
+                ..create_header(1, &[])
             };
             let (batches, entries, net_positions) = Default::default();
             Arc::new(Block {

@@ -1,4 +1,5 @@
 use wulan_learner::{AuditError, AuditFinding, Auditor, explain_decision};
+use wulan_types::testing::create_header;
 use wulan_types::*;
 
 use crate::fixture::*;
@@ -15,18 +16,12 @@ fn create_history(fixture: &mut Fixture) -> History {
         let protocol = fixture.get_configuration().protocol;
         for (slot, record) in [(1, Some(fixture.decide_with(|_| {}))), (2, None)] {
             let header = BlockHeader {
-                height: 2 * epoch + slot,
                 epoch,
                 slot,
                 protocol,
-                parent: Digest::default(),
-                cut_digest: Digest::default(),
-                ledger_time: 0,
-                entry_count: 0,
-                entries_root: Digest::default(),
-                summary_digest: Digest::default(),
                 decision_digest: record.as_ref().map(DecisionRecord::compute_digest),
                 ends_epoch: slot == 2,
+                ..create_header(2 * epoch + slot, &[])
             };
             history.push((header, record));
         }

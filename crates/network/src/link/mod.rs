@@ -3,6 +3,7 @@
 
 mod dispersion;
 mod feedback;
+mod limits;
 mod loss;
 mod parity;
 mod reassembly;
@@ -18,6 +19,8 @@ use bytes::Bytes;
 use wulan_types::{RateLimiter, compute_cost};
 
 use self::feedback::FeedbackCollector;
+pub use self::limits::LinkError;
+use self::limits::{FAILURE_TIMEOUT, WINDOW_MESSAGES};
 use self::loss::LossEstimator;
 use self::parity::ParityEncoder;
 use self::reassembly::Reassembler;
@@ -28,22 +31,15 @@ pub use self::transmit::{Packet, PacketWriter};
 use self::wire::{Ack, Frame, LARGE_PACKET_BYTES, PADDING};
 use crate::egress::{Congestion, Feedback, Pacer, RateController};
 use crate::erasure::Decoder;
-use crate::{LinkStatistics, MAX_MESSAGE_BYTES, MILLISECOND, Micros, Priority, SECOND};
+use crate::{LinkStatistics, MILLISECOND, Micros, Priority, SECOND};
 
-/// Limit on the reassembly memory for the messages of each priority that a sender has begun.
-const WINDOW_BYTES: usize = MAX_MESSAGE_BYTES + (4 << 20);
-/// Limit on the span of the ids of those messages.
-const WINDOW_MESSAGES: usize = 1 << 14;
 /// An ack waits this long for a data packet. QUIC's own is due just before, and shares the packet.
 const MAX_ACK_DELAY: Micros = 26 * MILLISECOND;
 /// The ack that reveals a loss waits only for the rest of the burst.
 const LOSS_ACK_DELAY: Micros = MILLISECOND;
-const KEEPALIVE_INTERVAL: Micros = 100 * MILLISECOND;
 /// A queue that only this link has is congestion above this. A shorter one is mostly a busy peer's
 /// socket buffer, and a limit would only move it to the sender and prolong it.
 const QUEUE_THRESHOLD: Micros = 60 * MILLISECOND;
-/// The link has failed when a packet is neither acknowledged nor overtaken for this long.
-const FAILURE_TIMEOUT: Micros = 3 * SECOND;
 /// Each delivery costs the receiver's core thread time, however small the message. A correct
 /// replica sends a peer under 3,000 a second. The burst covers the backlog of an outage.
 const MAX_DELIVERIES_PER_S: u64 = 8_000;
@@ -58,23 +54,6 @@ const DECODING_COST_DIVISOR: usize = 4;
 const MIN_PACKET_CAPACITY: usize = 1_154;
 /// Approximate IP, UDP and encryption bytes of a packet.
 const PACKET_OVERHEAD_BYTES: usize = 56;
-
-/// Why a link must be closed.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum LinkError {
-    #[error("a frame is truncated")]
-    TruncatedFrame,
-    #[error("frame type {0} is unknown")]
-    UnknownFrameType(u8),
-    #[error("an ack covers packets that were not sent")]
-    InvalidAck,
-    #[error("a fragment of message {id} has an invalid length or offset")]
-    InvalidFragment { id: u32 },
-    #[error("message {id} exceeds the receive window")]
-    WindowExceeded { id: u32 },
-    #[error("no packet was acknowledged for {FAILURE_TIMEOUT} microseconds")]
-    Timeout,
-}
 
 #[derive(Clone, Copy)]
 pub struct LinkConfig {

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 
+use super::limits::{LinkError, WINDOW_BYTES, WINDOW_MESSAGES};
 use super::wire::Fragment;
-use super::{LinkError, WINDOW_BYTES, WINDOW_MESSAGES};
 use crate::MAX_MESSAGE_BYTES;
 
 /// Returns the memory of a partial message: its bytes, and a bit for each.

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use super::limits::{WINDOW_BYTES, WINDOW_MESSAGES};
 use super::reassembly::get_reassembly_bytes;
 use super::wire::{FRAGMENT_HEADER_BYTES, Fragment, MESSAGE_HEADER_BYTES};
-use super::{WINDOW_BYTES, WINDOW_MESSAGES};
 use crate::{MESSAGE_OVERHEAD_BYTES, Micros};
 
 /// A part of an open message. Each byte is in one span, which is either pending or in flight.

@@ -7,10 +7,10 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
+use super::limits::{KEEPALIVE_INTERVAL, LinkError};
 use super::parity::MAX_RESTORATION_DELAY;
 use super::send_queue::Span;
 use super::wire::Ack;
-use super::{KEEPALIVE_INTERVAL, LinkError};
 use crate::erasure::WINDOW_LENGTH;
 use crate::{MILLISECOND, Micros, Priority};
 

@@ -5,6 +5,7 @@
 
 use bytes::{BufMut, Bytes, BytesMut};
 
+use super::limits::KEEPALIVE_INTERVAL;
 use super::parity::MAX_RESTORATION_DELAY;
 use super::send_queue::SendQueue;
 use super::sent_packets::{PacketContents, SentPacket};
@@ -12,9 +13,8 @@ use super::wire::{
     FRAGMENT_HEADER_BYTES, Frame, LARGE_PACKET_BYTES, NUMBER_BYTES, PADDING, SYMBOL_HEADER_BYTES,
     encode_symbol_header,
 };
-use super::{KEEPALIVE_INTERVAL, Link, MAX_ACK_DELAY, PACKET_OVERHEAD_BYTES};
-use crate::egress::advance_schedule;
-use crate::egress::{Egress, PacketKind, UPDATE_INTERVAL};
+use super::{Link, MAX_ACK_DELAY, PACKET_OVERHEAD_BYTES};
+use crate::egress::{Egress, PacketKind, UPDATE_INTERVAL, advance_schedule};
 use crate::{MILLISECOND, Micros, Priority};
 
 /// A link sends only pings after this long without an ack.

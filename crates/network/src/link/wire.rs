@@ -14,7 +14,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, TryGetError};
 use smallvec::SmallVec;
 
-use super::LinkError;
+use super::limits::LinkError;
 use crate::erasure::SourceMask;
 use crate::{Micros, Priority};
 

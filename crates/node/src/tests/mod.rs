@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use wulan_replica::Event;
-use wulan_types::testing::TestCluster;
+use wulan_types::testing::{TestCluster, create_header};
 use wulan_types::*;
 
 use crate::activity::Activity;
@@ -76,20 +76,7 @@ fn create_block(height: Height, requests: &[Request]) -> Arc<CertifiedBlock> {
         outcome: Outcome::Balance(height),
     };
     let entries: Vec<_> = requests.iter().map(create_entry).collect();
-    let header = BlockHeader {
-        height,
-        epoch: 0,
-        slot: height,
-        protocol: ProtocolKind::Pbft,
-        parent: Digest::default(),
-        cut_digest: Digest::default(),
-        ledger_time: 0,
-        entry_count: entries.len() as u32,
-        entries_root: MerkleTree::new(&entries).get_root(),
-        summary_digest: Digest::default(),
-        decision_digest: None,
-        ends_epoch: false,
-    };
+    let header = create_header(height, &entries);
     let certificate = BlockCertificate { header: header.clone(), signatures: Vec::new() };
     let block = Block {
         header,

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, Committee, Height, MILLISECOND, Micros, ReplicaId, ReplicaSet, Signable,
+    Batch, BatchId, Committee, Height, MILLISECOND, Micros, ReplicaId, ReplicaSet,
     compute_summary_digest,
 };
 

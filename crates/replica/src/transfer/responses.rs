@@ -10,18 +10,13 @@ use crate::{BlockMetadata, BlockResults, PayloadKey, TransferRequest, TransferRe
 
 /// A response ends once this many bytes have been read for it.
 const READ_BYTE_LIMIT: usize = 3 * 1024 * 1024;
-
 /// What the metadata of a block costs for each entry, and for the rest. Finding and decoding a block takes as
 /// long as serving this many bytes of batches.
 const ENTRY_BYTES: usize = 100;
-
 const METADATA_BYTES: usize = 16 * 1024;
-
 /// What it costs to find a batch on the disk, and to pass over one request of a batch in memory.
 const BATCH_LOOKUP_BYTES: usize = 4 * 1024;
-
 const SKIPPED_REQUEST_BYTES: usize = 8;
-
 /// A piece costs at least this fraction of its chunk, all of which is read to verify the checksum.
 const CHUNK_READ_DIVISOR: usize = 4;
 

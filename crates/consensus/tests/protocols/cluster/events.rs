@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use rand::RngExt;
 use wulan_consensus::{Message, Output, Protocol};
+use wulan_types::testing::create_header;
 use wulan_types::*;
 
 use super::{Cluster, Event};
@@ -234,20 +235,10 @@ impl Cluster {
     }
 
     pub fn create_checkpoint(&self, slot: Slot) -> BlockCertificate {
-        let digest = Digest::default();
         let header = BlockHeader {
-            height: slot,
             epoch: self.configuration.epoch,
-            slot,
             protocol: self.configuration.protocol,
-            parent: digest,
-            cut_digest: digest,
-            ledger_time: 0,
-            entry_count: 0,
-            entries_root: digest,
-            summary_digest: digest,
-            decision_digest: None,
-            ends_epoch: false,
+            ..create_header(slot, &[])
         };
         let signers = self.keys.committee.get_ids().take(self.keys.committee.get_weak_quorum());
         let signatures = signers

@@ -6,8 +6,9 @@ use proptest::prelude::*;
 use super::simulation::{CONFIG, PACKET_CAPACITY, write_packets};
 use crate::egress::Egress;
 use crate::erasure::{Decoder, initialize_tables};
+use crate::link::limits::{LinkError, WINDOW_BYTES, WINDOW_MESSAGES};
 use crate::link::wire::{Ack, Fragment, Frame, encode_symbol_header};
-use crate::link::{Link, LinkConfig, LinkError, WINDOW_BYTES, WINDOW_MESSAGES};
+use crate::link::{Link, LinkConfig};
 use crate::{MAX_MESSAGE_BYTES, Priority, SECOND};
 
 const FRAGMENT_BYTES: [u8; 1_024] = [7; 1_024];
