@@ -231,7 +231,7 @@ impl Lane {
 
     /// Lists the headers that conflict with `batch`, among the held ones and `executed_batch`. Only
     /// a fork of the current incarnation can close the lane.
-    pub fn list_rival_headers(
+    pub fn list_conflicting_headers(
         &self,
         now: Micros,
         batch: &Batch,
@@ -250,10 +250,12 @@ impl Lane {
         &mut self,
         context: &mut Context,
         header: &Signed<BatchHeader>,
-        rivals: Vec<Signed<BatchHeader>>,
+        conflicting_headers: Vec<Signed<BatchHeader>>,
     ) {
         let committee = &context.keyring.committee;
-        if let Some(rival) = rivals.into_iter().find(|rival| committee.verify_signed(rival)) {
+        if let Some(rival) =
+            conflicting_headers.into_iter().find(|rival| committee.verify_signed(rival))
+        {
             context.outputs.push(Output::Evidence(Evidence::Batches(rival, header.clone())));
             self.ordering.withdraw_optimism(context.now);
             self.evidence_at = context.now + EVIDENCE_INTERVAL;

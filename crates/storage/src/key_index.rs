@@ -207,12 +207,12 @@ impl KeyIndex {
     fn find_closed_bucket(&self, coverage: &Coverage) -> Option<BucketId> {
         let mut open_buckets = self.open_buckets.lock();
         open_buckets.retain(|&bucket, _| bucket >= get_bucket(coverage.oldest_height));
-        let is_crowded = open_buckets.len() > MAX_WAITING_BUCKETS;
+        let is_over_limit = open_buckets.len() > MAX_WAITING_BUCKETS;
         let mut closed_buckets = open_buckets.iter().filter(|&(&bucket, open)| {
             let heights = get_bucket_heights(bucket);
             let is_waiting =
                 coverage.missing.overlaps(&heights) && open.updated_at.elapsed() < FILL_TIMEOUT;
-            *heights.end() <= coverage.latest_height && (is_crowded || !is_waiting)
+            *heights.end() <= coverage.latest_height && (is_over_limit || !is_waiting)
         });
         closed_buckets.next_back().map(|(&bucket, _)| bucket)
     }

@@ -365,12 +365,16 @@ impl Router {
         let is_shared = submission.list_waiting().count() > 1;
         let shared_latency = is_shared.then(|| now - submission.get_last_send_time());
         let mut is_failover = false;
-        for loser in submission.attempts.iter().take_while(|attempt| attempt.replica != replica) {
-            if loser.sent_at < winner.sent_at || loser.state != AttemptState::Waiting {
+        for slower_attempt in
+            submission.attempts.iter().take_while(|attempt| attempt.replica != replica)
+        {
+            if slower_attempt.sent_at < winner.sent_at
+                || slower_attempt.state != AttemptState::Waiting
+            {
                 is_failover = true;
                 // While the winner is delayed too, moving would gain little.
                 if !health.get_replica(replica).has_reported_delay(now) {
-                    self.record_loss(now, health, loser);
+                    self.record_loss(now, health, slower_attempt);
                 }
             }
         }
@@ -401,16 +405,16 @@ impl Router {
     }
 
     /// Records that a later copy was answered before `loser`.
-    fn record_loss(&self, now: Micros, health: &mut Health, loser: &Attempt) {
-        let is_waiting = loser.state == AttemptState::Waiting;
-        let is_excused = match loser.state {
+    fn record_loss(&self, now: Micros, health: &mut Health, slower_attempt: &Attempt) {
+        let is_waiting = slower_attempt.state == AttemptState::Waiting;
+        let is_excused = match slower_attempt.state {
             // This process may have run out of file descriptors.
-            AttemptState::Failed => loser.replica != self.get_home_replica(),
+            AttemptState::Failed => slower_attempt.replica != self.get_home_replica(),
             AttemptState::Refused(Refusal::Busy) => health.overload.count_busy_replicas(now) > 1,
             _ => false,
         };
-        let state = health.get_replica_mut(loser.replica);
-        if is_waiting && !state.has_answered_after(loser.sent_at) {
+        let state = health.get_replica_mut(slower_attempt.replica);
+        if is_waiting && !state.has_answered_after(slower_attempt.sent_at) {
             state.record_failure(now);
         } else if !is_excused {
             state.record_late_request(now, DelayCause::Outperformed);

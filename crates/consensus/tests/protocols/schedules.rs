@@ -199,7 +199,7 @@ fn higher_certificate_releases_a_conflicting_lock() {
 /// Failure 6 in a chain.
 #[test]
 fn hotstuff2_leaves_its_lock_only_for_a_higher_certificate() {
-    for (lock_view, rival_view) in [(0, 2), (1, 0)] {
+    for (lock_view, other_view) in [(0, 2), (1, 0)] {
         let (mut cluster, _, _) = create_scripted_cluster(HotStuff2);
         (1..3).for_each(|index| cluster.make_scripted(index));
         let mut votes_for_child = |parent_view: View, view: View| {
@@ -215,7 +215,7 @@ fn hotstuff2_leaves_its_lock_only_for_a_higher_certificate() {
             cluster.sent_votes.contains_key(&(3, VoteKind::Prepare, view, 0))
         };
         assert!(votes_for_child(lock_view, 4));
-        assert_eq!(votes_for_child(rival_view, 5), rival_view > lock_view);
+        assert_eq!(votes_for_child(other_view, 5), other_view > lock_view);
     }
 }
 

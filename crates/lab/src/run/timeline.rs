@@ -219,9 +219,10 @@ impl Timeline {
         let phase_index =
             time.filter(|&time| time < scenario.get_duration()).map(|_| link_phase_index);
         let faults: Vec<_> = self.list_active_faults(time.unwrap_or(0)).collect();
-        let lies =
+        let byzantine_faults =
             faults.iter().filter(|(index, _)| self.plan.faults[*index].fault.kind.is_byzantine());
-        let colluders: BTreeSet<_> = lies.flat_map(|(_, ids)| ids.iter().copied()).collect();
+        let colluders: BTreeSet<_> =
+            byzantine_faults.flat_map(|(_, ids)| ids.iter().copied()).collect();
         for &id in self.commands.keys() {
             let own_faults = faults.iter().filter(|(_, ids)| ids.contains(&id));
             let desired_state = DesiredState {

@@ -37,11 +37,11 @@ fn committed_slots_past_the_last_block_are_void_and_their_requests_move_to_the_n
             cuts.insert((vote.epoch, vote.slot), cut.clone());
             if !std::mem::replace(&mut has_equivocated, true) {
                 let cut = wulan_types::Cut { closes_epoch: true, ..(*cut).clone() };
-                let rival = Vote { digest: cut.compute_digest(), ..vote };
-                let vote = transit.keys.create_keyring(transit.from).sign_value(rival);
+                let fork = Vote { digest: cut.compute_digest(), ..vote };
+                let vote = transit.keys.create_keyring(transit.from).sign_value(fork);
                 let proposal = wulan_consensus::Proposal { vote, cut: cut.into() };
                 let message = Message::Proposal(proposal);
-                let message = PeerMessage::Consensus { epoch: rival.epoch, message };
+                let message = PeerMessage::Consensus { epoch: fork.epoch, message };
                 transit.injections.push((transit.from, transit.to, message));
             }
         }

@@ -83,7 +83,7 @@ fn equivocation_is_ordered_as_evidence_in_every_protocol() {
 }
 
 #[test]
-fn other_lies_change_the_run_but_lose_no_request() {
+fn other_byzantine_faults_change_the_run_but_lose_no_request() {
     use FaultKind::{Corrupt, Flood, WithholdData, WrongReplies};
     let baseline = run_with_byzantine_replicas(Policy::Rotate, &[], &[]);
     for kind in [Corrupt, Flood, WithholdData, WrongReplies] {
@@ -131,12 +131,13 @@ fn correct_lanes_carry_no_forwards_that_cannot_execute() {
     let mut plan = create_plan(4, PBFT, 2 * SECOND);
     add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::FloodValid, &[1]));
     // Only the flood has requests above the workload's 200 bytes.
-    let mut junk_counts = [0; 4];
+    let mut flood_counts = [0; 4];
     run_scripted(&plan, |transit| {
         if let PeerMessage::Batch(batch) = &transit.message {
-            let junk = batch.list_full_requests().filter(|request| request.get_bytes().len() > 900);
-            junk_counts[usize::from(batch.id.lane)] += junk.count();
+            let flood =
+                batch.list_full_requests().filter(|request| request.get_bytes().len() > 900);
+            flood_counts[usize::from(batch.id.lane)] += flood.count();
         }
     });
-    assert_eq!(junk_counts.map(|count| count > 0), [false, true, false, false]);
+    assert_eq!(flood_counts.map(|count| count > 0), [false, true, false, false]);
 }

@@ -185,7 +185,7 @@ impl Model {
         Ok(Outcome::Settled)
     }
 
-    fn list_held_payments(
+    fn list_retained_payments(
         &self,
         bank: ReplicaId,
     ) -> Vec<&(ReferencedTransfer, EntryPosition, Micros)> {
@@ -193,7 +193,7 @@ impl Model {
     }
 
     pub fn get_reference_status(&self, transfer: &ReferencedTransfer) -> ReferenceStatus {
-        let payments = self.list_held_payments(transfer.from.bank);
+        let payments = self.list_retained_payments(transfer.from.bank);
         match payments.iter().find(|row| row.0.reference == transfer.reference) {
             Some(row) if row.0 == *transfer => ReferenceStatus::Settled(row.1),
             Some(row) => ReferenceStatus::Conflict(row.1),
@@ -211,7 +211,7 @@ impl Model {
             return Ok(Outcome::AlreadySettled { height, index });
         }
         let (limits, payments) =
-            (self.reference_limits[usize::from(bank)], self.list_held_payments(bank));
+            (self.reference_limits[usize::from(bank)], self.list_retained_payments(bank));
         find_rejection(&[
             (status != ReferenceStatus::Unused, ReferenceConflict),
             (payments.len() >= limits.capacity as usize, ReferenceTableFull),

@@ -32,7 +32,7 @@ fn commit_payments(fixture: &mut Fixture, numbers: Range<u32>) -> Vec<Outcome> {
     fixture.commit_requests(&requests).entries.iter().map(|entry| entry.outcome).collect()
 }
 
-fn list_held_numbers(ledger: &Ledger, end: u32) -> Vec<u32> {
+fn list_retained_numbers(ledger: &Ledger, end: u32) -> Vec<u32> {
     let is_held =
         |number: &u32| ledger.find_reference(0, &number.to_string().parse().unwrap()).is_some();
     (0..end).filter(is_held).collect()
@@ -76,7 +76,7 @@ fn a_rejection_leaves_the_reference_free_and_a_repeat_needs_no_funds() {
 }
 
 #[test]
-fn a_reference_is_held_for_seven_days_by_default() {
+fn a_reference_is_retained_for_seven_days_by_default() {
     let mut fixture = Fixture::new();
     assert_eq!(run_payment(&mut fixture, 0, "A", 1), Outcome::Settled);
     fixture.time += 7 * 86_400 * SECOND - 1;
@@ -111,7 +111,7 @@ fn lower_limits_forget_no_reference_early() {
     assert_eq!(fixture.run_consortium_action(action), Outcome::Applied);
     fixture.time += WINDOW - SECOND;
     assert_eq!(commit_payments(&mut fixture, 2..3), [TABLE_FULL]);
-    assert_eq!(list_held_numbers(&fixture.ledger, 3), [0, 1]);
+    assert_eq!(list_retained_numbers(&fixture.ledger, 3), [0, 1]);
 }
 
 #[test]
@@ -129,8 +129,8 @@ fn a_rollback_across_a_page_boundary_leaves_no_trace() {
     assert!(snapshot.encode_chunks().map(|chunk| chunk.bytes).eq(chunks.clone()));
     fixture.ledger.roll_back();
     assert!(encode_ledger(&fixture.ledger) == chunks);
-    let held_numbers = list_held_numbers(&fixture.ledger, PAGE_LENGTH + 10);
-    assert!(held_numbers.into_iter().eq(0..PAGE_LENGTH - 10));
+    let retained_numbers = list_retained_numbers(&fixture.ledger, PAGE_LENGTH + 10);
+    assert!(retained_numbers.into_iter().eq(0..PAGE_LENGTH - 10));
 }
 
 #[test]
@@ -144,8 +144,8 @@ fn snapshots_share_full_pages_and_do_not_depend_on_restores_or_pruning() {
             fixture.time += WINDOW * 2 / 5;
             let outcomes = commit_payments(fixture, end - step_length..end);
             assert!(outcomes.iter().all(|outcome| *outcome == Outcome::Settled));
-            let held_numbers = list_held_numbers(&fixture.ledger, end);
-            assert!(held_numbers.into_iter().eq(step.saturating_sub(2) * step_length..end));
+            let retained_numbers = list_retained_numbers(&fixture.ledger, end);
+            assert!(retained_numbers.into_iter().eq(step.saturating_sub(2) * step_length..end));
         }
         let chunks = encode_ledger(&fixtures[0].ledger);
         assert!(chunks == encode_ledger(&fixtures[1].ledger), "step {step}");
@@ -159,7 +159,7 @@ fn snapshots_share_full_pages_and_do_not_depend_on_restores_or_pruning() {
 }
 
 #[test]
-fn a_reference_that_is_reused_before_its_old_record_is_pruned_is_held() {
+fn a_reference_that_is_reused_before_its_old_record_is_pruned_is_retained() {
     let mut fixture = Fixture::with_reference_limits(WINDOW, PAGE_LENGTH);
     commit_payments(&mut fixture, 0..PAGE_LENGTH);
     fixture.time += WINDOW + 1;
@@ -167,7 +167,7 @@ fn a_reference_that_is_reused_before_its_old_record_is_pruned_is_held() {
     for _ in 0..PAGE_LENGTH / 1_000 + 1 {
         fixture.commit_requests(&[]);
     }
-    assert_eq!(list_held_numbers(&fixture.ledger, PAGE_LENGTH), [PAGE_LENGTH - 1]);
+    assert_eq!(list_retained_numbers(&fixture.ledger, PAGE_LENGTH), [PAGE_LENGTH - 1]);
 }
 
 #[test]

@@ -114,8 +114,8 @@ impl Mempool {
         }
         if is_relayed {
             // The batch is about to be stored, so these checks happen once.
-            let rivals = lane.list_rival_headers(context.now, batch, None);
-            lane.report_fork(context, &batch.header, rivals);
+            let conflicting_headers = lane.list_conflicting_headers(context.now, batch, None);
+            lane.report_fork(context, &batch.header, conflicting_headers);
             self.fetcher.record_delivery(context, from, batch);
         }
         lane.insert_batch(context, batch.clone());
@@ -128,15 +128,15 @@ impl Mempool {
     fn check_owners_fork(&mut self, batch: &Batch) -> bool {
         let (context, lane) = (&mut self.context, &mut self.lanes[usize::from(batch.id.lane)]);
         let executed_batch = self.executed_batches.find_at_position(&batch.id);
-        let rivals = lane.list_rival_headers(context.now, batch, executed_batch);
-        if rivals.is_empty() {
+        let conflicting_headers = lane.list_conflicting_headers(context.now, batch, executed_batch);
+        if conflicting_headers.is_empty() {
             return true;
         }
-        let cost = compute_cost(1 + rivals.len(), FORK_CHECKS_PER_S);
+        let cost = compute_cost(1 + conflicting_headers.len(), FORK_CHECKS_PER_S);
         let is_signed = self.quotas[usize::from(batch.id.lane)].forks.admit_cost(context.now, cost)
             && context.keyring.committee.verify_signed(&batch.header);
         if is_signed {
-            lane.report_fork(context, &batch.header, rivals);
+            lane.report_fork(context, &batch.header, conflicting_headers);
         }
         is_signed
     }

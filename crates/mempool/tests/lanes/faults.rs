@@ -211,7 +211,7 @@ fn dropped_forwards_are_taken_back_and_their_targets_barred() {
 }
 
 #[test]
-fn flood_is_held_to_rate_and_memory_limits() {
+fn flood_stays_within_rate_and_memory_limits() {
     let mut cluster = create_small_cluster(20 * MILLISECOND);
     cluster.replicas[5..].iter_mut().for_each(|replica| replica.is_up = false);
     cluster.set_load(1_000, 20);
@@ -224,12 +224,12 @@ fn flood_is_held_to_rate_and_memory_limits() {
         let orphan =
             sign_batch(&cluster, 5, Tip { position: 1_000 + step, digest }, requests.clone());
         send_batches(&mut cluster, &[valid, orphan], &[0, 1, 2, 3, 4]);
-        let junk_ids = (0..70).map(|index| BatchId {
+        let unknown_ids = (0..70).map(|index| BatchId {
             lane: index % 8,
             position: u64::MAX >> (index % 64),
             digest,
         });
-        send_byzantine_acks(&mut cluster, junk_ids.collect());
+        send_byzantine_acks(&mut cluster, unknown_ids.collect());
         cluster.run_for(10 * MILLISECOND);
     }
     // The Byzantine replicas sent 100 MB, and lane 6 offered 10,000 requests a second against a limit of 1,500.

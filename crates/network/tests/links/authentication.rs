@@ -65,9 +65,9 @@ fn links_follow_a_new_key_and_address_on_every_transport() {
         successor.peers[1].address = successor.listen_address.to_string();
         replicas[0].network.set_peers(&successor.peers);
 
-        let thief = replicas.pop().unwrap();
-        wait_until(|| !thief.get_link(0).connected && !replicas[0].get_link(1).connected);
-        thief.send(&[0], Priority::Control, &create_messages([7]));
+        let attacker = replicas.pop().unwrap();
+        wait_until(|| !attacker.get_link(0).connected && !replicas[0].get_link(1).connected);
+        attacker.send(&[0], Priority::Control, &create_messages([7]));
         // Only TCP needs a dialer at each end.
         if transport != Transport::Tcp {
             successor.peers[0].address = UNRESOLVED_ADDRESS.into();

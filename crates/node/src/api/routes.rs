@@ -241,7 +241,7 @@ impl Call {
             ApiError(StatusCode::SERVICE_UNAVAILABLE, message.into())
         })?;
         match &mut self.permit {
-            Some(held) => held.merge(permit),
+            Some(acquired) => acquired.merge(permit),
             None => self.permit = Some(permit),
         }
         Ok(())

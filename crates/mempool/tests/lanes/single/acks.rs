@@ -143,7 +143,7 @@ fn closed_lane_is_not_acked_and_resumes_in_its_next_incarnation() {
 fn child_of_an_invalid_fork_is_acked_only_after_the_block_that_replaces_the_fork_is_synced() {
     for is_child_synced in [true, false] {
         let mut fixture = Fixture::new(MempoolConfig::default());
-        let (rival, invalid) =
+        let (fork, invalid) =
             (fixture.create_batch(1, Tip::default()), fixture.create_batch(1, Tip::default()));
         let child = fixture.create_batch(1, invalid.id.get_tip());
         for batch in [&invalid, &child] {
@@ -155,7 +155,7 @@ fn child_of_an_invalid_fork_is_acked_only_after_the_block_that_replaces_the_fork
         if is_child_synced {
             fixture.mempool.handle_batch_synced(fixture.now, child.id);
         }
-        fixture.advance_lane(1, rival.id.get_tip(), false);
+        fixture.advance_lane(1, fork.id.get_tip(), false);
         if !is_child_synced {
             fixture.mempool.handle_batch_synced(fixture.now, child.id);
         }

@@ -34,10 +34,10 @@ pub(super) fn select_boundary(
         *holder_counts.entry(tip).or_default() += 1;
     }
     let find_highest = |extra_holder_count: usize| {
-        let held = (holder_counts.iter())
+        let logged_tips = (holder_counts.iter())
             .filter(|&(_, count)| count + extra_holder_count > fault_bound)
             .map(|(tip, _)| *tip);
-        held.chain(claims.iter().map(|claim| claim.certified)).max()
+        logged_tips.chain(claims.iter().map(|claim| claim.certified)).max()
     };
     let boundary = find_highest(absent_members.len())?;
     (missing_count <= fault_bound && find_highest(missing_count) == Some(boundary))
