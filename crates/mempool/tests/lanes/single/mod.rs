@@ -2,6 +2,7 @@
 
 mod acks;
 mod fetches;
+mod keys;
 mod production;
 mod proposals;
 
