@@ -13,9 +13,6 @@ use crate::send_window::SendWindow;
 const AVOIDANCE_FACTOR: u64 = 4;
 /// The lag that moves a peer behind as many others as a batch has holders, so that it holds no lane.
 const EXCLUDING_LAG: Micros = 3 * MILLISECOND;
-/// The lag that is ignored for a current holder. It is ignored only in part for other peers,
-/// because a new holder acks late.
-const HOLDER_LAG_TOLERANCE: Micros = MILLISECOND;
 /// Is added for a peer that accepts no forwards. That is usually a large bank's replica, whose
 /// queues delay its many terminals before they delay its acks.
 const BUSY_LAG: Micros = 8 * MILLISECOND;
@@ -43,11 +40,7 @@ fn demote_lagging_peers(
     peers: impl Iterator<Item = ReplicaId>,
 ) -> impl Iterator<Item = ReplicaId> {
     let lag_per_rank = EXCLUDING_LAG / context.keyring.committee.get_holder_count() as Micros;
-    let compute_score = |(rank, peer)| {
-        let is_holder = context.holders.is_some_and(|holders| holders.contains(peer));
-        let tolerance = HOLDER_LAG_TOLERANCE / if is_holder { 1 } else { 4 };
-        (rank * lag_per_rank + lags.get_lag(peer).saturating_sub(tolerance), peer)
-    };
+    let compute_score = |(rank, peer)| (rank * lag_per_rank + lags.get_lag(peer), peer);
     let mut scores: Vec<(Micros, _)> = (0..).zip(peers).map(compute_score).collect();
     scores.sort_unstable();
     scores.into_iter().map(|(_, peer)| peer)
@@ -86,6 +79,8 @@ impl HolderSelector {
             .map(|peer| (peer, compute_age(peer)))
             .collect();
         self.lags.record_ages(&ages);
+        // A new holder acks late, as it cannot verify the parent. Several would use up the spares.
+        self.lags.publish_largest_change(context.now, context.timing.get_holder_timeout(0));
     }
 
     /// Notes that `peers` are late. `has_delayed_lane` means that a batch stayed not weakly certified.
