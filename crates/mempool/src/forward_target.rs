@@ -26,6 +26,8 @@ pub struct ForwardTarget {
     unanswered_since: Option<Micros>,
     /// Whether the epoch orders this lane a round trip later than the active ones.
     pub is_inactive: bool,
+    /// Whether the leader does the same, because the lane has made voters wait.
+    pub is_delayed: bool,
     /// How much longer forwards take to execute here than in the fastest lanes. What delays all
     /// lanes alike, such as a stall or a longer round trip, does not change it.
     lag: Micros,
@@ -71,7 +73,8 @@ impl ForwardTarget {
     pub fn compute_score(&self, context: &Context, median_load: u64, random: u8) -> Micros {
         let (now, timing) = (context.now, &context.timing);
         let status_delay = now.saturating_sub(self.status_at + 2 * timing.batch_interval);
-        let ordering_delay = if self.is_inactive { timing.round_trip } else { 0 };
+        let ordering_delay =
+            if self.is_inactive || self.is_delayed { timing.round_trip } else { 0 };
         let queueing_delay = if self.status.is_queueing { QUEUEING_LAG } else { 0 };
         let load = self.get_load(now) * (896 + u64::from(random)) / 1_024;
         let excess = load.saturating_sub(median_load + median_load / 4);

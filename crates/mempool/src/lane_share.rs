@@ -35,7 +35,7 @@ pub enum LaneState {
     Queueing,
     /// Few other lanes queue, so the share falls further.
     Slow,
-    /// The epoch orders the lane a round trip late, which is slower than a forward.
+    /// The lane is ordered a round trip late, which is slower than a forward.
     Inactive,
 }
 

@@ -270,6 +270,7 @@ impl Mempool {
     fn run_maintenance(&mut self) {
         let now = self.context.now;
         self.maintenance_at = now + MAINTENANCE_INTERVAL;
+        self.router.set_delayed_lanes(&self.context, self.list_delayed_lanes());
         self.router.update_share(&mut self.context);
         self.sender.measure_peer_lags(&self.context, self.router.list_busy_peers(&self.context));
         self.select_holders();

@@ -30,6 +30,7 @@ pub struct Router {
     forwarder: Forwarder,
     forward_quotas: Vec<RateLimiter>,
     is_own_lane_inactive: bool,
+    is_own_lane_delayed: bool,
     is_lagging: bool,
     /// Whether only citations order the own lane, which takes one delay more than a forward.
     needs_citations: bool,
@@ -51,6 +52,7 @@ impl Router {
             forwarder: Forwarder::new(replica_count),
             forward_quotas: vec![RateLimiter::new(QUOTA_BURST); replica_count],
             is_own_lane_inactive: false,
+            is_own_lane_delayed: false,
             is_lagging: false,
             needs_citations: false,
             high_load_until: 0,
@@ -134,6 +136,16 @@ impl Router {
         }
     }
 
+    /// Sets the lanes that the leader orders a round trip late. Requests avoid them while they are few.
+    pub fn set_delayed_lanes(&mut self, context: &Context, lanes: ReplicaSet) {
+        let is_avoided =
+            |lane| lanes.contains(lane) && lanes.get_count() <= context.get_replica_count() / 4;
+        self.is_own_lane_delayed = is_avoided(context.keyring.own_id);
+        for peer in context.keyring.get_peers() {
+            self.forwarder.get_target_mut(peer).is_delayed = is_avoided(peer);
+        }
+    }
+
     pub fn record_status(&mut self, now: Micros, peer: ReplicaId, status: LaneStatus) {
         self.forwarder.get_target_mut(peer).record_status(now, status);
     }
@@ -188,7 +200,7 @@ impl Router {
         }
         let is_alone = self.forwarder.count_queueing_lanes() < context.get_replica_count() / 4;
         let state = match self.window.is_queueing(context) {
-            _ if self.is_own_lane_inactive => LaneState::Inactive,
+            _ if self.is_own_lane_inactive || self.is_own_lane_delayed => LaneState::Inactive,
             true if is_alone => LaneState::Slow,
             false if context.environment.egress_permille < FULL_EGRESS_PERMILLE => {
                 LaneState::Normal

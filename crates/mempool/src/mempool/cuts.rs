@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Availability, Batch, BatchId, Cut, MILLISECOND, Micros, Observation, Tip, TipMode,
+    Availability, Batch, BatchId, Cut, MILLISECOND, Micros, Observation, ReplicaSet, Tip, TipMode,
     get_incarnation,
 };
 
@@ -21,11 +21,15 @@ impl Mempool {
     pub fn get_proposal_tips(&mut self, now: Micros, mode: TipMode) -> Vec<Tip> {
         self.context.set_time(now);
         let now = self.context.now;
+        let holds_most_lanes =
+            self.context.get_verifying_leader().is_some() || self.holds_most_lanes();
         let choose_tip = |lane: &Lane| {
             let certified = now
                 .checked_sub(self.get_lane_delay(lane))
                 .and_then(|time| lane.ordering.find_certified_tip(time));
-            let optimistic = self.find_optimistic_tip(lane).filter(|_| mode == TipMode::Optimistic);
+            let optimistic = self
+                .find_optimistic_tip(lane, holds_most_lanes)
+                .filter(|_| mode == TipMode::Optimistic);
             // At equal positions the certified fork wins.
             let highest = optimistic.into_iter().chain(certified).max_by_key(|tip| tip.position);
             highest.filter(|&tip| lane.is_pending(tip) && !lane.is_closed).unwrap_or_default()
@@ -33,7 +37,33 @@ impl Mempool {
         self.lanes.iter().map(choose_tip).collect()
     }
 
-    fn find_optimistic_tip(&self, lane: &Lane) -> Option<Tip> {
+    /// Returns whether the owners have made this replica a holder because it leads. Its own load
+    /// cannot tell, since holding their lanes raises it.
+    fn holds_most_lanes(&self) -> bool {
+        let keyring = &self.context.keyring;
+        let partial_headers =
+            self.lanes.iter().filter_map(|lane| lane.latest_header.as_ref()?.value.partial);
+        let compact_count = partial_headers
+            .clone()
+            .filter(|header| !header.holders.contains(keyring.own_id))
+            .count();
+        let non_holder_count = self.lanes.len() - keyring.committee.get_holder_count();
+        // The limit is two thirds of an ordinary member's share of compact lanes.
+        self.context.has_optimistic_leader
+            && 3 * compact_count * self.lanes.len()
+                <= 2 * partial_headers.count() * non_holder_count
+    }
+
+    /// Lists the lanes whose tips an optimistic leader proposes only once they are certified.
+    pub(super) fn list_delayed_lanes(&self) -> ReplicaSet {
+        let lanes = self.lanes.iter().filter(|lane| {
+            self.context.has_optimistic_leader
+                && lane.ordering.find_optimistic_tip(self.context.now).is_none()
+        });
+        lanes.map(|lane| lane.owner).collect()
+    }
+
+    fn find_optimistic_tip(&self, lane: &Lane, holds_most_lanes: bool) -> Option<Tip> {
         // Voters would wait in the lane's queue, fetch second copies, and time out on the leader.
         if self.router.is_lane_queueing(&self.context, lane.owner) {
             return None;
@@ -46,10 +76,7 @@ impl Mempool {
             return None;
         }
         // Voters with the compact form would wait for the slowest lane's holders.
-        let acked = match self.context.get_verifying_leader() {
-            Some(_) => acked,
-            None => lane.find_votable_ancestor(acked),
-        };
+        let acked = if holds_most_lanes { acked } else { lane.find_votable_ancestor(acked) };
         if lane.owner != self.context.keyring.own_id {
             return Some(acked);
         }

@@ -79,6 +79,7 @@ pub struct Replica {
     pub queued_sender: Option<ReplicaId>,
     /// Added to the delay of each forward on its way here.
     pub forward_delay: Micros,
+    pub egress_permille: u16,
     executing_until: Micros,
     is_refusing: bool,
 }
@@ -148,6 +149,7 @@ impl Cluster {
                 batch_queue_delay: 0,
                 queued_sender: None,
                 forward_delay: 0,
+                egress_permille: 0,
                 executing_until: 0,
                 is_refusing: false,
             }
@@ -281,8 +283,12 @@ impl Cluster {
         for (id, replica) in self.replicas.iter_mut().enumerate() {
             let mut links = vec![link; replica.executed.len()];
             links[id].round_trip_us = 0;
-            let environment =
-                Environment { links, sync_us: SYNC_DURATION, ..Environment::default() };
+            let environment = Environment {
+                links,
+                sync_us: SYNC_DURATION,
+                egress_permille: replica.egress_permille,
+                ..Environment::default()
+            };
             replica.mempool.set_environment(&environment);
             replica.mempool.set_configuration(&configuration);
         }

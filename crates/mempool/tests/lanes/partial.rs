@@ -140,6 +140,35 @@ fn replica_of_a_large_bank_holds_no_other_lane() {
 }
 
 #[test]
+fn leader_proposes_what_it_has_verified_although_that_loads_its_links() {
+    let mut cluster = create_cluster(Replication::Partial, TipMode::Optimistic);
+    run_load(&mut cluster, SECOND / 4);
+    let expected_latency = cluster.results.compute_percentile(50);
+    cluster.replicas[0].egress_permille = 800;
+    cluster.run_for(2 * SECOND);
+    run_load(&mut cluster, SECOND / 4);
+    assert!(cluster.results.compute_percentile(50) <= expected_latency + 2 * MILLISECOND);
+}
+
+#[test]
+fn owner_forwards_its_requests_while_optimism_about_its_lane_is_withdrawn() {
+    let mut cluster = create_cluster(Replication::Partial, TipMode::Optimistic);
+    cluster.replicas[5].rate = 5 * BANK_RATE;
+    cluster.drop_rule =
+        Box::new(|from, to, packet| from == 5 && to != 0 && matches!(packet, Packet::Batch(_)));
+    cluster.run_for(200 * MILLISECOND);
+    cluster.drop_rule = Box::new(|_, _, _| false);
+    let [delayed_count, recovered_count] = [SECOND / 4, 2 * SECOND].map(|duration| {
+        cluster.run_for(duration);
+        cluster.replicas[5].counters = Counters::default();
+        cluster.run_for(SECOND / 4);
+        cluster.replicas[5].counters.forwarded_requests
+    });
+    assert!(delayed_count > 200 && recovered_count == 0, "{delayed_count} {recovered_count}");
+    cluster.assert_drains_within(SECOND);
+}
+
+#[test]
 fn crash_of_ten_holders_costs_one_hedge_and_the_rest_share_their_load() {
     let mut cluster = create_cluster(Replication::Partial, TipMode::Optimistic);
     // The links still count as connected, so only the missing acks reveal the crash.
