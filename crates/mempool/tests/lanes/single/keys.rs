@@ -37,6 +37,8 @@ fn retired_key_cannot_occupy_the_first_position_of_the_new_key() {
         let start = Tip { position: 1 << SEQUENCE_BITS, ..Tip::default() };
         for _ in 0..earlier_fork_count {
             let forged = fixture.create_batch(1, start);
+            // Only a proposal makes a replica store a batch so far ahead.
+            assert!(!fixture.can_vote(&create_cut(forged.id)));
             assert_eq!(fixture.store_batch(&forged).acked, []);
         }
         let keyring = replace_key(&mut fixture, start);
