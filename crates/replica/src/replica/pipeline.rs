@@ -78,14 +78,15 @@ impl Replica {
             return Some(executed);
         }
         let is_disk_ready = self.context.get_unsynced_count() < MAX_UNSYNCED_RECORDS;
-        let downloaded = self
-            .downloader
-            .get_block_mut(height)
-            .filter(|block| is_disk_ready && block.is_complete())?;
+        let downloaded = self.downloader.get_block_mut(height).filter(|_| is_disk_ready)?;
+        let cut = Arc::new(downloaded.metadata.cut.clone());
+        if !downloaded.is_complete() {
+            // The mempool fetches recent batches too, and replaces a silent source much sooner.
+            return if self.is_behind { None } else { self.execute_cut(cut) };
+        }
         downloaded
             .list_batches()
             .for_each(|batch| self.mempool.insert_certified_batch(batch.clone()));
-        let cut = Arc::new(downloaded.metadata.cut.clone());
         let executed = self.execute_cut(cut);
         if executed.is_none() {
             self.downloader.get_block_mut(height)?.require_all_batches();
