@@ -54,3 +54,11 @@ At a45576a, 13 of 51,772 seeds failed. We had attributed most to the unsolved ca
 
 Lowering the terminal's limit on overtaking from 8 s to 2 or 4 s was simpler, but raised the duplicates in the test of a 7 s stall to
 1,136 and 820. Hedging every request after 4 s caused 2,162 retries in a stall with 10,000 requests.
+
+At c21bedb, 8 of 65,301 seeds failed. Four concerned key changes, and these the rest:
+
+| Cause | Change |
+|---|---|
+| A replica that was behind asked a Byzantine peer for a block's batches and waited 0.7 s, although its mempool had them meanwhile (two seeds) | A recent block executes as soon as the mempool has its batches |
+| The next epoch's leader timed out while the previous epoch still repeated 200 slots of a Byzantine leader | Once a leader has proposed, its timers wait for the previous epoch's end |
+| Byzantine collectors let a majority start each epoch late, and those replicas counted their own buffering as the leader's delay | A proposal's delay ends at its arrival |

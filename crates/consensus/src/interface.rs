@@ -66,6 +66,11 @@ pub trait Host {
     fn get_silence(&self, peer: ReplicaId) -> Micros;
     /// Returns whether this replica saw `member` lose a view in the previous epoch.
     fn was_deposed(&self, member: ReplicaId) -> bool;
+
+    /// Returns whether the previous epoch's last block has yet to execute.
+    fn is_previous_epoch_open(&self) -> bool {
+        false
+    }
     /// Returns the cut to propose now, if any. The instance calls this on each poll in which it
     /// may propose. The host paces the cuts and sets the timer for the next one.
     fn create_cut(&mut self) -> Option<Cut>;

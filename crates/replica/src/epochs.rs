@@ -72,7 +72,8 @@ impl Instance {
 
 #[derive(Default)]
 struct EarlyMessages {
-    messages: VecDeque<(Epoch, Message, usize)>,
+    /// Each with its arrival time and its size.
+    messages: VecDeque<(Epoch, Message, Micros, usize)>,
     byte_count: usize,
 }
 
@@ -91,6 +92,8 @@ pub(crate) struct Epochs {
     /// The leaders that lost a view in each live epoch, and in the one before.
     deposed_leaders: BTreeMap<Epoch, BTreeSet<ReplicaId>>,
     early_messages: BTreeMap<ReplicaId, EarlyMessages>,
+    /// How long the current message has waited for its epoch. That delay is not its leader's.
+    buffered_us: Micros,
 }
 
 impl Epochs {
@@ -107,6 +110,7 @@ impl Epochs {
             requests_executed_at: None,
             deposed_leaders: BTreeMap::new(),
             early_messages: BTreeMap::new(),
+            buffered_us: 0,
         };
         epochs.skip_to_boundary(0, state);
         epochs
@@ -180,10 +184,12 @@ impl Epochs {
         }
         if has_started {
             for (from, early) in std::mem::take(&mut self.early_messages) {
-                for (epoch, message, _) in early.messages {
+                for (epoch, message, received_at, _) in early.messages {
+                    self.buffered_us = context.now - received_at;
                     self.handle_message(context, mempool, from, epoch, message);
                 }
             }
+            self.buffered_us = 0;
         }
     }
 
@@ -255,7 +261,7 @@ impl Epochs {
         } else if epoch >= self.latest_epoch {
             let early = self.early_messages.entry(from).or_default();
             let byte_count = borsh::object_length(&message).unwrap_or(0) + EARLY_MESSAGE_OVERHEAD;
-            early.messages.push_back((epoch, message, byte_count));
+            early.messages.push_back((epoch, message, context.now, byte_count));
             early.byte_count += byte_count;
             while early.byte_count > EARLY_BYTE_LIMIT
                 && let Some((.., byte_count)) = early.messages.pop_front()
@@ -373,10 +379,9 @@ impl Epochs {
         call: impl FnOnce(&mut dyn Protocol, &mut dyn Host),
     ) {
         let previous = epoch.checked_sub(1).and_then(|epoch| self.instances.get(&epoch));
-        let is_taking_over = previous.is_some_and(|previous| {
-            previous.slots.is_open(previous.slots.get_last_slot())
-                && previous.get_leader() != context.keyring.own_id
-        });
+        let previous_leader = previous
+            .filter(|previous| previous.slots.is_open(previous.slots.get_last_slot()))
+            .map(Instance::get_leader);
         let Some(Instance {
             protocol: Some(protocol),
             configuration,
@@ -398,7 +403,7 @@ impl Epochs {
             configuration,
             pacer,
             is_closing,
-            is_taking_over,
+            previous_leader,
             closing_since: *closing_since,
             started_at: *started_at,
             first_slot: *first_slot,
@@ -451,7 +456,7 @@ impl Epochs {
                     mempool.has_unproposed_payload(&cut.tips),
                 );
                 instance.slots.add_proposal(slot, cut);
-                self.record_proposals(context.now, mempool);
+                self.record_proposals(context.now - self.buffered_us, mempool);
             }
             Output::Speculate { slot, cut } if instance.slots.is_open(slot) => {
                 instance.slots.add_speculation(slot, cut);

@@ -87,8 +87,8 @@ pub(crate) struct InstanceHost<'a> {
     pub deposed_leaders: Option<&'a BTreeSet<ReplicaId>>,
     /// Whether the next epoch is decided, so that this instance only has to end.
     pub is_closing: bool,
-    /// Whether another member still leads the previous epoch. Its cuts may never execute.
-    pub is_taking_over: bool,
+    /// The leader of the previous epoch, until that has ended. Its cuts may never execute.
+    pub previous_leader: Option<ReplicaId>,
     /// When the next epoch was decided, until the closing cut commits.
     pub closing_since: Option<Micros>,
     pub outputs: Vec<Output>,
@@ -135,6 +135,10 @@ impl Host for InstanceHost<'_> {
         self.deposed_leaders.is_some_and(|leaders| leaders.contains(&member))
     }
 
+    fn is_previous_epoch_open(&self) -> bool {
+        self.previous_leader.is_some()
+    }
+
     fn create_cut(&mut self) -> Option<Cut> {
         let now = self.context.now;
         // The next epoch's blocks wait for the closing cut, so it is not paced.
@@ -144,7 +148,7 @@ impl Host for InstanceHost<'_> {
         }
         let tips = self.mempool.get_proposal_tips(now, self.configuration.tip_mode);
         let is_needed = self.is_closing
-            || self.is_taking_over
+            || self.previous_leader.is_some_and(|leader| leader != self.context.keyring.own_id)
             || self.pacer.missing_successor_count > 0
             || self.mempool.has_unproposed_payload(&tips);
         if !is_needed && !self.pacer.wait_for_idle_interval(now) {

@@ -35,13 +35,16 @@ impl StableLeader {
         if self.context.committed_slot >= self.get_last_proposable_slot() {
             return self.pacemaker.suspend_timers(now);
         }
+        // No block of this epoch can execute yet, and its voters may still be busy with the previous one.
+        if host.is_previous_epoch_open() && self.has_proposed() {
+            self.pacemaker.suspend_timers(now);
+        }
         let is_slow = self.check_rounds(host)
             || (self.is_proposal_expected()
                 && self.rules.monitor_leader(&self.context, host, &self.pacemaker));
         let (timeouts, leader) = (&self.context.timeouts, self.get_leader());
         let tip_age = self.pacemaker.measure_wait(now, host.get_oldest_uncommitted_at());
-        let has_proposed = self.active_view.as_ref().is_some_and(|view| view.proposed_slot > 0);
-        let progress_timeout = match has_proposed || self.get_view() == 0 {
+        let progress_timeout = match self.has_proposed() || self.get_view() == 0 {
             true => timeouts.get_progress_timeout(),
             false => timeouts.get_takeover_timeout(),
         };
@@ -53,6 +56,10 @@ impl StableLeader {
         {
             self.suspect_leader(host);
         }
+    }
+
+    fn has_proposed(&self) -> bool {
+        self.active_view.as_ref().is_some_and(|view| view.proposed_slot > 0)
     }
 
     /// Returns whether the leader has begun to propose and has slots left. Faulty members can delay

@@ -149,11 +149,11 @@ impl Mempool {
         })
     }
 
-    /// Notes an accepted proposal.
-    pub fn record_proposed(&mut self, now: Micros, cut: &Cut) {
-        self.context.set_time(now);
+    /// Records an accepted proposal.
+    pub fn record_proposed(&mut self, received_at: Micros, cut: &Cut) {
+        self.context.set_time(received_at);
         for (lane, &tip) in self.lanes.iter_mut().zip(&cut.tips) {
-            if let Some(delay_us) = lane.record_proposal(self.context.now, tip) {
+            if let Some(delay_us) = lane.record_proposal(received_at, tip) {
                 let observation = Observation::LaneDelay { lane: lane.owner, delay_us };
                 self.context.outputs.push(Output::Observation(observation));
             }
