@@ -94,6 +94,11 @@ fn run_variant(
         };
     let mut plan = create_rotation(end);
     kinds.into_iter().for_each(|kind| add_disruption(&mut plan, start..end, kind));
+    if boundary_fault == BoundaryFault::ViewChange && pair.0 == ProtocolKind::HotStuff2 {
+        // Its status messages repeat the votes, so a view fails only if the next block is lost too.
+        let kind = create_partition(&everyone, &everyone, Traffic::Proposals);
+        add_disruption(&mut plan, start + 1..end, kind);
+    }
     let outcome = run_checked(&plan);
     let name = format!("{pair:?} with {boundary_fault:?} at the {boundary:?}");
     assert_eq!(outcome.proposals[&(epoch, slot)], proposal, "the fault missed its block: {name}");
