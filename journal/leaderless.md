@@ -39,7 +39,7 @@ Simulator, `scenarios/leaderless.toml`, n = 31, p50 / p99 in ms:
 
 With the slow member, p99 by second is 313, 155 and 118: the stall, the fall-back, and the epoch without that lane. Its bank has under 1% of the requests.
 
-On separate hosts ([figures](../docs/leaderless.md#measurements)) the saving at 200 ms is 92 ms at the median and 84 to 96 ms at p99. At 50 ms p99 gains
+On separate hosts the saving at 200 ms is 92 ms at the median and 84 to 96 ms at p99. At 50 ms p99 gains
 nothing, and at 5 ms the median is 10 ms worse. The first guess was that the schedules drift apart. A log of 227 rounds at 200 ms
 refutes it. Times are in ms after the median member's schedule:
 
@@ -54,7 +54,7 @@ refutes it. Times are in ms after the median member's schedule:
 
 The last lane costs 18 ms, mostly after it has sealed. In 69% of the cases it was one host, which lost a quarter of its CPU to other tenants. The last vote costs
 `zyzzyva` the same. An earlier run at 6,000/s, before lanes were dropped and with the old forwarder, saved only 41 ms at p99.
-Not tried: letting a slow member seal its rounds early, which would charge the wait to its own requests.
+[Late lanes](late-lanes.md) continues from here.
 
 ## What went wrong
 
