@@ -44,7 +44,7 @@ are overwritten in turn. A copy-on-write file system may refuse that too; only t
 In one run of four replicas on 300 MB, one stopped with 42 MB free. The likely cause was the
 preallocation of a 64 MiB segment, which takes all free space before it fails. It now stays out of the reserve.
 
-The ignored full-disk test had stopped passing: a shared helper had set its reserve to 0. It now mounts
+The ignored full-disk test had stopped passing: a shared test fixture had set its reserve to 0. It now mounts
 its own tmpfs in a user namespace, and runs with the other tests.
 
 ## Whose directory it is

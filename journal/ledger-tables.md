@@ -33,3 +33,16 @@ The goal is missed. The estimate had counted three cache misses; a transfer touc
 id index, two balances with their directories and reference counts). With 31,000 accounts the second version still took 0.71 µs, so
 the balances are not the main cost. At 60,000 requests a second execution takes under 5% of the core thread, so the work stopped
 there. Huge pages were not tried.
+
+## The whole benchmark at ac4e780
+
+`cargo run --release -p wulan-ledger --example ledger_benchmark`: 31 banks, 40,000 terminals, 1,000,000 accounts sampled uniformly,
+250,000 transfers a second of ledger time, 8.75 million ids in the table. One core of a busy 32-core AMD EPYC virtual machine.
+
+| Step | Time |
+|---|---|
+| Execute and commit a transfer | 0.72 to 0.79 µs |
+| A block of 2,500 transfers, median and p99 | 1.7 to 1.8 ms, 3.4 to 4.7 ms |
+| Create a snapshot, on the core thread | under 0.2 ms |
+| Encode its 369 MB, on a background thread | 0.4 to 1.0 s |
+| Restore it | 1.8 to 2.0 s |

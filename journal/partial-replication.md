@@ -2,7 +2,7 @@
 
 Unless a line says otherwise, figures are p50 / p99 in ms from single runs of 6 to 20 s a phase, on 31 six-core virtual
 machines with emulated delay, 40,000 terminals and 1 KB requests. Two runs of one build differ by 20% or more at p99, and
-other changes were merged between the sessions, so only large differences mean anything.
+other changes were merged between the runs, so only large differences mean anything.
 
 ## Problem
 

@@ -59,3 +59,22 @@ of one per batch. They were not timed separately.
   the next vote, so a certificate now stays in memory until the next group.
 - Closing the lock file seemed to release the lock. A child between `fork` and `exec` shares it, which
   made three tests fail when others started processes. `Storage` now unlocks explicitly.
+
+## The whole benchmark at 494e4d5
+
+```sh
+cargo run --release -p wulan-storage --example benchmark -- --directory /dev/shm --rate 252000 --retention-bytes 500000000
+```
+
+It appends 3,000 batches, 100 blocks and 300 votes a second, open-loop, with a 16 MiB snapshot every
+3 s, then times queries and recovery. These figures are from a 32-core virtual machine that was
+busy with other work, so the tails are upper bounds.
+
+| Measurement | Result |
+|---|---|
+| CPU for each request, index included, tmpfs with retention | 1.4 to 1.8 µs at 60,000/s, 0.8 to 1.1 µs at 252,000/s |
+| The same on ext4 | 4.2 µs at 60,000/s, 1.3 µs at 150,000/s |
+| From due to durable on ext4 at 60,000/s | p50 0.9 ms, p99 7.3 ms |
+| Lookup with 10,000,000 transfers stored (tmpfs) | p99 1.5 ms |
+| Page of up to 1,000 rows, same history | at most 24 ms |
+| Page from ext4 with 1,500,000 transfers stored, not cached at first | at most 29 ms |
