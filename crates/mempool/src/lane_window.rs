@@ -7,7 +7,7 @@ use wulan_types::{MILLISECOND, Micros, NANOS_PER_MICRO, Nanos, RateLimiter, SECO
 
 use crate::config::{MIN_QUEUE_MEMORY, compute_batch_memory};
 use crate::context::Context;
-use crate::lane::{Lane, get_tip_range};
+use crate::lane::Lane;
 use crate::rate::{RateMeter, compute_median, update_average};
 
 /// The processing delay that the window permits, beyond two round trips.
@@ -131,11 +131,11 @@ impl LaneWindow {
         let delay = 2 * round_trip + timing.batch_interval + GROWTH_QUEUEING_DELAY;
         self.initial_window = ((context.limits.send_window as u64).saturating_mul(delay)
             / INITIAL_FILL_DURATION) as usize;
-        let certified =
-            lane.batches.range(get_tip_range(0, lane.ordering.get_certified_position()));
+        // With f members down, full certification would follow the slowest of the others.
+        let certified = lane.batches.values().filter(|pending| pending.is_weakly_certified);
         self.justified_memory = (self.certified_memory.get_rate(context.now) * delay / SECOND)
             as usize
-            + certified.map(|(_, pending)| compute_batch_memory(&pending.batch)).sum::<usize>();
+            + certified.map(|pending| compute_batch_memory(&pending.batch)).sum::<usize>();
     }
 
     /// Paces the lane at 1.25 windows for each latency. If all lanes refilled their windows at once,
