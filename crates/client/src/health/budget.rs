@@ -23,9 +23,12 @@ impl HedgeBudget {
         self.spent_token_count = self.spent_token_count.saturating_sub(1);
     }
 
-    pub fn claim_hedge(&mut self) -> bool {
-        let is_allowed = self.spent_token_count + HEDGE_COST <= MAX_TOKEN_COUNT;
-        self.spent_token_count += if is_allowed { HEDGE_COST } else { 0 };
+    /// A hedge to a replica that has redirected the terminal takes the whole budget. Thousands of
+    /// terminals would otherwise each send it a burst whenever the cluster slows down.
+    pub fn claim_hedge(&mut self, has_target_redirected: bool) -> bool {
+        let cost = if has_target_redirected { MAX_TOKEN_COUNT } else { HEDGE_COST };
+        let is_allowed = self.spent_token_count + cost <= MAX_TOKEN_COUNT;
+        self.spent_token_count += if is_allowed { cost } else { 0 };
         is_allowed
     }
 

@@ -29,7 +29,10 @@ pub(super) struct Router {
     cluster: Arc<Cluster>,
     /// The home replica, the standby, and the others in an order that differs between terminals.
     order: Vec<ReplicaId>,
+    /// Zero from the home replica's first receipt without a redirect.
     redirected_until: Micros,
+    /// Whether one request is testing if the home replica still redirects.
+    is_returning: bool,
     jitter: u8,
     pub(super) outputs: Vec<Output>,
 }
@@ -40,7 +43,14 @@ impl Router {
         order.sort_by_cached_key(|&replica| {
             (replica != home_replica).then(|| hash_value("failover", &(key, replica)))
         });
-        Self { cluster, order, redirected_until: 0, jitter: key.0[0], outputs: Vec::new() }
+        Self {
+            cluster,
+            order,
+            redirected_until: 0,
+            is_returning: false,
+            jitter: key.0[0],
+            outputs: Vec::new(),
+        }
     }
 
     fn get_home_replica(&self) -> ReplicaId {
@@ -86,6 +96,7 @@ impl Router {
         match notice {
             Notice::Redirect if replica == self.get_home_replica() => {
                 self.redirected_until = now + self.apply_jitter(REDIRECT_DURATION_RANGE);
+                self.is_returning = false;
             }
             Notice::Delayed => health.get_replica_mut(replica).record_delay_report(now),
             Notice::Redirect | Notice::HedgeDeclined => {}
@@ -144,6 +155,13 @@ impl Router {
             Routing::Fixed(replica) => replica,
             _ => self.select_entry_replica(now, health),
         };
+        // A congested port's next redirect may take a second, so the other requests stay away.
+        if replica == self.get_home_replica()
+            && submission.is_request()
+            && (1..=now).contains(&self.redirected_until)
+        {
+            (self.redirected_until, self.is_returning) = (now + REDIRECT_DURATION_RANGE.0, true);
+        }
         let can_probe = submission.routing == Routing::Entry
             && submission.is_request()
             && !health.overload.is_ongoing(now);
@@ -319,7 +337,9 @@ impl Router {
                 now >= submission.submitted_at
                     + self.get_hedge_delay(health, self.get_home_replica())
                     && !health.overload.is_ongoing(now)
-                    && health.budget.claim_hedge()
+                    && health.budget.claim_hedge(
+                        replica == self.get_home_replica() && now < self.redirected_until,
+                    )
             }
             _ => false,
         };
@@ -357,6 +377,9 @@ impl Router {
         replica: ReplicaId,
     ) {
         let Some(winner) = submission.find_attempt(replica) else { return };
+        if replica == self.get_home_replica() && std::mem::take(&mut self.is_returning) {
+            self.redirected_until = 0;
+        }
         // The caller chooses a replica to repeat a request, whose receipt may be stored already.
         if matches!(submission.routing, Routing::Fixed(_)) {
             return health.get_replica_mut(replica).record_receipt(now, winner.sent_at);

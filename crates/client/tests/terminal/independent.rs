@@ -162,6 +162,21 @@ fn redirect_moves_the_excess_without_copies_and_only_from_the_home_replica() {
 }
 
 #[test]
+fn redirected_terminals_do_not_rush_home_when_the_cluster_slows_down() {
+    let jump_at = 20 * SECOND;
+    let run = run_terminals(NORMAL_INTERVAL * 2 / 5, |elapsed, replica, _| {
+        let delay = if elapsed < jump_at { 0 } else { 600 * MILLISECOND };
+        match replica {
+            0 => React(NotifyAndAnswer(Notice::Redirect, MEDIAN_LATENCY + delay)),
+            _ => Queue(delay),
+        }
+    });
+    let count_from = |elapsed| run.trace.count_sends(FAULT_START + elapsed, 0);
+    let home_count = count_from(jump_at) - count_from(jump_at + 2 * SECOND);
+    assert!(home_count <= 150, "{home_count} copies of 750 requests");
+}
+
+#[test]
 fn latency_jump_causes_no_handshake_and_few_duplicates() {
     for delay in [100 * MILLISECOND, 200 * MILLISECOND, 450 * MILLISECOND, SECOND] {
         let run = run_terminals(NORMAL_INTERVAL, |_, _, _| Queue(delay));
