@@ -44,3 +44,33 @@ changed every second, and about a quarter of the egress was fetched copies. That
 In the simulator's tests, links and executors keep over 90% at both loads. Packet limits keep it at twice the
 capacity, but only 30 to 75% at five times, depending on the variant. Refused requests use the same interface. Overloaded verifiers recover
 slowly there, and have no test. Ten two-core hosts collapsed before the fix of the round trip, and were not measured again.
+
+## Overload at the terminals
+
+The collapse above had four causes.
+
+| Cause | Change | Evidence |
+|---|---|---|
+| The window starts at 12 MiB, and shrinks only after a late execution | Slow start. The runs below clocked it by full certification, and it now uses the weak one. | A fixed initial window failed a step from idle at 200 ms, so it is a rate. No view change at twice the capacity, against 13; other packet size. |
+| A late send window passed one probe for each queueing delay, whatever the batch | A batch younger than twice that delay is presumed queued; an older one is served | Second copies to a backlogged peer: 3 to 15% of its bytes before, none now |
+| `Busy` came after a request had waited a second, and throttled only if it ended the request | The queue's length predicts its delay; any `Busy` that shows an overload throttles | Second row below |
+| Terminals filled their sockets before any answer arrived | They defer a surge while earlier requests are late | On virtual time, 3,063 copies instead of 6,322. Third row below. |
+
+The load generator no longer signs a request that its client refuses. If the generator is late, the throttle is judged at the request's due time.
+Such a request still counts as offered and refused.
+
+The machines of [capacity.md](capacity.md), whose peak is 210,000 to 215,000/s. One run each. An overload lasts 7 or 8 s, between phases of 100,000/s.
+
+| Code | Offered/s | Saved/s in the first 3 s | Later | 2 to 5 s after the end | 5 to 7 s after |
+|---|---|---|---|---|---|
+| Replica changes only, 12 load hosts | 1,000,000 | 97,930 | 177,483 | 90% not saved | 88% not saved |
+| Also the throttle, 16 load hosts | 460,000 | 108,595 | 222,530 | p99 272 ms, 0.13% refused | |
+| | 1,150,000 | 16,286 | 190,179 | 14% not saved | 1.5% not saved |
+| Also deferral (69760d1) | 440,000 | 127,243 | 213,648 | p99 332 ms, 0.09% refused | p99 279 ms |
+| | 1,100,000 | 100,821 | 219,691 | p99 420 ms, 0.03% refused | p99 397 ms |
+
+The wrong guess was that the replicas collapse. With 8,900-byte packets they executed 200,000/s throughout the first run, while the largest bank's port
+spent ten seconds refusing what its terminals had written in the first three.
+
+The first 3 s still save only half of the peak. Until the terminals have slowed down, their packets fill the tunnels of the replicas' hosts and of the
+load hosts. Overload with 1,450-byte packets was not run again on hosts; the simulator's test of it now passes at five times too.

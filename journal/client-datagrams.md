@@ -35,3 +35,19 @@ overflowed the largest bank's interface queue, and reported delays suppressed th
 3.9 s between reply and terminal. Replies are now paced, and a gap in the replica's numbers repeats the pending requests over TCP.
 That host dropped up to 36,000 packets a second, and its bank alone exceeded 1.9 s, so `max_packets_per_s` also fell from 64,000 to
 48,000. The repetition has a directed test. None of the three changes has been measured on the hosts.
+
+## Off by default
+
+A bank will not accept a record layer that no library provides, so the default is TLS over TCP again. QUIC was not built: quinn limits the
+ack delay that a peer may request to the larger of 25 ms and the round trip, so it would send the same four packets.
+
+The datagrams stay behind `client_port.accepts_datagrams`, and a terminal uses them only with its own bank. One binary, with and without the setting:
+
+| | TCP | Datagrams |
+|---|---|---|
+| 31 hosts at 200,000/s, one run each: p99 | 877 ms | 684 ms |
+| The largest bank's host: requests a second at its port, the rest being redirected | 15,500 | 21,800 |
+| Its packets a second, links included | 95,000 | 76,000 |
+| Its client threads' time for each request | 28 µs | 26 µs |
+| One machine at 36,000/s, three runs each: cores of the load | 4.9, 4.9, 5.0 | 4.1, 4.2, 4.3 |
+| Cores of all client ports | 3.1 to 3.4 | 2.5 |

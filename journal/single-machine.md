@@ -108,3 +108,31 @@ machine's processor flags first.
 - Reusing log segments before the first snapshot, and a shorter retention of executed batches, to touch less memory.
 - The index for retries hashes every pending request on every replica: about 9% of the core thread.
 - AES-GCM with 256-bit VAES. aws-lc uses its 128-bit code without AVX-512, for 3% of the machine.
+
+## With partial replication and TCP terminals
+
+The dedicated machine, with the workload of `steady.toml` in steps of 7 s. Other tenants took from 0.1 to 7% of the CPU time, and the
+results follow that more than any change. So the table has the quietest of three runs, and in parentheses the others.
+
+| Code | p99 at 42,000/s, ms | Saved/s of 54,000 offered |
+|---|---|---|
+| All 13 holders verify | 1,409 (2,998, 3,211) | 44,109 (40,270, 37,657) |
+| Two spare holders wait for the others' acks; `foldhash` | 1,057 (1,417, refusals) | 44,850 (46,885, 38,762) |
+| Another machine; also no leader that holds every lane | 1,131 (3,179, refusals) | 44,077 (40,078, 36,126) |
+| The same with `accepts_datagrams` | 770 (refusals twice) | 43,007 (40,110, 38,278) |
+
+Skipping spares lowered the verifiers' time for each saved request from 246-263 µs to 218-240 µs. Without a holding leader, the busiest replica uses 1.2 cores instead of 1.43.
+
+| µs of a virtual core for each request, at 44,000/s | |
+|---|---|
+| Signatures: 11 holders, and the entry replica of a forward, at about 20 µs | 225 |
+| Links: 10 packets, and hashing at their receivers | 130 |
+| Load generator | 130 |
+| 31 core threads | 90 |
+| Client ports | 80 |
+| Logs, snapshots and other jobs | 50 |
+| Total | 705 |
+
+**70,000/s allows 457 µs, and is missed.** Safety needs 11 verifications, which alone take half of that without AVX-512 IFMA, and
+84% of the 267 µs that 120,000/s allows. Everything else would have to halve. Its profiles are flat: a third of the load's time and over
+half of the client ports' is the kernel's TCP, and apart from signing no function has much over a tenth of its thread.
