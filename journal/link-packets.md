@@ -73,7 +73,7 @@ the changes of conditions at both ends. Forwarding and the terminals' hedging we
 | The same, two threads and preventive parity | 227 | | 827 | 1,237 | 1,622 |
 | The same, one thread, preventive parity and a budget of 15,000 | 305 | | 1,851 | 1,679 | 1,860 |
 
-One thread was 80% busy under loss, and up to 98% on slow hosts, so large hosts now get two. Preventive parity showed no clear gain, and stays off.
+One thread was 80% busy under loss, and up to 98% on slow hosts, so large hosts now get two. Preventive parity showed no clear gain here, but did in `latency.md`.
 The median host retransmitted under 40 packets a second. The tail lay mostly in the waits for a proposal and for votes, and its cause was not isolated.
 
 ## Wrong guesses

@@ -49,7 +49,7 @@ The plan said yes, to save a message delay. Stage means, with `holding_leader_ro
 | 200,000/s, 50 ms | 795 / 2,736 | 6% unanswered |
 
 The wait only moves from the proposal to the vote, where every block waits for the tenth ack of the slowest of 31 lanes.
-So the leader holds every lane only on long links, and only while they have capacity.
+So at first the leader held every lane only on long links. `latency.md` has the better comparison that extended it to short ones.
 
 ## Hedging collapsed the cluster
 
