@@ -21,7 +21,7 @@ const INITIAL_LIMIT: u64 = 70_000_000;
 /// The median member's link utilisation at the limit. The busiest member has up to twice as much.
 const TARGET_PERMILLE: u64 = 450;
 /// A utilisation above the target, and up to this, is accepted while the latency shows no queueing.
-const MAX_PERMILLE: u64 = 700;
+const MAX_PERMILLE: u64 = 620;
 /// Full replication resumes below this share of the limit.
 const RETURN_PERCENT: u64 = 85;
 /// A measurement raises the limit to at most this multiple of its work.

@@ -166,6 +166,11 @@ impl LaneSelection {
         reasons
     }
 
+    /// Forgets the stalls on a previous network, since the tolerated lag grows with the round trip.
+    pub fn reset_suspension(&mut self) {
+        self.protocol_backoff = Backoff::default();
+    }
+
     /// Returns whether a policy that has a choice must avoid `leaderless`.
     pub fn is_leaderless_suspended(&self, input: &DecisionInput) -> bool {
         self.protocol_backoff.is_active(input.ledger_time, self.delay_limit_us)

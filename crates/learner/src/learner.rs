@@ -123,9 +123,11 @@ impl Learner {
         let has_new_reports = new_reporters.len() > get_fault_bound(self.reports.reports.len());
         self.capacity.record_load(input, self.reports.reports.len());
         if let Some(conditions) = conditions.as_ref().filter(|_| has_new_reports) {
-            let queueing = match has_failures || self.changes.network.is_recent() {
-                true => Queueing::None,
-                false => self.measure_queueing(conditions),
+            let queueing = match (has_failures, self.changes.network.is_recent()) {
+                // Busy links may be the cause of a failure.
+                (true, _) => Queueing::Moderate,
+                (false, true) => Queueing::None,
+                (false, false) => self.measure_queueing(conditions),
             };
             self.capacity.record_utilisation(conditions, queueing);
         }
@@ -228,6 +230,9 @@ impl Learner {
 
     fn update_measurements(&mut self, conditions: &Conditions, has_failures: bool) {
         self.changes.record_conditions(conditions);
+        if !self.changes.network.is_steady() {
+            self.lanes.reset_suspension();
+        }
         self.tuning.update_from_conditions(conditions);
         let EpochConfiguration { leader_order: order, active_lanes, .. } = &self.configuration;
         // After a leader's failure, the lags describe another leader than the configured one.

@@ -219,22 +219,34 @@ fn overload_causes_neither_a_trial_nor_a_return_to_full() {
 }
 
 #[test]
-fn lane_that_is_usually_late_gets_a_lead_which_colluders_cannot_cause() {
-    let mut fixture = create_fixture(FIXED_LEADERLESS, REGIONAL);
-    let epochs = fixture.run_altered_epochs(2, |member, report| {
-        report.round_lag_us[12] = 15_000;
-        report.round_lag_us[14] = if COLLUDERS.contains(&member) { 30_000 } else { 0 };
-    });
-    assert_eq!(epochs[0].round_leads_us, []);
-    assert_eq!(epochs[1].round_leads_us, [(12, 15_000)]);
+fn jitter_of_the_hosts_selects_a_leader_on_short_links_only() {
+    for (round_trip_ms, expected) in [(5, false), (200, true)] {
+        let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms });
+        let epochs = fixture.run_altered_epochs(30, |_, report| report.vote_lag_us.fill(3_000));
+        assert!(epochs.iter().all(|epoch| is_leaderless(epoch) == expected), "{round_trip_ms} ms");
+    }
 }
 
 #[test]
-fn back_off_of_a_lane_does_not_apply_on_longer_links() {
-    for (network, expected_lanes) in [(REGIONAL, vec![12]), (FAR, vec![])] {
-        let mut fixture = create_fixture(FIXED_LEADERLESS, REGIONAL);
-        fixture.run_altered_epochs(1, |_, report| report.round_lag_us[12] = u32::MAX);
-        fixture.network = network;
-        assert_eq!(fixture.run_epochs(1)[0].list_inactive_lanes(), expected_lanes);
+fn stalls_on_one_network_do_not_suspend_leaderless_on_the_next() {
+    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+    for _ in 0..30 {
+        let leader = fixture.get_leader();
+        fixture.decide_with(|input| input.last_proposer = Some(leader));
     }
+    assert!(!fixture.run_epochs(5).iter().any(is_leaderless));
+    fixture.network = FAR;
+    assert!(fixture.run_epochs(5).iter().all(is_leaderless));
+}
+
+#[test]
+fn stall_leads_to_zyzzyva_although_it_was_slower_than_predicted() {
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, REGIONAL);
+    fixture.get_overhead_us = |configuration| if is_leaderless(configuration) { 0 } else { 40_000 };
+    fixture.run_epochs(6);
+    fixture.barred_protocols.clear();
+    assert!(is_leaderless(&fixture.run_epochs(10)[9]));
+    let leader = fixture.get_leader();
+    let record = fixture.decide_with(|input| input.last_proposer = Some(leader));
+    assert_eq!(record.decision.configuration.protocol, ProtocolKind::Zyzzyva);
 }

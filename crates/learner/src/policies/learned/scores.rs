@@ -8,7 +8,7 @@ use crate::policies::Situation;
 use crate::policies::rewards::{Context, Evidence};
 
 /// What the last lane adds to a round, as a multiple of the hosts' jitter. See `journal/learner-arms.md`.
-const JITTER_FACTOR: i64 = 2;
+const JITTER_FACTOR: i64 = 5;
 
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
@@ -35,11 +35,13 @@ pub(super) struct Scores {
 }
 
 /// Returns how much larger the error of `arm` is than that of `current`. An arm without rewards is
-/// taken to be like another variant of its protocol.
+/// taken to be like another variant of its protocol, or, seen from `leaderless`, like any other arm.
 fn compare_errors(context: &Context, arms: &[Arm], arm: Arm, current: Arm) -> Option<i64> {
     let variants = (arms.iter())
         .filter(|other| other.protocol == arm.protocol && arm.protocol != current.protocol);
-    let mut similar_arms = std::iter::once(&arm).chain(variants);
+    let others =
+        arms.iter().filter(|&&other| current.is_leaderless() && other != current && arm != current);
+    let mut similar_arms = std::iter::once(&arm).chain(variants).chain(others);
     similar_arms.find_map(|&similar| context.compare_errors(similar, current))
 }
 
