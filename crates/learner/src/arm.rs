@@ -71,15 +71,14 @@ impl Arm {
     }
 
     /// Lists each protocol that the consortium allows, the preferred first.
-    pub fn list_basic_arms(rules: &ProtocolRules, replication: Replication) -> Vec<Self> {
-        let protocols = list_allowed_protocols(rules).into_iter();
-        protocols.map(|protocol| Self { replication, ..Self::from_protocol(protocol) }).collect()
+    pub fn list_basic_arms(rules: &ProtocolRules) -> Vec<Self> {
+        list_allowed_protocols(rules).into_iter().map(Self::from_protocol).collect()
     }
 
     /// Lists the basic arms with all their variants.
-    pub fn list_allowed(rules: &ProtocolRules, replication: Replication) -> Vec<Self> {
+    pub fn list_allowed(rules: &ProtocolRules) -> Vec<Self> {
         let mut arms = Vec::new();
-        for arm in Self::list_basic_arms(rules, replication) {
+        for arm in Self::list_basic_arms(rules) {
             arms.push(arm);
             if arm.tip_mode == TipMode::Optimistic && !arm.is_leaderless() {
                 arms.push(Self { tip_mode: TipMode::Certified, ..arm });

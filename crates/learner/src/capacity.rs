@@ -10,7 +10,6 @@ use wulan_types::{
 };
 
 use crate::arm::Arm;
-use crate::conditions::Conditions;
 use crate::model::Model;
 use crate::statistics::compute_median;
 
@@ -22,8 +21,13 @@ const INITIAL_LIMIT: u64 = 70_000_000;
 const TARGET_PERMILLE: u64 = 450;
 /// A utilisation above the target, and up to this, is accepted while the latency shows no queueing.
 const MAX_PERMILLE: u64 = 620;
-/// Full replication resumes below this share of the limit.
+/// Full replication resumes below this share of the limit, and below this utilisation.
 const RETURN_PERCENT: u64 = 85;
+const RETURN_PERMILLE: u64 = 300;
+/// With a leader, partial replication costs no message delay. On hosts with this much jitter it
+/// is faster from this load on.
+const NOISY_JITTER_US: u32 = 2_000;
+const NOISY_LEADER_LIMIT: u64 = 15_000_000;
 /// A measurement raises the limit to at most this multiple of its work.
 const MAX_EXTRAPOLATION_FACTOR: u64 = 4;
 /// Reports lag the log, so they match it only if the work changed by less than this.
@@ -37,7 +41,7 @@ const MIN_OVERLOAD_WORK: u64 = 10_000_000;
 /// An overload in this many consecutive epochs caps the limit at this share of its work.
 const OVERLOAD_EPOCH_COUNT: u8 = 2;
 const CEILING_PERCENT: u64 = 80;
-/// Under partial replication both bounds rise by one part in this many in each epoch, so an
+/// Under partial replication a lowered bound rises by one part in this many in each epoch, so an
 /// outdated one ends. A failed return to full replication then costs about 0.2% of the epochs.
 const RECOVERY_EPOCHS: u64 = 4_096;
 /// The rate of a shorter epoch is too noisy.
@@ -86,8 +90,11 @@ pub(crate) struct Capacity {
     ceiling: u64,
     overload_count: u8,
     is_saturated: bool,
-    /// Whether the latest reports show a steady work that leaves capacity to spare.
+    /// Whether the latest reports show capacity to spare.
     has_headroom: bool,
+    /// As last measured under full replication.
+    are_hosts_noisy: bool,
+    /// Of the epoch that is ending.
     mode: Replication,
 }
 
@@ -112,26 +119,32 @@ impl Capacity {
             overload_count: 0,
             is_saturated: false,
             has_headroom: false,
+            are_hosts_noisy: false,
             mode: Replication::Full,
         }
     }
 
     /// Takes the load and the work from the log.
-    pub fn record_load(&mut self, input: &DecisionInput, replica_count: usize) {
+    pub fn record_load(&mut self, input: &DecisionInput, configuration: &EpochConfiguration) {
+        self.mode = configuration.replication;
         (self.is_work_steady, self.has_headroom) = (false, false);
         if input.duration_us < MIN_DURATION_US {
             return;
         }
         let [load, partial_load] = [input.request_bytes, input.partial_request_bytes]
             .map(|bytes| (bytes.saturating_mul(SECOND) / input.duration_us).min(MAX_BYTES_PER_S));
-        let saved_permille = 1_000 - compute_partial_share(input, replica_count);
+        let saved_permille = 1_000 - compute_partial_share(input, configuration.leader_order.len());
         let work = load - partial_load.min(load) * saved_permille / 1_000;
         self.is_work_steady = 100 * work.abs_diff(self.work) < STEADY_PERCENT * work.min(self.work);
         (self.load, self.work) = (load, work);
     }
 
     /// Updates the limit from new reports.
-    pub fn record_utilisation(&mut self, conditions: &Conditions, queueing: Queueing) {
+    pub fn record_utilisation(&mut self, model: &Model, queueing: Queueing) {
+        let conditions = model.conditions;
+        if self.mode == Replication::Full {
+            self.are_hosts_noisy = model.compute_host_jitter() >= NOISY_JITTER_US;
+        }
         let are_links_saturated = conditions.egress_permille >= SATURATED_PERMILLE
             || conditions.egress_queue_us >= SATURATED_QUEUE_US;
         let is_work_high = self.work >= MIN_OVERLOAD_WORK;
@@ -155,41 +168,43 @@ impl Capacity {
         let is_overloaded = is_cpu_saturated
             || (is_work_high && queueing == Queueing::Overload && !are_links_saturated);
         self.overload_count = if is_overloaded { self.overload_count.saturating_add(1) } else { 0 };
-        // An overload makes the load in the log erratic, and can lower it.
-        self.has_headroom = !is_overloaded
-            && !self.is_saturated
-            && permille <= if self.is_work_steady { TARGET_PERMILLE } else { TARGET_PERMILLE / 2 };
-        if self.overload_count >= OVERLOAD_EPOCH_COUNT && self.mode == Replication::Full {
+        // An overload can lower the load that the log shows.
+        self.has_headroom = !is_overloaded && !self.is_saturated && permille <= RETURN_PERMILLE;
+        if self.mode == Replication::Partial {
+            for bound in [&mut self.link_limit, &mut self.ceiling] {
+                *bound = (*bound + *bound / RECOVERY_EPOCHS).min((self.load * 5 / 4).max(*bound));
+            }
+        } else if self.overload_count >= OVERLOAD_EPOCH_COUNT {
             self.ceiling = self.load * CEILING_PERCENT / 100;
         }
     }
 
-    /// Chooses the mode of the next epoch. Returns the reason if it changes.
-    pub fn update_mode(&mut self) -> Option<Reason> {
+    /// Returns the highest load for full replication under the protocol of `arm`.
+    pub fn get_limit(&self, arm: Arm) -> u64 {
+        let limit = self.link_limit.min(self.ceiling);
+        match self.are_hosts_noisy && !arm.is_leaderless() {
+            true => limit.min(NOISY_LEADER_LIMIT),
+            false => limit,
+        }
+    }
+
+    /// Returns the mode in which the protocol of `arm` should run in the next epoch.
+    pub fn choose_mode(&self, arm: Arm) -> Replication {
+        let limit = self.get_limit(arm);
         let is_full = match self.mode {
-            Replication::Full => self.load <= self.get_limit(),
-            Replication::Partial => {
-                for bound in [&mut self.link_limit, &mut self.ceiling] {
-                    *bound = (*bound + *bound / RECOVERY_EPOCHS).min(MAX_BYTES_PER_S);
-                }
-                self.has_headroom && 100 * self.load <= RETURN_PERCENT * self.get_limit()
-            }
+            Replication::Full => self.load <= limit,
+            Replication::Partial => self.has_headroom && 100 * self.load <= RETURN_PERCENT * limit,
         };
-        let mode = if is_full { Replication::Full } else { Replication::Partial };
-        (std::mem::replace(&mut self.mode, mode) != mode).then_some(Reason::ReplicationChanged {
-            replication: mode,
+        if is_full { Replication::Full } else { Replication::Partial }
+    }
+
+    /// Returns the reason for the mode of `next`, if it differs from the running one.
+    pub fn explain_change(&self, next: Arm) -> Option<Reason> {
+        (next.replication != self.mode).then_some(Reason::ReplicationChanged {
+            replication: next.replication,
             load: self.load,
-            full_load_limit: self.get_limit(),
+            full_load_limit: self.get_limit(next),
         })
-    }
-
-    pub fn get_mode(&self) -> Replication {
-        self.mode
-    }
-
-    /// Returns the highest load for full replication.
-    pub fn get_limit(&self) -> u64 {
-        self.link_limit.min(self.ceiling)
     }
 
     /// Returns whether the load saturated the links or the CPU in the latest reports.

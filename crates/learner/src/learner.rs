@@ -63,7 +63,7 @@ impl Learner {
         Self {
             cluster_id: genesis.compute_cluster_id(),
             configuration: EpochConfiguration {
-                full_load_limit: policy.follows_load().then(|| capacity.get_limit()),
+                full_load_limit: policy.follows_load().then(|| capacity.get_limit(arm)),
                 ..tuning.create_configuration(0, arm, leader_order, replica_count as u16)
             },
             reports: ReportTable::new(replica_count),
@@ -121,15 +121,9 @@ impl Learner {
             self.update_measurements(conditions, has_failures);
         }
         let has_new_reports = new_reporters.len() > get_fault_bound(self.reports.reports.len());
-        self.capacity.record_load(input, self.reports.reports.len());
+        self.capacity.record_load(input, &self.configuration);
         if let Some(conditions) = conditions.as_ref().filter(|_| has_new_reports) {
-            let queueing = match (has_failures, self.changes.network.is_recent()) {
-                // Busy links may be the cause of a failure.
-                (true, _) => Queueing::Moderate,
-                (false, true) => Queueing::None,
-                (false, false) => self.measure_queueing(conditions),
-            };
-            self.capacity.record_utilisation(conditions, queueing);
+            self.update_capacity(conditions, has_failures);
         }
         let is_saturated = self.capacity.is_saturated();
         let is_repeated_fallback = is_leaderless
@@ -137,10 +131,6 @@ impl Learner {
             && self.lanes.is_leaderless_suspended(input);
         reasons.extend(self.lanes.record_failures(&self.configuration, input, is_saturated));
         let has_failures = has_failures || !reasons.is_empty();
-        let follows_load = self.policy.follows_load() && input.pinned_replication.is_none();
-        if follows_load {
-            reasons.extend(self.capacity.update_mode());
-        }
         let active_lanes = self.lanes.list_active_lanes(input);
         let voter_delays_us = &self.standings.voter_delays_us;
         let model = conditions.as_ref().map(|conditions| {
@@ -173,8 +163,7 @@ impl Learner {
             model,
             ranking: &ranking,
             leader,
-            replication: input.pinned_replication.unwrap_or(self.capacity.get_mode()),
-            is_saturated,
+            capacity: &self.capacity,
             changes: self.changes,
             has_failures,
             is_leaderless_suspended: self.lanes.is_leaderless_suspended(input),
@@ -198,8 +187,10 @@ impl Learner {
         );
         self.configuration.round_leads_us = self.lanes.list_leads(&active_lanes);
         self.configuration.active_lanes = active_lanes;
-        if follows_load && self.configuration.replication == Replication::Full {
-            self.configuration.full_load_limit = Some(self.capacity.get_limit());
+        if self.policy.follows_load() && input.pinned_replication.is_none() {
+            reasons.extend(self.capacity.explain_change(choice.arm));
+            self.configuration.full_load_limit = (choice.arm.replication == Replication::Full)
+                .then(|| self.capacity.get_limit(choice.arm));
         }
         self.configuration.version_1_tip = version_1_tip;
         self.configuration.rules_version = rules_version.max(input.rules_version);
@@ -247,11 +238,17 @@ impl Learner {
         self.tuning.update_vote_lag(&model, order);
     }
 
-    fn measure_queueing(&self, conditions: &Conditions) -> Queueing {
+    fn update_capacity(&mut self, conditions: &Conditions, has_failures: bool) {
         let (delays_us, lanes) =
             (&self.standings.voter_delays_us, &self.configuration.active_lanes);
         let model = create_model(conditions, delays_us, lanes, &self.tuning);
-        Queueing::from_latency(&model, &self.configuration)
+        let queueing = match (has_failures, self.changes.network.is_recent()) {
+            // Busy links may be the cause of a failure.
+            (true, _) => Queueing::Moderate,
+            (false, true) => Queueing::None,
+            (false, false) => Queueing::from_latency(&model, &self.configuration),
+        };
+        self.capacity.record_utilisation(&model, queueing);
     }
 
     /// Returns the member that led at the end of the epoch.

@@ -84,8 +84,8 @@ impl ForestPolicy {
         let features = extract_features(situation);
         let mut random = Random::new(situation.cluster_id, Stream::Ties, epoch);
         // An empty bucket predicts zero, so it is tried first. Ties are random.
-        let arms = Arm::list_basic_arms(&situation.input.protocol_rules, situation.replication);
-        let predictions: Vec<_> = (arms.into_iter())
+        let arms = Arm::list_basic_arms(&situation.input.protocol_rules);
+        let predictions: Vec<_> = (arms.into_iter().map(|arm| situation.apply_mode(arm)))
             .map(|next| {
                 let bucket = self.buckets.get(&(previous, next.protocol));
                 (

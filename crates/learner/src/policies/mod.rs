@@ -11,6 +11,7 @@ use wulan_types::{
 };
 
 use crate::arm::Arm;
+use crate::capacity::Capacity;
 use crate::features::Changes;
 use crate::model::Model;
 use crate::reports::ReportTable;
@@ -38,9 +39,7 @@ pub(crate) struct Situation<'a> {
     pub ranking: &'a Ranking<'a>,
     /// The current leader, or its successor if it failed.
     pub leader: ReplicaId,
-    /// The mode that the load or the consortium calls for.
-    pub replication: Replication,
-    pub is_saturated: bool,
+    pub capacity: &'a Capacity,
     pub changes: Changes,
     /// Whether an alarm, a view change or a slow leader disturbed the epoch.
     pub has_failures: bool,
@@ -48,14 +47,20 @@ pub(crate) struct Situation<'a> {
 }
 
 impl Situation<'_> {
+    /// Returns `arm` in the replication mode that the consortium or the load calls for.
+    fn apply_mode(&self, arm: Arm) -> Arm {
+        let replication = self.input.pinned_replication.unwrap_or(self.capacity.choose_mode(arm));
+        Arm { replication, ..arm }
+    }
+
     /// Returns the running arm in the next epoch's replication mode.
     fn get_current_arm(&self) -> Arm {
-        Arm { replication: self.replication, ..Arm::from_configuration(self.configuration) }
+        self.apply_mode(Arm::from_configuration(self.configuration))
     }
 
     /// Returns whether the epoch's latency says little about its arm.
     fn is_disturbed(&self) -> bool {
-        self.has_failures || self.is_saturated
+        self.has_failures || self.capacity.is_saturated()
     }
 
     fn create_choice(&self, arm: Arm, reason: Reason) -> Choice {

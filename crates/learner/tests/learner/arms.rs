@@ -250,3 +250,15 @@ fn stall_leads_to_zyzzyva_although_it_was_slower_than_predicted() {
     let record = fixture.decide_with(|input| input.last_proposer = Some(leader));
     assert_eq!(record.decision.configuration.protocol, ProtocolKind::Zyzzyva);
 }
+
+#[test]
+fn leader_on_noisy_hosts_gets_partial_replication_at_a_moderate_load() {
+    let mut fixture = Fixture::create_with_leader(Policy::Learned, REGIONAL);
+    for (lag_us, requests_per_s, expected) in
+        [(0, 30_000, false), (5_000, 30_000, true), (0, 30_000, true), (5_000, 5_000, false)]
+    {
+        fixture.requests_per_s = requests_per_s;
+        let epochs = fixture.run_altered_epochs(5, |_, report| report.vote_lag_us.fill(lag_us));
+        assert!(epochs.iter().all(|epoch| is_partial(epoch) == expected), "{lag_us} us");
+    }
+}

@@ -36,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["170adf6139b855e0", "a130b0c2968f3f63", "232957f3e8a17874"]);
+        assert_eq!(digests, ["7275a54736d4e223", "aa51c254ea364a87", "03cfe3730f833d9a"]);
     }
 }
 

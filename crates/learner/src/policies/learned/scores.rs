@@ -8,7 +8,7 @@ use crate::policies::Situation;
 use crate::policies::rewards::{Context, Evidence};
 
 /// What the last lane adds to a round, as a multiple of the hosts' jitter. See `journal/learner-arms.md`.
-const JITTER_FACTOR: i64 = 5;
+const JITTER_FACTOR: i64 = 7;
 
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
@@ -50,6 +50,8 @@ fn compare_errors(context: &Context, arms: &[Arm], arm: Arm, current: Arm) -> Op
 fn estimate_difference(model: &Model, arm: Arm, current: Arm, current_error_us: i64) -> i64 {
     let round_error_us = JITTER_FACTOR * i64::from(model.compute_host_jitter());
     match (current.is_leaderless(), arm.is_leaderless()) {
+        // Twice the work doubles the jitter.
+        (false, true) if arm.replication != current.replication => 2 * round_error_us,
         (false, true) => round_error_us,
         (true, false) => -current_error_us.clamp(0, round_error_us),
         _ => 0,
@@ -62,7 +64,8 @@ impl Scores {
         let rounds = [ProtocolKind::Zyzzyva, ProtocolKind::Leaderless]
             .map(|protocol| model.predict_first_round(Arm::from_protocol(protocol), &order));
         let current_error = context.get_error(current_arm).unwrap_or(0);
-        let mut arms = Arm::list_allowed(&situation.input.protocol_rules, situation.replication);
+        let arms = Arm::list_allowed(&situation.input.protocol_rules).into_iter();
+        let mut arms: Vec<_> = arms.map(|arm| situation.apply_mode(arm)).collect();
         if situation.is_leaderless_suspended && arms.iter().any(|arm| !arm.is_leaderless()) {
             arms.retain(|arm| !arm.is_leaderless());
         }
