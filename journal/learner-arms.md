@@ -5,7 +5,7 @@
 `leaderless:full` saves up to two message delays over `zyzzyva:partial`, and collapses where that does not. The limit is unknown,
 and on the test machines it is one of packets in a tunnel that no process can see. `trading-day.toml` was written before any of this.
 
-## What was tried
+## First design: the mode as a part of the arm
 
 | Step | Result |
 |---|---|
@@ -21,8 +21,58 @@ and on the test machines it is one of packets in a tunnel that no process can se
 The simulator charged the core thread 7 µs for each request, which saturated it at the close under every policy (p99 4 s). The
 hosts need under 2.
 
-## Why the targets are missed
+### Why it missed the targets
 
 A phase's p99 allows 160 ms of a 16 s phase to be slow, and one decision takes longer than that. So a phase that starts with a step
-has about the p99 of the previous arm, whatever follows. Staying on `partial` avoids that and gives up the whole gain. Choosing the mode
-for each batch, by its owner and without agreement, would react within a batch interval. It was not built.
+has about the p99 of the previous arm, whatever follows. Staying on `partial` avoids that and gives up the whole gain.
+
+## What an oracle would reach
+
+Taking each phase's best fixed policy, at 65d1104 in the simulator:
+
+| Geometric mean of p99, ms | Oracle | Best single fixed policy | First design |
+|---|---|---|---|
+| Trading day, 31 replicas | 162 | 190 | 197 |
+| Days 1001 to 1020 together, 13 replicas | 141 | 169 | 168 |
+
+Against each random day's own best policy, the oracle gains only 6% on the median day, and the most robust fixed policy is 18% behind it
+in its worst phase. A day of four phases often suits one arm throughout. Those two gaps are the portfolio's; the rest was the policy's.
+
+## Second design: a load limit that the lanes apply
+
+A batch's header fixes its mode, so an owner needs no agreement to change it. The learner publishes a limit instead of predicting queues.
+That deleted the queueing model, the burst risk, the surge detector and the comparison of rewards across modes.
+
+| Step, each on top of the previous | Result, p99 in ms in the simulator unless stated |
+|---|---|
+| The limit at 45% link utilisation, the lanes' own fall-back, and `leaderless:partial` as a candidate | Days 1001 to 1020: 58 of 80 phases within 10% of the best, from 44. Median day 0.99 of its best fixed policy, from 1.08. Narrow links on day 1012: 1,196 to 181. |
+| Accept a higher utilisation while the latency shows no queueing | 100,000/s on day 1012: 160 to 133. The hosts' figure is a thread's busy share, which collapses at 55%, whereas simulated links are fine at 60%. A bound of 70% let rounds stall, so it is 62%. |
+| Stop charging `leaderless` twice for its slowest lane | Slow host of the trading day: 264 to 225 |
+| One predictor under all protocols, and no return to `zyzzyva` on a tie | Round lags exist only under `leaderless`, so each protocol looked worse while it ran. The flapping raised the dwell time, which froze `zyzzyva` for the whole evening. 200 ms phase: 545 to 461. |
+| Simulated scenarios idle for 1.5 s first, as real hosts do | The night had measured the genesis epoch: 123 against 103. Starting the genesis with `leaderless` gave the same figure, but members of a new cluster start at different times. |
+| The forest chooses only the protocol | With the mode in its arms it had 169 pairs to try, which weakened it. It settles within 60 epochs again. |
+
+Ignoring rewards for three epochs after a change of the network was tried and dropped: it delayed the exit from a slow protocol.
+
+## Calibration on 31 hosts
+
+One run at 29955b7 with 8,900-byte packets, in which the four arms alternated every 2.5 s. Each cell is p50 / p99 in ms of one second
+within an arm, so differences of 5% are noise.
+
+| Load, round trip | `leaderless:full` | `leaderless:partial` | `zyzzyva:full` | `zyzzyva:partial` |
+|---|---|---|---|---|
+| 600/s, 50 ms | 122 / 167 | 163 / 214 | 138 / 160 | 141 / 170 |
+| 60,000/s, 5 ms | 101 / 209 | 113 / 212 | 112 / 230 | 97 / 189 |
+| 60,000/s, 50 ms | 279 / 565, with stalls | 291 / 565, with stalls | 219 / 403 | 214 / 330 |
+| 60,000/s, 200 ms | 483 / 635 | 594 / 721 | 586 / 741 | 582 / 696 |
+| 30,000/s, 120 ms, 2% loss | 332 / 432 | 334 / 446 | 367 / 494 | 330 / 451 |
+
+- The wrong guess was that `full` is faster whenever it fits. Once the leader holds every lane, `partial` costs it no delay, and halves
+  the jitter (3 to 4 ms against 6 to 9). Hence the lower limit under a leader on noisy hosts.
+- At 3,000/s and a jitter of 3 ms, `leaderless` lost 14 ms against the model at a round trip of 5 ms, and 30 ms at 50. The factor of
+  seven lies between those. It is fitted to one kind of host, and rewards replace it.
+- At 200,000/s a trial of `sbft` only added latency, and one stalled epoch lowered the log's load enough to return to `full`. Both now need idle links.
+- With 1,450-byte packets, a ramp left `full` at 59,000/s by the utilisation alone, with no collapse.
+
+A scaled simulation shows the learner a twentieth of the bytes. The limits that are stated in MB/s never apply there, so only unit tests
+and real runs cover them.
