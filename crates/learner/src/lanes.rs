@@ -166,7 +166,7 @@ impl LaneSelection {
         reasons
     }
 
-    /// Forgets the stalls on a previous network, since the tolerated lag grows with the round trip.
+    /// Forgets earlier stalls, so that one that a change of the network causes is no repeat.
     pub fn reset_suspension(&mut self) {
         self.protocol_backoff = Backoff::default();
     }

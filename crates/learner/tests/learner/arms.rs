@@ -262,3 +262,24 @@ fn leader_on_noisy_hosts_gets_partial_replication_at_a_moderate_load() {
         assert!(epochs.iter().all(|epoch| is_partial(epoch) == expected), "{lag_us} us");
     }
 }
+
+#[test]
+fn lane_that_is_usually_late_gets_a_lead_which_colluders_cannot_cause() {
+    let mut fixture = create_fixture(FIXED_LEADERLESS, REGIONAL);
+    let epochs = fixture.run_altered_epochs(2, |member, report| {
+        report.round_lag_us[12] = 15_000;
+        report.round_lag_us[14] = if COLLUDERS.contains(&member) { 30_000 } else { 0 };
+    });
+    assert_eq!(epochs[0].round_leads_us, []);
+    assert_eq!(epochs[1].round_leads_us, [(12, 15_000)]);
+}
+
+#[test]
+fn back_off_of_a_lane_does_not_apply_on_longer_links() {
+    for (network, expected_lanes) in [(REGIONAL, vec![12]), (FAR, vec![])] {
+        let mut fixture = create_fixture(FIXED_LEADERLESS, REGIONAL);
+        fixture.run_altered_epochs(1, |_, report| report.round_lag_us[12] = u32::MAX);
+        fixture.network = network;
+        assert_eq!(fixture.run_epochs(1)[0].list_inactive_lanes(), expected_lanes);
+    }
+}
