@@ -5,7 +5,9 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Testnet, create_command, expect_error, run_wulan, submit_proposal};
+use crate::harness::{
+    Testnet, create_command, expect_error, run_wulan, submit_proposal, wait_until,
+};
 
 const ADMIN: &str = "--key bank-0/admin.key";
 
@@ -53,7 +55,10 @@ fn closing_a_day_certifies_its_positions_and_renews_the_debit_cap() {
     assert_eq!(run_wulan(path, "net-positions --day 1", 4)["code"], "not_authorized");
     assert_eq!(run_wulan(path, "admin list caps", 4)["code"], "not_authorized");
     assert_eq!(run_wulan(path, "statement 1 --day 1", 4)["code"], "not_authorized");
-    run_wulan(path, &format!("net-positions --day 1 --output day.json {ADMIN}"), 0);
+    let day = run_wulan(path, &format!("net-positions --day 1 --output day.json {ADMIN}"), 0);
+    let checkpoint =
+        format!("bank-0/data/checkpoints/{:012}.balances", day["height"].as_u64().unwrap());
+    wait_until("the day's balances are stored", || path.join(&checkpoint).exists());
     testnet.stop_cluster();
 
     let result = run_wulan(path, "verify-positions day.json", 0);
