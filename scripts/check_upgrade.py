@@ -13,7 +13,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +21,8 @@ BANKS = [f"bank-{index}" for index in range(4)]
 ACCOUNT_COUNT = 10
 BALANCE = 1_000_000
 LOG_TAIL_CHARACTERS = 1_000
+# Below the kernel's ephemeral ports, which any connection can take while a replica is stopped.
+PORTS = iter(random.sample(range(8_000, 9_900), 1_000))
 
 
 class Cluster:
@@ -86,8 +88,10 @@ def wait_until(condition: Callable[[], bool]) -> None:
 
 
 def allocate_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
+    for port in PORTS:
+        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return f"127.0.0.1:{port}"
+    raise RuntimeError("no port of PORTS is free")
 
 
 def create_homes(cluster: Cluster) -> None:
