@@ -69,21 +69,40 @@ fn a_forged_or_empty_answer_moves_the_query_to_another_replica() {
     }
 }
 
-#[test]
-fn pruned_replicas_do_not_end_a_lookup_that_another_has_not_decided() {
+/// Looks a request up at four replicas. One without a refusal returns the receipt.
+fn run_lookup(get_refusal: impl Fn(ReplicaId) -> Option<Refusal>) -> Completion {
     let keys = TestCluster::new(4);
     let cluster = Cluster::with_scheme(keys.genesis.clone(), Arc::clone(&keys.committee.scheme));
     let mut terminal = Terminal::new(cluster.unwrap(), keys.create_signer("terminal", 0, 0), 0);
-    let id = terminal.sign_request(1, READ, &[]).unwrap().id;
-    terminal.submit_query(1, 2, QueryKind::Lookup { id }, SECOND);
-    let completion = loop {
+    let request = terminal.sign_request(1, READ, &[]).unwrap();
+    terminal.submit_query(1, 2, QueryKind::Lookup { id: request.id }, SECOND);
+    loop {
         let (replica, message) = match terminal.drain_outputs().last().unwrap() {
             Output::Complete { completion, .. } => break completion,
             Output::Send { replica, message, .. } => (replica, message),
         };
         let digest = message.compute_digest(&keys.committee.cluster_id);
-        let reason = if replica == 0 { Refusal::Undecided } else { Refusal::TooOld };
-        terminal.handle_message(1, replica, ServerMessage::Refusal { digest, reason });
-    };
+        let answer = QueryAnswer::Receipt(create_receipt(&keys, &request));
+        let reply = match get_refusal(replica) {
+            Some(reason) => ServerMessage::Refusal { digest, reason },
+            None => ServerMessage::Answer { digest, answer },
+        };
+        terminal.handle_message(1, replica, reply);
+    }
+}
+
+#[test]
+fn pruned_replicas_do_not_end_a_lookup_that_another_has_not_decided() {
+    let completion =
+        run_lookup(|replica| Some(if replica == 0 { Refusal::Undecided } else { Refusal::TooOld }));
     assert_eq!(completion, Completion::Refused(Refusal::Undecided));
+}
+
+#[test]
+fn lookup_finds_the_only_replica_that_has_not_pruned() {
+    for holder in 0..4 {
+        let completion = run_lookup(|replica| (replica != holder).then_some(Refusal::TooOld));
+        assert!(matches!(completion, Completion::Receipt(_)), "{holder}: {completion:?}");
+    }
+    assert_eq!(run_lookup(|_| Some(Refusal::TooOld)), Completion::Refused(Refusal::TooOld));
 }

@@ -94,11 +94,6 @@ impl Submission {
         }
     }
 
-    fn needs_payloads(&self) -> bool {
-        matches!(&self.message, ClientMessage::Query(signed)
-            if matches!(signed.query.kind, QueryKind::Receipts { .. }))
-    }
-
     /// Returns the completion that the refusals and absences so far justify. `accepts_busy` says
     /// that one `Busy` suffices.
     pub(super) fn find_completion(
@@ -126,8 +121,8 @@ impl Submission {
         } else if reason == Refusal::Busy {
             // A replica that has not answered has probably accepted the request.
             !is_waiting && (refusals.len() >= committee.get_weak_quorum() || accepts_busy)
-        } else if reason == Refusal::TooOld && self.needs_payloads() {
-            // Any replica that has not been asked may hold them.
+        } else if reason == Refusal::TooOld && !self.is_request() {
+            // Any replica that has not been asked may hold the blocks or the payloads.
             false
         } else {
             // After one absence, further replicas may complete the proof.
