@@ -71,6 +71,20 @@ Two rehearsals ran on two-core virtual machines, with one-way partitions, clock 
 | 7, `rotate`, 6,000/s, pruning to 400 MB | No promise was broken, but the check failed for two reasons of its own. Seven backdated requests fell into pruned history, and waiting for their absence used up the verification phase. And a resumed host forgot its earlier faults, so a probe to a paused replica counted. The wait is now a third of that phase, and the lab keeps its fault records. |
 | 31, `learned`, 3,000/s, with the key replacement and three closed days | Passed. All 378,983 requests of the lab were saved, and all 31 audits passed. This client sent 7,835 requests, rejected 1,479 forged replies and proved all 896 remittances. The slowest of 1,999 probes took 1.3 s, against a bound of 25.6 s. The power loss cost 3.5 s. |
 
+### Findings of the review beside it
+
+| Finding | Effect | Fix |
+|---|---|---|
+| Acks of a compact form outlived the wiped holders | A saved payload was lost within f faults | [Payload custody](payload-custody.md#wrong-guesses) |
+| An ack of a lost disk could execute after the rejoin | A wiped member counted as healthy without its share | The same page |
+| The first ledger time could be one member's timestamp | A new cluster stood still for 25 hours | [Ledger time](ledger-time.md#the-first-block) |
+| A lookup just after an expiry ran ahead of the index, and was refused as `too_old` | In 7 of 74 upgrade trials, the rerun of a payment file stopped | It is `undecided`, which clients repeat |
+| f + 1 `too_old` refusals ended a query. We first took this for the cause of the previous row. | A lookup missed a receipt that another replica held | Every replica is asked |
+| The upgrade script used ephemeral ports, and did not notice a replica's exit | It reported refused connections for 60 s. One trial repeated that, with `Address already in use` in the log. The two earlier cases left no log. | Ports outside that range, and the error shows the log |
+
+The view-change reports and the safe-value rule were read against the corrected dual-path rule of SBFT, and the lag monitor and lane omission of `leaderless` against
+its safety argument. Neither reading found a fault.
+
 ## Does it catch real bugs?
 
 Tampered records test only the checker. To test the traffic too, seven bugs were put into the product, one at a time, and the

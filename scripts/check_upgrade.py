@@ -141,9 +141,8 @@ def kill_under_load(cluster: Cluster, row_count: int) -> None:
     replicas = cluster.start_replicas()
     kill_processes(replicas[3])
     run_every_operation(cluster)
-    wait_until(
-        lambda: all(any((cluster.directory / bank).rglob("*.archive")) for bank in BANKS[1:3])
-    )
+    archives = [cluster.directory / bank / "archive" for bank in BANKS[1:3]]
+    wait_until(lambda: all(any(archive.rglob("*.archive")) for archive in archives))
     rows = [
         (f"0-{random.randrange(9)}", f"{random.randint(1, 3)}-{random.randrange(9)}", index + 1)
         for index in range(row_count)

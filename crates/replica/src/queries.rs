@@ -115,6 +115,9 @@ impl Read {
                     Some(QueryAnswer::Absence(keyring.sign_value(Absence { id })))
                 }
                 RequestSearch::NotCovered => None,
+                RequestSearch::NotIndexed => {
+                    return Ok(ServerMessage::Refusal { digest, reason: Refusal::Undecided });
+                }
             }
             .map(create_answer),
             ReadKind::Page { scope, start, row_limit } => {

@@ -101,6 +101,9 @@ impl Queries<'_> {
                 return None;
             }
         }
+        if end > coverage.latest_height {
+            return Some(RequestSearch::NotIndexed);
+        }
         is_covered.then_some(RequestSearch::Absent)
     }
 

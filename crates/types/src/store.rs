@@ -71,8 +71,10 @@ pub enum RequestSearch {
     Executed(EntryPosition),
     /// The indexed history covers the whole interval and holds no execution.
     Absent,
-    /// Part of the interval is pruned, missing or not indexed yet.
+    /// Part of the interval is pruned or missing.
     NotCovered,
+    /// No block after the interval is indexed yet. The index follows the certified height by one write.
+    NotIndexed,
 }
 
 /// The snapshots that peers are fetching. A peer has one lease, which bounds the disk that faulty

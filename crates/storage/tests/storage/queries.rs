@@ -124,17 +124,16 @@ fn absence_needs_the_whole_window_and_pages_stop_at_a_gap() {
     harness.append_blocks(&chain, 401..=600);
     let (store, executed_id) = (&*harness.store, chain.create_block(450).block.entries[0].id);
     let unknown_id = RequestId { created_at: u64::MAX, ..executed_id };
-    for (first_height, last_height, is_covered) in [
-        (0, 99, true),
-        (50, 100, false),
-        (200, 300, false),
-        (50, 500, false),
-        (401, 500, false),
-        (402, 599, true),
-        (402, 600, false),
-        (700, 800, false),
+    for (first_height, last_height, expected) in [
+        (0, 99, RequestSearch::Absent),
+        (50, 100, RequestSearch::NotCovered),
+        (200, 300, RequestSearch::NotCovered),
+        (50, 500, RequestSearch::NotCovered),
+        (401, 500, RequestSearch::NotCovered),
+        (402, 599, RequestSearch::Absent),
+        (402, 600, RequestSearch::NotIndexed),
+        (700, 800, RequestSearch::NotIndexed),
     ] {
-        let expected = if is_covered { RequestSearch::Absent } else { RequestSearch::NotCovered };
         let search = store.find_request(&unknown_id, create_window(first_height, last_height));
         assert_eq!(search, expected, "heights {first_height} to {last_height}");
     }
