@@ -1,7 +1,7 @@
 //! Runs the traffic of a cluster over real links, and prints delays and CPU cost.
 //!
 //! Every replica broadcasts batches and small votes on an open-loop schedule. The delay of a
-//! message counts from when it was due. `docs/links.md` shows the commands.
+//! message counts from when it was due. `docs/benchmarks.md` shows the commands.
 
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 use std::ops::RangeInclusive;
