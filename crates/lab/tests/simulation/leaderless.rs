@@ -58,6 +58,9 @@ fn switches_to_and_from_a_leader_are_no_slower_than_the_adjacent_seconds() {
         let p99_ms = find_worst_p99(&outcome, second..second + 2);
         let control_ms = find_worst_p99(&outcome, [second - 1, second + 2]);
         assert!(p99_ms < 1.03 * control_ms, "{pair:?}: {p99_ms}, control: {control_ms}");
+        // Under partial replication, `zyzzyva` needs one tick of 1 ms more even without a switch.
+        let p99_ms = find_worst_p99(&outcome, second - 1..second + 3);
+        assert!(p99_ms < 4.0 * DELAY_MS + MARGIN_MS + 1.0, "{pair:?}: {p99_ms}");
     }
 }
 
