@@ -10,9 +10,9 @@ use wulan_client::Cluster;
 use wulan_node::Home;
 use wulan_storage::BlockReader;
 use wulan_types::{
-    BankAction, Block, BlockCertificate, CertifiedChange, Day, Digest, Genesis, Height, KeyHistory,
-    Operation, Outcome, Page, PageScope, Period, Posting, PostingVerifier, Signable,
-    StatementSummary,
+    BankAction, Block, BlockCertificate, CertifiedChange, Committee, Day, Digest, Entry, Genesis,
+    Height, KeyHistory, Operation, Outcome, Page, PageScope, Period, Posting, PostingVerifier,
+    Signable, StatementSummary,
 };
 
 #[derive(Args)]
@@ -99,6 +99,17 @@ fn verify_link(block: &Block, parent: Digest) -> Result<()> {
     Ok(())
 }
 
+/// Also rejects a block in whose `entries` retired keys close a day that ended after their retirement.
+fn verify_certificate(
+    committee: &Committee,
+    certificate: &BlockCertificate,
+    entries: &[Entry],
+) -> bool {
+    let mut closes = entries.iter().filter(|entry| entry.get_closed_day().is_some());
+    certificate.verify_signatures(committee)
+        && !closes.any(|entry| committee.is_backdated(entry, &certificate.header))
+}
+
 impl Replay<'_> {
     /// Returns `None` for an account that the genesis lacks.
     fn find_genesis_balance(&self, scope: PageScope) -> Option<u64> {
@@ -170,7 +181,7 @@ impl Replay<'_> {
             (summary, is_known) =
                 (StatementSummary::new(scope, period, heights, previous.closing_balance), true);
         }
-        let certificate = loop {
+        let (block, certificate) = loop {
             let height = summary.closing_height + 1;
             let (block, certificate) = self.read_block(height)?;
             verify_link(&block, parent).context(InvalidHistory)?;
@@ -181,7 +192,7 @@ impl Replay<'_> {
             let is_before_period = match period {
                 Period::Day(day) => open_day < day,
                 Period::Time { until, .. } if block.header.ledger_time >= until => {
-                    break certificate;
+                    break (block, certificate);
                 }
                 Period::Time { from, .. } => block.header.ledger_time < from,
             };
@@ -193,13 +204,13 @@ impl Replay<'_> {
                     StatementSummary::new(scope, period, (height, height), summary.closing_balance);
             }
             match block.entries.iter().find_map(|entry| entry.get_closed_day()) {
-                Some(day) if period == Period::Day(day) => break certificate,
+                Some(day) if period == Period::Day(day) => break (block, certificate),
                 Some(_) => open_day += 1,
                 None => {}
             }
         };
         let is_certified = certificate.header.compute_digest(&cluster_id) == parent
-            && certificate.verify_signatures(self.history.get_committee());
+            && verify_certificate(self.history.get_committee(), &certificate, &block.entries);
         if !is_certified {
             let error =
                 anyhow::anyhow!("block {} lacks a valid certificate", certificate.header.height);
@@ -235,5 +246,44 @@ impl Replay<'_> {
             }
         }
         verifier.verify_totals().context(InvalidHistory)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::testing::{TestCluster, create_header};
+    use wulan_types::{ConsortiumAction, KeyChange, RequestId};
+
+    use super::*;
+
+    #[test]
+    fn retired_keys_certify_no_later_close_of_day() {
+        let keys = TestCluster::new(4);
+        let change = KeyChange { number: 1, closed_day_count: 5, members: Vec::new() };
+        let successor = keys.committee.create_successor(&create_header(100, &[]), &change);
+        for (day, expected) in [(5, true), (6, false)] {
+            let operation =
+                keys.approve_action(ConsortiumAction::CloseDay { day, not_before: 0 }, 0, []);
+            let id =
+                RequestId { terminal: keys.genesis.members[0].admin_key, created_at: 1, nonce: 0 };
+            let entries = [Entry {
+                id,
+                request_digest: Digest::default(),
+                operation,
+                outcome: Outcome::Applied,
+            }];
+            let header = create_header(50, &entries);
+            let sign_header =
+                |id| (id, keys.create_keyring(id).sign_value(header.clone()).signature);
+            let certificate =
+                BlockCertificate { signatures: [0, 1].map(sign_header).into(), header };
+            assert!(verify_certificate(&keys.committee, &certificate, &entries));
+            assert!(certificate.verify_signatures(&successor));
+            assert_eq!(
+                verify_certificate(&successor, &certificate, &entries),
+                expected,
+                "day {day}"
+            );
+        }
     }
 }
