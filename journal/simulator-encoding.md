@@ -16,6 +16,9 @@ Encoding every message cost 8 to 10% of a sweep's CPU time (120 seeds, identical
 and 45.9 against 49.5 s). Most messages are votes, acks and heartbeats, whose encoding is derived and has fixed fields. One in 13 of those is
 now encoded, by a counter and not by the random generator, so runs did not change. All other messages are always encoded.
 
+What remains, with the new checks, is 6%. Fifteen stored plans, 16 times each, took 53.8 to 57.8 s of user time before (median 55.9) and 57.0 to
+64.6 s after (median 59.4), in four alternating runs of the dev profile on an idle 32-core AMD EPYC.
+
 Log records still stay parsed: a restart would have to decode its whole log. Batches have passed a link before a peer logs them, and each
 new block's entries are encoded and compared once.
 

@@ -131,7 +131,7 @@ class Client:
         return self._terminal.refresh_keys()
 
     def read_net_positions(self, height: int | None = None) -> NetPositions:
-        """Read the net positions after block `height` or the newest, on one replica's word."""
+        """Read the net positions after block `height` or the latest, unverified."""
         return parse_net_positions(self._terminal.read_net_positions(height))
 
     def export_statement(

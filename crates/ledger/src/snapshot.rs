@@ -11,14 +11,13 @@ use crate::Ledger;
 use crate::accounts::AccountKey;
 use crate::duplicates::{Execution, ExecutionLog};
 use crate::paged_array::PagedArray;
+use crate::references::log::REFERENCE_PAGE_TAG;
 use crate::references::{Page, ReferenceLog, ReferenceTable};
 use crate::registry::Rows;
 use crate::state::{Authority, Totals};
 
 /// Exceeds the largest item, which is the totals of 128 banks.
 const MAX_ITEM_BYTES: usize = 8 * 1024;
-/// The first byte of a reference page. No item starts with it.
-pub(crate) const REFERENCE_PAGE_TAG: u8 = u8::MAX;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Item {

@@ -253,10 +253,10 @@ impl Lane {
         conflicting_headers: Vec<Signed<BatchHeader>>,
     ) {
         let committee = &context.keyring.committee;
-        if let Some(rival) =
-            conflicting_headers.into_iter().find(|rival| committee.verify_signed(rival))
+        if let Some(conflicting) =
+            conflicting_headers.into_iter().find(|conflicting| committee.verify_signed(conflicting))
         {
-            context.outputs.push(Output::Evidence(Evidence::Batches(rival, header.clone())));
+            context.outputs.push(Output::Evidence(Evidence::Batches(conflicting, header.clone())));
             self.ordering.withdraw_optimism(context.now);
             self.evidence_at = context.now + EVIDENCE_INTERVAL;
         }

@@ -12,7 +12,7 @@ use wulan_types::{
     decode, encode,
 };
 
-use super::{StatementCheck, describe_subject};
+use super::check::{StatementCheck, describe_subject};
 use crate::output::parse_time;
 use crate::spreadsheet::{BYTE_ORDER_MARK, DELIMITERS, decode_text_cell, encode_text_cell};
 

@@ -8,9 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use tempfile::NamedTempFile;
 use wulan_types::{Genesis, Posting, StatementCertificate, StatementSummary};
 
+use super::check::{StatementCheck, Turnover};
 use super::csv_format::{CsvWriter, read_csv};
 use super::json_format::{JsonWriter, read_json};
-use super::{StatementCheck, Turnover};
 use crate::output::{Exit, Printer};
 use crate::spreadsheet::BYTE_ORDER_MARK;
 

@@ -8,7 +8,7 @@ use anyhow::Result;
 use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use wulan_types::{Genesis, Posting, StatementCertificate};
 
-use super::StatementCheck;
+use super::check::StatementCheck;
 
 pub(super) struct JsonWriter<W> {
     output: W,

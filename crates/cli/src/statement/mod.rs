@@ -1,5 +1,6 @@
 //! Statements of a period: `statement --day`, `rebuild-statement` and `verify-statement`.
 
+mod check;
 mod csv_format;
 mod file;
 mod json_format;
@@ -9,14 +10,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use serde_json::json;
 use wulan_client::ClientError;
 use wulan_node::get_unix_time;
-use wulan_types::{
-    Committee, Day, Genesis, Micros, PageScope, Period, Posting, PostingVerifier, Refusal,
-    StatementCertificate, StatementSummary,
-};
+use wulan_types::{Day, Micros, PageScope, Period, Posting, Refusal, StatementCertificate};
 
+use self::check::StatementCheck;
 use self::file::{StatementWriter, read_statement_file};
 use self::replay::{HistoryArguments, InvalidHistory};
 use crate::files::GenesisFile;
@@ -85,66 +83,6 @@ pub fn parse_day(text: &str) -> Result<Day> {
     )
 }
 
-fn describe_subject(summary: &StatementSummary) -> String {
-    let scope = match summary.scope {
-        PageScope::Account(account) => format!("account {account}"),
-        PageScope::Bank(bank) => format!("bank {bank}"),
-    };
-    match summary.period {
-        Period::Day(day) => format!("{scope} on business day {day}"),
-        Period::Time { from, until } => {
-            format!("{scope} from {} to before {}", format_time(from), format_time(until))
-        }
-    }
-}
-
-/// The sums over a statement's rows.
-#[derive(Default)]
-struct Turnover {
-    debits: u128,
-    credits: u128,
-    /// Credits minus debits against other banks.
-    net_position: i128,
-    /// Of the transfers whose row omits the remittance.
-    missing_remittance_count: u64,
-}
-
-impl Turnover {
-    fn add_posting(&mut self, scope: PageScope, posting: &Posting) {
-        let (debit, credit) = posting.get_debit_and_credit(scope);
-        self.debits += u128::from(debit);
-        self.credits += u128::from(credit);
-        if posting.from.and(posting.to).is_some() {
-            self.net_position += posting.get_change(PageScope::Bank(scope.get_bank()));
-            self.missing_remittance_count += u64::from(posting.remittance.is_none());
-        }
-    }
-
-    fn print_report(&self, summary: &StatementSummary, proof: &str, printer: Printer) -> Exit {
-        let Self { debits, credits, net_position, missing_remittance_count } = self;
-        let StatementSummary { opening_balance, closing_balance, row_count, .. } = summary;
-        let mut text = format!(
-            "verified: statement of {}\n  opening   {opening_balance} after block {}\n  credits   {credits}\n  debits    {debits}\n  closing   {closing_balance} after block {}\n  net       {net_position} against other banks\n  proof     {proof}\n  rows      {row_count}",
-            describe_subject(summary),
-            summary.opening_height,
-            summary.closing_height,
-        );
-        if *missing_remittance_count > 0 {
-            text += &format!(", of which {missing_remittance_count} omit their remittance");
-        }
-        let result = json!({
-            "status": "verified",
-            "summary": summary,
-            "credits": credits.to_string(),
-            "debits": debits.to_string(),
-            "net_position": net_position.to_string(),
-            "missing_remittance_count": missing_remittance_count,
-        });
-        printer.print_result(&result, &text);
-        Exit::Success
-    }
-}
-
 fn describe_signatures(certificate: &StatementCertificate) -> String {
     format!("{} replica signatures", certificate.signatures.len())
 }
@@ -210,35 +148,6 @@ pub fn run_rebuild(arguments: RebuildArguments, printer: Printer) -> Result<Exit
         writer.finish_statement(replay.describe_proof())
     };
     rebuild().or_else(|error| report_replay_error(error, printer))
-}
-
-/// What a statement file claims, and the checks of its rows.
-struct StatementCheck {
-    certificate: StatementCertificate,
-    verifier: PostingVerifier,
-    turnover: Turnover,
-}
-
-impl StatementCheck {
-    fn new(genesis: &Genesis, certificate: StatementCertificate) -> Self {
-        let verifier = PostingVerifier::new(genesis.compute_cluster_id(), &certificate.summary);
-        Self { certificate, verifier, turnover: Turnover::default() }
-    }
-
-    fn add_posting(&mut self, posting: &Posting) -> Result<()> {
-        self.turnover.add_posting(self.certificate.summary.scope, posting);
-        Ok(self.verifier.add_posting(posting)?)
-    }
-
-    fn verify_signatures(&self, committee: &Committee) -> Result<()> {
-        ensure!(
-            !self.certificate.signatures.is_empty(),
-            "the statement has no signatures; verify a rebuilt one with --home or --archive-directory"
-        );
-        self.certificate
-            .verify_signatures(committee)
-            .map_err(|error| anyhow::anyhow!("{error}; `wulan members` fetches new keys"))
-    }
 }
 
 pub fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<Exit> {

@@ -147,13 +147,13 @@ fn forked_tip_after_an_emptied_slot_commits_only_with_its_whole_chain() {
         plan.parameters.epoch_duration_us = 2 * SECOND;
         let mut fork = Vec::new();
         let attack = |takeover: &mut Takeover| {
-            let rival = takeover.create_batch(takeover.tip, 1, true);
+            let conflicting = takeover.create_batch(takeover.tip, 1, true);
             let parent = takeover.create_batch(takeover.tip, 2, true);
             let child = takeover.create_batch(parent.id.get_tip(), 3, true);
-            takeover.send_batch(&rival, &[1, 2, 3]);
+            takeover.send_batch(&conflicting, &[1, 2, 3]);
             takeover.send_batch(&parent, if is_parent_sent { &[1] } else { &[] });
             takeover.send_batch(&child, &[1, 2, 3]);
-            takeover.propose_batch(0, &rival, &[1, 2, 3]);
+            takeover.propose_batch(0, &conflicting, &[1, 2, 3]);
             takeover.propose_batch(1, &child, &[1, 2, 3]);
             fork = vec![parent, child];
         };

@@ -23,7 +23,7 @@ const MEMORY_EPOCHS: u64 = 512;
 struct ReporterError {
     measured_us: i32,
     /// How much the running arms' errors have changed since. Without it, a busy period would
-    /// discredit whichever arm happened to run.
+    /// count against whichever arm happened to run.
     drift_us: i32,
     /// Samples since the arm last started, up to [`SETTLING_SAMPLE_COUNT`].
     sample_count: u8,

@@ -11,7 +11,9 @@ use wulan_types::{
 
 use crate::duplicates::Fingerprint;
 use crate::paged_array::PagedArray;
-use crate::snapshot::REFERENCE_PAGE_TAG;
+
+/// The first byte of a reference page. No item starts with it.
+pub(crate) const REFERENCE_PAGE_TAG: u8 = u8::MAX;
 
 /// A longer page makes manifests shorter, but each snapshot rewrites every bank's open page.
 pub const REFERENCE_PAGE_LENGTH: usize = 16 * 1024;

@@ -1,6 +1,6 @@
 //! One bank's reference table: a log of settled references, and a local hash index of it.
 
-mod log;
+pub(crate) mod log;
 mod synthetic;
 
 use wulan_types::{

@@ -20,14 +20,9 @@ use std::thread;
 
 use self::mailbox::Mailbox;
 use self::socket::Sockets;
-use self::worker::Worker;
+use self::worker::{Worker, get_thread_index};
 use crate::context::Context;
 use crate::{EgressStatistics, LinkConditions, LinkStatistics, NetworkError, Outgoing};
-
-/// Returns the thread that serves `peer_index`. The kernel's steering program does the same.
-fn get_thread_index(peer_index: u16, thread_count: usize) -> usize {
-    usize::from(peer_index.to_le_bytes()[0]) % thread_count
-}
 
 pub struct DatagramTransport {
     mailboxes: Vec<Arc<Mailbox>>,

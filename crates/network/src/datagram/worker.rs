@@ -18,7 +18,7 @@ use super::output::{DelayLine, PacketOutput};
 use super::peer::RemotePeer;
 use super::session::{PollContext, Router};
 use super::socket::{ReceiveBatch, Sockets};
-use super::{endpoint, exported_keys, get_thread_index};
+use super::{endpoint, exported_keys};
 use crate::context::Context;
 use crate::egress::{Egress, UPDATE_INTERVAL};
 use crate::{Micros, NetworkError, Priority, SECOND};
@@ -358,4 +358,9 @@ fn accept_handshake(
             error.response
         }
     }
+}
+
+/// Returns the thread that serves `peer_index`. The kernel's steering program does the same.
+pub(super) fn get_thread_index(peer_index: u16, thread_count: usize) -> usize {
+    usize::from(peer_index.to_le_bytes()[0]) % thread_count
 }

@@ -47,11 +47,11 @@ fn proposal_cannot_plant_a_forged_batch_in_a_correct_lane() {
 #[test]
 fn committed_cut_fetches_its_fork_and_speculation_does_not() {
     let mut fixture = Fixture::new(MempoolConfig::default());
-    let rival = fixture.create_batch(1, Tip::default());
+    let conflicting = fixture.create_batch(1, Tip::default());
     let parent = fixture.create_batch(1, Tip::default());
     let child = fixture.create_batch(1, parent.id.get_tip());
     let (cut, mut executed) = (create_cut(child.id), [Tip::default(); 4]);
-    fixture.store_batch(&rival);
+    fixture.store_batch(&conflicting);
     assert_eq!(fixture.mempool.collect_batches(fixture.now, &cut, &executed, false), None);
     assert_eq!(fixture.run_iteration(SECOND).fetched, []);
     assert_eq!(fixture.mempool.collect_batches(fixture.now, &cut, &executed, true), None);
@@ -60,7 +60,7 @@ fn committed_cut_fetches_its_fork_and_speculation_does_not() {
     assert!(fixture.mempool.holds_batch(&child.id) && !fixture.mempool.holds_batch(&parent.id));
 
     // The walk ends above the executed position, whatever the parent is.
-    executed[1] = rival.id.get_tip();
+    executed[1] = conflicting.id.get_tip();
     assert_eq!(
         fixture.mempool.collect_batches(fixture.now, &cut, &executed, false),
         Some(vec![child.clone()])
