@@ -34,3 +34,20 @@ Mean of each stage in ms, at 60,000/s with 1,450-byte packets. `learned` ran `zy
 | e0bf45b | 901, 430, 385 |
 
 The median rose by 17%. We did not separate the causes, which include `quic` as the default and overflow checks.
+
+## After terminals moved to TCP
+
+One run each, on different machines. Between the commits, TCP became the terminals' default, and the changes of [latency.md](latency.md)
+and [capacity.md](capacity.md) were made.
+
+| p99, ms | 5 ms | 50 ms | 200 ms | Loss begins | 2% loss | 5% loss | Burst | Leader killed | Ten down |
+|---|---|---|---|---|---|---|---|---|---|
+| a45576a | 178 | 330 | 688 | 1,204 | 754 | 844 | 553 | 864 | 1,245 |
+| ae43f0a | 173 | 356 | 741 | 1,278 | 1,098 | 1,311 | 623 | 860 | 745 |
+
+With 1,450-byte packets this is a regression. The proposal stage fell from 50 to 10 ms at a round trip of 50 ms, but the largest bank's
+tunnel thread rose from 0.67-0.74 to 0.81-0.90 cores and dropped up to 980 packets a second. That machine also lost a core to other tenants.
+A standard protocol with two packets for each request, such as DTLS, is the next thing to try.
+
+Two costs came from the policy. It kept `full` up to 68 MB/s, and the ramp's last 2 s had a p99 of 594 and 692 ms. In `market-close.toml` it
+ran `leaderless` into 60,000/s, at 438 ms against 255.
