@@ -31,7 +31,7 @@ pub(super) fn handle_process_event(
         ProcessEvent::Deliver { from, .. } if process.offenders.is_suspended(now, from) => {
             return Ok(());
         }
-        ProcessEvent::Deliver { from, message } => {
+        ProcessEvent::Deliver { from, message, .. } => {
             machine
                 .cpu
                 .charge_background(world.plan.hardware.count_packets(&message) * PACKET_COST);
@@ -196,6 +196,7 @@ fn finish_verification(world: &mut World, index: MachineIndex, work: MemberWork)
         && let Some(duration) = process.offenders.record_offence(world.queue.now, member)
     {
         require!(world.invariants.has_been_faulty(member), "suspended correct member {member}");
+        world.trace_event(index, format_args!("suspends member {member} for {duration} µs"));
         world.counts.suspension_count += 1;
         world.schedule_for_process(duration, index, ProcessEvent::Reconnect(member));
     }

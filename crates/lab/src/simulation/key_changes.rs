@@ -110,7 +110,11 @@ fn use_stolen_key(world: &mut World, bank: ReplicaId, key_index: u32) {
             for message in forge_messages(&keyring, member.lane_position, height, UNIX_START + now)
             {
                 let delay = world.sample_duration(50 * MILLISECOND);
-                let event = ProcessEvent::Deliver { from: bank, message: Rc::new(message) };
+                let event = ProcessEvent::Deliver {
+                    from: bank,
+                    message: Rc::new(message),
+                    departs_at: now,
+                };
                 world.schedule_for_process(delay, target, event);
             }
         }

@@ -51,6 +51,12 @@ impl Bottleneck {
     }
 }
 
+pub(super) struct MessageDelay {
+    pub total_us: Micros,
+    /// The part of `total_us` in the sender's egress queue.
+    pub egress_us: Micros,
+}
+
 pub(super) struct Links {
     hardware: Hardware,
     replica_count: usize,
@@ -151,6 +157,10 @@ impl Links {
         interface.charge_service(now, service_us * self.hardware.request_weight, false)
     }
 
+    pub fn clear_egress_queue(&mut self, replica: ReplicaId) {
+        self.egresses[usize::from(replica)].free_at = 0.0;
+    }
+
     /// Returns the time that `message` takes, or `None` if it does not arrive.
     pub fn sample_delay(
         &mut self,
@@ -158,7 +168,7 @@ impl Links {
         now: Micros,
         (from, to): (ReplicaId, ReplicaId),
         message: &PeerMessage,
-    ) -> Option<Micros> {
+    ) -> Option<MessageDelay> {
         let index = self.get_index(from, to);
         let Link { round_trip_us, jitter_us, loss_fraction } = self.links[index];
         if loss_fraction >= 1.0
@@ -179,7 +189,7 @@ impl Links {
             }
         }
         if self.bytes_per_us.is_none() && self.hardware.packets_per_s.is_none() {
-            return Some(delay);
+            return Some(MessageDelay { total_us: delay, egress_us: 0 });
         }
         let byte_count = self.hardware.count_bytes(message);
         let egress = &mut self.egresses[usize::from(from)];
@@ -190,6 +200,7 @@ impl Links {
         let service_us = self.hardware.compute_packet_time(packet_count, byte_count);
         let [send_delay, receive_delay] = [from, to]
             .map(|end| self.interfaces[usize::from(end)].charge_service(now, service_us, is_small));
-        Some(delay + egress_delay.max(send_delay).max(receive_delay))
+        let total_us = delay + egress_delay.max(send_delay).max(receive_delay);
+        Some(MessageDelay { total_us, egress_us: egress_delay })
     }
 }

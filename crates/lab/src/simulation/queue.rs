@@ -22,6 +22,8 @@ pub(super) enum ProcessEvent {
     Deliver {
         from: ReplicaId,
         message: Rc<PeerMessage>,
+        /// When the message leaves the egress queue of `from`.
+        departs_at: Micros,
     },
     Submit {
         terminal: TerminalIndex,
@@ -105,6 +107,19 @@ impl EventQueue {
 
     pub fn schedule_after(&mut self, delay: Micros, event: WorldEvent) {
         self.schedule_at(self.now + delay, event);
+    }
+
+    /// Drops the messages that are still in the egress queue of `sender`.
+    pub fn drop_unsent_messages(&mut self, sender: ReplicaId) {
+        for bucket in self.buckets.values_mut() {
+            bucket.retain(|event| match event {
+                WorldEvent::Process {
+                    event: ProcessEvent::Deliver { from, departs_at, .. },
+                    ..
+                } => *from != sender || *departs_at <= self.now,
+                _ => true,
+            });
+        }
     }
 
     /// Advances to the next tick that has events, and swaps them into the empty `events`.

@@ -9,6 +9,7 @@ use wulan_types::{ClientMessage, Micros, Recipients, ReplicaId, SECOND, encode};
 use super::adversary::Adversary;
 use super::adversary::context::{Context, Injection};
 use super::check::CheckResult;
+use super::links::MessageDelay;
 use super::plan::Plan;
 use super::queue::{MachineIndex, ProcessEvent, UNIX_START, WorldEvent};
 use super::script::{Script, Transit};
@@ -158,14 +159,15 @@ impl<'a> Router<'a> {
         for _ in 0..1 + usize::from(world.sample_link_fault(noise.duplicate_fraction)) {
             let delay =
                 world.links.sample_delay(&mut world.rng, world.queue.now, (from, peer), message);
-            let Some(mut delay) = delay.map(|delay| delay + extra_delay) else { return };
+            let Some(MessageDelay { total_us, egress_us }) = delay else { return };
+            let (mut delay, departs_at) = (total_us + extra_delay, world.queue.now + egress_us);
             if world.sample_link_fault(noise.straggler_fraction) {
                 delay += world.rng.random_range(0..MAX_STRAGGLER_DELAY);
             }
             world.schedule_for_process(
                 delay,
                 target,
-                ProcessEvent::Deliver { from, message: message.clone() },
+                ProcessEvent::Deliver { from, message: message.clone(), departs_at },
             );
         }
     }

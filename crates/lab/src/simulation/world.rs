@@ -257,6 +257,8 @@ impl<'a> World<'a> {
         let Some(process) = machine.process.take() else { return };
         machine.generation += 1;
         machine.inbox.clear();
+        self.queue.drop_unsent_messages(machine.id);
+        self.links.clear_egress_queue(machine.id);
         let mut disk = machine.disk.lock_contents();
         let surviving_count = self.rng.random_range(0..=disk.get_unsynced_count());
         disk.sync_records(if loses_power { 0 } else { surviving_count });

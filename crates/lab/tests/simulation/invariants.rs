@@ -4,9 +4,13 @@ use wulan_consensus::Message;
 use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::{Bounds, NEVER, Plan, Transit, run_scripted_plan};
 use wulan_replica::PeerMessage;
-use wulan_types::{Batch, MILLISECOND, Policy, ProtocolKind, SECOND, Tip};
+use wulan_types::{
+    AccountId, Batch, Digest, MILLISECOND, Operation, Policy, ProtocolKind, Request, SECOND, Tip,
+};
 
-use crate::support::{add_disruption, create_fault, create_plan, run_checked};
+use crate::support::{
+    add_disruption, create_fault, create_plan, mark_byzantine, run_checked, run_scripted,
+};
 
 /// By this time the recovery has ended, and the network counts as stable.
 const STABLE_AT: u64 = 2 * SECOND;
@@ -80,4 +84,32 @@ fn committed_batch_without_a_correct_holder_is_reported() {
     let mut plan = create_stable_plan();
     add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::WithholdData, &[0, 1, 2]));
     assert_violation(&plan, "no correct replica holds", |_| {});
+}
+
+/// An invalid forward needs 500 ms to pass the egress cap. Its arrival causes a suspension.
+#[test]
+fn crash_drops_the_messages_in_the_egress_queue() {
+    for (has_crash, expected_count) in [(false, 1), (true, 0)] {
+        let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), SECOND);
+        plan.scenario.phases[0].bandwidth_mbit = Some(1.0);
+        mark_byzantine(&mut plan, &[3]);
+        if has_crash {
+            let crash = create_fault(FaultKind::Crash, &[3]);
+            add_disruption(&mut plan, 200 * MILLISECOND..300 * MILLISECOND, crash);
+        }
+        let mut has_sent = false;
+        let outcome = run_scripted(&plan, |transit| {
+            if std::mem::replace(&mut has_sent, true) {
+                return;
+            }
+            let signer = transit.keys.create_signer("terminal", 3, 0);
+            let operation = Operation::Balance { account: AccountId { bank: 3, number: 0 } };
+            let wrong_cluster_id = Digest::default();
+            let request = Request::sign(&*signer, &wrong_cluster_id, 1, operation, &[0; 850]);
+            let requests = vec![request.unwrap(); 64];
+            let forward = wulan_mempool::Message::Forward { sequence_number: 1, requests };
+            transit.injections.push((3, 0, PeerMessage::Mempool(forward)));
+        });
+        assert_eq!(outcome.coverage.counts["suspensions"], expected_count, "has_crash {has_crash}");
+    }
 }
