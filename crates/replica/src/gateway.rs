@@ -242,6 +242,13 @@ impl Gateway {
         expired.into_iter().for_each(|digest| self.refuse_pending(context, digest, Refusal::Busy));
     }
 
+    /// Refuses every pending request as `NotReady`, in order of arrival.
+    pub fn refuse_all_pending(&mut self, context: &mut Context) {
+        while let Some((_, digest)) = self.arrivals.pop_front() {
+            self.refuse_pending(context, digest, Refusal::NotReady);
+        }
+    }
+
     fn refuse_pending(&mut self, context: &mut Context, digest: Digest, reason: Refusal) {
         for connection in self.take_waiters(&digest) {
             context.send_refusal(connection, digest, reason);

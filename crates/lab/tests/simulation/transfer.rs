@@ -383,3 +383,22 @@ fn replica_that_lost_its_disk_signs_nothing_in_its_old_epoch_or_incarnation() {
         assert_eq!(Vec::from_iter(epochs)[..2], [(false, 0), (true, 1)], "{kind}");
     }
 }
+
+/// The victim admits requests while it receives only the lanes' messages. That outage ends before
+/// the terminals' first timeout, so only the victim's answers can cause an earlier retry.
+#[test]
+fn snapshot_installation_answers_the_requests_of_skipped_blocks() {
+    const OUTAGE_DURATION: Micros = 500 * MILLISECOND;
+    const TERMINAL_TIMEOUT: Micros = SECOND;
+    let mut plan = create_plan(7, Policy::Fixed(ProtocolKind::Pbft), SECOND);
+    plan.parameters.snapshot_interval_us = 200 * MILLISECOND;
+    let outcome = run_scripted(&plan, |transit| {
+        let is_lane_message =
+            matches!(transit.message, PeerMessage::Batch(_) | PeerMessage::Mempool(_));
+        transit.drop_if(transit.to == VICTIM && transit.time < OUTAGE_DURATION && !is_lane_message);
+    });
+    assert!(outcome.coverage.counts["snapshot_jumps"] > 0);
+    let durations = outcome.requests.iter().map(|record| record.answered_at - record.due_at);
+    let longest_duration = durations.max().unwrap();
+    assert!(longest_duration < TERMINAL_TIMEOUT, "{longest_duration} us");
+}

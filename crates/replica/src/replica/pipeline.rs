@@ -317,6 +317,8 @@ impl Replica {
             &executor.state.custody,
             skipped_heights,
         );
+        // The skipped blocks may hold any pending request, and never reach the gateway.
+        self.gateway.refuse_all_pending(&mut self.context);
         self.certifier = Certifier::new(executor.state.height, now);
         self.executor = executor;
         self.follow_executed_keys();
