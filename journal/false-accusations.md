@@ -62,3 +62,19 @@ At c21bedb, 8 of 65,301 seeds failed. Four concerned key changes, and these the 
 | A replica that was behind asked a Byzantine peer for a block's batches and waited 0.7 s, although its mempool had them meanwhile (two seeds) | A recent block executes as soon as the mempool has its batches |
 | The next epoch's leader timed out while the previous epoch still repeated 200 slots of a Byzantine leader | Once a leader has proposed, its timers wait for the previous epoch's end |
 | Byzantine collectors let a majority start each epoch late, and those replicas counted their own buffering as the leader's delay | A proposal's delay ends at its arrival |
+
+A sweep at ae43f0a found three more at n = 4. Each change by itself makes its seed pass.
+
+| Seed | Cause | Evidence | Change |
+|---|---|---|---|
+| 79137 | An error of the model: a crashed process kept sending its egress queue. An invalid forward, queued at 0.97 s under a cap of 0.3 Mbit/s, arrived at 6.87 s, 5.8 s after its sender's repair. The repaired member was suspended for 4 s while another was Byzantine, which made f + 1 faults. | The same run passes if only the two suspensions of that member in the stable stage are left out | A crash drops the sender's egress queue. The trace shows suspensions. |
+| 62374 | A lagging replica installed a snapshot that covered the block of a pending request, and never answered that request | Its lane had the request in a batch at 9.30 s, and it skipped from height 378 to the snapshot of 379 at 9.41 s | Installing a snapshot refuses all pending requests as `not_ready` |
+| 3101 | Under `hotstuff2`, replicas broadcast late votes only while payload waited, and none waits for a closing epoch. A Byzantine collector withheld a certificate there, and the timeout counted against the correct proposer before it. That member then lost view 0 of the next epoch as deposed. | No vote was broadcast in the 120 ms between the votes and the view change | In a closing epoch, a vote's delay counts from the vote |
+
+Ignoring `hotstuff2` timeouts when deposing a leader looked like the fix for seed 3101. We did not build it: the same
+misattribution also causes complaints about the correct leader, and those would have remained.
+
+Dropping the egress queue changes the timing of seed 62374, which then passes without its own fix. So each cause has a directed test
+besides its stored plan.
+In that of the snapshot, with an outage of 500 ms, the slowest request takes 529 ms instead of 1,032 ms. Its first version had an outage
+of 3 s and passed without the fix, because terminals failed over before the snapshot.

@@ -71,6 +71,10 @@ pub trait Host {
     fn is_previous_epoch_open(&self) -> bool {
         false
     }
+    /// Returns whether the next epoch is decided. A correct leader then proposes without pacing.
+    fn is_closing(&self) -> bool {
+        false
+    }
     /// Returns the cut to propose now, if any. The instance calls this on each poll in which it
     /// may propose. The host paces the cuts and sets the timer for the next one.
     fn create_cut(&mut self) -> Option<Cut>;

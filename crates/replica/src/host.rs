@@ -139,6 +139,10 @@ impl Host for InstanceHost<'_> {
         self.previous_leader.is_some()
     }
 
+    fn is_closing(&self) -> bool {
+        self.is_closing
+    }
+
     fn create_cut(&mut self) -> Option<Cut> {
         let now = self.context.now;
         // The next epoch's blocks wait for the closing cut, so it is not paced.

@@ -92,7 +92,10 @@ impl HotStuff2 {
     /// Lets every replica certify the current view if the next proposal is late.
     fn broadcast_late_vote(&mut self, host: &mut dyn Host) {
         let Some(vote) = self.own_votes.back().filter(|_| self.is_vote_private) else { return };
-        let waiting_since = host.get_oldest_unproposed_at().map(|time| time.max(self.voted_at));
+        let waiting_since = match host.is_closing() {
+            true => Some(self.voted_at),
+            false => host.get_oldest_unproposed_at().map(|time| time.max(self.voted_at)),
+        };
         if self.pacemaker.measure_wait(host.get_time(), waiting_since)
             > self.context.timeouts.get_proposal_timeout() / 4
         {

@@ -339,3 +339,50 @@ fn run_periodic_censorship(policy: Policy) -> RunOutcome {
 fn leader_that_censors_three_lanes_periodically_is_replaced() {
     assert_leader_is_replaced(&run_periodic_censorship(PBFT));
 }
+
+/// Member 1 collects the votes for a closing cut and withholds their certificate. It is silent
+/// towards the cut's proposer, and joins that member's request to skip the next view.
+#[test]
+fn collector_of_a_closing_cut_causes_no_complaint_about_its_proposer() {
+    const COLLECTOR: ReplicaId = 1;
+    let (mut target, mut accused_leaders) = (None, BTreeSet::new());
+    let mut closing_cuts = BTreeMap::new();
+    run_scripted(&create_attack_plan(4, HOTSTUFF2, &[COLLECTOR]), |transit| {
+        if let PeerMessage::Batch(batch) = &transit.message
+            && batch.id.lane != COLLECTOR
+        {
+            accused_leaders.extend(batch.controls.iter().filter_map(|control| match control {
+                Control::Complaint { leader, .. } => Some(*leader),
+                _ => None,
+            }));
+        }
+        match get_vote(&transit.message).filter(|_| transit.time >= ATTACK_START) {
+            Some((vote, Some(cut))) if cut.closes_epoch => {
+                closing_cuts.entry(vote.epoch).or_insert((vote.view, cut.proposer));
+            }
+            Some((vote, None)) if transit.to == COLLECTOR && target.is_none() => {
+                let closing_cut = closing_cuts.get(&vote.epoch);
+                let Some(&(_, proposer)) = closing_cut.filter(|cut| cut.0 == vote.view) else {
+                    return;
+                };
+                target = Some((vote.epoch, proposer));
+                let message = Message::ChainStatus(Arc::new(ChainStatus {
+                    requested_view: vote.view + 2,
+                    highest_certificate: None,
+                    votes: Vec::new(),
+                    committed_slot: 0,
+                    requests_reply: false,
+                }));
+                let message = PeerMessage::Consensus { epoch: vote.epoch, message };
+                transit.injections.extend([0, 2, 3].map(|to| (COLLECTOR, to, message.clone())));
+            }
+            _ => {}
+        }
+        if let Some((target_epoch, proposer)) = target.filter(|_| transit.from == COLLECTOR) {
+            let is_target_epoch = matches!(transit.message, PeerMessage::Consensus { epoch, .. } if epoch == target_epoch);
+            transit.drop_if(is_target_epoch || transit.to == proposer);
+        }
+    });
+    assert!(target.is_some(), "member {COLLECTOR} collected no votes for a closing cut");
+    assert!(accused_leaders.is_subset(&[COLLECTOR].into()), "{accused_leaders:?}");
+}
