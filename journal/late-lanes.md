@@ -44,5 +44,6 @@ On the hosts, the epoch for a round trip of 200 ms had its first certificate 1.0
 |---|---|
 | Under `partial`, vote before the holders' acks, since all n votes include theirs | After a fast commit that nobody reports, a view change cannot tell slow correct holders from faulty ones. It would have to keep a cut that may be invalid. |
 | The same without a fast path | Anyone can make a lock of 21 such votes. With 30 it is safe, and saves about 10 ms by estimate. |
+| Clear the penalties of holders and optimistic tips after a jump of the round trip | It changed nothing in the simulator, which does not reproduce the 1 to 2 s that a jump costs at 60,000/s on hosts. Not measured there. |
 | A fast commit on n − 1 votes | Ten faulty reports could then force a cut whose batches no correct member has |
 | Secret-share each header signature with the prepare vote, and reveal the shares with the commit vote | It would save the slow path a delay in every protocol, but signs results before their commit |

@@ -17,7 +17,7 @@ const LANE_SLACK_US: u32 = 10_000;
 const MIN_LEAD_US: u32 = 2_000;
 const FIRST_BACKOFF_US: Micros = SECOND;
 /// For a lane that has stalled rounds. It outlasts the suspension, so that the protocol returns without it.
-const FAILED_LANE_BACKOFF_US: Micros = 4 * SECOND;
+const FAILED_LANE_BACKOFF_US: Micros = 3 * SECOND;
 /// Each level multiplies a back-off by four.
 const MAX_BACKOFF_LEVEL: u64 = 5;
 /// The level drops by one in this much ledger time after a back-off has ended.

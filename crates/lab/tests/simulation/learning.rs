@@ -129,7 +129,7 @@ fn slow_or_equivocating_lane_stops_delaying_leaderless_within_two_epochs() {
 
 #[test]
 fn members_that_delay_only_rounds_stall_the_cluster_ever_more_rarely() {
-    let phase = "[[phase]]\nname = 'attack'\nduration_s = 24\nrate = 100\nrtt_ms = 50\n\
+    let phase = "[[phase]]\nname = 'attack'\nduration_s = 20\nrate = 100\nrtt_ms = 50\n\
                  fault = [{ kind = 'slow_rounds', replicas = [1, 5], delay_ms = 300 }]";
     let outcome = run_phases(Policy::Learned, phase);
     let times = list_switch_times(&outcome, |epoch| epoch.protocol == ProtocolKind::Leaderless);
