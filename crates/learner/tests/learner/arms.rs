@@ -24,6 +24,10 @@ fn is_partial(configuration: &EpochConfiguration) -> bool {
     configuration.replication == Replication::Partial
 }
 
+fn is_leaderless_and_full(configuration: &EpochConfiguration) -> bool {
+    is_leaderless(configuration) && !is_partial(configuration)
+}
+
 #[test]
 fn calm_links_get_leaderless_from_the_first_decision() {
     for network in [FAR, REGIONAL] {
@@ -34,16 +38,21 @@ fn calm_links_get_leaderless_from_the_first_decision() {
 
 #[test]
 fn ramp_leads_to_partial_before_the_links_saturate_and_full_returns_afterwards() {
-    let mut fixture = create_fixture(Policy::Learned, REGIONAL);
-    for requests_per_s in (10_000..=150_000).step_by(10_000) {
-        fixture.requests_per_s = requests_per_s;
-        assert!(requests_per_s <= 80_000 || is_partial(fixture.get_configuration()));
-        assert!(requests_per_s >= 50_000 || !is_partial(fixture.get_configuration()));
-        fixture.run_epochs(1);
+    // Without queueing in the latency, a higher utilisation is accepted.
+    for (queueing_us, max_full_per_s) in [(30_000, 60_000), (0, 70_000)] {
+        let mut fixture = create_fixture(Policy::Learned, REGIONAL);
+        for requests_per_s in (10_000..=150_000).step_by(10_000) {
+            fixture.requests_per_s = requests_per_s;
+            assert!(requests_per_s <= max_full_per_s || is_partial(fixture.get_configuration()));
+            assert!(
+                requests_per_s >= 50_000 || is_leaderless_and_full(fixture.get_configuration())
+            );
+            fixture.run_altered_epochs(1, |_, report| report.tail_latency_us += queueing_us);
+        }
+        assert!(fixture.run_epochs(100).iter().all(is_partial));
+        fixture.requests_per_s = 5_000;
+        assert!(fixture.run_epochs(20)[2..].iter().all(is_leaderless_and_full));
     }
-    assert!(fixture.run_epochs(100).iter().all(is_partial));
-    fixture.requests_per_s = 5_000;
-    assert!(!fixture.run_epochs(20)[2..].iter().any(is_partial));
 }
 
 #[test]
@@ -55,14 +64,14 @@ fn limit_that_the_links_cannot_measure_is_learned_once() {
     fixture.network = FAR;
     assert!(fixture.run_epochs(60).iter().all(is_partial));
     fixture.requests_per_s = 20_000;
-    assert!(!fixture.run_epochs(20)[2..].iter().any(is_partial));
+    assert!(fixture.run_epochs(20)[2..].iter().all(is_leaderless_and_full));
 }
 
 #[test]
 fn cpu_use_that_does_not_follow_the_load_selects_no_mode() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     fixture.cpu_permille = 850;
-    assert!(!fixture.run_epochs(30).iter().any(is_partial));
+    assert!(fixture.run_epochs(30).iter().all(is_leaderless_and_full));
 }
 
 #[test]

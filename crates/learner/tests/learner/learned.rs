@@ -199,7 +199,10 @@ fn colluders_cannot_hide_a_slow_protocol() {
                 }
             });
         }
-        assert!(slow_epochs.iter().all(|epoch| epoch - slow_epochs[0] < 7), "{slow_epochs:?}");
+        assert!(
+            matches!(slow_epochs[..], [first @ 0..=1, .., last] if last - first < 7),
+            "{slow_epochs:?}"
+        );
     }
 }
 
