@@ -74,5 +74,9 @@ within an arm, so differences of 5% are noise.
 - At 200,000/s a trial of `sbft` only added latency, and one stalled epoch lowered the log's load enough to return to `full`. Both now need idle links.
 - With 1,450-byte packets, a ramp left `full` at 59,000/s by the utilisation alone, with no collapse.
 
+On the real trading day, links that narrowed under `full` had a p99 of 1,139 ms: the queue built up in the network while the sender's
+utilisation stayed low. Falling back on the rate controller's estimate of that queue, at 25 ms, was tried and dropped. With 13 processes
+and a cap of 80 Mbit/s, p99 was 1,417 to 1,745 ms with it and 1,376 to 1,696 without, in three runs each. The median fell from 680 to 520 ms.
+
 A scaled simulation shows the learner a twentieth of the bytes. The limits that are stated in MB/s never apply there, so only unit tests
 and real runs cover them.
