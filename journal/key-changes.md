@@ -58,3 +58,36 @@ nothing: on that machine, the run without a change was slower.
 - **"Whoever executed the change is done with the old epoch."** In 2 of 44,100 seeds the outgoing member alone had committed
   the block, restarted, and cast no more votes in that epoch. With f others out, the cluster halted.
 - **"A lane starts when the rejoin ends."** A new key admits a replica without a rejoin, so its lane never produced.
+
+## Halts at the boundary
+
+Voting after a restart fixed one case of a wider fault: **a change's certificate proves that one correct replica executed the
+block, and nothing about the others.** Yet it ended the old key's votes. With f other members out, three permanent halts followed.
+
+| Cause | Fix |
+|---|---|
+| The proof spreads, but its block and that block's ancestors stay uncertified, because their only certifier fails. Catch-up serves only certified blocks, and consensus has no quorum. | Replicas fetch the cuts along the hash chain from the proof (`handover.rs`) |
+| The operator installs the new keys on one member's proof, and that member fails. The others refuse the new transport key, so they never get the proof. | `admin submit` waits for f + 1 other members. The simulated operator, who acted on one, now does too. |
+| Only the outgoing replica has the proof, and is cut off for the 2 s after which it stopped itself. It also refused to restart. | It keeps running, and reports `retired_key` |
+
+Permanent halts in the simulator, of 600 plans each:
+
+| | `restart-after-uncertified-key-retirement.json` with other seeds | A rotation, partitions, and f crashes, wipes or rollbacks at the boundary |
+|---|---|---|
+| Before | 13 | 8 |
+| Without the fetch | 6 | 1 |
+| Without the operator's wait | 4 | 7 |
+| All three fixes | 0 | 0, also of 5,000 |
+
+The second cause remains for an operator who does not wait. Letting an unknown transport key present a proof would help only
+if its replica has one, and a thief's victim or a clean machine may not. Letting the new key vote in the old epoch would give a
+member two votes. More than f members that drop their old keys at once still exceed the fault bound.
+
+Two other violations were errors of the simulator's checks:
+
+- **"Signed both."** After a theft, the repaired replica served two batches at position 28 of its own lane to a lagging peer. The
+  stolen key had signed both, one of them for the thief. The check took every sent batch of the own lane as signed by the
+  sender; it now exempts exactly those that carry a replaced key's signature. They belong to an earlier incarnation, so they
+  are no evidence against the new key.
+- **"Acked before its sync."** The compact form was synced, and a wiped, rejoining member had supplied the second of f + 1 acks.
+  The check skipped that member's messages, so it demanded the full form's sync. It now counts and checks those acks too.

@@ -192,17 +192,30 @@ pub async fn wait_for_change(
     if check_effect().is_none() {
         return;
     }
+    let replacement = match operation {
+        Operation::Consortium(request) => request.get_key_replacement(),
+        _ => None,
+    };
+    let replica_replacement = replacement.filter(|replacement| replacement.replica.is_some());
     let fetch_change = async {
         terminal.client.refresh_key_history().await?;
         while check_effect() == Some(false) {
             tokio::time::sleep(POLL_INTERVAL).await;
             terminal.client.refresh_key_history().await?;
         }
-        Ok(file.store_history(&terminal.cluster.get_key_history())?)
+        file.store_history(&terminal.cluster.get_key_history())?;
+        if let Some(replacement) = replica_replacement {
+            terminal.client.confirm_key_change(replacement.bank).await;
+        }
+        Ok(())
     };
     let result = tokio::time::timeout(CHANGE_TIMEOUT, fetch_change).await;
     printer.print_note(&match result.map_err(anyhow::Error::from).flatten() {
         Ok(()) => format!("the change is in effect, and {} has its proof", file.0.display()),
+        Err(error) if replica_replacement.is_some() => format!(
+            "warning: {error:#}; keep the old replica.key in use until {} other members have the change in data/key-changes.json",
+            terminal.cluster.get_committee().get_weak_quorum()
+        ),
         Err(error) => {
             format!("warning: {error:#}; `wulan members` fetches the proof of the change")
         }

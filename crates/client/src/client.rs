@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures_util::FutureExt;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wulan_types::{
@@ -15,6 +16,8 @@ use wulan_types::{
 use crate::connection::{Command, Connection};
 use crate::{ClientError, Cluster, Completion, Lookup, Output, Resolution, Terminal, Ticket};
 
+/// How often a replica that lacks a key change is asked for it again.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const DEFAULT_QUERY_TIMEOUT: Micros = 10 * SECOND;
 /// The time after its expiry in which a request gets the receipt that says so. A request that is
 /// submitted again after its expiry waits this long too.
@@ -301,6 +304,31 @@ impl Client {
                 return Ok(self.0.cluster.get_key_history());
             }
         }
+    }
+
+    /// Waits, without a timeout, until f + 1 members besides `bank` have the latest known key change.
+    ///
+    /// Only then may `bank` stop using replaced replica keys: members without the change refuse
+    /// its new keys, and may need its old ones for a quorum.
+    pub async fn confirm_key_change(&self, bank: ReplicaId) {
+        let history = self.0.cluster.get_key_history();
+        let Some(latest) = history.get_changes().last() else { return };
+        let wait_for_member = |member| async move {
+            loop {
+                let query = QueryKind::KeyChanges { known_count: latest.change.number - 1 };
+                if let Ok(QueryAnswer::KeyChanges(changes)) =
+                    self.send_query_to(query, Some(member)).await
+                    && changes.first().is_some_and(|first| first.change == latest.change)
+                {
+                    return;
+                }
+                tokio::time::sleep(CONFIRMATION_INTERVAL).await;
+            }
+        };
+        let committee = history.get_committee();
+        let members = committee.get_ids().filter(|&member| member != bank);
+        let confirmations: FuturesUnordered<_> = members.map(wait_for_member).collect();
+        confirmations.take(committee.get_weak_quorum()).count().await;
     }
 
     /// The query leaves before the caller's message, so a short-lived process gets its answer.

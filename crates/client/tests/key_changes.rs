@@ -1,12 +1,15 @@
 //! Certified changes of keys, and what an attacker with f + 1 retired keys can forge.
 #![allow(clippy::unwrap_used)]
 
+#[path = "support/servers.rs"]
+mod servers;
 mod support;
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use support::{READ, create_receipt};
-use wulan_client::{ChangeFile, Cluster, Completion, Output, Terminal};
+use wulan_client::{ChangeFile, Client, ClientOptions, Cluster, Completion, Output, Terminal};
 use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
@@ -36,7 +39,11 @@ fn sign_request(keys: &TestCluster, created_at: Micros) -> Request {
 
 /// Returns the keys before, between and after the two changes, and the changes.
 fn create_changes() -> (Vec<TestCluster>, Vec<CertifiedChange>) {
-    let (mut generations, mut changes) = (vec![TestCluster::new(4)], Vec::new());
+    create_changes_from(TestCluster::new(4))
+}
+
+fn create_changes_from(genesis_keys: TestCluster) -> (Vec<TestCluster>, Vec<CertifiedChange>) {
+    let (mut generations, mut changes) = (vec![genesis_keys], Vec::new());
     for (bank, boundary) in (0..).zip(BOUNDARIES) {
         let keys = generations.last().unwrap().clone();
         let mut identity = keys.genesis.list_identities().remove(bank.into());
@@ -227,4 +234,29 @@ fn change_file_is_verified_and_never_shortened() {
     std::fs::write(&file.0, text.replace(r#""bank": 1"#, r#""bank": 2"#)).unwrap();
     let error = open_cluster().err().unwrap().to_string();
     assert!(error.contains("genesis.changes.json: key change 2 lacks a valid"), "{error}");
+}
+
+/// Members 0 and 1 have member 1's change, member 2 has it from its fourth query on, and member 3 never.
+#[tokio::test]
+async fn change_is_confirmed_by_a_weak_quorum_without_its_own_bank() {
+    static CHANGES: OnceLock<Vec<CertifiedChange>> = OnceLock::new();
+    static QUERY_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let keys = servers::start_servers(|keyring, kind| {
+        let has_change = kind == QueryKind::KeyChanges { known_count: 1 }
+            && match keyring.own_id {
+                2 => QUERY_COUNT.fetch_add(1, Ordering::Relaxed) >= 3,
+                id => id < 2,
+            };
+        QueryAnswer::KeyChanges(Vec::from_iter(
+            has_change.then(|| CHANGES.get().unwrap()[1].clone()),
+        ))
+    })
+    .await;
+    let cluster =
+        create_cluster(&keys, CHANGES.get_or_init(|| create_changes_from(keys.clone()).1));
+    let signer = keys.create_signer("terminal", 0, 0);
+    let client = Client::new(cluster, signer, 0, ClientOptions::default());
+    let timeout = std::time::Duration::from_secs(90);
+    tokio::time::timeout(timeout, client.confirm_key_change(1)).await.unwrap();
+    assert!(QUERY_COUNT.load(Ordering::Relaxed) >= 4);
 }

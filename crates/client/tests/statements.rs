@@ -1,15 +1,13 @@
 //! Statements from scripted TLS servers on loopback, of which the home replica is Byzantine.
 #![allow(clippy::unwrap_used)]
 
-use std::sync::Arc;
+#[path = "support/servers.rs"]
+mod servers;
+
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::TlsAcceptor;
+use servers::start_servers;
 use wulan_client::{Client, ClientOptions, Cluster};
-use wulan_network::tls;
-use wulan_types::testing::{TestCluster, create_member, derive_seed};
 use wulan_types::*;
 
 const ACCOUNT: AccountId = AccountId { bank: 0, number: 0 };
@@ -70,24 +68,6 @@ fn create_answer(keyring: &Keyring, fault: Option<Fault>, kind: QueryKind) -> Qu
     QueryAnswer::StatementSummary(keyring.sign_value(summary).into())
 }
 
-async fn serve_queries(
-    keyring: Keyring,
-    fault: Option<Fault>,
-    stream: TcpStream,
-) -> std::io::Result<()> {
-    let config = tls::create_server_config(&derive_seed("transport", keyring.own_id, 0)).unwrap();
-    let mut stream = TlsAcceptor::from(Arc::new(config)).accept(stream).await?;
-    loop {
-        let mut frame = vec![0; stream.read_u32_le().await? as usize];
-        stream.read_exact(&mut frame).await?;
-        let Ok(ClientMessage::Query(signed)) = decode(&frame) else { panic!("no query") };
-        let digest = signed.query.compute_digest(&keyring.committee.cluster_id);
-        let answer = create_answer(&keyring, fault, signed.query.kind);
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        stream.write_all(&encode(&encode(&ServerMessage::Answer { digest, answer }))).await?;
-    }
-}
-
 #[tokio::test]
 async fn a_byzantine_home_replica_cannot_omit_rows_or_block_a_statement() {
     for fault in [
@@ -97,23 +77,10 @@ async fn a_byzantine_home_replica_cannot_omit_rows_or_block_a_statement() {
         Fault::NeverFinish,
         Fault::RepeatProgress,
     ] {
-        let (mut members, mut listeners) = (Vec::new(), Vec::new());
-        for id in 0..4 {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let client_address = listener.local_addr().unwrap().to_string();
-            members.push(Member { client_address, ..create_member(&Ed25519, id, 1, 1, 100) });
-            listeners.push(listener);
-        }
-        let genesis = Genesis { name: "test".into(), parameters: Parameters::default(), members };
-        let keys = TestCluster::from_genesis(genesis, Arc::new(Ed25519));
-        for (id, listener) in (0..).zip(listeners) {
-            let (keyring, fault) = (keys.create_keyring(id), (id == 0).then_some(fault));
-            tokio::spawn(async move {
-                while let Ok((stream, _)) = listener.accept().await {
-                    tokio::spawn(serve_queries(keyring.clone(), fault, stream));
-                }
-            });
-        }
+        let keys = start_servers(move |keyring, kind| {
+            create_answer(keyring, (keyring.own_id == 0).then_some(fault), kind)
+        })
+        .await;
         let cluster = Cluster::new(keys.genesis.clone()).unwrap();
         let client = Client::new(
             cluster,

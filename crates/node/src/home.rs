@@ -95,13 +95,8 @@ impl Home {
     pub fn open(home_directory: &Path) -> Result<Self> {
         let (config, genesis) = Self::read_public_files(home_directory)?;
         let secrets = ReplicaSecrets::read_file(&home_directory.join(KEY_FILE))?;
-        let (replica_id, (key, _)) = (secrets.find_member(&genesis)?, secrets.derive_public_keys());
+        let replica_id = secrets.find_member(&genesis)?;
         let key_history = Self::read_key_history(home_directory, &config, &genesis)?;
-        ensure!(
-            !key_history.get_committee().is_retired_key(replica_id, &key),
-            "the consortium has replaced signing key {key}; put the new keys in {}",
-            home_directory.join(KEY_FILE).display()
-        );
         Ok(Self {
             replica_id,
             key_history,

@@ -65,6 +65,9 @@ fn describe_problem(problem: Problem, status: &NodeStatus) -> String {
             "it upgrades from rules version 1: {}",
             replica.upgrade_progress.as_deref().unwrap_or_default()
         ),
+        Problem::RetiredKey => {
+            "the consortium has replaced its keys, so it needs the new replica.key".into()
+        }
         Problem::UnknownKey => "it waits for the consortium to activate its new keys".into(),
         Problem::Starting => "it waits for a quorum of members, and for its first block".into(),
         Problem::Rejoining => {

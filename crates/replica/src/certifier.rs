@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use wulan_types::{
-    BlockCertificate, CertifiedBlock, Committee, Digest, Height, MILLISECOND, Micros, Recipients,
-    Refusal, ReplicaId, SignatureSet,
+    Block, BlockCertificate, CertifiedBlock, Committee, Digest, Height, MILLISECOND, Micros,
+    Recipients, Refusal, ReplicaId, SignatureSet,
 };
 
 use crate::context::Context;
 use crate::executor::ExecutedBlock;
 use crate::{HeightSignature, PeerMessage};
 
+/// Uncertified blocks and their batches stay in memory, so execution pauses at this many.
+pub(crate) const MAX_UNCERTIFIED_BLOCKS: u64 = 256;
 /// How far above the executed height signatures are kept.
 const EARLY_HEIGHT_COUNT: u64 = 256;
 /// The most signatures in one retransmission.
@@ -114,6 +116,11 @@ impl Certifier {
             );
             block.certificate = Some(certificate);
         }
+    }
+
+    pub fn get_uncertified_block(&self, height: Height) -> Option<&Block> {
+        let index = height.checked_sub(self.certified_height + 1)? as usize;
+        Some(&self.blocks.get(index)?.executed.block)
     }
 
     fn get_block_mut(&mut self, height: Height) -> Option<&mut UncertifiedBlock> {

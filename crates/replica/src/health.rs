@@ -165,8 +165,10 @@ impl HealthMonitor {
         let step = jump.map_or(inputs.idle.get_idle_duration(), |jump| jump.size_us);
         let next_time = state.ledger_time.saturating_add(step);
         let clock_error = inputs.context.environment.get_unix_time(now).abs_diff(next_time);
+        let key = inputs.context.keyring.signer.get_public_key();
         find_first_condition([
             (inputs.is_upgrading, Problem::Upgrading),
+            (inputs.context.get_committee().is_retired_key(own_id, &key), Problem::RetiredKey),
             (!inputs.context.keyring.has_current_key(), Problem::UnknownKey),
             (standing == Standing::Starting, Problem::Starting),
             (standing == Standing::Rejoining, Problem::Rejoining),

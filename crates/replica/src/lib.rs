@@ -15,6 +15,7 @@ mod decision_requests;
 mod epochs;
 mod executor;
 mod gateway;
+mod handover;
 mod health;
 mod host;
 mod idle;

@@ -48,6 +48,12 @@ pub enum PeerMessage {
     ClockReading(Signed<wulan_types::ClockReading>),
     /// Answers a `Progress` message with a lower `key_change_count`.
     KeyChanges(Vec<wulan_types::CertifiedChange>),
+    /// The sender knows a certified key change at or above `height`, and lacks that block's cut.
+    HandoverRequest {
+        height: Height,
+    },
+    /// Executed blocks without a certificate, from the requested height downwards.
+    HandoverBlocks(Vec<(BlockHeader, Cut)>),
 }
 
 impl PeerMessage {

@@ -22,6 +22,7 @@ pub(crate) struct Peer {
     pub upgrade_limit: IntervalLimit,
     pub rejoin_limit: IntervalLimit,
     pub evidence_limit: IntervalLimit,
+    pub handover_limit: IntervalLimit,
     pub sent_changes_limit: IntervalLimit,
     pub received_changes_limit: IntervalLimit,
     /// The claim that becomes overdue next, with its arrival time.

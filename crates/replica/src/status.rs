@@ -128,6 +128,8 @@ pub enum MemberHealth {
 pub enum Problem {
     /// The state is still of rules version 1.
     Upgrading,
+    /// A change has replaced the keys of this replica.
+    RetiredKey,
     /// No known change names the keys of this replica.
     UnknownKey,
     Starting,

@@ -61,7 +61,13 @@ fn clients_and_the_audit_follow_replaced_replica_keys() {
         );
         testnet.kill_replica(bank);
         run_wulan(path, &format!("init --home bank-{bank}"), 0);
-        expect_error(path, &start, "has replaced signing key");
+        let retired_replica =
+            ProcessGroup::spawn_command(create_command(path, &start).stderr(Stdio::null()));
+        wait_until("the replica reports retired_key", || {
+            let output = create_command(path, &format!("status --home bank-{bank}")).output();
+            String::from_utf8_lossy(&output.unwrap().stdout).contains(r#""problem":"retired_key""#)
+        });
+        drop(retired_replica);
         fs::rename(path.join("new.key"), home.join("replica.key")).unwrap();
         if bank == 1 {
             fs::remove_dir_all(home.join("data")).unwrap();

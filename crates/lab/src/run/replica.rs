@@ -113,11 +113,7 @@ impl Supervisor {
                     Some(Command::CopyDisk(fault_index)) => self.start_copy(fault_index),
                     None => return Ok(()),
                 },
-                Some(error) = wait_for_exit(&mut self.child) => {
-                    // A replica stops once its keys are retired.
-                    ensure!(self.has_fault(FaultKind::ReplaceKeys), error);
-                    self.child = None;
-                }
+                Some(error) = wait_for_exit(&mut self.child) => return Err(error),
                 Some(mirror) = self.copies.join_next() => self.finish_copy(mirror??).await?,
                 Ok(()) = statuses.changed() => {
                     statuses.borrow().iter().try_for_each(|status| self.handle_status(status))?;
@@ -186,7 +182,7 @@ impl Supervisor {
                 self.returns.push((index, get_unix_time()));
             }
         }
-        if !is_down && self.child.is_none() && !self.has_fault(FaultKind::ReplaceKeys) {
+        if !is_down && self.child.is_none() {
             self.child = Some(self.spawn_replica()?);
             self.view_change_count = 0;
         }

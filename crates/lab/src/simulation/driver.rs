@@ -158,9 +158,7 @@ fn perform_action(
             world.machines[index].history.push((world.queue.now, block));
         }
         Action::Stop(reason) => {
-            let machine = &world.machines[index];
-            let is_retired = world.get_pinned_index(index, machine.id) > machine.key_index;
-            require!(is_retired || !world.plan.next_rules.is_empty(), "stops: {reason}");
+            require!(!world.plan.next_rules.is_empty(), "stops: {reason}");
             world.counts.stops.push((world.machines[index].id, reason));
             world.kill_process(index, false);
         }

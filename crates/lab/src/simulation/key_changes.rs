@@ -7,7 +7,7 @@ use wulan_replica::{HeightSignature, PeerMessage};
 use wulan_types::{
     Addresses, BankAction, Batch, CertifiedChange, ClientMessage, ConsortiumAction, Digest,
     KeyHistory, Keyring, MILLISECOND, MemberChange, Micros, Operation, Rejoin, ReplicaId, Request,
-    SEQUENCE_BITS, Tip, get_incarnation,
+    SEQUENCE_BITS, Signable, Tip, get_incarnation,
 };
 
 use super::check::{CheckResult, require};
@@ -58,7 +58,13 @@ impl KeyChanges {
         let is_certified = world.machines.iter().any(|machine| {
             machine.known_change_count > index && !machine.is_byzantine && machine.id != bank
         });
-        if is_certified {
+        // The condition of `wulan admin submit`, which Byzantine members meet early.
+        let confirmation_count = (world.machines[..world.plan.scenario.replicas].iter())
+            .filter(|machine| machine.id != bank)
+            .filter(|machine| machine.is_byzantine || machine.known_change_count > index)
+            .count();
+        let is_confirmed = confirmation_count >= world.keys.committee.get_weak_quorum();
+        if is_certified && (is_confirmed || kind != ChangeKind::Rotation) {
             install_keys(world, bank, key_index);
             world.machines[usize::from(bank)].is_byzantine &= kind != ChangeKind::Theft;
             (self.completed_count, self.submit_at) = (index + 1, None);
@@ -119,6 +125,23 @@ fn use_stolen_key(world: &mut World, bank: ReplicaId, key_index: u32) {
             }
         }
     }
+}
+
+/// Returns whether `message` is a batch that an earlier key of machine `index` has signed. The
+/// machine no longer has that key, so it only relays the batch, which may be the thief's.
+pub(super) fn has_replaced_signer(
+    world: &World,
+    index: MachineIndex,
+    message: &PeerMessage,
+) -> bool {
+    let PeerMessage::Batch(batch) = message else { return false };
+    let (machine, keys) = (&world.machines[index], &world.keys);
+    batch.id.lane == machine.id
+        && (0..machine.key_index).any(|key_index| {
+            let digest = batch.header.value.compute_digest(&keys.committee.cluster_id);
+            let signer = keys.create_signer("signing", machine.id, key_index);
+            signer.sign_digest(&digest) == batch.header.signature
+        })
 }
 
 /// Stores a replica's history, and opens the links that it allows.

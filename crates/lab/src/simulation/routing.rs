@@ -9,6 +9,7 @@ use wulan_types::{ClientMessage, Micros, Recipients, ReplicaId, SECOND, encode};
 use super::adversary::Adversary;
 use super::adversary::context::{Context, Injection};
 use super::check::CheckResult;
+use super::key_changes::has_replaced_signer;
 use super::links::MessageDelay;
 use super::plan::Plan;
 use super::queue::{MachineIndex, ProcessEvent, UNIX_START, WorldEvent};
@@ -52,6 +53,7 @@ impl<'a> Router<'a> {
             return Ok(());
         };
         world.trace_event(index, format_args!("sends to {to:?}: {message:?}"));
+        let is_relayed = has_replaced_signer(world, index, &message);
         let machine = &mut world.machines[index];
         let from = machine.id;
         world.invariants.observe_message(world.queue.now, &message);
@@ -65,8 +67,14 @@ impl<'a> Router<'a> {
         {
             world.invariants.allow_evidence(from);
         }
-        if !machine.is_byzantine && !machine.has_state_loss && !machine.has_voted_after_state_loss {
+        let is_faulty =
+            machine.is_byzantine || machine.has_state_loss || machine.has_voted_after_state_loss;
+        if !is_faulty {
             world.invariants.record_suspicions(world.queue.now, from, &message);
+        }
+        // A rejoining replica acks what it has verified and synced, and its peers count those acks.
+        let is_ack = matches!(message, PeerMessage::Mempool(wulan_mempool::Message::Acks { .. }));
+        if (!is_faulty && !is_relayed) || (is_ack && !machine.is_byzantine) {
             world.invariants.check_message(from, &machine.disk.lock_contents(), &message)?;
         }
         if machine.isolation_count > 0 {

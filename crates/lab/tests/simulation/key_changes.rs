@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::ChangeKind::{Addresses, Rotation, Theft};
-use wulan_lab::simulation::{ChangeKind, NEVER, Plan, PlannedChange, RunOutcome, Traffic};
+use wulan_lab::simulation::{ChangeKind, NEVER, Plan, PlannedChange, RunOutcome, Traffic, Transit};
 use wulan_replica::{PeerMessage, TransferRequest, TransferResponse};
 use wulan_types::*;
 
@@ -97,6 +97,81 @@ fn member_that_alone_executed_its_retirement_still_votes_in_that_epoch_after_a_r
         add_disruption(&mut plan, 450 * MILLISECOND..end, create_fault(FaultKind::Crash, &[1]));
         add_changes(&mut plan, &[(300, 1, Rotation)]);
         assert_eq!(count_changes(&run_checked(&plan)), 1);
+    }
+}
+
+/// Member 1 rotates its keys. From `start_ms` on only members 1 and 3 commit, and only `certifier`
+/// gets header signatures. Member 3 serves no block, and then crashes for good.
+fn run_minority_handover(
+    start_ms: Micros,
+    certifier: ReplicaId,
+    mut script: impl FnMut(&mut Transit),
+) {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), SECOND);
+    let interval = start_ms * MILLISECOND..600 * MILLISECOND;
+    let others = Vec::from_iter((0..4).filter(|&id| id != certifier));
+    for (targets, traffic) in
+        [(&[0, 2][..], Traffic::Votes(VoteKind::Commit)), (&others, Traffic::HeaderSignatures)]
+    {
+        add_disruption(
+            &mut plan,
+            interval.clone(),
+            create_partition(&[0, 1, 2, 3], targets, traffic),
+        );
+    }
+    add_disruption(&mut plan, 550 * MILLISECOND..NEVER, create_fault(FaultKind::Crash, &[3]));
+    add_changes(&mut plan, &[(300, 1, Rotation)]);
+    let outcome = run_scripted(&plan, |transit| {
+        let is_response = matches!(transit.message, PeerMessage::TransferResponse { .. });
+        transit.drop_if(is_response && transit.from == 3);
+        script(transit)
+    });
+    assert_eq!(count_changes(&outcome), 1);
+}
+
+#[test]
+fn certified_change_proves_its_uncertified_ancestors_and_no_forged_ones() {
+    let mut longest_page = 0;
+    for start_ms in (280..350).step_by(10) {
+        for (genuine_count, forges_header) in [(0, false), (0, true), (1, false), (1, true)] {
+            run_minority_handover(start_ms, 3, |transit| {
+                let PeerMessage::HandoverBlocks(blocks) = &mut transit.message else { return };
+                longest_page = blocks.len().max(longest_page);
+                if transit.time < SECOND {
+                    for (header, cut) in &mut blocks[genuine_count..] {
+                        *cut = Cut::default();
+                        if forges_header {
+                            header.cut_digest = cut.compute_digest();
+                        }
+                    }
+                }
+            });
+        }
+    }
+    assert!(longest_page > 1, "no run fetched an ancestor of the change's block");
+}
+
+#[test]
+fn retired_replica_runs_until_it_can_pass_on_the_only_certificate() {
+    for start_ms in (280..350).step_by(10) {
+        run_minority_handover(start_ms, 1, |transit| {
+            let has_certificate = matches!(
+                transit.message,
+                PeerMessage::KeyChanges(_) | PeerMessage::TransferResponse { .. }
+            );
+            transit.drop_if(has_certificate && transit.time < 4 * SECOND);
+        });
+    }
+}
+
+#[test]
+fn rotation_outlasts_the_loss_of_the_only_certificate() {
+    for start_ms in (280..350).step_by(10) {
+        run_minority_handover(start_ms, 3, |transit| {
+            transit.drop_if(
+                transit.from == 3 && matches!(transit.message, PeerMessage::KeyChanges(_)),
+            );
+        });
     }
 }
 

@@ -10,6 +10,7 @@ use wulan_types::{
 use crate::certifier::Certifier;
 use crate::executor::Executor;
 use crate::gateway::GatewayInputs;
+use crate::handover::serve_handover_blocks;
 use crate::idle::DeferredLookup;
 use crate::job::TaskResult;
 use crate::ledger_time::MAX_CLOCK_STEP;
@@ -195,6 +196,12 @@ impl Replica {
             }
             PeerMessage::SnapshotSignature(signature) => {
                 self.snapshots.add_signature(context, from, signature)
+            }
+            PeerMessage::HandoverRequest { height } => {
+                serve_handover_blocks(context, &self.certifier, from, height)
+            }
+            PeerMessage::HandoverBlocks(blocks) => {
+                self.handover_fetch.add_blocks(context, self.executor.state.height, blocks)
             }
             PeerMessage::ClockReading(reading) => self.idle.add_reading(context, from, reading),
             PeerMessage::Resume => {

@@ -2,17 +2,16 @@
 //!
 //! It learns of a change twice, in either order. *Execution* selects the keys of the next epoch
 //! and of the member's lane. The *certificate*, its own or a peer's, moves the links: only then
-//! can every replica finish the old epoch without the outgoing member.
+//! can every replica finish the old epoch without the outgoing member, by [`crate::handover`].
+//!
+//! A replica with retired keys keeps running, since it may be the only one with the certificate.
 
 use std::sync::Arc;
 
-use wulan_types::{Block, CertifiedChange, Committee, Epoch, Micros, ReplicaId, SECOND};
+use wulan_types::{Block, CertifiedChange, Committee, Epoch, ReplicaId};
 
 use super::PEER_DEMAND_INTERVAL;
 use crate::{Action, PeerMessage, Replica};
-
-/// How long a replica with retired keys still runs, so that its last votes and signatures leave.
-const RETIREMENT_DELAY: Micros = 2 * SECOND;
 
 impl Replica {
     /// Makes the keys that `block` has decided known before its certificate exists.
@@ -75,19 +74,6 @@ impl Replica {
         let limit = &mut self.context.peers.get_peer_mut(from).received_changes_limit;
         if limit.try_pass(self.context.now, PEER_DEMAND_INTERVAL / 2) {
             self.add_certified_changes(changes);
-        }
-    }
-
-    /// Stops the replica soon after a certified change has retired its keys.
-    pub(super) fn check_retirement(&mut self) {
-        let context = &mut self.context;
-        let (own_id, key) = (context.keyring.own_id, context.keyring.signer.get_public_key());
-        if context.key_history.get_committee().is_retired_key(own_id, &key)
-            && context.now >= *self.retired_at.get_or_insert(context.now) + RETIREMENT_DELAY
-        {
-            context.stop_replica(format!(
-                "the consortium has replaced signing key {key}; start the replica with its new replica.key"
-            ));
         }
     }
 }

@@ -28,6 +28,7 @@ use crate::custody::Custody;
 use crate::epochs::Epochs;
 use crate::executor::Executor;
 use crate::gateway::Gateway;
+use crate::handover::HandoverFetch;
 use crate::health::{HealthMonitor, is_silent};
 use crate::idle::{Activity, IdleDetector};
 use crate::membership::Membership;
@@ -65,6 +66,7 @@ pub struct Replica {
     snapshots: Snapshots,
     downloader: Downloader,
     snapshot_fetch: SnapshotFetch,
+    handover_fetch: HandoverFetch,
     history_fill: HistoryFill,
     custody: Custody,
     transfer_server: TransferServer,
@@ -81,8 +83,6 @@ pub struct Replica {
     claimed_height: Height,
     monitor_limit: IntervalLimit,
     view_change_count: u64,
-    /// When the replica learnt that its keys are replaced.
-    retired_at: Option<Micros>,
 }
 
 fn create_mempool(context: &Context, state: &ChainState) -> Mempool {
@@ -110,6 +110,7 @@ impl Replica {
             snapshots: Snapshots::default(),
             downloader: Downloader::new(Purpose::Execution),
             snapshot_fetch: SnapshotFetch::default(),
+            handover_fetch: HandoverFetch::default(),
             history_fill: HistoryFill::new(),
             custody: Custody::new(&context.keyring, &nonce, state),
             transfer_server: TransferServer::default(),
@@ -121,7 +122,6 @@ impl Replica {
             monitor_limit: IntervalLimit::default(),
             timers: Timers::default(),
             view_change_count: 0,
-            retired_at: None,
             context,
             executor,
         };
@@ -401,7 +401,6 @@ impl Core for Replica {
             self.timers.set_timer(Timer::Maintenance, Some(now + MAINTENANCE_INTERVAL));
             self.check_activity();
             self.observe_members();
-            self.check_retirement();
         }
         for (timer, deadline) in [
             (Timer::Lanes, self.mempool.get_deadline()),

@@ -7,7 +7,7 @@ use wulan_types::{
     SnapshotCertificate,
 };
 
-use crate::certifier::Certifier;
+use crate::certifier::{Certifier, MAX_UNCERTIFIED_BLOCKS};
 use crate::executor::{ExecutedBlock, Executor};
 use crate::{Action, Replica};
 
@@ -15,8 +15,6 @@ use crate::{Action, Replica};
 pub(crate) const BLOCKS_PER_POLL: usize = 8;
 /// Downloads can outrun the disk, so they pause while this many records are not durable.
 pub(crate) const MAX_UNSYNCED_RECORDS: u64 = 1_024;
-/// Uncertified blocks and their batches stay in memory, so execution pauses at this many.
-const MAX_UNCERTIFIED_BLOCKS: u64 = 256;
 /// With a round trip, how much later than a peer a replica may commit before it fetches the block.
 const EXCLUSION_MARGIN: Micros = 20 * MILLISECOND;
 
@@ -72,7 +70,7 @@ impl Replica {
         let height = state.height + 1;
         let committed_cut =
             self.epochs.get_committed_cut(&self.context, state.configuration.epoch, state.slot + 1);
-        if let Some(cut) = committed_cut
+        if let Some(cut) = committed_cut.or_else(|| self.handover_fetch.get_cut(height))
             && let Some(executed) = self.execute_cut(cut)
         {
             return Some(executed);
@@ -241,6 +239,7 @@ impl Replica {
     /// Fetches the blocks, or the snapshot, that consensus has not delivered in time.
     pub(super) fn catch_up(&mut self) {
         let context = &mut self.context;
+        self.handover_fetch.send_request(context, self.executor.state.height);
         self.snapshot_fetch.advance_fetch(
             context,
             self.executor.state.height,
