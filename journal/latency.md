@@ -89,6 +89,16 @@ two, and at 200 ms the commit took 165 ms instead of 130, since the fast path ne
 These are not measured on separate hosts. On one machine at 16,000/s, 200 ms and 2% loss, p99 was 2,327, 1,221 and 934 ms before, and
 856, 877 and 737 after. Other tenants took more CPU time from the first three runs, so that proves little.
 
+## A jump of the round trip
+
+Until the estimate follows a jump, holders and optimistic tips time out, and their penalties lasted for seconds. The mempool now clears those
+penalties after a jump, and hedges nothing while a quorum is silent. The simulator does not show the fault, so no test covers it.
+
+| Three jumps from 5 to 200 ms, in one run each on the same hosts | p99 of the next 6 s | Worst bank |
+|---|---|---|
+| ae43f0a | 1,597, 2,212, 1,139 | 2,556, 2,671, 1,221 |
+| With this change alone | 1,139, 1,237, 1,130 | 1,221, 1,540, 1,409 |
+
 ## What gained nothing
 
 Threads wait for a CPU about half as long as they run, although the hosts are only 55% busy: the guest's scheduler tends to wake a thread on its

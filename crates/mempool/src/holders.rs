@@ -60,6 +60,10 @@ impl HolderSelector {
         self.excluded = excluded;
     }
 
+    pub fn clear_timeouts(&mut self) {
+        self.histories.fill(TimeoutHistory::default());
+    }
+
     pub fn get_ranking(&self) -> &[ReplicaId] {
         &self.ranking
     }

@@ -141,6 +141,10 @@ impl Mempool {
     pub fn set_environment(&mut self, environment: &Environment) {
         self.context.environment.clone_from(environment);
         self.context.timing.set_environment(environment);
+        if self.context.timing.has_round_trip_jumped() && !self.context.is_egress_queueing() {
+            self.sender.clear_holder_timeouts();
+            self.lanes.iter_mut().for_each(|lane| lane.ordering.restore_optimism());
+        }
         update_average(&mut self.context.mean_egress_permille, environment.egress_permille.into());
         let previous_mode = self.get_replication();
         self.context.replication.set_environment(self.context.now, environment);

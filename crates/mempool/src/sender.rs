@@ -183,6 +183,10 @@ impl Sender {
         self.windows[usize::from(peer)].record_deliveries(now, tags);
     }
 
+    pub fn clear_holder_timeouts(&mut self) {
+        self.selector.clear_timeouts();
+    }
+
     /// Notes that a peer has acked an own batch.
     pub fn record_ack(&mut self) {
         self.check_at = 0;
@@ -270,11 +274,14 @@ impl Sender {
                     };
                     late_holders = late_holders.unite(awaited);
                     let silence_timeout = context.timing.get_holder_silence_timeout();
-                    let crashed = awaited.list_members().filter(|&peer| {
+                    let is_silent = |&peer: &ReplicaId| {
                         self.windows[usize::from(peer)].get_report_age(now) > silence_timeout
-                    });
-                    if !pending.is_weakly_certified {
-                        failed_holders = failed_holders.unite(crashed.collect());
+                    };
+                    let silent: ReplicaSet =
+                        context.keyring.get_peers().filter(is_silent).collect();
+                    // A silent quorum shows a jump of the round trip, in which hedges only add load.
+                    if !pending.is_weakly_certified && silent.get_count() < context.quorum {
+                        failed_holders = failed_holders.unite(awaited.intersect(silent));
                     }
                 }
                 HedgeTimer::AwaitingCertification { .. } if now >= own.get_deadline() => {

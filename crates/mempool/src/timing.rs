@@ -50,6 +50,11 @@ impl Timing {
         self.sync_duration = environment.sync_us.min(MAX_MEASURED_DELAY);
     }
 
+    /// Returns whether the round trip has just risen so much that the timeouts before were too short.
+    pub fn has_round_trip_jumped(&self) -> bool {
+        self.round_trip > 2 * self.base_round_trip + 2 * JITTER_MARGIN
+    }
+
     pub fn record_verification(&mut self, duration: Micros) {
         update_average(&mut self.verification_duration, duration.min(SECOND));
     }

@@ -143,6 +143,10 @@ impl OrderingState {
         }
     }
 
+    pub fn restore_optimism(&mut self) {
+        self.optimism_penalty = Penalty::default();
+    }
+
     pub fn withdraw_optimism(&mut self, now: Micros) {
         self.optimism_penalty.record_failure(now);
     }
