@@ -196,7 +196,7 @@ pub async fn submit_admin_operation(
     let exit = submission.submit_operation(terminal, operation.clone(), &[], printer).await?;
     if exit == Exit::Success {
         let file = submission.terminal.genesis.get_change_file();
-        wait_for_change(terminal, &file, bank, &operation, printer).await;
+        return Ok(wait_for_change(terminal, &file, bank, &operation, printer).await);
     }
     Ok(exit)
 }

@@ -180,17 +180,18 @@ fn has_taken_effect(history: &KeyHistory, bank: ReplicaId, operation: &Operation
 }
 
 /// Waits for the certified change of an applied `operation`, if it has one, and stores it. The
-/// operation is final whatever happens here, so a failure is only a warning.
+/// operation is final whatever happens here, so a failure is only a warning. The exception is a
+/// replica's keys, which a script must not install before the change is confirmed.
 pub async fn wait_for_change(
     terminal: &Terminal,
     file: &ChangeFile,
     bank: ReplicaId,
     operation: &Operation,
     printer: Printer,
-) {
+) -> Exit {
     let check_effect = || has_taken_effect(&terminal.cluster.get_key_history(), bank, operation);
     if check_effect().is_none() {
-        return;
+        return Exit::Success;
     }
     let replacement = match operation {
         Operation::Consortium(request) => request.get_key_replacement(),
@@ -210,7 +211,8 @@ pub async fn wait_for_change(
         Ok(())
     };
     let result = tokio::time::timeout(CHANGE_TIMEOUT, fetch_change).await;
-    printer.print_note(&match result.map_err(anyhow::Error::from).flatten() {
+    let result = result.map_err(anyhow::Error::from).flatten();
+    printer.print_note(&match &result {
         Ok(()) => format!("the change is in effect, and {} has its proof", file.0.display()),
         Err(error) if replica_replacement.is_some() => format!(
             "warning: {error:#}; keep the old replica.key in use until {} other members have the change in data/key-changes.json",
@@ -220,6 +222,7 @@ pub async fn wait_for_change(
             format!("warning: {error:#}; `wulan members` fetches the proof of the change")
         }
     });
+    if result.is_err() && replica_replacement.is_some() { Exit::Unknown } else { Exit::Success }
 }
 
 pub async fn run_members(arguments: TerminalArguments, printer: Printer) -> Result<Exit> {
