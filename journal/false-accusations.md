@@ -78,3 +78,11 @@ Dropping the egress queue changes the timing of seed 62374, which then passes wi
 besides its stored plan.
 In that of the snapshot, with an outage of 500 ms, the slowest request takes 529 ms instead of 1,032 ms. Its first version had an outage
 of 3 s and passed without the fix, because terminals failed over before the snapshot.
+
+## A lost view that the log does not show
+
+A Byzantine leader skipped the slot after the decision block, and committed a closing cut and the whole next epoch above it. Its successor
+only filled the gap and repeated those cuts, so every block named the old leader. It lost a view every 430 ms and was never barred.
+
+An emptied slot would prove this view change, but the leader could leave a forced cut there instead. So replicas now complain about a
+leader that loses a view three or more epochs after its first loss in the same term.

@@ -27,6 +27,8 @@ const LATE_LANE_WINDOWS: u8 = 4;
 const LATE_HISTORY_LENGTH: u32 = 4;
 /// One stall proves nothing, but this many in twice as many epochs set the tail latency.
 const REPEATED_STALL_COUNT: usize = 3;
+/// A lost view that the log shows ends the leader's term within this many epochs.
+const REPLACEMENT_EPOCH_COUNT: Epoch = 3;
 /// How long a complaint counts towards the back-off.
 const COMPLAINT_MEMORY_US: Micros = 30 * SECOND;
 /// The same with rotating leaders, where one disturbance causes complaints about many.
@@ -79,6 +81,8 @@ pub(super) struct LeaderWatch {
     rotation_delays: Vec<Micros>,
     /// Leaders that have lost a view since the previous poll.
     replaced_leaders: Vec<ReplicaId>,
+    /// The configured leader, and the epoch in which it first lost a view of its term.
+    first_loss: Option<(ReplicaId, Epoch)>,
     /// The moving average of the latency of own batches.
     latency_us: Micros,
     complaints: VecDeque<(Micros, Epoch, ReplicaId)>,
@@ -100,6 +104,7 @@ impl LeaderWatch {
             is_taking_over: false,
             rotation_delays: vec![0; replica_count],
             replaced_leaders: Vec::new(),
+            first_loss: None,
             latency_us: 0,
             complaints: VecDeque::new(),
         }
@@ -145,14 +150,28 @@ impl LeaderWatch {
         environment: &Environment,
     ) -> Vec<ReplicaId> {
         let mut leaders = std::mem::take(&mut self.replaced_leaders);
+        self.first_loss.take_if(|(leader, _)| *leader != progress.configuration.leader_order[0]);
         // The log shows which stable leaders lost a view, but not which rotating ones.
         if Arm::from_configuration(progress.configuration).has_stable_leader() {
-            leaders.clear();
+            leaders.retain(|&leader| self.record_stable_loss(leader, progress.configuration));
         }
         leaders.extend(self.find_slow_leaders(now, progress, environment));
         let epoch = progress.configuration.epoch;
         leaders.retain(|&leader| self.register_complaint(now, epoch, leader));
         leaders
+    }
+
+    /// Returns whether `leader` is still the configured one after earlier lost views. It can hide
+    /// those from the log, by making its successor repeat its own cuts up to the epoch's end.
+    fn record_stable_loss(
+        &mut self,
+        leader: ReplicaId,
+        configuration: &EpochConfiguration,
+    ) -> bool {
+        leader == configuration.leader_order[0]
+            && self.first_loss.get_or_insert((leader, configuration.epoch)).1
+                + REPLACEMENT_EPOCH_COUNT
+                <= configuration.epoch
     }
 
     fn find_slow_leaders(
