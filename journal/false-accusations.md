@@ -86,3 +86,9 @@ only filled the gap and repeated those cuts, so every block named the old leader
 
 An emptied slot would prove this view change, but the leader could leave a forced cut there instead. So replicas now complain about a
 leader that loses a view three or more epochs after its first loss in the same term.
+
+## Failed leaders that stayed in the rotation
+
+Under `hotstuff2` a quorum rotates. A correct member was once recorded as a slow voter and kept that standing, so it ranked behind two Byzantine
+leaders, which took the quorum's last position in turn. Each lost view also raised the timeouts, to 5 s after two minutes. A leader with five
+failures now ranks behind slow and silent members. Why that standing and the timeouts did not recover is not traced.

@@ -14,6 +14,8 @@ use crate::statistics::{Random, compute_median};
 /// The bar after a first failure. Each further failure doubles it.
 const BAR_EPOCHS: Epoch = 64;
 const MAX_FAILURE_COUNT: u8 = 8;
+/// More failures than outages usually cause.
+const REPEATED_FAILURE_COUNT: u8 = 5;
 /// Every member's failure count drops by one this often.
 const FAILURE_DECAY_EPOCHS: Epoch = 8_192;
 
@@ -35,6 +37,10 @@ pub(crate) enum Standing {
     },
     SlowVoter,
     Silent,
+    /// Worse than a slow or silent member, which would otherwise keep it in every rotation.
+    RepeatedlyFailedLeader {
+        barred_until: Epoch,
+    },
     /// It failed in this epoch or the previous one, so replicas would skip it.
     Deposed,
     Barred,
@@ -163,6 +169,10 @@ impl Standings {
                 Standing::Barred
             } else if record.failed_in.is_some_and(|failed_in| failed_in + 1 >= input.epoch) {
                 Standing::Deposed
+            } else if record.barred_until > input.epoch
+                && record.failure_count >= REPEATED_FAILURE_COUNT
+            {
+                Standing::RepeatedlyFailedLeader { barred_until: record.barred_until }
             } else if is_live.is_some_and(|is_live| !is_live[member]) {
                 Standing::Silent
             } else if record.barred_until > input.epoch {
@@ -192,7 +202,10 @@ impl Ranking<'_> {
     /// failure, and terms of one epoch would be too short to detect a slow leader.
     pub fn choose_leader(&self, current_leader: ReplicaId, random: &mut Random) -> ReplicaId {
         match self.standings[usize::from(current_leader)] {
-            Standing::Good | Standing::Remote | Standing::FailedLeader { .. } => current_leader,
+            Standing::Good
+            | Standing::Remote
+            | Standing::FailedLeader { .. }
+            | Standing::RepeatedlyFailedLeader { .. } => current_leader,
             _ => self.sample_successor(current_leader, random),
         }
     }
