@@ -92,3 +92,10 @@ leader that loses a view three or more epochs after its first loss in the same t
 Under `hotstuff2` a quorum rotates. A correct member was once recorded as a slow voter and kept that standing, so it ranked behind two Byzantine
 leaders, which took the quorum's last position in turn. Each lost view also raised the timeouts, to 5 s after two minutes. A leader with five
 failures now ranks behind slow and silent members. Why that standing and the timeouts did not recover is not traced.
+
+## Seeds that still fail
+
+At 0acb7cf, 2 of 201,026, both at n = 7.
+
+- 28339 is the seed for which a proposal's delay now ends at its arrival. It fails exactly as before, so that diagnosis was wrong or incomplete.
+- 74128 has three key thefts at one bank. Blocks execute, but one submission stays open. It is not traced.
