@@ -84,6 +84,11 @@ impl Ledger {
         }
     }
 
+    /// Selects the rules of the following blocks.
+    pub fn set_rules_version(&mut self, version: RulesVersion) {
+        self.state.rules_version = version;
+    }
+
     /// Executes verified requests as an uncommitted block, above all earlier heights.
     pub fn execute_block<'a, R: Borrow<CompactRequest> + 'a>(
         &mut self,

@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 
 use wulan_types::{
-    AccountId, BASE_RULES_VERSION, BankAction, ConsortiumAction, ConsortiumRequest, Enrolment,
-    EntryPosition, Height, Leadership, Operation, Outcome, Permissions, ProtocolKind,
-    ProtocolRules, PublicKey, ReferenceStatus, ReferencedTransfer, Rejection, ReplicaId, Signable,
-    get_quorum,
+    AccountId, BankAction, ConsortiumAction, ConsortiumRequest, Enrolment, EntryPosition, Height,
+    Leadership, Operation, Outcome, Permissions, ProtocolKind, ProtocolRules, PublicKey,
+    ReferenceStatus, ReferencedTransfer, Rejection, ReplicaId, Signable, get_quorum,
 };
 
 use crate::accounts::{Account, pack_account};
@@ -17,6 +16,8 @@ use crate::state::{Authority, BankTotals, Role, State, Undo};
 pub const MAX_OPENED_ACCOUNTS: u32 = 20_000_000;
 /// The most keys that one admin key enrols, revoked ones included.
 pub const MAX_ENROLLED_KEYS: u32 = 1_000_000;
+/// The version that introduced `ActivateRules`.
+const MIN_PROPOSED_RULES_VERSION: wulan_types::RulesVersion = 2;
 
 pub(crate) fn require_condition(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
     if condition { Ok(()) } else { Err(rejection) }
@@ -274,7 +275,10 @@ impl State {
             }
             ConsortiumAction::PinReplication(mode) => self.totals.pinned_replication = mode,
             ConsortiumAction::ActivateRules { version } => {
-                require_condition(version >= BASE_RULES_VERSION, Rejection::InvalidArgument)?;
+                require_condition(
+                    version >= MIN_PROPOSED_RULES_VERSION,
+                    Rejection::InvalidArgument,
+                )?;
                 self.totals.approved_rules_version = version;
             }
             ConsortiumAction::SetReferenceLimits { bank, limits } => {

@@ -104,6 +104,8 @@ pub(crate) struct State {
     pub closed_days: Registry<Day, Height>,
     /// One table for each bank.
     pub references: Vec<ReferenceTable>,
+    /// The rules version of the block that is executing.
+    pub rules_version: RulesVersion,
     /// The changes of the block that is executing.
     pub undo_log: Vec<Undo>,
 }
@@ -140,6 +142,7 @@ impl State {
             references: (0..genesis.members.len() as ReplicaId)
                 .map(|bank| ReferenceTable::new(bank, genesis.get_reference_limits()))
                 .collect(),
+            rules_version: wulan_types::BASE_RULES_VERSION,
             undo_log: Vec::new(),
         };
         state.derive_base_balances();

@@ -98,9 +98,9 @@ pub type View = u64;
 pub type RulesVersion = u16;
 
 /// The rules version of a new cluster, and the oldest that this program executes.
-pub const BASE_RULES_VERSION: RulesVersion = 2;
+pub const BASE_RULES_VERSION: RulesVersion = 3;
 /// The latest rules version that this program executes.
-pub const LATEST_RULES_VERSION: RulesVersion = 2;
+pub const LATEST_RULES_VERSION: RulesVersion = 3;
 /// One millisecond.
 pub const MILLISECOND: Micros = 1_000;
 /// One second.

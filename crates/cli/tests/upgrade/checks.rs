@@ -105,7 +105,7 @@ pub fn check_history(cluster: &mut Cluster, old_history: &[Arc<Block>], boundary
     cluster
         .run_until(|cluster| BANKS.iter().all(|&bank| cluster.holds_history_up_to(bank, height)));
     for status in BANKS.map(|bank| cluster.get_status(bank).unwrap()) {
-        assert_eq!((status.rules_version, status.protocol), (2, ProtocolKind::Pbft));
+        assert_eq!((status.rules_version, status.protocol), (3, ProtocolKind::Pbft));
         assert!(status.members.iter().all(|member| member.offence_count == 0));
     }
     cluster.stop_replicas();

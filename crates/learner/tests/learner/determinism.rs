@@ -36,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["ea667a4864b3f735", "974f397cbb4c3c6b", "bb07ad1baa13b64b"]);
+        assert_eq!(digests, ["733c1011236f18f4", "9546a218a7c24fb7", "1589d024359f49e4"]);
     }
 }
 
