@@ -104,6 +104,7 @@ impl Arguments {
             jitter_us: round_trip_ms * 25,
             loss_ppm: (self.loss_percent * 10_000.0) as u32,
             max_packet_bytes,
+            ..PeerConditions::default()
         };
         let peers = vec![peer; self.replicas.into()];
         LinkConditions { peers, bandwidth_mbit: self.bandwidth_mbit, isolated: false }

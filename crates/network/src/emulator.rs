@@ -1,4 +1,4 @@
-//! The link emulator: delays, drops and rate-limits the packets that this replica sends.
+//! The link emulator: delays, reorders, drops and rate-limits the packets that this replica sends.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -21,6 +21,10 @@ pub struct PeerConditions {
     pub jitter_us: u64,
     /// Independent loss of each packet, in parts per million.
     pub loss_ppm: u32,
+    /// Packets that later ones overtake, in parts per million.
+    pub reordering_ppm: u32,
+    /// The extra delay of those packets.
+    pub reordering_delay_us: u64,
     /// Larger UDP payloads are dropped without notice, as in a tunnel.
     pub max_packet_bytes: Option<u16>,
 }
@@ -91,10 +95,11 @@ impl EmulatedPath {
 
     /// Returns whether the path at most delays packets.
     pub fn admits_every_packet(&self) -> bool {
-        let PeerConditions { loss_ppm, max_packet_bytes, .. } = self.conditions;
+        let PeerConditions { loss_ppm, reordering_ppm, max_packet_bytes, .. } = self.conditions;
         !self.isolated
             && self.bandwidth_mbit.is_none()
             && loss_ppm == 0
+            && reordering_ppm == 0
             && max_packet_bytes.is_none()
     }
 
@@ -114,9 +119,7 @@ impl EmulatedPath {
             }
             None => now,
         };
-        let loss_ppm = self.conditions.loss_ppm;
-        let is_lost = loss_ppm > 0 && self.random.random_range(0..1_000_000) < loss_ppm;
-        (!is_lost).then_some(departure)
+        (!self.sample_event(self.conditions.loss_ppm)).then_some(departure)
     }
 
     /// Returns when `bytes` of a stream, which cannot be dropped, arrive.
@@ -130,6 +133,16 @@ impl EmulatedPath {
             .bandwidth_mbit
             .and_then(|mbit| bottleneck.enqueue_bytes(now, bytes, mbit, u64::MAX));
         departure.unwrap_or(now).saturating_add(self.sample_delay())
+    }
+
+    /// Returns the extra delay of the next packet, if later ones are to overtake it.
+    pub fn sample_reordering(&mut self) -> Option<Micros> {
+        self.sample_event(self.conditions.reordering_ppm)
+            .then_some(self.conditions.reordering_delay_us)
+    }
+
+    fn sample_event(&mut self, probability_ppm: u32) -> bool {
+        probability_ppm > 0 && self.random.random_range(0..1_000_000) < probability_ppm
     }
 
     /// Samples the delay, including jitter, of packets that are sent together.

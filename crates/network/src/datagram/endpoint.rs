@@ -8,7 +8,7 @@ use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, ConnectionId, ConnectionIdGenerator, Endpoint,
-    EndpointConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig, VarInt,
+    EndpointConfig, InvalidCid, MtuDiscoveryConfig, ServerConfig, TransportConfig, VarInt,
 };
 
 use crate::config::{MAX_PACKET_BYTES, MIN_PACKET_BYTES};
@@ -35,7 +35,11 @@ pub fn create_endpoint(
     server.transport_config(create_transport_config(&config.options)).migration(false);
     let mut endpoint = EndpointConfig::default();
     endpoint
-        .cid_generator(move || Box::new(SteeredIdGenerator { thread_index: thread_index as u8 }))
+        .cid_generator(move || {
+            Box::new(SteeredIdGenerator {
+                prefix: [thread_index as u8, rand::random(), rand::random()],
+            })
+        })
         .grease_quic_bit(false)
         .max_udp_payload_size(MAX_PACKET_BYTES)
         .map_err(convert_error)?;
@@ -102,12 +106,17 @@ fn create_connection_id<const LENGTH: usize>(prefix: &[u8]) -> ConnectionId {
 
 /// Generates connection ids that the kernel steers to one thread.
 struct SteeredIdGenerator {
-    thread_index: u8,
+    /// The thread's index, and two random bytes by which the endpoint recognises its ids.
+    prefix: [u8; 3],
 }
 
 impl ConnectionIdGenerator for SteeredIdGenerator {
     fn generate_cid(&mut self) -> ConnectionId {
-        create_connection_id::<CONNECTION_ID_BYTES>(&[self.thread_index])
+        create_connection_id::<CONNECTION_ID_BYTES>(&self.prefix)
+    }
+
+    fn validate(&self, id: &ConnectionId) -> Result<(), InvalidCid> {
+        id.starts_with(&self.prefix).then_some(()).ok_or(InvalidCid)
     }
 
     fn cid_len(&self) -> usize {

@@ -12,6 +12,7 @@ const MAX_DELAYED_BYTES: usize = 64 << 20;
 pub struct DelayLine {
     path: EmulatedPath,
     bursts: BurstQueue,
+    reordered_packets: BurstQueue,
     /// Includes the packets that the path dropped.
     packet_count: u64,
 }
@@ -19,7 +20,8 @@ pub struct DelayLine {
 impl DelayLine {
     pub fn new(peer_index: u16) -> Self {
         let path = EmulatedPath::new(peer_index, rand::random());
-        Self { path, bursts: BurstQueue::new(MAX_DELAYED_BYTES), packet_count: 0 }
+        let [bursts, reordered_packets] = [MAX_DELAYED_BYTES; 2].map(BurstQueue::new);
+        Self { path, bursts, reordered_packets, packet_count: 0 }
     }
 
     pub fn get_packet_count(&self) -> u64 {
@@ -31,11 +33,12 @@ impl DelayLine {
     }
 
     pub fn get_deadline(&self) -> Micros {
-        self.bursts.get_deadline()
+        self.bursts.get_deadline().min(self.reordered_packets.get_deadline())
     }
 
     pub fn release_packets(&mut self, now: Micros, sockets: &mut Sockets) {
         self.bursts.release_bursts(now, create_sender(sockets));
+        self.reordered_packets.release_bursts(now, create_sender(sockets));
     }
 }
 
@@ -79,6 +82,14 @@ impl<'a> PacketOutput<'a> {
         let Some(departure) = self.line.path.admit_packet(self.now, length, self.bottleneck) else {
             return;
         };
+        if let Some(extra_delay) = self.line.path.sample_reordering() {
+            let mut packet = Vec::with_capacity(length);
+            write(&mut packet);
+            let due_at = self.get_due_time(departure).saturating_add(extra_delay);
+            let burst = Burst { route, packets: &packet, segment_bytes: length };
+            let send = create_sender(self.sockets);
+            return self.line.reordered_packets.submit_burst(self.now, due_at, burst, send);
+        }
         if !self.can_append(route, length) {
             self.flush_burst();
             (self.route, self.segment_bytes) = (Some(route), length);
@@ -95,7 +106,7 @@ impl<'a> PacketOutput<'a> {
         {
             self.line.packet_count += packets.len() as u64;
             self.flush_burst();
-            let due_at = self.get_due_time();
+            let due_at = self.get_due_time(self.departure);
             return self.line.bursts.submit_burst(
                 self.now,
                 due_at,
@@ -108,9 +119,9 @@ impl<'a> PacketOutput<'a> {
         }
     }
 
-    fn get_due_time(&mut self) -> Micros {
+    fn get_due_time(&mut self, departure: Micros) -> Micros {
         let delay = *self.delay.get_or_insert_with(|| self.line.path.sample_delay());
-        self.departure.saturating_add(delay)
+        departure.saturating_add(delay)
     }
 
     fn can_append(&self, route: Route, length: usize) -> bool {
@@ -124,7 +135,7 @@ impl<'a> PacketOutput<'a> {
     /// Ends the current segmented send.
     pub fn flush_burst(&mut self) {
         let Some(route) = self.route.take() else { return };
-        let due_at = self.get_due_time();
+        let due_at = self.get_due_time(self.departure);
         let burst = Burst { route, packets: self.buffer, segment_bytes: self.segment_bytes };
         self.line.bursts.submit_burst(self.now, due_at, burst, create_sender(self.sockets));
         self.buffer.clear();

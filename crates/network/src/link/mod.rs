@@ -8,6 +8,7 @@ mod loss;
 mod parity;
 mod reassembly;
 mod received_packets;
+mod reordering;
 mod send_queue;
 mod sent_packets;
 #[cfg(test)]
@@ -175,7 +176,11 @@ impl Link {
         let is_limited =
             !self.receive_limiter.is_ready(now) || !self.delivery_limiter.is_ready(now);
         let reveals_loss = number > self.received.get_expected_number();
-        if is_limited || !self.received.insert_packet(now, number) {
+        if is_limited {
+            return Ok(());
+        }
+        if !self.received.insert_packet(now, number) {
+            self.received.record_duplicate(number);
             return Ok(());
         }
         self.received_at = now;
@@ -201,7 +206,7 @@ impl Link {
         self.receive_limiter.charge_full_cost(now, compute_cost(work_bytes, bytes_per_s));
         while let Some((number, frames)) = self.decoder.pop_restored_source() {
             if self.received.insert_packet(now, number) {
-                self.received.record_restoration();
+                self.received.record_restoration(number);
                 self.handle_frames(now, &frames, true, &mut deliver)?;
             }
         }

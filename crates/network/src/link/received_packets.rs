@@ -12,6 +12,7 @@ use crate::{MILLISECOND, Micros};
 const REPORT_COUNT: u8 = 32;
 /// This many unacknowledged packets are acknowledged without delay.
 const ACK_THRESHOLD_PACKETS: usize = 64;
+const MAX_RESTORED_NUMBERS: usize = 64;
 const BURST_DURATION: Micros = 2 * MILLISECOND;
 /// The largest gap or length that an ack frame can hold.
 const MAX_SPAN: u64 = u16::MAX as u64;
@@ -33,6 +34,9 @@ pub struct ReceivedPackets {
     large_packet: Option<(u64, Micros)>,
     unacknowledged_count: usize,
     restored_count: u16,
+    restored_numbers: VecDeque<u64>,
+    /// Restored packets that were only late. The count cannot fall, so they cancel the next ones.
+    late_count: u8,
     ack_deadline: Option<Micros>,
 }
 
@@ -83,9 +87,23 @@ impl ReceivedPackets {
         }
     }
 
-    /// Counts a packet that was lost and restored from parity.
-    pub fn record_restoration(&mut self) {
-        self.restored_count = self.restored_count.wrapping_add(1);
+    /// Counts a packet that was restored from parity as lost.
+    pub fn record_restoration(&mut self, number: u64) {
+        if self.restored_numbers.len() == MAX_RESTORED_NUMBERS {
+            self.restored_numbers.pop_front();
+        }
+        self.restored_numbers.push_back(number);
+        match self.late_count.checked_sub(1) {
+            Some(late_count) => self.late_count = late_count,
+            None => self.restored_count = self.restored_count.wrapping_add(1),
+        }
+    }
+
+    pub fn record_duplicate(&mut self, number: u64) {
+        if let Some(index) = self.restored_numbers.iter().rposition(|&other| other == number) {
+            self.restored_numbers.remove(index);
+            self.late_count = self.late_count.saturating_add(1);
+        }
     }
 
     /// Requests an ack within `max_delay`.

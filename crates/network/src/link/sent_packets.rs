@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::limits::{KEEPALIVE_INTERVAL, LinkError};
 use super::parity::MAX_RESTORATION_DELAY;
+use super::reordering::ReorderingEstimator;
 use super::send_queue::Span;
 use super::wire::Ack;
 use crate::erasure::WINDOW_LENGTH;
@@ -47,6 +48,7 @@ pub struct SentPackets {
     acknowledged_end: u64,
     highest_acknowledged_sent_at: Micros,
     restored_count: u16,
+    reordering: ReorderingEstimator,
     round_trip_samples: [Micros; ROUND_TRIP_SAMPLE_COUNT],
     round_trip: Micros,
 }
@@ -59,6 +61,7 @@ impl SentPackets {
             acknowledged_end: 0,
             highest_acknowledged_sent_at: 0,
             restored_count: 0,
+            reordering: ReorderingEstimator::default(),
             round_trip_samples: [round_trip; ROUND_TRIP_SAMPLE_COUNT],
             round_trip,
         }
@@ -94,6 +97,9 @@ impl SentPackets {
         if end > self.get_next_number() || ack.ranges.iter().any(|range| range.is_empty()) {
             return Err(LinkError::InvalidAck);
         }
+        self.reordering.record_ack(now, ack);
+        let (previous_end, reordering_window) =
+            (self.acknowledged_end, self.reordering.get_window(now));
         let sample = self.record_highest_packet(now, end, ack);
         let round_trip = self.round_trip.max(self.round_trip_samples[0]);
         let max_age = round_trip + (round_trip / 8).max(MILLISECOND);
@@ -112,9 +118,18 @@ impl SentPackets {
                         || now - packet.sent_at > max_age
                 }
             };
-            if let Some(packet) = slot.take_if(|packet| is_acknowledged || is_lost(packet)) {
-                resolve(packet, !is_acknowledged);
+            let get_age = |packet: &SentPacket| self.highest_acknowledged_sent_at - packet.sent_at;
+            let is_resolved = |packet: &mut SentPacket| {
+                is_acknowledged || (is_lost(packet) && get_age(packet) >= reordering_window)
+            };
+            let Some(packet) = slot.take_if(is_resolved) else { continue };
+            // A packet with parity is also late when the peer has restored it.
+            match (packet.is_protected, is_acknowledged) {
+                (false, false) => self.reordering.record_loss(number, get_age(&packet)),
+                (false, true) if number < previous_end => self.reordering.renew_window(now),
+                _ => {}
             }
+            resolve(packet, !is_acknowledged);
         }
         while self.packets.pop_front_if(|slot| slot.is_none()).is_some() {
             self.first_number += 1;

@@ -101,8 +101,8 @@ fn check_unauthenticated_packets(transport: Transport) {
     let configs = create_configs(2, &NetworkOptions { transport, ..Default::default() });
     let replicas = start_cluster(&configs);
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    // No prefix, the header of a link packet from replica 0, and the start of a QUIC Initial.
-    for prefix in [&b""[..], b"\0\0\0", b"\xc0\0\0\0\x01\x10\0\0"] {
+    // No prefix, the header of a link packet from replica 0, a QUIC Initial and a short header.
+    for prefix in [&b""[..], b"\0\0\0", b"\xc0\0\0\0\x01\x10\0\0", b"\x40\0"] {
         for body in create_messages((0..40).chain([1_300; 10])) {
             socket.send_to(&[prefix, &body].concat(), configs[1].listen_address).unwrap();
         }
@@ -110,6 +110,11 @@ fn check_unauthenticated_packets(transport: Transport) {
     let messages = create_messages([10, 10_000]);
     replicas[0].send(&[1], Priority::Control, &messages);
     replicas[1].expect_messages(label_messages(0, &messages));
+    socket.set_nonblocking(true).unwrap();
+    let mut first_byte = [0];
+    while socket.recv(&mut first_byte).is_ok() {
+        assert!(first_byte[0] & 0x80 != 0, "a stray packet caused a stateless reset");
+    }
 }
 
 fn run_terminal_handshake(secret: &[u8; 32], pinned_key: &[u8; 32]) -> Result<(), rustls::Error> {

@@ -72,7 +72,7 @@ impl Replica {
                 delay_us,
                 jitter_us: delay_us / 20,
                 loss_ppm,
-                max_packet_bytes: None
+                ..PeerConditions::default()
             };
             8
         ];

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use wulan_network::{
-    LinkConditions, MAX_MESSAGE_BYTES, Network, NetworkOptions, Priority, Transport,
+    LinkConditions, MAX_MESSAGE_BYTES, Network, NetworkOptions, PeerConditions, Priority, Transport,
 };
 
 use crate::cluster::*;
@@ -30,6 +30,25 @@ pub fn check_all_to_all(options: NetworkOptions, loss_ppm: u32) {
 #[test]
 fn delivers_every_message_once_under_loss() {
     check_all_to_all(NetworkOptions::default(), 50_000);
+}
+
+#[test]
+fn delivers_reordered_packets() {
+    let replicas = start_cluster(&create_configs(2, &NetworkOptions::default()));
+    let path = PeerConditions {
+        reordering_ppm: 500_000,
+        reordering_delay_us: 10_000,
+        ..Default::default()
+    };
+    replicas[0]
+        .network
+        .set_link_conditions(LinkConditions { peers: vec![path; 2], ..Default::default() });
+    let messages = create_messages(1_000..1_200);
+    replicas[0].send(&[1], Priority::Batch, &messages);
+    let received = &replicas[1].recorder.messages;
+    wait_until(|| received.lock().len() == messages.len());
+    assert!(!received.lock().is_sorted_by_key(|(_, message)| message.len()));
+    replicas[1].expect_messages(label_messages(0, &messages));
 }
 
 #[test]

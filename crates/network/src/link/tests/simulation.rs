@@ -43,12 +43,15 @@ struct End {
     path: EmulatedPath,
     /// Replaces the host's bottleneck.
     own_bottleneck: Option<Bottleneck>,
-    in_flight: VecDeque<(Micros, Bytes)>,
+    /// The packets that keep their order, and the reordered ones.
+    in_flight: [VecDeque<(Micros, Bytes)>; 2],
 }
 
 impl End {
     fn deliver_packets(&mut self, now: Micros, to: &mut Link, mut deliver: impl FnMut(Bytes)) {
-        while let Some((_, packet)) = self.in_flight.pop_front_if(|next| next.0 <= now) {
+        while let Some((_, packet)) =
+            self.in_flight.iter_mut().find_map(|queue| queue.pop_front_if(|next| next.0 <= now))
+        {
             let (number, frames) = to.split_packet(&packet).unwrap();
             to.handle_packet(now, number, frames, &mut deliver).unwrap();
         }
@@ -69,7 +72,7 @@ impl Host {
             link: Link::new(0, config, 5 * MILLISECOND),
             path: EmulatedPath::new(0, seed),
             own_bottleneck: None,
-            in_flight: VecDeque::new(),
+            in_flight: Default::default(),
         };
         let ends: Vec<_> = seeds.map(create_end).collect();
         Self {
@@ -94,7 +97,9 @@ impl Host {
             let emit = |Packet { bytes, .. }| {
                 assert!(bytes.len() <= *packet_capacity);
                 if let Some(departure) = path.admit_packet(now, bytes.len() + 30, bottleneck) {
-                    in_flight.push_back((departure + delay, bytes));
+                    let extra_delay = path.sample_reordering();
+                    let due_at = departure + delay + extra_delay.unwrap_or(0);
+                    in_flight[usize::from(extra_delay.is_some())].push_back((due_at, bytes));
                 }
             };
             link.set_packet_capacity(*packet_capacity);
@@ -118,6 +123,8 @@ pub struct Simulation {
     now: Micros,
     pub batch_bytes: usize,
     pub batch_interval: Micros,
+    /// The share of packets that [`Self::set_conditions`] delays by 10 ms more.
+    pub reordering_percent: u32,
     pub deliveries: Vec<Delivery>,
     sender: Host,
     receivers: Vec<Host>,
@@ -130,6 +137,7 @@ impl Simulation {
             now: 0,
             batch_bytes,
             batch_interval: BATCH_INTERVAL,
+            reordering_percent: 0,
             deliveries: Vec::new(),
             sender: Host::new(0..link_count, config),
             receivers: (link_count..2 * link_count).map(create_receiver).collect(),
@@ -142,6 +150,8 @@ impl Simulation {
             delay_us: round_trip_ms * 500,
             jitter_us: round_trip_ms * 25,
             loss_ppm: loss_percent * 10_000,
+            reordering_ppm: self.reordering_percent * 10_000,
+            reordering_delay_us: 10 * MILLISECOND,
             max_packet_bytes: None,
         }];
         let conditions = LinkConditions { peers, bandwidth_mbit: None, isolated: false };
