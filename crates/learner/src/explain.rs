@@ -149,6 +149,7 @@ fn describe_reason(reason: &Reason) -> String {
             )
         }
         Reason::ReplicationPinned(mode) => format!("the consortium has pinned {mode} replication"),
+        Reason::ProtocolPinned(protocol) => format!("the consortium has pinned {protocol}"),
         Reason::ProtocolExcluded(protocol) => format!("the consortium's rules exclude {protocol}"),
         Reason::RulesActivated(version) => format!("rules version {version} is activated"),
         Reason::NoReportQuorum => "fewer than a quorum of reports".into(),

@@ -176,7 +176,7 @@ impl Learner {
             .unwrap_or(next_leader);
         situation.leader = next_leader;
         let choice = self.policy.choose_action(&situation);
-        reasons.push(choice.reason);
+        reasons.extend(choice.list_reasons(&situation));
         let (leader_order, trusted_count) = ranking.sample_leader_order(next_leader, &mut random);
         let EpochConfiguration { rules_version, version_1_tip, .. } = self.configuration;
         self.configuration = self.tuning.create_configuration(
@@ -204,9 +204,6 @@ impl Learner {
         }
         if successor.is_some() {
             self.standings.bar_leader(leader, input.epoch);
-        }
-        if self.configuration.protocol != choice.arm.protocol {
-            reasons.push(Reason::ProtocolExcluded(choice.arm.protocol));
         }
         if self.configuration.replication != choice.arm.replication {
             reasons.push(Reason::ReplicationPinned(self.configuration.replication));

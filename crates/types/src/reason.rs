@@ -80,4 +80,5 @@ pub enum Reason {
         baseline: CandidateScore,
     },
     RulesActivated(RulesVersion),
+    ProtocolPinned(ProtocolKind),
 }

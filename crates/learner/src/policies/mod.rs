@@ -78,6 +78,22 @@ pub(crate) struct Choice {
     pub scores: Vec<CandidateScore>,
 }
 
+impl Choice {
+    /// Returns the consortium's rule where it forces the protocol, and otherwise the policy's reason.
+    pub fn list_reasons(&self, situation: &Situation) -> Vec<Reason> {
+        let input = situation.input;
+        let arms = [Arm::from_configuration(situation.configuration), self.arm];
+        let excluded = arms.into_iter().find(|arm| arm.apply_rules(input).protocol != arm.protocol);
+        match (excluded, input.protocol_rules.pinned) {
+            (None, None) => vec![self.reason.clone()],
+            (Some(arm), None) => vec![Reason::ProtocolExcluded(arm.protocol), self.reason.clone()],
+            (Some(_), Some(pinned)) => vec![Reason::ProtocolPinned(pinned)],
+            // The policy still chooses among the variants of a pinned protocol.
+            (None, Some(pinned)) => vec![Reason::ProtocolPinned(pinned), self.reason.clone()],
+        }
+    }
+}
+
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum PolicyState {
     Fixed(Arm),

@@ -154,8 +154,17 @@ fn every_policy_obeys_the_protocol_rules() {
             (ProtocolRules { pinned: None, barred: barred.clone() }, ProtocolKind::Prime),
         ] {
             for _ in 0..8 {
+                let previous = fixture.get_configuration().protocol;
                 let record = fixture.decide_with(|input| input.protocol_rules = rules.clone());
                 assert_eq!(record.decision.configuration.protocol, expected, "policy {policy}");
+                let reasons = wulan_learner::describe_reasons(&record.decision.reasons);
+                if previous != expected {
+                    let cause = match rules.pinned {
+                        Some(pinned) => format!("the consortium has pinned {pinned}"),
+                        None => format!("the consortium's rules exclude {previous}"),
+                    };
+                    assert!(reasons.starts_with(&cause), "policy {policy}: {reasons}");
+                }
             }
         }
     }
