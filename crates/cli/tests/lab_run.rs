@@ -249,6 +249,8 @@ fn comparison_counts_the_start_of_a_phase_and_rejects_runs_of_different_sizes() 
     assert!(pbft_ms > 500.0 && page.contains(&format!("<td>{pbft_ms:.1}</td></tr>")));
     let winner = if pbft_ms <= hotstuff2_ms { "pbft" } else { "hotstuff2" };
     assert!(page.contains(&format!("Winner: fixed:{winner},")));
+    let margin_percent = 100.0 * (1.0 - pbft_ms.min(hotstuff2_ms) / pbft_ms.max(hotstuff2_ms));
+    assert!(page.contains(&format!("worst phase ({margin_percent:.1}% below fixed:")));
     lab.spawn_command("out", &format!("{arguments} fixed:pbft --reuse --replicas 7"))
         .assert_failure("contradicts --replicas");
     let larger =

@@ -214,22 +214,43 @@ fn create_table(summaries: &[Summary], results: &[PolicyResult]) -> Vec<Vec<Stri
     std::iter::once(header).chain(rows).collect()
 }
 
+/// Compares `best_ms` with the lowest figure of `others`.
+fn describe_margin(best_ms: f64, others: impl Iterator<Item = (Policy, f64)>) -> String {
+    match others.min_by(|left, right| left.1.total_cmp(&right.1)) {
+        Some((policy, next_ms)) if next_ms.is_finite() => {
+            format!(" ({:.1}% below {policy})", 100.0 * (1.0 - best_ms / next_ms))
+        }
+        _ => String::new(),
+    }
+}
+
 fn describe_winner(results: &[PolicyResult]) -> String {
     let winners: Vec<_> = results.iter().filter(|result| result.is_winner).collect();
     let passed = results.iter().filter(|result| result.check_passed);
     let lowest = passed
+        .clone()
         .min_by(|left, right| left.geometric_mean_p99_ms.total_cmp(&right.geometric_mean_p99_ms));
     let (Some(winner), Some(lowest)) = (winners.first(), lowest) else {
         return "No winner: no policy passed its check.".into();
     };
     let names: Vec<_> = winners.iter().map(|winner| winner.policy.to_string()).collect();
+    let get_worst_ms = |result: &PolicyResult| result.worst_p99_ms.unwrap_or(f64::INFINITY);
+    let other_worst_phases = passed
+        .clone()
+        .filter(|result| !result.is_winner)
+        .map(|result| (result.policy, get_worst_ms(result)));
+    let other_means = passed
+        .filter(|result| result.policy != lowest.policy)
+        .map(|result| (result.policy, result.geometric_mean_p99_ms));
     format!(
-        "Winner: {}, with a p99 of {} ms in its worst phase and {} requests not saved. Lowest geometric mean: {}, {:.1} ms.",
+        "Winner: {}, with a p99 of {} ms in its worst phase{} and {} requests not saved. Lowest geometric mean: {}, {:.1} ms{}. Each policy ran once, so a small margin may be noise.",
         names.join(" and "),
         format_milliseconds(winner.worst_p99_ms),
+        describe_margin(get_worst_ms(winner), other_worst_phases),
         winner.unsaved,
         lowest.policy,
-        lowest.geometric_mean_p99_ms
+        lowest.geometric_mean_p99_ms,
+        describe_margin(lowest.geometric_mean_p99_ms, other_means)
     )
 }
 

@@ -2,12 +2,11 @@
 
 use std::fmt;
 
+use super::stages::StageSummary;
 use super::{PhaseSummary, Summary};
 
 /// Threads that use fewer cores than this are left out of the text.
 const MIN_THREAD_CORES: f64 = 0.005;
-/// More phases than this continue in another table of stages.
-const PHASES_PER_STAGE_TABLE: usize = 5;
 
 /// Formats a latency, of which `None` is infinite.
 pub fn format_milliseconds(latency_ms: Option<f64>) -> String {
@@ -66,18 +65,27 @@ const RESOURCE_COLUMNS: &[Column] = &[
     ("send lag p99 ms", |phase| phase.format_latency(Some(phase.send_lag_p99_ms))),
 ];
 
+type StageFigure = (&'static str, fn(&StageSummary) -> f64);
+
+/// Unlike percentiles, means add up to the total.
+const STAGE_FIGURES: [StageFigure; 2] = [
+    ("mean ms by stage, all requests", |stage| stage.mean_ms),
+    ("mean ms by stage, slowest 1%", |stage| stage.tail_mean_ms),
+];
+
 /// Returns a row for each stage, with a column for each of `phases`.
-fn create_stage_table(phases: &[&PhaseSummary]) -> Vec<Vec<String>> {
-    let mut rows = vec![vec!["stage ms: p50 p99 slowest 1%".to_string()]];
-    rows.extend(phases[0].stages.iter().map(|stage| vec![stage.name.clone()]));
+fn create_stage_table(
+    phases: &[&PhaseSummary],
+    (title, get_figure): StageFigure,
+) -> Option<Vec<Vec<String>>> {
+    let mut rows = vec![vec![title.to_string()]];
+    rows.extend(phases.first()?.stages.iter().map(|stage| vec![stage.name.clone()]));
     for phase in phases {
-        let cells = phase.stages.iter().map(|stage| {
-            format!("{:7.1}{:7.1}{:7.1}", stage.p50_ms, stage.p99_ms, stage.tail_mean_ms)
-        });
+        let cells = phase.stages.iter().map(|stage| format!("{:.1}", get_figure(stage)));
         let cells = std::iter::once(phase.name.clone()).chain(cells);
         rows.iter_mut().zip(cells).for_each(|(row, cell)| row.push(cell));
     }
-    rows
+    Some(rows)
 }
 
 impl Summary {
@@ -94,7 +102,9 @@ impl Summary {
             .into_iter()
             .take(table_count)
             .map(create_table)
-            .chain(traced.chunks(PHASES_PER_STAGE_TABLE).map(create_stage_table))
+            .chain(
+                STAGE_FIGURES.into_iter().filter_map(|figure| create_stage_table(&traced, figure)),
+            )
             .collect()
     }
 
