@@ -1,9 +1,11 @@
-# Example Prometheus rules for a scrape job named "wulan". docs/operations.md has the runbook.
+# Example Prometheus rules for a scrape job named "wulan" with `scrape_interval: 5s`. The default of
+# one minute misses shorter stalls. docs/operations.md has the runbook.
 groups:
   - name: wulan
+    interval: 5s
     rules:
       - alert: WulanReplicaDown
-        expr: up{job="wulan"} == 0
+        expr: up{job="wulan"} == 0 or absent(up{job="wulan"})
         for: 30s
         labels: {severity: page}
         annotations: {summary: "The replica does not answer."}
@@ -29,8 +31,9 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "One more faulty member stops the cluster."}
+      # The gauge also rises while a restored replica catches up, so only its ready samples count.
       - alert: WulanMemberEquivocated
-        expr: delta(wulan_member_offences[10m]) > 0
+        expr: wulan_member_offences > min_over_time((wulan_member_offences and on(instance) wulan_ready == 1)[10m:5s])
         labels: {severity: page}
         annotations: {summary: "Member {{ $labels.member }} signed conflicting statements."}
       - alert: WulanDiskFull
