@@ -4,6 +4,7 @@ import datetime
 import http.client
 import json
 import re
+import signal
 import ssl
 import struct
 import subprocess
@@ -17,7 +18,7 @@ import yaml
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from local_cluster import TEST_TIMEOUT_S, create_cluster, run_cluster
+from local_cluster import TEST_TIMEOUT_S, create_cluster, run_cluster, wait_until
 
 
 class Api:
@@ -190,9 +191,20 @@ def test_the_api_serves_tls(tmp_path):
     config_path = tmp_path / "bank-0/config.toml"
     settings = '[api]\ntls_certificate_file = "api.crt"\ntls_key_file = "api.key"'
     config_path.write_text(re.sub(r"(?m)^\[api\]", settings, config_path.read_text()))
-    context = ssl.create_default_context(cafile=tmp_path / "bank-0/api.crt")
-    context.check_hostname = False
-    with run_cluster(tmp_path) as network:
+
+    def is_certificate_served():
+        context = ssl.create_default_context(cafile=tmp_path / "bank-0/api.crt")
+        context.check_hostname = False
         connection = http.client.HTTPSConnection(network.api_addresses[0], context=context)
-        connection.request("GET", "/v1/cluster")
-        assert json.load(connection.getresponse())["cluster_id"] == network.cluster.id
+        try:
+            connection.request("GET", "/v1/cluster")
+        except ssl.SSLCertVerificationError:
+            return False
+        return json.load(connection.getresponse())["cluster_id"] == network.cluster.id
+
+    with run_cluster(tmp_path) as network:
+        assert is_certificate_served()
+        write_certificate(tmp_path / "bank-0")
+        assert not is_certificate_served()
+        network.send_signal(signal.SIGHUP, 0)
+        wait_until(is_certificate_served)

@@ -10,9 +10,9 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::logging::flush_log;
 
-/// File descriptors kept for storage, links and HTTP.
-const RESERVED_FILE_COUNT: usize = 768;
-const MAX_API_CONNECTIONS: usize = 256;
+/// File descriptors kept for storage, links and the operator port.
+const RESERVED_FILE_COUNT: usize = 512;
+const MAX_API_CONNECTIONS: usize = 2_048;
 const MAX_OPERATOR_CONNECTIONS: usize = 64;
 
 /// Raises the soft limit on open files to the hard limit, and returns the limit in force.
@@ -36,10 +36,11 @@ pub(crate) struct ConnectionLimits {
 impl ConnectionLimits {
     pub fn new(file_limit: u64, max_client_connections: usize) -> Self {
         let file_limit = usize::try_from(file_limit).unwrap_or(usize::MAX);
-        let spare_count = file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 4);
+        let api = MAX_API_CONNECTIONS.min(file_limit / 8);
+        let spare_count = file_limit.saturating_sub(RESERVED_FILE_COUNT + api).max(file_limit / 4);
         Self {
             client: max_client_connections.min(spare_count),
-            api: MAX_API_CONNECTIONS.min(file_limit / 8),
+            api,
             operator: MAX_OPERATOR_CONNECTIONS.min(file_limit / 16),
         }
     }
@@ -82,7 +83,7 @@ pub(crate) fn ignore_hangups() -> io::Result<()> {
     let mut hangups = signal(SignalKind::hangup())?;
     tokio::spawn(async move {
         while hangups.recv().await.is_some() {
-            tracing::info!("ignoring SIGHUP; a changed config.toml needs a restart");
+            tracing::info!("received SIGHUP; a changed config.toml needs a restart");
         }
     });
     Ok(())

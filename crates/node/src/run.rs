@@ -73,6 +73,9 @@ fn run_replica(home: Home, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Resul
     let mut signals = TerminationSignals::install_handlers()?;
     let core_loop = node.start_workers(wrap(replica), log, replies)?;
     let core_thread = spawn_thread("core", move || core_loop.run_loop())?;
+    if let Err(error) = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot report the start to the service manager");
+    }
     node.runtime.block_on(signals.wait_for_signal());
     node.inbox.close_queues();
     core_thread.join().expect("a panic ends the process");
@@ -154,11 +157,7 @@ impl Node {
 
     /// Starts the operator port, which answers during recovery, and the delivery of replies.
     fn start_servers(&self) -> Result<mpsc::Sender<Vec<Reply>>> {
-        let address = self.home.config.operator_listen_address;
-        let listener = bind_listener(address)
-            .with_context(|| format!("cannot listen on operator_listen_address {address}"))?;
-        let (status, activity) = (self.status.clone(), self.activity.clone());
-        tokio::spawn(serve_operator_port(listener, self.limits.operator, status, activity));
+        self.start_operator_port()?;
         let (sender, mut receiver) = mpsc::channel::<Vec<Reply>>(REPLY_QUEUE_LENGTH);
         let gateway = self.gateway.clone();
         tokio::spawn(async move {
@@ -167,6 +166,19 @@ impl Node {
             }
         });
         Ok(sender)
+    }
+
+    /// The port has its own thread, so that terminals cannot delay a health check.
+    fn start_operator_port(&self) -> Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let address = self.home.config.operator_listen_address;
+        let listener = runtime
+            .block_on(async { bind_listener(address) })
+            .with_context(|| format!("cannot listen on operator_listen_address {address}"))?;
+        let (status, activity) = (self.status.clone(), self.activity.clone());
+        let server = serve_operator_port(listener, self.limits.operator, status, activity);
+        spawn_thread("operator", move || runtime.block_on(server))?;
+        Ok(())
     }
 
     /// Opens the client port and the HTTP API. Before recovery has ended, a refused connection makes terminals

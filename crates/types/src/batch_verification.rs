@@ -3,13 +3,13 @@
 //! One is fastest with AVX-512 IFMA, and has only scalar code for other x86-64 processors. The
 //! other has AVX2 code, and takes keys that are already decompressed. See `journal/single-machine.md`.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
-use std::sync::LazyLock;
+use std::collections::hash_map::Entry;
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
 use commonware_cryptography_curve25519::signing::VerifyingKey;
-use parking_lot::RwLock;
 
 use crate::{PublicKey, SignatureCheck};
 
@@ -21,8 +21,10 @@ const MIN_AVX2_BATCH_LENGTH: usize = 2;
 /// The capacity of a table of 29 MB. A full table is cleared.
 const MAX_CACHED_KEYS: usize = 114_688;
 
-static DECOMPRESSED_KEYS: LazyLock<RwLock<HashMap<PublicKey, ed25519::PublicKey>>> =
-    LazyLock::new(RwLock::default);
+thread_local! {
+    /// Unknown senders are verified on their own threads, so they cannot evict the others' keys.
+    static DECOMPRESSED_KEYS: RefCell<HashMap<PublicKey, ed25519::PublicKey>> = RefCell::default();
+}
 
 /// Returns whether every check holds.
 pub(crate) fn verify_batch(checks: &[SignatureCheck]) -> bool {
@@ -78,25 +80,16 @@ fn verify_with_keys<K: BatchVerifier>(
 }
 
 fn decompress_keys(checks: &[SignatureCheck]) -> Option<Vec<ed25519::PublicKey>> {
-    let cached_keys: Vec<_> = {
-        let cache = DECOMPRESSED_KEYS.read();
-        checks.iter().map(|check| cache.get(&check.key).cloned()).collect()
-    };
-    let mut new_keys = Vec::new();
-    let resolve_key = |(check, cached_key): (&SignatureCheck, Option<ed25519::PublicKey>)| {
-        cached_key.or_else(|| {
-            let key = ed25519::PublicKey::decode(Copying(&check.key.0)).ok()?;
-            new_keys.push((check.key, key.clone()));
-            Some(key)
-        })
-    };
-    let keys = checks.iter().zip(cached_keys).map(resolve_key).collect::<Option<_>>()?;
-    if !new_keys.is_empty() {
-        let mut cache = DECOMPRESSED_KEYS.write();
-        if cache.len() + new_keys.len() > MAX_CACHED_KEYS {
+    DECOMPRESSED_KEYS.with_borrow_mut(|cache| {
+        if cache.len() + checks.len() > MAX_CACHED_KEYS {
             cache.clear();
         }
-        cache.extend(new_keys);
-    }
-    Some(keys)
+        let decompress_key = |check: &SignatureCheck| match cache.entry(check.key) {
+            Entry::Occupied(entry) => Some(entry.get().clone()),
+            Entry::Vacant(entry) => {
+                Some(entry.insert(ed25519::PublicKey::decode(Copying(&check.key.0)).ok()?).clone())
+            }
+        };
+        checks.iter().map(decompress_key).collect()
+    })
 }

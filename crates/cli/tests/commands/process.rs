@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpStream};
+use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -75,6 +76,19 @@ fn a_replica_outlives_a_hangup_and_idle_connections_to_every_port() {
     check_service(path, replica);
     let log = fs::read_to_string(path.join("log")).unwrap();
     assert!(log.contains("SIGHUP") && !log.contains("Too many open files"), "{log}");
+}
+
+#[test]
+fn a_replica_reports_its_start_to_the_service_manager() {
+    let directory = tempfile::tempdir().unwrap();
+    let testnet = Testnet::start_cluster(directory.path());
+    let socket = UnixDatagram::bind(directory.path().join("notify")).unwrap();
+    let prefix = "export NOTIFY_SOCKET=$PWD/notify";
+    let _replica = replace_first_replica(directory.path(), &testnet, prefix, Stdio::null());
+    let mut message = [0; 7];
+    socket.set_nonblocking(true).unwrap();
+    wait_until("the replica has reported its start", || socket.recv(&mut message).is_ok());
+    assert_eq!(&message, b"READY=1");
 }
 
 #[test]

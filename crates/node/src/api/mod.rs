@@ -10,13 +10,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, version};
 
-pub(crate) use self::listener::{accept_socket, serve_listener, serve_socket};
+pub(crate) use self::listener::{accept_socket, serve_listener};
 use crate::terminals::bind_listener;
 use crate::{ApiConfig, Gateway, Home, read_private_file};
 
@@ -43,11 +45,35 @@ fn create_acceptor(config: &ApiConfig, address: SocketAddr) -> Result<Option<Tls
     Ok(Some(Arc::new(config).into()))
 }
 
+/// Returns `acceptor`, and after each SIGHUP one with the certificate that is then in the files.
+fn watch_certificate(
+    acceptor: TlsAcceptor,
+    config: ApiConfig,
+    address: SocketAddr,
+) -> Result<watch::Receiver<TlsAcceptor>> {
+    let (sender, receiver) = watch::channel(acceptor);
+    let mut hangups = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            match create_acceptor(&config, address) {
+                Ok(acceptor) => {
+                    acceptor.map(|acceptor| sender.send_replace(acceptor));
+                    tracing::info!("reloaded the API's certificate");
+                }
+                Err(error) => tracing::warn!("keeping the API's certificate: {error:#}"),
+            }
+        }
+    });
+    Ok(receiver)
+}
+
 /// Starts the API on the current runtime, if the config enables it.
 pub(crate) fn start_api(home: &Home, gateway: Arc<Gateway>, max_connections: usize) -> Result<()> {
     let config = &home.config.api;
     let Some(address) = config.listen_address else { return Ok(()) };
-    let acceptor = create_acceptor(config, address)?;
+    let acceptor = create_acceptor(config, address)?
+        .map(|acceptor| watch_certificate(acceptor, config.clone(), address))
+        .transpose()?;
     let listener = bind_listener(address)
         .with_context(|| format!("cannot listen on api.listen_address {address}"))?;
     tracing::info!(%address, has_tls = acceptor.is_some(), "serving the HTTP API");

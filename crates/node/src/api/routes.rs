@@ -45,9 +45,14 @@ struct Api {
     cluster: Arc<Value>,
 }
 
-struct ApiError(StatusCode, String);
+pub(super) struct ApiError(StatusCode, String);
 
 impl ApiError {
+    pub fn from_overload() -> Self {
+        let message = "too many requests are in flight; send the same bytes again later";
+        Self(StatusCode::SERVICE_UNAVAILABLE, message.into())
+    }
+
     fn from_input(error: impl ToString) -> Self {
         Self(StatusCode::BAD_REQUEST, error.to_string())
     }
@@ -117,28 +122,24 @@ async fn get_cluster(State(api): State<Api>) -> Json<Value> {
 }
 
 async fn submit_request(State(api): State<Api>, http: HttpRequest) -> Result<Response, ApiError> {
-    let (mut call, body) = Call::read_input::<RequestBody>(api, http).await?;
+    let (mut call, body) = Call::read_input(api, http).await?;
+    let body: RequestBody = parse_body(body)?;
     let message = ClientMessage::Request(decode_field("request", &body.request, Request::decode)?);
     let results = call.exchange_messages(vec![message], RECEIPT_BYTES).await?;
     Ok(call.create_response(&results.first()))
 }
 
 async fn submit_batch(State(api): State<Api>, http: HttpRequest) -> Result<Response, ApiError> {
-    let (mut call, body) = Call::read_input::<BatchBody>(api, http).await?;
-    let request_count = body.requests.len();
-    if request_count > MAX_BATCH_REQUESTS {
-        let message =
-            format!("requests has {request_count} elements, the limit is {MAX_BATCH_REQUESTS}");
-        return Err(ApiError(StatusCode::PAYLOAD_TOO_LARGE, message));
-    }
+    let (mut call, body) = Call::read_input(api, http).await?;
     // Milliseconds of work here and below must not delay the tasks of other terminals.
-    let messages = block_in_place(|| decode_batch(body.requests))?;
+    let messages = block_in_place(|| decode_batch(body))?;
     let results = call.exchange_messages(messages, RECEIPT_BYTES).await?;
     Ok(block_in_place(|| call.create_response(&BatchResults { results })))
 }
 
 async fn submit_query(State(api): State<Api>, http: HttpRequest) -> Result<Response, ApiError> {
-    let (mut call, body) = Call::read_input::<QueryBody>(api, http).await?;
+    let (mut call, body) = Call::read_input(api, http).await?;
+    let body: QueryBody = parse_body(body)?;
     let query: SignedQuery = decode_field("query", &body.query, |bytes| decode(&bytes))?;
     let reply_bytes = match &query.query.kind {
         QueryKind::Receipts { positions } => {
@@ -150,8 +151,19 @@ async fn submit_query(State(api): State<Api>, http: HttpRequest) -> Result<Respo
     Ok(call.create_response(&results.first()))
 }
 
+fn parse_body<T: DeserializeOwned>(body: Vec<u8>) -> Result<T, ApiError> {
+    let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
+    serde_json::from_slice(json).map_err(ApiError::from_input)
+}
+
 /// Replies name only a digest, so copies that differ in their signature cannot share a call.
-fn decode_batch(texts: Vec<String>) -> Result<Vec<ClientMessage>, ApiError> {
+fn decode_batch(body: Vec<u8>) -> Result<Vec<ClientMessage>, ApiError> {
+    // A valid body has commas only between elements, so they are counted without any allocation.
+    if memchr::memchr_iter(b',', &body).nth(MAX_BATCH_REQUESTS - 1).is_some() {
+        let message = format!("requests has more than {MAX_BATCH_REQUESTS} elements");
+        return Err(ApiError(StatusCode::PAYLOAD_TOO_LARGE, message));
+    }
+    let BatchBody { requests: texts } = parse_body(body)?;
     let mut signatures = HashMap::new();
     let decode_element = |(index, text): (usize, String)| {
         let name = format!("requests[{index}]");
@@ -198,10 +210,7 @@ impl AsRef<[u8]> for ResponseBuffer {
 }
 
 impl Call {
-    async fn read_input<T: DeserializeOwned>(
-        api: Api,
-        http: HttpRequest,
-    ) -> Result<(Self, T), ApiError> {
+    async fn read_input(api: Api, http: HttpRequest) -> Result<(Self, Vec<u8>), ApiError> {
         let options = Query::<Options>::try_from_uri(http.uri()).map_err(ApiError::from_input)?;
         let timeout_ms = options.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
         if !(1..=MAX_TIMEOUT_MS).contains(&timeout_ms) {
@@ -214,8 +223,7 @@ impl Call {
                 let message = format!("the body did not arrive within {BODY_TIMEOUT:?}");
                 ApiError(StatusCode::REQUEST_TIMEOUT, message)
             })??;
-        let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
-        Ok((call, serde_json::from_slice(json).map_err(ApiError::from_input)?))
+        Ok((call, bytes))
     }
 
     /// Charges the budget as bytes arrive, so that announcing a large body reserves nothing.
@@ -236,10 +244,7 @@ impl Call {
     fn reserve_memory(&mut self, byte_count: usize) -> Result<(), ApiError> {
         let byte_count = byte_count.try_into().unwrap_or(u32::MAX);
         let permit = self.api.memory_budget.clone().try_acquire_many_owned(byte_count);
-        let permit = permit.map_err(|_| {
-            let message = "too many requests are in flight; send the same bytes again later";
-            ApiError(StatusCode::SERVICE_UNAVAILABLE, message.into())
-        })?;
+        let permit = permit.map_err(|_| ApiError::from_overload())?;
         match &mut self.permit {
             Some(acquired) => acquired.merge(permit),
             None => self.permit = Some(permit),

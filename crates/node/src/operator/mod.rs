@@ -2,7 +2,6 @@
 
 mod metrics;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -11,11 +10,10 @@ use axum::response::{Html, IntoResponse};
 use axum::routing::get;
 use axum::{Json, Router};
 use tokio::net::TcpListener;
-use tokio::task::JoinHandle;
 
 use crate::NodeStatus;
 use crate::activity::{Activity, Timeline};
-use crate::api::{accept_socket, serve_socket};
+use crate::api::serve_listener;
 use crate::status::StatusSource;
 
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -30,8 +28,7 @@ struct Sources {
     activity: Arc<Activity>,
 }
 
-/// Serves requests until the runtime stops. Calls are short, so at `max_connections` the oldest
-/// connection gives way, and idle ones cannot delay a health check.
+/// Serves requests until the runtime stops.
 pub(crate) async fn serve_operator_port(
     listener: TcpListener,
     max_connections: usize,
@@ -52,18 +49,7 @@ pub(crate) async fn serve_operator_port(
         .route("/timeline", get(get_timeline))
         .route("/metrics", get(get_metrics))
         .with_state(Sources { status, activity });
-    let mut connections = VecDeque::<JoinHandle<_>>::new();
-    loop {
-        let (socket, _) = accept_socket(&listener).await;
-        connections.retain(|connection| !connection.is_finished());
-        if connections.len() >= max_connections
-            && let Some(oldest) = connections.pop_front()
-        {
-            oldest.abort();
-            let _ = oldest.await;
-        }
-        connections.push_back(tokio::spawn(serve_socket(socket, None, router.clone())));
-    }
+    serve_listener(listener, max_connections, None, router).await;
 }
 
 async fn get_status(State(sources): State<Sources>) -> Result<Json<NodeStatus>, Unavailable> {

@@ -33,9 +33,9 @@ const LISTEN_BACKLOG: u32 = 8_192;
 const FRAME_BUDGET_BYTES: usize = 64 * 1024 * 1024;
 /// Replies are encoded and written in chunks of about this size.
 const WRITE_CHUNK_BYTES: usize = 48 * 1024;
-/// 5,000 new connections a second. This bounds the CPU that handshakes take from established
-/// terminals, and gives a new terminal seconds to show its key before a flood can evict it.
-const ACCEPTS_PER_INTERVAL: u64 = 50;
+/// 1,000 new connections a second for each worker. Handshakes then take under half of the workers'
+/// time, and a new terminal has seconds to show its key before a flood can evict it.
+const WORKER_ACCEPTS_PER_INTERVAL: usize = 10;
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(10);
 /// Evicted connections that may still hold their descriptors.
 const MAX_CLOSING_COUNT: usize = 16;
@@ -82,8 +82,9 @@ pub(crate) async fn serve_client_port(
     let permits = Arc::new(Semaphore::new(config.max_connections + MAX_CLOSING_COUNT));
     let mut accept_timer = interval(ACCEPT_INTERVAL);
     accept_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    for accept_index in 0u64.. {
-        if accept_index.is_multiple_of(ACCEPTS_PER_INTERVAL) {
+    let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
+    for accept_index in 0usize.. {
+        if accept_index.is_multiple_of(worker_count * WORKER_ACCEPTS_PER_INTERVAL) {
             accept_timer.tick().await;
         }
         let Ok(permit) = permits.clone().acquire_owned().await else { return };
