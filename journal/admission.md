@@ -74,3 +74,12 @@ spent ten seconds refusing what its terminals had written in the first three.
 
 The first 3 s still save only half of the peak. Until the terminals have slowed down, their packets fill the tunnels of the replicas' hosts and of the
 load hosts. Overload with 1,450-byte packets was not run again on hosts; the simulator's test of it now passes at five times too.
+
+## A short queue with a long delay
+
+The delay limit applied only above 64 KiB of queued requests, but lanes are limited by cost. In the simulator's seed 74128 a lane could
+verify 28 signatures a second, and a key change has 11. A new one arrived every 300 ms and left every 393 ms, so each expired in a queue of a few KiB.
+
+The minimum is now the cost of 64 KiB at the lane's byte rate. With the default limits that is 60 payments of 1 KB (computed), about as before.
+A request that expires in the queue is dropped. One that arrives expired is still ordered: dropping it too would answer every retry with
+`busy`, and its terminal would never get the rejection.

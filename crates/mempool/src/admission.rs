@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 
 use foldhash::HashSet;
 use wulan_types::{
-    Batch, ClientMessage, Digest, MILLISECOND, Micros, Operation, Refusal, ReplicaId, ReplicaSet,
-    Request, SECOND,
+    Batch, ClientMessage, Digest, MILLISECOND, Micros, Nanos, Operation, Refusal, ReplicaId,
+    ReplicaSet, Request, SECOND,
 };
 
 use crate::config::{MIN_QUEUE_MEMORY, compute_request_memory};
@@ -48,11 +48,19 @@ impl AdmissionState {
     }
 }
 
+struct QueuedRequest {
+    request: Request,
+    arrived_at: Micros,
+    cost: Nanos,
+    /// One that arrives expired is ordered, so that its terminal gets the receipt of the rejection.
+    was_valid: bool,
+}
+
 /// Delays are progress times, so a stall refuses nothing until the queue's memory is full.
 #[derive(Default)]
 struct BankQueue {
-    /// The requests with their arrival times.
-    requests: VecDeque<(Micros, Request)>,
+    requests: VecDeque<QueuedRequest>,
+    cost: Nanos,
     memory_bytes: usize,
     dequeued_memory: RateMeter,
     overloaded_until: Micros,
@@ -60,7 +68,7 @@ struct BankQueue {
 
 impl BankQueue {
     fn get_oldest_age(&self, time: Micros) -> Micros {
-        self.requests.front().map_or(0, |(arrived_at, _)| time - arrived_at)
+        self.requests.front().map_or(0, |oldest| time - oldest.arrived_at)
     }
 
     /// Returns whether serving the queue at its recent rate takes longer than `delay`.
@@ -78,6 +86,9 @@ pub struct EntryQueue {
     /// The queued requests that have not executed through another replica meanwhile.
     unexecuted: HashSet<u64>,
     memory_bytes: usize,
+    cost: Nanos,
+    /// Requests that were created earlier can no longer execute.
+    min_created_at: Micros,
 }
 
 impl EntryQueue {
@@ -88,6 +99,8 @@ impl EntryQueue {
             served_count: 0,
             unexecuted: HashSet::default(),
             memory_bytes: 0,
+            cost: 0,
+            min_created_at: 0,
         }
     }
 
@@ -120,7 +133,12 @@ impl EntryQueue {
         queue.memory_bytes += compute_request_memory(&request);
         self.memory_bytes += compute_request_memory(&request);
         self.unexecuted.insert(compute_fingerprint(&request));
-        queue.requests.push_back((context.progress.get_time(), request));
+        let cost = context.limits.compute_requests_cost(std::slice::from_ref(&request));
+        queue.cost += cost;
+        self.cost += cost;
+        let (arrived_at, was_valid) =
+            (context.progress.get_time(), request.id.created_at >= self.min_created_at);
+        queue.requests.push_back(QueuedRequest { request, arrived_at, cost, was_valid });
         Ok(())
     }
 
@@ -161,7 +179,9 @@ impl EntryQueue {
 
     fn remove_oldest(&mut self, bank: ReplicaId) -> Option<Request> {
         let queue = &mut self.banks[usize::from(bank)];
-        let (_, request) = queue.requests.pop_front()?;
+        let QueuedRequest { request, cost, .. } = queue.requests.pop_front()?;
+        queue.cost -= cost;
+        self.cost -= cost;
         queue.memory_bytes -= compute_request_memory(&request);
         self.memory_bytes -= compute_request_memory(&request);
         if queue.requests.is_empty() {
@@ -171,27 +191,38 @@ impl EntryQueue {
     }
 
     /// Drops the requests that have waited for `max_queueing_delay_us`, which starts an overload of
-    /// their bank. So does a queue whose last request will wait that long.
+    /// their bank. So does a queue whose last request will wait that long. Also drops those whose
+    /// `created_at` has fallen below `min_created_at` while they waited.
     ///
     /// Returns the banks whose new requests must be refused, and the dropped digests.
-    pub fn update_admission(&mut self, context: &Context) -> (ReplicaSet, Vec<Digest>) {
+    pub fn update_admission(
+        &mut self,
+        context: &Context,
+        min_created_at: Micros,
+    ) -> (ReplicaSet, Vec<Digest>) {
+        self.min_created_at = min_created_at;
+        // A few requests with many approvals occupy a lane as long as many payments do.
+        let min_cost = context.limits.compute_payload_cost(MIN_QUEUE_MEMORY, 0);
         let time = context.progress.get_time();
         let max_delay = context.config.max_queueing_delay_us;
         let (mut refused_banks, mut expired) = (ReplicaSet::default(), Vec::new());
         for bank in self.schedule.iter().copied().collect::<ReplicaSet>().list_members() {
             let index = usize::from(bank);
-            while self.memory_bytes > MIN_QUEUE_MEMORY
-                && self.banks[index].get_oldest_age(time) > max_delay
-                && let Some(request) = self.remove_oldest(bank)
-            {
-                if self.unexecuted.remove(&compute_fingerprint(&request)) {
+            while let Some(oldest) = self.banks[index].requests.front() {
+                if self.cost > min_cost && time - oldest.arrived_at > max_delay {
+                    self.banks[index].overloaded_until = time + OVERLOAD_TIMEOUT;
+                } else if !oldest.was_valid || oldest.request.id.created_at >= min_created_at {
+                    break;
+                }
+                if let Some(request) = self.remove_oldest(bank)
+                    && self.unexecuted.remove(&compute_fingerprint(&request))
+                {
                     expired.push(request.digest);
                 }
-                self.banks[index].overloaded_until = time + OVERLOAD_TIMEOUT;
             }
             let queue = &mut self.banks[index];
             let is_overloaded = time < queue.overloaded_until
-                || (queue.memory_bytes > MIN_QUEUE_MEMORY
+                || (queue.cost > min_cost
                     && queue.get_oldest_age(time) > PREDICTION_DELAY
                     && queue.is_longer_than(context.now, max_delay));
             if is_overloaded && queue.is_longer_than(context.now, OVERLOAD_QUEUEING_DELAY) {

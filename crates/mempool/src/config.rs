@@ -11,7 +11,7 @@ use wulan_types::{
 const MEBIBYTE: usize = 1024 * 1024;
 /// The response to one fetch range ends with the batch that crosses this memory size.
 pub(crate) const MAX_RESPONSE_MEMORY: usize = 2 * MEBIBYTE;
-/// The memory size that a lane's window and the entry queue may hold at any delay.
+/// The memory size that a lane's window may hold at any delay. The entry queue may hold its cost.
 pub(crate) const MIN_QUEUE_MEMORY: usize = 64 * 1024;
 /// The memory charged for a batch beside its payload. It also bounds the count of empty batches.
 const BATCH_OVERHEAD_BYTES: usize = 1024;

@@ -71,8 +71,12 @@ impl Router {
         self.entry_queue.push_request(context, bank, request)
     }
 
-    pub fn update_admission(&mut self, context: &Context) -> (AdmissionState, Vec<Digest>) {
-        let (refused_banks, expired) = self.entry_queue.update_admission(context);
+    pub fn update_admission(
+        &mut self,
+        context: &Context,
+        min_created_at: Micros,
+    ) -> (AdmissionState, Vec<Digest>) {
+        let (refused_banks, expired) = self.entry_queue.update_admission(context, min_created_at);
         let is_load_high = context.now < self.high_load_until;
         let is_cluster_queueing = self.forwarder.is_cluster_queueing();
         (

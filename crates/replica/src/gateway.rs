@@ -228,6 +228,7 @@ impl Gateway {
         mempool: &mut Mempool,
         certified_height: Height,
         block_interval: Micros,
+        ledger_time: Micros,
     ) {
         let max_height =
             certified_height + (MAX_LAG / block_interval.max(1)).max(MIN_LAG_BLOCK_COUNT);
@@ -235,7 +236,8 @@ impl Gateway {
             context.peers.count_claims_above(max_height)
                 >= context.get_committee().get_weak_quorum(),
         );
-        let (state, expired) = mempool.update_admission();
+        let validity = context.genesis.parameters.validity_after_us;
+        let (state, expired) = mempool.update_admission(ledger_time.saturating_sub(validity));
         if std::mem::replace(&mut self.admission, state) != state {
             context.actions.push(Action::SetAdmission(state));
         }

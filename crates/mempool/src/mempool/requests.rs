@@ -25,9 +25,11 @@ impl Mempool {
     }
 
     /// Returns what the driver must refuse, and the digests of the submitted requests that have
-    /// found no lane in time. Call it after [`Self::poll`].
-    pub fn update_admission(&mut self) -> (AdmissionState, Vec<Digest>) {
-        self.router.update_admission(&self.context)
+    /// found no lane in time. Those created before `min_created_at` have expired.
+    ///
+    /// Call it after [`Self::poll`].
+    pub fn update_admission(&mut self, min_created_at: Micros) -> (AdmissionState, Vec<Digest>) {
+        self.router.update_admission(&self.context, min_created_at)
     }
 
     /// Sets whether this replica certifies blocks late. It then sheds terminals and forwards.

@@ -344,7 +344,7 @@ impl Cluster {
             replica.mempool.poll(now);
             assert!(replica.mempool.get_deadline() > Some(now));
             replica.counters.iterations += 1;
-            let (admission, expired) = replica.mempool.update_admission();
+            let (admission, expired) = replica.mempool.update_admission(0);
             replica.is_refusing = admission.refused_banks.contains(id);
             self.results.refused_count += expired.len();
             replica.counters.refused_requests += expired.len();

@@ -332,6 +332,7 @@ impl Replica {
             &mut self.mempool,
             self.certifier.certified_height,
             self.executor.state.configuration.block_interval_us,
+            self.executor.state.ledger_time,
         );
         self.route_outputs();
         // 6. Acks that can share the packets of the steps above.

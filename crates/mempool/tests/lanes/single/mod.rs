@@ -1,6 +1,7 @@
 //! Rules that one mempool follows. It is replica 0 of 4, so 2 acks certify weakly and 3 certify.
 
 mod acks;
+mod entry_queue;
 mod fetches;
 mod keys;
 mod production;

@@ -1,0 +1,41 @@
+//! Which requests the entry queue drops.
+
+use super::*;
+
+#[test]
+fn few_requests_with_many_approvals_wait_no_longer_than_the_maximum_delay() {
+    // Each request occupies the lane for a second, and all 20 are far below 64 KiB.
+    let config = MempoolConfig { cluster_requests_per_s: 40, ..MempoolConfig::default() };
+    let mut fixture = Fixture::new(config);
+    let action = ConsortiumAction::SetDebitCap { bank: 0, cap: None };
+    let admin = fixture.keys.create_signer("admin", 0, 0);
+    let operation = fixture.keys.approve_action(action, 0, vec![admin.clone(); 9]);
+    fixture.mempool.set_producing(fixture.now, true);
+    for created_at in 0..20 {
+        let request =
+            Request::sign(&*admin, &Digest::default(), created_at, operation.clone(), &[]);
+        fixture.mempool.submit_request(fixture.now, 0, request.unwrap()).unwrap();
+    }
+    let mut dropped_counts = Vec::new();
+    for _ in 0..12 {
+        fixture.run_iteration(100 * MILLISECOND);
+        fixture.advance_lane(1, Tip::default(), false);
+        dropped_counts.push(fixture.mempool.update_admission(0).1.len());
+    }
+    assert_eq!(dropped_counts[..8], [0; 8]);
+    assert!(dropped_counts.iter().sum::<usize>() >= 10, "{dropped_counts:?}");
+}
+
+#[test]
+fn request_is_dropped_only_if_it_expires_while_it_waits() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    fixture.mempool.set_producing(fixture.now, true);
+    let [old, new] = [fixture.create_request(), fixture.create_request()];
+    for request in [&old, &new] {
+        fixture.mempool.submit_request(fixture.now, 0, request.clone()).unwrap();
+    }
+    assert_eq!(fixture.mempool.update_admission(old.id.created_at).1, []);
+    assert_eq!(fixture.mempool.update_admission(new.id.created_at).1, [old.digest]);
+    fixture.mempool.submit_request(fixture.now, 1, old).unwrap();
+    assert_eq!(fixture.mempool.update_admission(new.id.created_at).1, []);
+}
