@@ -9,7 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use serde::Serialize;
-use wulan_types::{Block, Entry, Micros, ProtocolKind, Refusal, ReplicaId, SECOND};
+use wulan_types::{Block, Entry, Epoch, Micros, ProtocolKind, Refusal, ReplicaId, SECOND};
 
 use crate::switches::SwitchLog;
 use crate::trace::{Milestone, RequestTrace, Tracer};
@@ -119,8 +119,8 @@ impl Activity {
     }
 
     /// Loads the switches of earlier runs from `path`, and stores later ones there.
-    pub fn open_switch_log(&self, path: PathBuf) {
-        *self.switches.lock() = SwitchLog::open(path);
+    pub fn open_switch_log(&self, path: PathBuf, decided_epoch: Epoch) {
+        *self.switches.lock() = SwitchLog::open(path, decided_epoch);
     }
 
     pub fn record_receipts<'a>(&self, entries: impl Iterator<Item = &'a Entry>) {
@@ -149,6 +149,7 @@ impl Activity {
         let header = &block.header;
         self.counters.executed_requests.inc_by(header.entry_count.into());
         self.count_block(block, certified_at);
+        self.switches.lock().record_gap(header);
         let Some(record) = block.decision.get_record() else { return };
         let (decision, configuration) = (&record.decision, &record.decision.configuration);
         if self.switches.lock().record_decision(block, decision) {

@@ -110,7 +110,6 @@ impl Node {
         let cluster_id = committee.cluster_id;
         let inbox = Arc::new(Inbox::new(committee.get_size()));
         let activity = Activity::new(home.replica_id);
-        activity.open_switch_log(home.data_directory.join("switches.json"));
         let verifier = Verifier::new(committee, inbox.clone(), activity.clone(), clock);
         let pacing = verifier.pacing.clone();
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -227,6 +226,9 @@ impl Node {
         replies: mpsc::Sender<Vec<Reply>>,
     ) -> Result<CoreLoop> {
         let config = &self.home.config;
+        let decided_epoch = core.get_status(self.clock.get_time()).epoch;
+        self.activity
+            .open_switch_log(self.home.data_directory.join("switches.json"), decided_epoch);
         let counters = self.activity.counters.clone();
         let decoder = Decoder {
             inbox: self.inbox.clone(),

@@ -7,17 +7,18 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use wulan_types::{Block, Decision, Epoch, Micros, ProtocolKind, ReplicaId, TipMode};
+use wulan_types::{Block, BlockHeader, Decision, Epoch, Micros, ProtocolKind, ReplicaId, TipMode};
 
 const MAX_SWITCHES: usize = 200;
 
-/// A decision that changed the protocol or the tip mode.
+/// A decision that changed the protocol or the tip mode, or the first block after a gap.
 #[derive(Clone, Serialize, Deserialize)]
 struct Switch {
     time: Micros,
     epoch: Epoch,
     protocol: ProtocolKind,
-    tip_mode: TipMode,
+    /// `None` after a gap.
+    tip_mode: Option<TipMode>,
     leader: Option<ReplicaId>,
     reason: String,
 }
@@ -35,14 +36,21 @@ pub(crate) struct SwitchLog {
     switches: VecDeque<Switch>,
     newest_decision: Option<DescribedDecision>,
     #[serde(skip)]
+    decided_epoch: Epoch,
+    #[serde(skip)]
     path: Option<PathBuf>,
 }
 
 impl SwitchLog {
     /// Starts empty if `path` is unreadable, since the ledger holds every decision too.
-    pub fn open(path: PathBuf) -> Self {
+    pub fn open(path: PathBuf, decided_epoch: Epoch) -> Self {
         let switches = fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        Self { switches: switches.unwrap_or_default(), newest_decision: None, path: Some(path) }
+        Self {
+            switches: switches.unwrap_or_default(),
+            newest_decision: None,
+            decided_epoch,
+            path: Some(path),
+        }
     }
 
     /// Returns the protocol of the epoch of `block`. Its header names `leaderless` as `zyzzyva`.
@@ -65,6 +73,22 @@ impl SwitchLog {
         }
     }
 
+    /// Adds a row if the decision for the epoch of `header` was skipped, as a snapshot does.
+    pub fn record_gap(&mut self, header: &BlockHeader) {
+        if header.epoch <= self.decided_epoch {
+            return;
+        }
+        let first_epoch = std::mem::replace(&mut self.decided_epoch, header.epoch) + 1;
+        self.append_switch(Switch {
+            time: header.ledger_time,
+            epoch: header.epoch,
+            protocol: header.protocol,
+            tip_mode: None,
+            leader: None,
+            reason: format!("gap: this replica skipped the decisions for epochs {first_epoch} to {}, so their switches are not listed", header.epoch),
+        });
+    }
+
     /// Records the decision of `block`, and returns whether it changes the protocol.
     pub fn record_decision(&mut self, block: &Block, decision: &Decision) -> bool {
         let (header, configuration) = (&block.header, &decision.configuration);
@@ -76,23 +100,30 @@ impl SwitchLog {
             let previous = previous.decision.configuration;
             previous.epoch == header.epoch && previous.tip_mode != configuration.tip_mode
         });
-        let is_known = self.switches.back().is_some_and(|last| last.epoch >= configuration.epoch);
-        if is_known || !(has_new_protocol || has_new_tip_mode) {
-            return has_new_protocol;
+        self.decided_epoch = self.decided_epoch.max(configuration.epoch);
+        if !(has_new_protocol || has_new_tip_mode) {
+            return false;
         }
-        self.switches.push_back(Switch {
+        self.append_switch(Switch {
             time: header.ledger_time,
             epoch: configuration.epoch,
             protocol: configuration.protocol,
-            tip_mode: configuration.tip_mode,
+            tip_mode: Some(configuration.tip_mode),
             leader: configuration.leader_order.first().copied(),
             reason,
         });
+        has_new_protocol
+    }
+
+    fn append_switch(&mut self, switch: Switch) {
+        if self.switches.back().is_some_and(|last| last.epoch >= switch.epoch) {
+            return;
+        }
+        self.switches.push_back(switch);
         self.switches.drain(..self.switches.len().saturating_sub(MAX_SWITCHES));
         if let Err(error) = self.write_file() {
             tracing::debug!(%error, "cannot store the timeline of switches");
         }
-        has_new_protocol
     }
 
     fn write_file(&self) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! The timeline of protocol switches.
 
-use wulan_types::ProtocolKind::{Leaderless, Zyzzyva};
+use wulan_types::ProtocolKind::{Leaderless, Pbft, Sbft, Zyzzyva};
 use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
@@ -17,6 +17,7 @@ fn record_epoch(log: &mut SwitchLog, epoch: Epoch, [protocol, next]: [ProtocolKi
     let mut block: Block =
         borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
     (block.header.epoch, block.header.protocol) = (epoch, protocol.get_header_protocol());
+    log.record_gap(&block.header);
     log.record_decision(
         &block,
         &Decision { configuration, conditions: None, reasons: Vec::new(), scores: Vec::new() },
@@ -27,13 +28,13 @@ fn record_epoch(log: &mut SwitchLog, epoch: Epoch, [protocol, next]: [ProtocolKi
 fn the_timeline_distinguishes_leaderless_from_zyzzyva_also_after_a_restart() {
     for is_restarted in [false, true] {
         let directory = tempfile::tempdir().unwrap();
-        let open_log = || SwitchLog::open(directory.path().join("switches.json"));
-        let mut log = open_log();
+        let open_log = |epoch| SwitchLog::open(directory.path().join("switches.json"), epoch);
+        let mut log = open_log(0);
         for (epoch, &pair) in
             (0..).zip([Zyzzyva, Leaderless, Leaderless, Zyzzyva, Zyzzyva].array_windows())
         {
             assert_eq!(record_epoch(&mut log, epoch, pair), pair[0] != pair[1], "epoch {epoch}");
-            log = if is_restarted { open_log() } else { log };
+            log = if is_restarted { open_log(epoch + 1) } else { log };
         }
         let switches = serde_json::json!(log)["switches"].take();
         assert_eq!(
@@ -41,4 +42,16 @@ fn the_timeline_distinguishes_leaderless_from_zyzzyva_also_after_a_restart() {
             [1, 3]
         );
     }
+}
+
+#[test]
+fn the_timeline_marks_skipped_epochs_and_names_the_protocol_after_them() {
+    let mut log = SwitchLog::default();
+    for (epoch, pair) in [(0, [Zyzzyva, Pbft]), (1, [Pbft; 2]), (9, [Sbft; 2]), (10, [Sbft; 2])] {
+        record_epoch(&mut log, epoch, pair);
+    }
+    let switches = serde_json::json!(log)["switches"].take();
+    let [switch, gap] = &switches.as_array().unwrap()[..] else { panic!("{switches}") };
+    assert_eq!([&switch["protocol"], &gap["protocol"]], ["pbft", "sbft"]);
+    assert!(gap["reason"].as_str().unwrap().contains("epochs 3 to 9"));
 }
