@@ -139,7 +139,7 @@ def measure_administration(network, day):
     enrolment = wulan.Key(os.urandom(32)).request_enrolment(network.cluster, 0)
     report_command(f"admin enrol --read-only {enrolment}")
     report_proposal("suspend --bank 3")
-    report_proposal(f"replace-keys --bank 3 --new-admin-key admin-{day}.key")
+    report_proposal(f"replace-keys --bank 3 --new-admin-key admin-{day}.key --keep-all-terminals")
     report_proposal("reinstate --bank 3")
     member = json.loads(network.genesis_path.read_text())["members"][0]
     host = "localhost" if day == 1 else "127.0.0.1"

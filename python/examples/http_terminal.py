@@ -38,9 +38,11 @@ class Signer:
         self.key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(key_path.read_text()))
         self.public_key = self.key.public_key().public_bytes_raw()
 
-    def create_id(self) -> bytes:
+    def create_id(self, is_idempotent: bool = False) -> bytes:
         """A top byte of 0x80 in the time announces a nonce, which lets processes share the key."""
         nonce = 1 + secrets.randbelow(2**64 - 1)
+        if is_idempotent:
+            nonce = int.from_bytes(b"idem" + secrets.token_bytes(4), "little")
         return self.public_key + struct.pack("<QQ", time.time_ns() // 1_000 | 1 << 63, nonce)
 
     def create_signature(self, tag: bytes, data: bytes) -> bytes:
@@ -61,7 +63,7 @@ class Signer:
         else:
             remittance_digest = compute_hash(b"remittance", remittance.encode())
             operation = b"\x04" + fields + encode_bytes(reference.encode()) + remittance_digest
-        body = b"\x02" + self.cluster_id + self.create_id() + operation
+        body = b"\x02" + self.cluster_id + self.create_id(reference is not None) + operation
         body += encode_bytes(remittance.encode())
         return (body + self.create_signature(b"request", body)).hex()
 

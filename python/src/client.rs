@@ -6,13 +6,14 @@ use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
 use wulan_client::{Client, ClientError, ClientOptions, Lookup, Settlement};
 use wulan_types::{
-    BankAction, EntryPosition, Operation, PageScope, Period, Permissions, Posting, QueryKind,
-    ReplicaId, TableRow,
+    BankAction, EntryPosition, Operation, PageScope, Period, PermissionUpdate, Permissions,
+    Posting, QueryKind, Reference, Rejection, ReplicaId, TableRow,
 };
 
 use crate::reports::{ClosedDay, RawRow, Statement, convert_posting};
+use crate::request::Request;
 use crate::runtime::ProcessRuntime;
-use crate::values::{Cluster, Key, Receipt, Request};
+use crate::values::{Cluster, Key, Receipt};
 use crate::{InvalidReceiptError, RefusedError, create_value_error, format_code};
 
 /// The status, the code of a rejection or refusal, and the receipt.
@@ -27,6 +28,7 @@ fn convert_settlement(settlement: Settlement) -> RawResult {
         }
         Settlement::NeverExecuted => ("never_executed", None, None),
         Settlement::Refused(reason) => ("refused", Some(format_code(reason)), None),
+        Settlement::Inconclusive(reason) => ("unknown", Some(format_code(reason)), None),
         Settlement::Unknown => ("unknown", None, None),
     }
 }
@@ -102,7 +104,9 @@ pub struct Terminal {
 impl Terminal {
     fn sign_operation(&self, operation: Operation, remittance: &[u8]) -> PyResult<Request> {
         self.runtime.check_process()?;
-        self.client.sign_request(operation, remittance).map(Request).map_err(create_value_error)
+        let request =
+            self.client.sign_request(operation, remittance).map_err(create_value_error)?;
+        Ok(Request::new(request, &self.client))
     }
 
     fn run_read<T: Send>(
@@ -186,16 +190,11 @@ impl Terminal {
     fn sign_enrolment(
         &self,
         enrolment: &str,
-        permissions: Option<(u32, u32, u64)>,
+        accounts: Option<(u32, u32)>,
+        max_amount: Option<u64>,
     ) -> PyResult<Request> {
-        let enrolment = parse_text(enrolment)?;
-        let action = permissions.map_or(
-            BankAction::Enrol(enrolment),
-            |(first_account, last_account, max_amount)| {
-                let permissions = Permissions { first_account, last_account, max_amount };
-                BankAction::EnrolRestricted { enrolment, permissions }
-            },
-        );
+        let action =
+            PermissionUpdate { accounts, max_amount }.create_action(parse_text(enrolment)?);
         self.sign_operation(Operation::Bank(action.into()), &[])
     }
 
@@ -244,9 +243,9 @@ impl Terminal {
     fn submit_requests(
         &self,
         python: Python<'_>,
-        requests: Vec<Bound<'_, Request>>,
+        requests: Vec<Py<Request>>,
     ) -> PyResult<Vec<RawResult>> {
-        let requests = requests.iter().map(|request| request.get().0.clone()).collect();
+        let requests = requests.iter().map(|request| request.get().renew_and_pin_bytes());
         let settlements = self.runtime.run_future(python, self.client.settle_requests(requests))?;
         Ok(settlements.into_iter().map(convert_settlement).collect())
     }
@@ -257,6 +256,7 @@ impl Terminal {
         Ok(convert_settlement(match lookup {
             Ok(Lookup::Executed(receipt)) => Settlement::Saved(receipt),
             Ok(Lookup::NeverExecuted(_)) => Settlement::NeverExecuted,
+            Ok(Lookup::Inconclusive(_)) => Settlement::Inconclusive(Rejection::Expired),
             Err(ClientError::Refused(reason)) => Settlement::Refused(reason),
             Ok(Lookup::Undecided) | Err(_) => Settlement::Unknown,
         }))
@@ -271,7 +271,8 @@ impl Terminal {
         let bank = (bank.or(self.bank)).ok_or_else(|| {
             create_value_error("the genesis does not list the key; pass its bank")
         })?;
-        let lookup = self.client.look_up_reference(bank, parse_text(reference)?);
+        let reference = Reference::parse_for_lookup(reference).map_err(create_value_error)?;
+        let lookup = self.client.look_up_reference(bank, reference);
         Ok(self.run_read(python, lookup)?.map(Receipt))
     }
 

@@ -2,6 +2,7 @@
 
 mod client;
 mod reports;
+mod request;
 mod runtime;
 mod values;
 
@@ -29,7 +30,9 @@ mod _native {
     #[pymodule_export]
     use super::reports::{ClosedDay, Statement};
     #[pymodule_export]
-    use super::values::{Cluster, Key, Receipt, Request};
+    use super::request::{Request, record_fork};
+    #[pymodule_export]
+    use super::values::{Cluster, Key, Receipt};
     #[pymodule_export]
     use super::{InvalidReceiptError, RefusedError};
 }

@@ -1,13 +1,15 @@
-//! Immutable values: the cluster, a key, a signed request and a verified receipt.
+//! Immutable values: the cluster, a key and a verified receipt.
 
 use std::sync::Arc;
 
 use pyo3::prelude::*;
 use wulan_types::{
-    Ed25519, Enrolment, Genesis, Outcome, Reference, ReplicaId, SignatureScheme, Signer,
+    Ed25519, Enrolment, Genesis, INCONCLUSIVE_MESSAGE, Outcome, Reference, ReplicaId,
+    SignatureScheme, Signer,
 };
 
 use crate::reports::{ClosedDay, Statement};
+use crate::request::Request;
 use crate::{InvalidReceiptError, create_value_error, format_code};
 
 fn parse_proof<T: serde::de::DeserializeOwned>(json: &str, description: &str) -> PyResult<T> {
@@ -50,11 +52,17 @@ impl Cluster {
             )));
         }
         let digest = receipt.proof.entry.request_digest;
-        if let Some(request) = request.filter(|request| !receipt.is_result_of(&request.0)) {
+        if let Some(request) =
+            request.map(Request::pin_bytes).filter(|request| !receipt.is_result_of(request))
+        {
             return Err(InvalidReceiptError::new_err(format!(
                 "the receipt is for request digest {digest}, expected {}",
-                request.0.digest
+                request.digest
             )));
+        }
+        if receipt.proof.entry.get_inconclusive_rejection().is_some() {
+            let message = format!("the receipt proves no result: {INCONCLUSIVE_MESSAGE}");
+            return Err(InvalidReceiptError::new_err(message));
         }
         Ok(Receipt(Box::new(receipt)))
     }
@@ -102,31 +110,6 @@ impl Key {
     }
 }
 
-#[pyclass(frozen, eq, module = "wulan")]
-#[derive(PartialEq)]
-pub struct Request(pub wulan_types::Request);
-
-#[pymethods]
-impl Request {
-    #[staticmethod]
-    fn from_bytes(data: &[u8]) -> PyResult<Self> {
-        wulan_types::Request::decode(data.to_vec().into()).map(Self).map_err(create_value_error)
-    }
-
-    fn to_bytes(&self) -> &[u8] {
-        self.0.get_bytes()
-    }
-
-    #[getter]
-    fn get_id(&self) -> String {
-        self.0.id.to_string()
-    }
-
-    fn __repr__(&self) -> String {
-        format!("<Request {}>", self.0.id)
-    }
-}
-
 /// Python can obtain one only through verification.
 #[pyclass(frozen, eq, module = "wulan")]
 #[derive(PartialEq)]
@@ -141,7 +124,9 @@ impl Receipt {
 
     #[getter]
     fn get_position(&self) -> (u64, u32) {
-        (self.0.certificate.header.height, self.0.proof.index)
+        // A payee books each position once, so it must not see that of a repeat.
+        let position = self.0.get_first_position().unwrap_or(self.0.get_position());
+        (position.height, position.index)
     }
 
     #[getter]
@@ -168,6 +153,11 @@ impl Receipt {
     #[getter]
     fn get_first_position(&self) -> Option<(u64, u32)> {
         self.0.get_first_position().map(|position| (position.height, position.index))
+    }
+
+    #[getter]
+    fn get_is_repeat(&self) -> bool {
+        self.0.proof.entry.is_repeat()
     }
 
     #[getter]

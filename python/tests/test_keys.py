@@ -19,6 +19,7 @@ def test_a_client_submits_follows_and_stores_changes(network, tmp_path):
     new_key_path = tmp_path / "new.key"
     command = [os.environ["WULAN_BINARY"], "admin", "propose", "replace-keys", "--bank", "3"]
     command += ["--new-admin-key", new_key_path, "--genesis", network.genesis_path]
+    command += ["--keep-genesis-terminals"]
     subprocess.run([*command, "--output", proposal], check=True)
     for bank, approval in enumerate(approvals):
         key_path = network.directory / f"bank-{bank}/admin.key"

@@ -1,10 +1,20 @@
 """One terminal."""
 
 import json
+import os
 from collections.abc import Iterable
 from datetime import datetime, timedelta, timezone
 
-from wulan._native import ClosedDay, Cluster, Key, Receipt, Request, Statement, Terminal
+from wulan._native import (
+    ClosedDay,
+    Cluster,
+    Key,
+    Receipt,
+    Request,
+    Statement,
+    Terminal,
+    record_fork,
+)
 from wulan._results import (
     AccountRow,
     CapRow,
@@ -18,6 +28,8 @@ from wulan._results import (
 )
 
 _UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
+
+os.register_at_fork(before=record_fork)
 
 
 def _convert_time(time: datetime) -> int:
@@ -68,13 +80,15 @@ class Client:
 
     def submit_request(self, request: Request) -> Result:
         """Submit `request` and wait for its result. Repeating the call is safe at any age."""
-        return self.submit_requests([request])[0]
+        # The copy is never renewed, so a request that the caller has held back still expires.
+        return self.submit_requests([Request.from_bytes(request.to_bytes())])[0]
 
     def submit_requests(self, requests: Iterable[Request]) -> list[Result]:
         """Submit many requests at once, and return their results in the same order.
 
-        They execute independently and in any order. Each must execute before it expires, which by
-        default is 30 s after it was signed.
+        They execute independently and in any order. A request expires 30 s after it is signed, so
+        one that has waited is signed again when it is sent, unless its `id` or `to_bytes()` has
+        been read. Submit requests that you store in lists of up to about 100,000.
         """
         requests = list(requests)
         results = self._terminal.submit_requests(requests)
@@ -175,15 +189,13 @@ class Client:
         """Sign the enrolment that `Key.request_enrolment` returned.
 
         The key may read and debit the account numbers in `accounts`, by at most `max_amount` in
-        one transfer. A `max_amount` of 0 makes it read-only.
+        one transfer. A `max_amount` of 0 makes it read-only. If you pass one of the two for a key
+        that was enrolled before, the other limit stays as it is.
         """
-        if accounts is None and max_amount is None:
-            return self._terminal.sign_enrolment(enrolment, None)
-        accounts = range(2**32) if accounts is None else accounts
-        if not accounts or accounts.step != 1:
+        if accounts is not None and (not accounts or accounts.step != 1):
             raise ValueError(f"accounts is {accounts}, expected a non-empty range with step 1")
-        max_amount = 2**64 - 1 if max_amount is None else max_amount
-        return self._terminal.sign_enrolment(enrolment, (accounts[0], accounts[-1], max_amount))
+        bounds = (accounts[0], accounts[-1]) if accounts else None
+        return self._terminal.sign_enrolment(enrolment, bounds, max_amount)
 
     def sign_addresses(self, peer_address: str, client_address: str) -> Request:
         """Sign the move of the bank's replica. Each address is HOST:PORT."""

@@ -13,6 +13,8 @@ class InvalidReceiptError(ValueError):
 class RefusedError(Exception):
     """The replicas refused a read. The arguments are the code and a message."""
 
+def record_fork() -> None: ...
+
 @final
 class Cluster:
     """A genesis, and the signatures verified so far. Share one among a process's clients."""
@@ -32,7 +34,8 @@ class Cluster:
     def verify_receipt(self, receipt_json: str, request: Request | None = None) -> Receipt:
         """Verify a receipt offline, and that it is the result of `request` if one is given.
 
-        Raises InvalidReceiptError. A valid receipt may prove a rejection: check `rejection`.
+        Raises InvalidReceiptError. A valid receipt may prove a rejection or a repeat: credit it
+        only if `rejection` is None and `is_repeat` is false.
         """
 
     def verify_statement(self, statement_json: str) -> Statement:
@@ -70,7 +73,11 @@ class Receipt:
     def request_id(self) -> str: ...
     @property
     def position(self) -> tuple[int, int]:
-        """The block's height, and the entry's index in it."""
+        """The block's height, and the entry's index in it. For a repeat, it is `first_position`."""
+
+    @property
+    def is_repeat(self) -> bool:
+        """Whether this request changed nothing, because its operation had taken effect before."""
 
     @property
     def ledger_time_us(self) -> int: ...
@@ -149,7 +156,7 @@ class Terminal:
     def sign_addresses(self, peer_address: str, client_address: str) -> Request: ...
     def sign_balance(self, account: str) -> Request: ...
     def sign_enrolment(
-        self, enrolment: str, permissions: tuple[int, int, int] | None
+        self, enrolment: str, accounts: tuple[int, int] | None, max_amount: int | None
     ) -> Request: ...
     def sign_consortium_request(self, request_json: str) -> Request: ...
     def export_statement(

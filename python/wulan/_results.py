@@ -7,8 +7,6 @@ from typing import Any
 
 from wulan._native import Receipt
 
-_UNDISCLOSED_POSITION = -(2**127)
-
 
 class Status(str, Enum):
     """What is known of a request."""
@@ -18,11 +16,12 @@ class Status(str, Enum):
     REJECTED = "rejected"
     """Final: it had no effect and never will."""
     NEVER_EXECUTED = "never_executed"
-    """Final: it expired, or another request used its id."""
+    """Final: a transfer without a reference, or a read, expired or lost its id to another."""
     REFUSED = "refused"
     """Not final: it may have executed, or may later, so it is not safe to pay again."""
     UNKNOWN = "unknown"
-    """Not final: no receipt arrived before the timeout."""
+    """Not final: no receipt arrived before the timeout. With a `code`, the request will never
+    execute, but another may have carried out its operation: sign the operation again."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,14 +35,15 @@ class Result:
 
     @property
     def is_final(self) -> bool:
-        """If false, submit the same request again; signing a new one could pay twice."""
+        """If false, sign the operation again. For a transfer without a reference that could pay
+        twice: submit the same request again."""
         return self.status not in (Status.REFUSED, Status.UNKNOWN)
 
     @property
     def is_repeat(self) -> bool:
-        """Whether an earlier request with the same reference moved the money."""
+        """Whether another request carried out the operation."""
         return self.receipt is not None and (
-            self.receipt.request_id != self.request_id or self.receipt.first_position is not None
+            self.receipt.request_id != self.request_id or self.receipt.is_repeat
         )
 
     def __bool__(self) -> bool:
@@ -117,8 +117,7 @@ class CapRow:
 
 def parse_net_positions(text: str) -> NetPositions:
     answer = json.loads(text)["net_positions"]
-    positions = [None if value == _UNDISCLOSED_POSITION else value for value in answer["positions"]]
-    return NetPositions(answer["height"], positions)
+    return NetPositions(answer["height"], answer["positions"])
 
 
 def create_page(

@@ -34,7 +34,7 @@ MINIMUM_COUNTS = {
     "insufficient_approvals": 1,
     "revoked_key_refusals": 1,
     "closed_days": 3,
-    "wrong_day": 3,
+    "already_applied": 3,
     "certified_statements": 6,
 }
 MAX_PRINTED_VIOLATIONS = 3

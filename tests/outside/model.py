@@ -56,6 +56,7 @@ class Ledger:
         self.admin_keys = [member.admin_key for member in genesis.first_members]
         self.authorities = {key: Authority(bank) for bank, key in enumerate(self.admin_keys)}
         self.open_day = 1
+        self.applied_proposals: set[bytes] = set()
         self.balances: dict[Account, int] = {}
         self.frozen_accounts: set[Account] = set()
         self.executed_digests: dict[RequestId, bytes] = {}
@@ -74,6 +75,8 @@ class Ledger:
             return set()
         if outcome := self.find_reference_outcome(entry):
             return {outcome}
+        if isinstance(entry.operation, Proposal) and self.is_applied(entry.operation):
+            return {Outcome(OutcomeKind.ALREADY_APPLIED)}
         if rejections := self.find_rejections(entry, ledger_time):
             return {Outcome(OutcomeKind.REJECTED, rejection) for rejection in rejections}
         match entry.operation:
@@ -84,16 +87,22 @@ class Ledger:
             case _:
                 return {APPLIED}
 
+    def is_applied(self, proposal: Proposal) -> bool:
+        if isinstance(proposal.action, CloseDay):
+            return 1 <= proposal.action.day < self.open_day
+        return proposal.encode_body() in self.applied_proposals
+
     def find_reference_outcome(self, entry: Entry) -> Outcome | None:
         """Returns the outcome of a transfer whose reference its bank has settled."""
         transfer, authority = entry.operation, self.authorities[entry.id.terminal]
-        if not isinstance(transfer, Transfer) or not authority.may_debit(transfer.source):
+        if not isinstance(transfer, Transfer) or authority.bank != transfer.source.bank:
             return None
         if (key := transfer.get_reference_key()) not in self.settlements:
             return None
         first_transfer, position = self.settlements[key]
         if transfer != first_transfer:
-            return Outcome(OutcomeKind.REJECTED, Rejection.REFERENCE_CONFLICT)
+            conflict = Outcome(OutcomeKind.REJECTED, Rejection.REFERENCE_CONFLICT)
+            return conflict if authority.may_debit(transfer.source) else None
         value = int.from_bytes(encode_position(position), "little")
         return Outcome(OutcomeKind.ALREADY_SETTLED, value)
 
@@ -132,6 +141,8 @@ class Ledger:
             self.executed_digests.setdefault(entry.id, entry.request_digest)
         if entry.outcome not in (SETTLED, APPLIED):
             return
+        if isinstance(entry.operation, Proposal):
+            self.applied_proposals.add(entry.operation.encode_body())
         match entry.operation:
             case Transfer(source, target, amount, reference):
                 if reference:

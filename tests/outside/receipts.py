@@ -33,6 +33,7 @@ class OutcomeKind(IntEnum):
     APPLIED = 2
     REJECTED = 3
     ALREADY_SETTLED = 4
+    ALREADY_APPLIED = 5
 
 
 class Rejection(IntEnum):
@@ -73,7 +74,7 @@ SETTLED = Outcome(OutcomeKind.SETTLED)
 APPLIED = Outcome(OutcomeKind.APPLIED)
 CONFLICT = Outcome(OutcomeKind.REJECTED, Rejection.CONFLICT)
 EXPIRED = Outcome(OutcomeKind.REJECTED, Rejection.EXPIRED)
-OUTCOME_VALUE_BYTES = (0, 8, 0, 1, 12)
+OUTCOME_VALUE_BYTES = (0, 8, 0, 1, 12, 0)
 
 
 class Position(NamedTuple):

@@ -62,7 +62,7 @@ def test_rejects_entry_of_a_retired_admin_key(tampered: TamperedRun) -> None:
     [
         ("insufficient_approvals", APPLIED),
         ("close_too_early", APPLIED),
-        ("wrong_day", APPLIED),
+        ("already_applied", APPLIED),
         ("amount_limit_exceeded", SETTLED),
     ],
 )
@@ -76,7 +76,7 @@ def test_rejects_effect_of_a_request_that_must_be_rejected(
     tampered.append_receipt(replace(row.entry, outcome=outcome), header)
     assert rejection.upper() in tampered.find_violations("linearizability")
     assert ("closes day 3 again" in tampered.find_violations("days")) == (
-        rejection in ("close_too_early", "wrong_day")
+        rejection in ("close_too_early", "already_applied")
     )
 
 

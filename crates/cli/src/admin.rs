@@ -7,8 +7,8 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use wulan_client::Cluster;
 use wulan_types::{
-    AccountId, BankAction, Ed25519, Enrolment, Genesis, KeyRole, Operation, Permissions, PublicKey,
-    ReplicaId, SignatureScheme,
+    AccountId, BankAction, Ed25519, Enrolment, Genesis, KeyRole, Operation, PermissionUpdate,
+    PublicKey, ReplicaId, SignatureScheme,
 };
 
 use crate::files::{GenesisFile, read_key_file};
@@ -31,7 +31,7 @@ pub enum AdminCommand {
     Unfreeze(AccountArguments),
     /// Sign an enrolment with a terminal key, for the bank's admin to submit; offline
     RequestEnrolment(RequestEnrolmentArguments),
-    /// Let a terminal key debit and read the bank's accounts, or replace its permissions
+    /// Let a terminal key debit and read the bank's accounts, or change the limits that the options name
     Enrol(EnrolmentArguments),
     /// Withdraw a terminal key's rights
     Revoke(RevocationArguments),
@@ -99,22 +99,18 @@ fn parse_account_range(text: &str) -> Result<(AccountId, AccountId)> {
 
 impl EnrolmentArguments {
     fn create_action(&self) -> Result<BankAction> {
-        let (enrolment, max_amount) =
-            (self.enrolment, self.read_only.then_some(0).or(self.max_amount));
-        if max_amount.is_none() && self.accounts.is_none() {
-            return Ok(BankAction::Enrol(enrolment));
-        }
-        let mut permissions =
-            Permissions { max_amount: max_amount.unwrap_or(u64::MAX), ..Permissions::UNRESTRICTED };
         if let Some((first, last)) = self.accounts {
-            let bank = enrolment.bank;
+            let bank = self.enrolment.bank;
             ensure!(
                 first.bank == bank && last.bank == bank,
                 "--accounts is {first}..{last}, expected accounts of bank {bank}"
             );
-            (permissions.first_account, permissions.last_account) = (first.number, last.number);
         }
-        Ok(BankAction::EnrolRestricted { enrolment, permissions })
+        let update = PermissionUpdate {
+            accounts: self.accounts.map(|(first, last)| (first.number, last.number)),
+            max_amount: self.read_only.then_some(0).or(self.max_amount),
+        };
+        Ok(update.create_action(self.enrolment))
     }
 }
 

@@ -24,25 +24,41 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("keys").required(true).multiple(true)))]
+#[command(group(ArgGroup::new("terminals").requires("new_admin_key")))]
 pub struct ReplacementArguments {
     #[arg(long, value_name = "INDEX")]
     pub bank: ReplicaId,
-    /// The new admin key; created if the file does not exist
-    #[arg(long, value_name = "FILE", group = "keys")]
+    /// The new admin key; created if the file does not exist. It needs one of the options on terminals
+    #[arg(long, value_name = "FILE", group = "keys", requires = "terminals")]
     new_admin_key: Option<PathBuf>,
     /// The replica's new signing and transport keys; created if the file does not exist
     #[arg(long, value_name = "FILE", group = "keys")]
     new_replica_key: Option<PathBuf>,
-    /// Keep the terminals enrolled before this time, which must precede any theft
-    /// [default: keep only those that the genesis lists]
-    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "new_admin_key")]
+    /// Keep every terminal of the bank; only if nobody else can have the old admin key
+    #[arg(long, group = "terminals")]
+    keep_all_terminals: bool,
+    /// Keep the terminals enrolled before this time, which must precede any theft. Those enrolled
+    /// under release 0.1.0 have no recorded time, and are revoked
+    #[arg(long, value_name = "TIME", value_parser = parse_time, group = "terminals")]
     keep_terminals_before: Option<Micros>,
-    /// Also revoke the terminals that the genesis lists
-    #[arg(long, requires = "new_admin_key", conflicts_with = "keep_terminals_before")]
+    /// Keep only the terminals that the genesis lists
+    #[arg(long, group = "terminals")]
+    keep_genesis_terminals: bool,
+    /// Revoke every terminal of the bank
+    #[arg(long, group = "terminals")]
     revoke_all_terminals: bool,
 }
 
 impl ReplacementArguments {
+    /// Returns the earliest enrolment time of a terminal that is revoked.
+    fn get_revocation_start(&self) -> Micros {
+        match self.keep_terminals_before {
+            Some(time) => time,
+            None if self.keep_all_terminals => Micros::MAX,
+            None => self.keep_genesis_terminals.into(),
+        }
+    }
+
     /// Creates the missing key files, and signs the proofs of possession. `bank` must exist.
     pub fn create_replacement(&self, history: &KeyHistory) -> Result<KeyReplacement> {
         ensure!(
@@ -65,8 +81,7 @@ impl ReplacementArguments {
             }
             replacement.admin = Some(NewAdminKey {
                 admin_key: create_key(KeyRole::Admin, &*read_key_file(path)?),
-                revoke_terminals_from: (self.keep_terminals_before)
-                    .unwrap_or((!self.revoke_all_terminals).into()),
+                revoke_terminals_from: self.get_revocation_start(),
             });
         }
         if let Some(path) = &self.new_replica_key {
@@ -120,9 +135,13 @@ pub fn describe_replacement(replacement: &KeyReplacement) -> String {
         replacement.list_keys().map(|(role, new)| format!("{role} key {}", new.key)).collect();
     let terminals = match replacement.admin.map(|admin| admin.revoke_terminals_from) {
         None => String::new(),
+        Some(Micros::MAX) => ", and keep all its terminals".into(),
         Some(0) => ", and revoke all its terminals".into(),
         Some(1) => ", and revoke its terminals enrolled after the genesis".into(),
-        Some(time) => format!(", and revoke its terminals enrolled since {}", format_time(time)),
+        Some(time) => format!(
+            ", and revoke its terminals enrolled since {} or at an unrecorded time",
+            format_time(time)
+        ),
     };
     format!("give bank {} the new {}{terminals}", replacement.bank, keys.join(", "))
 }

@@ -14,11 +14,12 @@ Exit codes:
   0  success; the request settled
   1  error; no request was sent
   2  invalid arguments
-  3  rejected: final, the request had no effect and never will
-  4  refused: not final, the request may still execute; use `wulan lookup`
-  5  unknown: not final, use `wulan lookup`
+  3  rejected: final, the operation has had no effect, and this request never will
+  4  refused: not final; repeat the command, or `wulan lookup` a transfer without a reference
+  5  unknown: not final, like 4
   6  a receipt, a statement, an approval or the history failed verification
-  7  the command took effect, like 0, but its output could not be written";
+  7  the command took effect, like 0, but its output or a file could not be written
+  8  the receipt is valid, but it is that of a repeat, which moved nothing";
 
 const OUTPUT_BUFFER_BYTES: usize = 64 * 1024;
 
@@ -34,6 +35,7 @@ pub enum Exit {
     Unknown = 5,
     Invalid = 6,
     OutputFailed = 7,
+    Repeat = 8,
 }
 
 impl From<Exit> for ExitCode {
@@ -73,6 +75,12 @@ impl Printer {
             self.print_note(&format!("error: cannot write to standard output: {error}"));
         }
         false
+    }
+
+    /// Reports a file that could not be written after the command took effect. It rules out exit code 0.
+    pub fn report_write_failure(self, error: &anyhow::Error) {
+        HAS_OUTPUT_FAILED.store(true, Relaxed);
+        self.print_note(&format!("error: {error:#}"));
     }
 
     pub fn print_note(self, text: &str) {

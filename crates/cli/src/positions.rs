@@ -6,9 +6,7 @@ use anyhow::{Result, bail};
 use clap::Args;
 use serde::Serialize;
 use wulan_client::ClientError;
-use wulan_types::{
-    ClosedDay, Day, Genesis, Height, QueryAnswer, QueryKind, Refusal, UNDISCLOSED_POSITION,
-};
+use wulan_types::{ClosedDay, Day, Genesis, Height, QueryAnswer, QueryKind, Refusal};
 
 use crate::files::{GenesisFile, read_json_file, write_json_file};
 use crate::output::{Exit, Printer, format_table, format_time};
@@ -49,11 +47,6 @@ struct PositionsResult {
 }
 
 impl PositionsResult {
-    fn new(day: Option<Day>, height: Height, positions: &[i128]) -> Self {
-        let disclose_position = |&position| (position != UNDISCLOSED_POSITION).then_some(position);
-        Self { day, height, positions: positions.iter().map(disclose_position).collect() }
-    }
-
     fn print_table(&self, genesis: &Genesis, title: &str, printer: Printer) -> Exit {
         let banks = genesis.members.iter().zip(&self.positions).enumerate();
         let rows = banks.map(|(bank, (member, position))| {
@@ -77,7 +70,8 @@ fn print_closed_day(closed: &ClosedDay, genesis: &Genesis, printer: Printer) -> 
         format_time(certificate.header.ledger_time),
         certificate.signatures.len()
     );
-    PositionsResult::new(Some(closed.day), certificate.header.height, &closed.positions)
+    let positions = closed.positions.iter().copied().map(Some).collect();
+    PositionsResult { day: Some(closed.day), height: certificate.header.height, positions }
         .print_table(genesis, &title, printer)
 }
 
@@ -88,7 +82,7 @@ pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printe
     match terminal.client.repeat_query(query).await {
         Ok(QueryAnswer::NetPositions { height, positions }) => {
             let title = format!("Net positions after height {height}");
-            let result = PositionsResult::new(None, height, &positions);
+            let result = PositionsResult { day: None, height, positions };
             Ok(result.print_table(&terminal.genesis, &title, printer))
         }
         Ok(QueryAnswer::ClosedDay(closed)) => {

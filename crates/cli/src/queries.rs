@@ -7,8 +7,8 @@ use clap::Args;
 use serde::Serialize;
 use wulan_client::{ClientError, Lookup};
 use wulan_types::{
-    EntryPosition, MAX_PAGE_ROWS, Page, PageScope, Receipt, Reference, Refusal, Remittance,
-    ReplicaId, RequestId, StatementRow,
+    EntryPosition, MAX_PAGE_ROWS, Page, PageScope, Receipt, Reference, Refusal, Rejection,
+    Remittance, ReplicaId, RequestId, StatementRow,
 };
 
 use crate::output::{Exit, Printer, format_table, format_time};
@@ -25,7 +25,7 @@ pub struct LookupArguments {
     #[arg(required_unless_present = "reference")]
     request_id: Option<RequestId>,
     /// Find the transfer that this bank settled under a reference
-    #[arg(long, value_name = "TEXT", conflicts_with = "request_id")]
+    #[arg(long, value_name = "TEXT", value_parser = Reference::parse_for_lookup, conflicts_with = "request_id")]
     reference: Option<Reference>,
     /// The index of the key's bank, if the key was enrolled after the genesis
     #[arg(long, value_name = "INDEX")]
@@ -96,7 +96,7 @@ pub async fn run_lookup(arguments: LookupArguments, printer: Printer) -> Result<
     let terminal = submission.terminal.create_terminal(bank)?;
     let result = match reference {
         Some(reference) => {
-            let bank = bank.or(terminal.genesis.find_bank(&terminal.public_key));
+            let bank = bank.or(terminal.cluster.find_bank(&terminal.public_key));
             let bank =
                 bank.context("the genesis does not list the key; name its bank with --bank")?;
             match terminal.client.look_up_reference(bank, reference.clone()).await {
@@ -117,6 +117,11 @@ async fn look_up_request(terminal: &Terminal, id: RequestId) -> RequestResult {
             let message =
                 format!("the request expired; {} replicas signed its absence", absences.len());
             let mut result = RequestResult::new(Status::NeverExecuted, Some(id), message);
+            result.absences = absences;
+            result
+        }
+        Ok(Lookup::Inconclusive(absences)) => {
+            let mut result = RequestResult::from_inconclusive(id, Rejection::Expired);
             result.absences = absences;
             result
         }
@@ -146,6 +151,33 @@ pub async fn run_feed(arguments: FeedArguments, printer: Printer) -> Result<Exit
     print_pages(&terminal, &page, PageScope::Bank(bank), printer).await
 }
 
+/// Lets `--follow` outlast an outage, and reports its start and its end once.
+struct OutageTracker {
+    is_following: bool,
+    is_ongoing: bool,
+    printer: Printer,
+}
+
+impl OutageTracker {
+    /// Returns false at once if `error` ends the command.
+    async fn wait_before_retry(&mut self, error: &ClientError) -> bool {
+        if !(self.is_following && error.is_transient()) {
+            return false;
+        }
+        if !std::mem::replace(&mut self.is_ongoing, true) {
+            self.printer.print_note(&format!("warning: {error}; retrying until a replica answers"));
+        }
+        tokio::time::sleep(FOLLOW_INTERVAL).await;
+        true
+    }
+
+    fn record_success(&mut self) {
+        if std::mem::take(&mut self.is_ongoing) {
+            self.printer.print_note("A replica answers again.");
+        }
+    }
+}
+
 async fn print_pages(
     terminal: &Terminal,
     arguments: &PageArguments,
@@ -158,6 +190,7 @@ async fn print_pages(
         if arguments.all || arguments.follow { MAX_PAGE_ROWS } else { DEFAULT_PAGE_ROWS };
     let row_limit = arguments.limit.unwrap_or(default_limit);
     let (mut oldest_position, mut has_oldest_risen) = (None, false);
+    let mut outage = OutageTracker { is_following: arguments.follow, is_ongoing: false, printer };
     loop {
         let page = match terminal.client.read_page(scope, start, row_limit).await {
             Ok(page) => page,
@@ -168,6 +201,7 @@ async fn print_pages(
                 start = EntryPosition::OLDEST_RETAINED;
                 continue;
             }
+            Err(error) if outage.wait_before_retry(&error).await => continue,
             Err(error) => {
                 let advice = match error {
                     ClientError::Refused(Refusal::TooOld) => format!(
@@ -193,6 +227,7 @@ async fn print_pages(
         let proven_rows = if arguments.without_receipts { &[][..] } else { &page.rows };
         let receipts = match terminal.client.prove_rows(proven_rows).await {
             Ok(receipts) => receipts,
+            Err(error) if outage.wait_before_retry(&error).await => continue,
             Err(error) => {
                 let advice = format!(
                     "The receipts of the rows from {} on could not be read. Try another --replica, or --without-receipts.",
@@ -203,6 +238,7 @@ async fn print_pages(
                 );
             }
         };
+        outage.record_success();
         let is_output_open =
             (page.rows.is_empty() && !is_last) || print_page(&page, &receipts, printer);
         if is_last || !is_output_open {

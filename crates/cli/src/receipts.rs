@@ -7,8 +7,9 @@ use clap::Args;
 use serde::Serialize;
 use wulan_client::ClientError;
 use wulan_types::{
-    Absence, BankAction, BlockCertificate, ConsortiumAction, Enrolment, Operation, Outcome,
-    Permissions, Receipt, Reference, ReferencedTransfer, Refusal, Remittance, RequestId, Signed,
+    Absence, BankAction, BlockCertificate, ConsortiumAction, Enrolment, EntryPosition,
+    INCONCLUSIVE_MESSAGE, Operation, Outcome, PermissionUpdate, Permissions, Receipt, Reference,
+    ReferencedTransfer, Refusal, Rejection, Remittance, RequestId, Signed,
 };
 
 use crate::files::{GenesisFile, read_json_file};
@@ -28,6 +29,8 @@ pub struct VerifyReceiptArguments {
 #[serde(rename_all = "snake_case")]
 pub enum Status {
     Settled,
+    /// Only `verify-receipt` reports it. The caller that repeats an operation gets `Settled`.
+    AlreadySettled,
     Rejected,
     NeverExecuted,
     Refused,
@@ -39,6 +42,7 @@ impl Status {
     fn get_label_and_exit(self) -> (&'static str, Exit) {
         match self {
             Self::Settled => ("settled", Exit::Success),
+            Self::AlreadySettled => ("repeat", Exit::Repeat),
             Self::Rejected => ("rejected", Exit::Rejected),
             Self::NeverExecuted => ("never executed", Exit::Rejected),
             Self::Refused => ("refused", Exit::Refused),
@@ -64,9 +68,12 @@ pub struct RequestResult {
     reference: Option<Reference>,
     #[serde(skip_serializing_if = "Option::is_none")]
     remittance: Option<Remittance>,
-    /// Whether an earlier request with the same reference moved the money.
+    /// Whether another request carried out the operation.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_repeat: bool,
+    /// Where the payment settled, if `receipt` is that of a repeat.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_position: Option<EntryPosition>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Receipt>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -84,6 +91,7 @@ impl RequestResult {
             reference: None,
             remittance: None,
             is_repeat: false,
+            first_position: None,
             receipt: None,
             absences: Vec::new(),
         }
@@ -91,6 +99,11 @@ impl RequestResult {
 
     pub fn from_refusal(id: Option<RequestId>, reason: Refusal) -> Self {
         Self { code: serde_json::to_value(reason).ok(), ..Self::new(Status::Refused, id, reason) }
+    }
+
+    pub fn from_inconclusive(id: RequestId, reason: Rejection) -> Self {
+        let code = serde_json::to_value(reason).ok();
+        Self { code, ..Self::new(Status::Unknown, Some(id), INCONCLUSIVE_MESSAGE) }
     }
 
     pub fn from_error(id: Option<RequestId>, error: ClientError) -> Self {
@@ -121,14 +134,17 @@ impl RequestResult {
     /// `receipt` is verified.
     pub fn from_receipt(receipt: Receipt) -> Self {
         let entry = &receipt.proof.entry;
+        if let Some(reason) = entry.get_inconclusive_rejection() {
+            return Self::from_inconclusive(entry.id, reason);
+        }
         let mut result =
             Self::new(Status::Settled, Some(entry.id), describe_operation(&entry.operation));
         match entry.outcome {
             Outcome::Settled | Outcome::Applied => {}
             Outcome::AlreadySettled { height, index } => {
                 result.message += &format!(" settled earlier, at height {height}, index {index}");
-                result.is_repeat = true;
             }
+            Outcome::AlreadyApplied => result.message += ", which took effect earlier",
             Outcome::Balance(balance) => {
                 result.message += &format!(" is {balance}");
                 result.balance = Some(balance);
@@ -139,6 +155,8 @@ impl RequestResult {
                 result.code = serde_json::to_value(reason).ok();
             }
         }
+        (result.is_repeat, result.first_position) =
+            (entry.is_repeat(), receipt.get_first_position());
         let reference = entry.operation.get_reference().cloned();
         Self { reference, remittance: receipt.remittance.clone(), receipt: Some(receipt), ..result }
     }
@@ -151,20 +169,26 @@ impl RequestResult {
             text += &format!("  request   {id}\n");
         }
         if self.is_repeat {
-            text += "  repeat    it had settled before, and was not paid again\n";
+            text += "  repeat    it took effect once, and the repeat changed nothing\n";
         }
         if let Some(remittance) = self.remittance.as_ref().filter(|data| !data.0.is_empty()) {
             text += &format!("  remittance {}\n", describe_remittance(remittance));
         }
         if let Some(Receipt { proof, certificate, .. }) = &self.receipt {
             let header = &certificate.header;
+            // A payee books each position once, so it must not see that of a repeat.
+            if !proof.entry.is_repeat() {
+                text += &format!(
+                    "  position  height {}, index {} (epoch {}, {})\n  time      {}\n",
+                    header.height,
+                    proof.index,
+                    header.epoch,
+                    header.protocol,
+                    format_time(header.ledger_time),
+                );
+            }
             text += &format!(
-                "  position  height {}, index {} (epoch {}, {})\n  time      {}\n  proof     {} replica signatures, verified\n",
-                header.height,
-                proof.index,
-                header.epoch,
-                header.protocol,
-                format_time(header.ledger_time),
+                "  proof     {} replica signatures, verified\n",
                 certificate.signatures.len()
             );
         }
@@ -205,6 +229,9 @@ pub fn describe_operation(operation: &Operation) -> String {
             BankAction::EnrolRestricted { enrolment: Enrolment { terminal, .. }, permissions } => {
                 format!("enrol terminal {terminal} ({})", describe_permissions(permissions))
             }
+            BankAction::EnrolPartial { enrolment: Enrolment { terminal, .. }, update } => {
+                format!("enrol terminal {terminal} ({})", describe_limits(update))
+            }
             BankAction::SetAddresses(ref new) => format!(
                 "move the replica to peer address {:?} and client address {:?}",
                 new.peer_address, new.client_address
@@ -217,15 +244,21 @@ pub fn describe_operation(operation: &Operation) -> String {
 
 pub fn describe_permissions(permissions: Permissions) -> String {
     let Permissions { first_account, last_account, max_amount } = permissions;
-    let accounts = match permissions.has_all_accounts() {
-        true => "all accounts".into(),
-        false => format!("account numbers {first_account} to {last_account}"),
-    };
-    match max_amount {
-        0 => format!("{accounts}, read-only"),
-        u64::MAX => format!("{accounts}, any amount"),
-        _ => format!("{accounts}, at most {max_amount} in one transfer"),
-    }
+    let accounts = Some((first_account, last_account));
+    describe_limits(PermissionUpdate { accounts, max_amount: Some(max_amount) })
+}
+
+fn describe_limits(limits: PermissionUpdate) -> String {
+    let accounts = limits.accounts.map(|range| match range {
+        (0, u32::MAX) => "all accounts".into(),
+        (first, last) => format!("account numbers {first} to {last}"),
+    });
+    let amount = limits.max_amount.map(|max_amount| match max_amount {
+        0 => "read-only".into(),
+        u64::MAX => "any amount".into(),
+        _ => format!("at most {max_amount} in one transfer"),
+    });
+    accounts.into_iter().chain(amount).collect::<Vec<_>>().join(", ")
 }
 
 pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
@@ -303,7 +336,9 @@ pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -
         {
             printer.print_note("note: a key that signed this receipt has since been replaced; if you got the receipt after that, confirm it with a new `wulan statement --day`");
         }
-        RequestResult::from_receipt(receipt)
+        let result = RequestResult::from_receipt(receipt);
+        let status = if result.is_repeat { Status::AlreadySettled } else { result.status };
+        RequestResult { status, ..result }
     };
     Ok(result.print_with_advice("", printer))
 }

@@ -20,7 +20,7 @@ use crate::terminal::check_bank;
 
 #[derive(Args)]
 pub struct FindPaymentArguments {
-    #[arg(long)]
+    #[arg(long, value_parser = Reference::parse_for_lookup)]
     reference: Reference,
     /// The payer's bank
     #[arg(long, value_name = "INDEX")]
@@ -58,8 +58,13 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
     ensure!(start <= end, "--since is later than --until");
     let (genesis, history, mut reader) = source.open_history()?;
     check_bank(&genesis, bank)?;
-    let ReferenceSearch { receipts, missing_heights } =
-        reader.search_reference(bank, &reference, start..=end)?;
+    let (mut receipts, mut missing_heights) = (Vec::new(), Vec::new());
+    for form in reference.list_unicode_forms() {
+        if receipts.is_empty() {
+            ReferenceSearch { receipts, missing_heights } =
+                reader.search_reference(bank, &form, start..=end)?;
+        }
+    }
     if let Some(invalid) =
         receipts.iter().find(|receipt| !receipt.verify_proof(history.get_committee()))
     {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use wulan_client::{Client, ClientOptions, Cluster, Resolution};
+use wulan_client::{Client, ClientOptions, Cluster, Settlement};
 use wulan_types::{Genesis, Operation, PublicKey, ReplicaId};
 
 use crate::files::{GenesisFile, read_key_file, write_json_file};
@@ -93,21 +93,25 @@ impl SubmissionArguments {
             // An interrupted caller needs the id to find out what happened.
             printer.print_note(&format!("submitting {id}"));
         }
-        let advice = if request.operation.get_reference().is_some() {
-            "It may still settle. Run the same command again: its reference lets it settle only once.".into()
+        let advice = if request.operation.is_idempotent() {
+            "It may have taken effect, or may still. Run the same command again: it takes effect only once.".into()
         } else {
             format!(
                 "It may still execute, however much time passes. Sign it again only after this proves that it never will:\n  wulan lookup {id}"
             )
         };
-        let result = match terminal.client.submit_request(request.clone()).await {
-            Resolution::Saved(mut receipt) => {
+        let result = match terminal.client.attempt_settlement(&request).await {
+            Settlement::Saved(mut receipt) => {
                 receipt.attach_remittance(&request);
                 terminal.client.complete_receipt(&mut receipt).await;
                 RequestResult::from_receipt(*receipt).mark_repeat(id)
             }
-            Resolution::Refused(reason) => RequestResult::from_refusal(Some(id), reason),
-            Resolution::Unknown => RequestResult::new(
+            Settlement::Inconclusive(reason) => RequestResult::from_inconclusive(id, reason),
+            Settlement::NeverExecuted => {
+                RequestResult::new(Status::NeverExecuted, Some(id), "the request expired")
+            }
+            Settlement::Refused(reason) => RequestResult::from_refusal(Some(id), reason),
+            Settlement::Unknown => RequestResult::new(
                 Status::Unknown,
                 Some(id),
                 "no receipt arrived before the timeout",
@@ -128,15 +132,14 @@ impl SubmissionArguments {
         Ok(())
     }
 
-    /// Prints `result` and saves its receipt. A failed write does not change the exit code, which
-    /// tells the caller whether money moved.
+    /// Prints `result` and saves its receipt.
     pub fn report_result(&self, result: &RequestResult, advice: &str, printer: Printer) -> Exit {
         if let (Some(path), Some(receipt)) = (&self.receipt, &result.receipt)
             && let Err(error) = write_json_file(path, receipt)
         {
-            printer.print_note(&format!(
-                "warning: {error:#}; `wulan lookup` fetches the receipt again"
-            ));
+            printer.report_write_failure(
+                &error.context("the receipt is not saved; `wulan lookup` fetches it again"),
+            );
         }
         result.print_with_advice(advice, printer)
     }

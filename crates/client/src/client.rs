@@ -26,6 +26,10 @@ const EXPIRY_MARGIN: Micros = 5 * SECOND;
 /// sooner opens none.
 const STANDBY_RENEWAL_INTERVAL: Micros = 5 * SECOND;
 
+/// The lower half of the nonce of an idempotent operation. A lookup has only the id, and must know
+/// whether the request's absence proves that its operation had no effect.
+const IDEMPOTENT_NONCE_TAG: u32 = u32::from_le_bytes(*b"idem");
+
 /// Returns the emulated one-way delay to a replica.
 pub type DelayFunction = Arc<dyn Fn(ReplicaId) -> Duration + Send + Sync>;
 
@@ -144,6 +148,23 @@ pub fn create_nonce() -> u64 {
     getrandom::u64().expect("the operating system supplies randomness").max(1)
 }
 
+/// Replaces the lower half of `nonce` with the tag of an idempotent operation, so that a lookup of
+/// the request yields [`Lookup::Inconclusive`] instead of [`Lookup::NeverExecuted`].
+pub fn tag_idempotent_nonce(nonce: u64) -> u64 {
+    (nonce & !u64::from(u32::MAX)) | u64::from(IDEMPOTENT_NONCE_TAG)
+}
+
+fn discard_inconclusive_receipt(resolution: Resolution) -> Resolution {
+    match &resolution {
+        Resolution::Saved(receipt)
+            if receipt.proof.entry.get_inconclusive_rejection().is_some() =>
+        {
+            Resolution::Unknown
+        }
+        _ => resolution,
+    }
+}
+
 impl Client {
     /// Creates a client that prefers `home_replica`. It connects on first use.
     ///
@@ -189,10 +210,15 @@ impl Client {
         operation: Operation,
         remittance: &[u8],
     ) -> Result<Request, ClientError> {
-        self.sign_request_with_nonce(create_nonce(), operation, remittance)
+        let nonce = match operation.is_idempotent() {
+            true => tag_idempotent_nonce(create_nonce()),
+            false => create_nonce(),
+        };
+        self.sign_request_with_nonce(nonce, operation, remittance)
     }
 
     /// Like [`Self::sign_request`]. A `nonce` of 0 saves 8 bytes if no other client has the key.
+    /// The nonce of an idempotent operation should come from [`tag_idempotent_nonce`].
     pub fn sign_request_with_nonce(
         &self,
         nonce: u64,
@@ -220,12 +246,14 @@ impl Client {
 
     /// Submits `request`, and retries the same bytes until it is resolved.
     pub async fn submit_request(&self, request: Request) -> Resolution {
-        self.start_request(request, None, Duration::MAX).await
+        discard_inconclusive_receipt(self.start_request(request, None, Duration::MAX).await)
     }
 
     /// Like [`Self::submit_request`], but tries `replica` first if it is a member.
     pub async fn submit_request_to(&self, request: Request, replica: ReplicaId) -> Resolution {
-        self.start_request(request, Some(replica), Duration::MAX).await
+        discard_inconclusive_receipt(
+            self.start_request(request, Some(replica), Duration::MAX).await,
+        )
     }
 
     /// Finds out what became of a request of this bank, or reads a credit to this bank.
@@ -240,6 +268,9 @@ impl Client {
     pub(crate) async fn look_up_execution(&self, id: RequestId) -> Result<Lookup, ClientError> {
         match self.run_query(QueryKind::Lookup { id }, None).await {
             Completion::Receipt(receipt) => Ok(Lookup::Executed(receipt)),
+            Completion::Absent(absences) if id.nonce as u32 == IDEMPOTENT_NONCE_TAG => {
+                Ok(Lookup::Inconclusive(absences))
+            }
             Completion::Absent(absences) => Ok(Lookup::NeverExecuted(absences)),
             Completion::Refused(Refusal::Undecided) => Ok(Lookup::Undecided),
             Completion::Refused(reason) => Err(ClientError::Refused(reason)),
@@ -266,8 +297,9 @@ impl Client {
         }
     }
 
-    /// Like [`Self::submit_request_to`], but sends `request` before it returns, so it needs a running
-    /// tokio runtime. The result is `Unknown` after at most `max_wait`.
+    /// The load generator's form of [`Self::submit_request_to`]. It sends `request` before it returns,
+    /// so it needs a running tokio runtime. It yields any receipt of `request`, also one with an
+    /// inconclusive rejection, or `Unknown` after at most `max_wait`.
     pub fn start_request(
         &self,
         request: Request,

@@ -21,7 +21,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use wulan_network::client_datagram::DatagramCipher;
-use wulan_network::tls;
+use wulan_network::{enable_keepalive, tls};
 use wulan_types::{
     CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Digest, MAX_SERVER_MESSAGE_BYTES,
     Micros, PublicKey, ReplicaId, ServerMessage, decode, encode_client_message,
@@ -34,7 +34,8 @@ use self::routes::RouteTable;
 use crate::client::Shared;
 use crate::{Cluster, ConnectionFailure, DelayFunction};
 
-/// Bounds a handshake and a write, and with that the queue to a replica that does not read.
+/// Bounds a handshake, the wait for a reply, and a write, and with that the queue to a replica that
+/// does not read.
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
 /// An unneeded connection to another replica than the home replica closes after this time.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -95,6 +96,7 @@ impl Connection {
             cluster: shared.cluster.clone(),
             routes: Mutex::default(),
             datagram_path: Mutex::default(),
+            reply_deadline: Mutex::default(),
             commands: commands.downgrade(),
         });
         let connection = Self { task: Arc::downgrade(&task), commands };
@@ -127,6 +129,8 @@ struct Task {
     cluster: Arc<Cluster>,
     routes: Mutex<RouteTable>,
     datagram_path: Mutex<Option<DatagramPath>>,
+    /// Set by the first write since the replica's last message.
+    reply_deadline: Mutex<Option<Instant>>,
     commands: mpsc::WeakUnboundedSender<QueuedCommand>,
 }
 
@@ -177,6 +181,7 @@ impl Task {
                     biased;
                     _ = self.write_messages(writer, &mut commands, accepts_hedges) => ConnectionFailure::Closed,
                     failure = self.read_messages(reader) => failure,
+                    () = self.wait_for_reply_timeout() => ConnectionFailure::Closed,
                 };
                 (failure, None)
             }
@@ -221,6 +226,7 @@ impl Task {
             .read_identity(self.link.replica, |identity| identity.addresses.client_address.clone());
         let stream = dialing::connect_name(&address).await?;
         stream.set_nodelay(true)?;
+        enable_keepalive(&stream)?;
         let server_name = stream.peer_addr()?.ip().into();
         let stream = connector.connect(server_name, stream).await?;
         // The round trip of TLS, and the delay of the messages that have waited for it.
@@ -283,6 +289,9 @@ impl Task {
                 Command::Send { message, hedge_age, .. } => {
                     if release_at.is_none() || !self.try_send_datagram(&message, hedge_age) {
                         append_frame(&mut buffer, &message, hedge_age.filter(|_| accepts_hedges));
+                        self.reply_deadline
+                            .lock()
+                            .get_or_insert_with(|| Instant::now() + IO_TIMEOUT);
                     }
                 }
                 Command::Reserve(sender) => self.add_reservation(sender),
@@ -354,7 +363,21 @@ impl Task {
         }
     }
 
+    /// A write succeeds once the kernel has buffered it, and a proxy may acknowledge bytes that it
+    /// cannot deliver. So only a message from the replica shows that the connection works.
+    async fn wait_for_reply_timeout(&self) {
+        loop {
+            let now = Instant::now();
+            let deadline = self.reply_deadline.lock().unwrap_or(now + IO_TIMEOUT);
+            if now >= deadline {
+                return;
+            }
+            sleep_until(deadline).await;
+        }
+    }
+
     fn deliver_message(&self, message: ServerMessage) {
+        *self.reply_deadline.lock() = None;
         let recipients = self.routes.lock().take_recipients(&message);
         let copies = std::iter::repeat_n(message, recipients.len());
         for (recipient, message) in recipients.iter().filter_map(Weak::upgrade).zip(copies) {

@@ -15,7 +15,7 @@ mod terminal;
 mod verifier;
 
 pub use change_file::{ChangeFile, ChangeFileError};
-pub use client::{Client, ClientOptions, DelayFunction, create_nonce};
+pub use client::{Client, ClientOptions, DelayFunction, create_nonce, tag_idempotent_nonce};
 pub use cluster::Cluster;
 pub use payments::{FetchedReceipts, ReferenceStatuses};
 pub use settlement::{SETTLEMENT_WINDOW, Settlement};
@@ -32,7 +32,8 @@ pub enum Resolution {
     Saved(Box<Receipt>),
     /// Several replicas refused. The same bytes may execute until a lookup proves otherwise.
     Refused(Refusal),
-    /// The timeout passed. The request may have executed: look it up.
+    /// The timeout passed, or the result is [`Settlement::Inconclusive`]. The operation may have
+    /// taken effect: [`Client::settle_request`] finds out.
     Unknown,
 }
 
@@ -43,6 +44,9 @@ pub enum Lookup {
     Executed(Box<Receipt>),
     /// f + 1 verified statements that the id expired without executing.
     NeverExecuted(Vec<Signed<Absence>>),
+    /// Like `NeverExecuted`, but not final: the id belongs to an idempotent operation, which another
+    /// request may have carried out. Sign the operation again.
+    Inconclusive(Vec<Signed<Absence>>),
     /// The id has not executed and has not expired.
     Undecided,
 }
@@ -70,4 +74,18 @@ pub enum ClientError {
     SlowRows,
     #[error("cannot read the remittances of the statement: {0}")]
     Remittances(Box<ClientError>),
+}
+
+impl ClientError {
+    /// Returns whether the same call may succeed once an outage or an overload has ended.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Connection { .. } | Self::Timeout => true,
+            Self::Refused(reason) => {
+                matches!(reason, Refusal::Busy | Refusal::NotReady | Refusal::Undecided)
+            }
+            Self::Remittances(cause) => cause.is_transient(),
+            _ => false,
+        }
+    }
 }

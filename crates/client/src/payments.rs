@@ -7,8 +7,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use wulan_types::{
     BlockReceipts, EntryPosition, MAX_PAGE_ROWS, MAX_STATUS_TRANSFERS, Outcome, Page, PageScope,
-    QueryAnswer, QueryKind, Receipt, Reference, ReferenceStatus, ReferencedTransfer, Refusal,
-    ReplicaId, StatementRow,
+    QueryAnswer, QueryKind, Receipt, Reference, ReferenceStatus, ReferencedTransfer, ReplicaId,
+    StatementRow,
 };
 
 use crate::client::DEFAULT_QUERY_TIMEOUT;
@@ -57,9 +57,8 @@ impl Client {
         let (started_at, mut backoff) = (Instant::now(), FIRST_BACKOFF);
         loop {
             match self.send_query_to(kind.clone(), replica).await {
-                Err(ClientError::Refused(
-                    Refusal::Busy | Refusal::NotReady | Refusal::Undecided,
-                )) if started_at.elapsed() < timeout => {}
+                Err(error @ ClientError::Refused(_))
+                    if error.is_transient() && started_at.elapsed() < timeout => {}
                 result => return result,
             }
             sleep(backoff).await;
@@ -67,20 +66,35 @@ impl Client {
         }
     }
 
-    /// Finds the transfer that this client's `bank` settled under `reference` within the reference
-    /// window. `None` is one replica's word, and such a transfer may still settle.
+    /// Finds the transfer that this client's `bank` settled within the reference window under
+    /// `reference`, or else under another Unicode form of it. `None` is an unverified response, and
+    /// such a transfer may still settle.
     pub async fn look_up_reference(
         &self,
         bank: ReplicaId,
         reference: Reference,
     ) -> Result<Option<Box<Receipt>>, ClientError> {
-        let answer = self.repeat_query(QueryKind::Reference { bank, reference }).await?;
-        let QueryAnswer::Receipt(mut receipt) = answer else { return Ok(None) };
-        self.complete_receipt(&mut receipt).await;
-        Ok(Some(receipt))
+        for form in reference.list_unicode_forms() {
+            if let Some(mut receipt) = self.find_settlement(bank, form).await? {
+                self.complete_receipt(&mut receipt).await;
+                return Ok(Some(receipt));
+            }
+        }
+        Ok(None)
     }
 
-    /// Reads how each of `transfers` relates to the reference table, on one replica's word.
+    pub(crate) async fn find_settlement(
+        &self,
+        bank: ReplicaId,
+        reference: Reference,
+    ) -> Result<Option<Box<Receipt>>, ClientError> {
+        match self.repeat_query(QueryKind::Reference { bank, reference }).await? {
+            QueryAnswer::Receipt(receipt) => Ok(Some(receipt)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Reads how each of `transfers` relates to the reference table. The response is unverified.
     pub async fn read_reference_statuses(
         &self,
         transfers: impl Iterator<Item = ReferencedTransfer>,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use wulan_types::{Receipt, Refusal, Request};
+use wulan_types::{Operation, Receipt, Refusal, Rejection, Request};
 
 use crate::client::get_unix_time;
 use crate::{Client, ClientError, Lookup, Resolution};
@@ -29,8 +29,11 @@ fn get_window_weight(is_lookup: bool) -> usize {
 pub enum Settlement {
     /// Final. The receipt is verified, and [`Receipt::is_result_of`] the request.
     Saved(Box<Receipt>),
-    /// Final. The request expired, or another one used its id.
+    /// Final. The request expired, or another one used its id. Its operation is not idempotent.
     NeverExecuted,
+    /// Not final. The request will never execute, but its operation [`Operation::is_idempotent`],
+    /// so another request may have carried it out. Sign the operation again.
+    Inconclusive(Rejection),
     /// Not final: the request may have executed, or may later, whatever this machine's clock says.
     Refused(Refusal),
     /// Not final: the timeout passed.
@@ -58,9 +61,15 @@ impl Client {
 
     /// Like [`Self::settle_request`] for each of `requests`, in their order. Once the replicas have
     /// left one unresolved, the unsent rest is unknown, so that a dead cluster costs one timeout.
-    pub async fn settle_requests(&self, requests: Vec<Request>) -> Vec<Settlement> {
-        let mut settlements = vec![Settlement::Unknown; requests.len()];
-        let mut unsent = requests.into_iter().enumerate();
+    ///
+    /// It takes a request only when it can send it. With an iterator that signs, none expires while
+    /// it waits for the earlier ones.
+    pub async fn settle_requests(
+        &self,
+        requests: impl IntoIterator<Item = Request>,
+    ) -> Vec<Settlement> {
+        let mut settlements = Vec::new();
+        let mut unsent = requests.into_iter().enumerate().fuse();
         let (mut tasks, mut used_window, mut has_timed_out) = (JoinSet::new(), 0, false);
         loop {
             while !has_timed_out
@@ -70,6 +79,7 @@ impl Client {
                 let is_expired = self.get_remaining_validity(&request).is_zero();
                 let (client, weight) = (self.clone(), get_window_weight(is_expired));
                 used_window += weight;
+                settlements.push(Settlement::Unknown);
                 tasks.spawn(async move { (index, weight, client.resolve_outcome(&request).await) });
             }
             let Some(completion) = tasks.join_next().await else { break };
@@ -79,11 +89,12 @@ impl Client {
                 settlements[index] = settlement;
             }
         }
+        settlements.extend(unsent.map(|_| Settlement::Unknown));
         self.replace_repeats(settlements.iter_mut().filter_map(Settlement::get_receipt_mut)).await;
         settlements
     }
 
-    /// Like [`Self::settle_request`], but a repeated reference always yields its own receipt.
+    /// Like [`Self::settle_request`], but a repeat that executed yields its own receipt.
     pub async fn resolve_outcome(&self, request: &Request) -> Settlement {
         let validity = self.get_remaining_validity(request);
         let limit = self.0.options.timeout.unwrap_or(validity.saturating_add(LOOKUP_TIMEOUT));
@@ -95,12 +106,37 @@ impl Client {
         settlement
     }
 
+    /// Submits `request` once. Unlike [`Self::settle_request`], it returns any refusal, and neither
+    /// looks the id up nor completes the receipt.
+    pub async fn attempt_settlement(&self, request: &Request) -> Settlement {
+        match self.start_request(request.clone(), None, Duration::MAX).await {
+            Resolution::Saved(receipt) => match receipt.proof.entry.get_inconclusive_rejection() {
+                Some(reason) => self.resolve_unexecuted(request, reason).await,
+                None => Settlement::Saved(receipt),
+            },
+            Resolution::Refused(reason) => Settlement::Refused(reason),
+            Resolution::Unknown => Settlement::Unknown,
+        }
+    }
+
     /// Returns the time until `request` expires, by this machine's clock. Ledger time may lag it,
     /// so zero does not mean that it is safe to pay again.
     pub fn get_remaining_validity(&self, request: &Request) -> Duration {
         let parameters = &self.0.cluster.get_genesis().parameters;
         let expires_at = *parameters.get_validity_window(request.id.created_at).end();
         Duration::from_micros(expires_at.saturating_sub(get_unix_time()))
+    }
+
+    /// Signs `request` under a new id if a tenth of its validity has passed. Both could execute, so
+    /// the caller must know that `request` was never sent, stored or copied.
+    pub fn renew_unsent_request(&self, request: &mut Request) {
+        let validity = self.0.cluster.get_genesis().parameters.validity_after_us;
+        if get_unix_time().saturating_sub(request.id.created_at) > validity / 10
+            && let Ok(renewed) =
+                self.sign_request(request.operation.clone(), request.get_remittance())
+        {
+            *request = renewed;
+        }
     }
 
     async fn repeat_attempts(&self, request: &Request) -> Settlement {
@@ -122,13 +158,13 @@ impl Client {
                 .then_some(Settlement::Refused(reason))
         };
         if !self.get_remaining_validity(request).is_zero() {
-            match self.submit_request(request.clone()).await {
-                Resolution::Saved(receipt) => return Some(Settlement::Saved(receipt)),
-                Resolution::Refused(Refusal::TooOld) | Resolution::Unknown => {}
+            match self.attempt_settlement(request).await {
+                Settlement::Refused(Refusal::TooOld) | Settlement::Unknown => {}
                 // This client's key has replaced the request's, and can still look it up.
-                Resolution::Refused(Refusal::UnknownTerminal)
+                Settlement::Refused(Refusal::UnknownTerminal)
                     if request.id.terminal != self.0.signer.get_public_key() => {}
-                Resolution::Refused(reason) => return convert_refusal(reason),
+                Settlement::Refused(reason) => return convert_refusal(reason),
+                settlement => return Some(settlement),
             }
         }
         match self.look_up_execution(request.id).await {
@@ -137,9 +173,30 @@ impl Client {
             {
                 Some(Settlement::Saved(receipt))
             }
-            Ok(Lookup::Executed(_) | Lookup::NeverExecuted(_)) => Some(Settlement::NeverExecuted),
+            Ok(Lookup::Executed(_)) => {
+                Some(self.resolve_unexecuted(request, Rejection::Conflict).await)
+            }
+            Ok(Lookup::NeverExecuted(_) | Lookup::Inconclusive(_)) => {
+                Some(self.resolve_unexecuted(request, Rejection::Expired).await)
+            }
             Err(ClientError::Refused(reason)) => convert_refusal(reason),
             Ok(Lookup::Undecided) | Err(_) => None,
         }
+    }
+
+    /// Finds out what became of the operation of `request`, which itself will never execute.
+    async fn resolve_unexecuted(&self, request: &Request, reason: Rejection) -> Settlement {
+        if !request.operation.is_idempotent() {
+            return Settlement::NeverExecuted;
+        }
+        if let Operation::ReferencedTransfer(transfer) = &request.operation
+            // Boxed, so that the futures of all other requests stay small.
+            && let Ok(Some(receipt)) =
+                Box::pin(self.find_settlement(transfer.from.bank, transfer.reference.clone())).await
+            && receipt.is_result_of(request)
+        {
+            return Settlement::Saved(receipt);
+        }
+        Settlement::Inconclusive(reason)
     }
 }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use support::{READ, create_receipt};
+use support::{READ, certify_outcome, create_receipt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, UdpSocket};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
-use wulan_client::{Client, ClientError, ClientOptions, Cluster, Resolution};
+use wulan_client::{Client, ClientError, ClientOptions, Cluster, Resolution, Settlement};
 use wulan_network::client_datagram::DatagramCipher;
 use wulan_network::tls;
 use wulan_types::testing::{TestCluster, create_member, derive_seed};
@@ -26,6 +26,10 @@ enum Behaviour {
     UseWrongKey,
     SendGarbage,
     Close,
+    /// Rejects every request as expired, and refuses every query.
+    Expire,
+    /// Discards the bytes of its first connection, like a proxy that has lost the flow.
+    IgnoreFirstConnection,
     /// Answers this many requests in datagrams, and then ignores all datagrams.
     AnswerDatagrams(usize),
     /// Loses the reply to each request in a datagram, and then reports a delay.
@@ -80,7 +84,7 @@ async fn serve_terminals(
     keys: TestCluster,
     listener: TcpListener,
     id: ReplicaId,
-    behaviour: Behaviour,
+    mut behaviour: Behaviour,
 ) {
     let seed = derive_seed("transport", id, u32::from(behaviour == UseWrongKey));
     let mut config = tls::create_server_config(&seed).unwrap();
@@ -104,14 +108,30 @@ async fn serve_terminals(
         while let Ok(length) = stream.read_u32_le().await {
             let mut frame = vec![0; length as usize];
             stream.read_exact(&mut frame).await.unwrap();
-            let Ok(ClientMessage::Request(request)) = decode(&frame) else { panic!("no request") };
+            let request = match decode(&frame).unwrap() {
+                ClientMessage::Request(request) => request,
+                query => {
+                    assert!(behaviour == Expire, "no request");
+                    let digest = query.compute_digest(&keys.committee.cluster_id);
+                    let refusal = ServerMessage::Refusal { digest, reason: Refusal::TooOld };
+                    stream.write_all(&encode(&encode(&refusal))).await.unwrap();
+                    continue;
+                }
+            };
             let reply = match behaviour {
-                Ignore => continue,
+                Ignore | IgnoreFirstConnection => continue,
+                Expire => {
+                    let outcome = Outcome::Rejected(Rejection::Expired);
+                    encode(&ServerMessage::Receipt(certify_outcome(&keys, &request, outcome)))
+                }
                 Close => break,
                 SendGarbage => vec![255; 9],
                 _ => encode(&ServerMessage::Receipt(create_receipt(&keys, &request))),
             };
             stream.write_all(&encode(&reply)).await.unwrap();
+        }
+        if behaviour == IgnoreFirstConnection {
+            behaviour = Answer;
         }
     }
 }
@@ -207,6 +227,33 @@ async fn timeout_is_unknown() {
     let (client, _sockets) = start_servers([RefuseConnections; 4], options);
     let request = client.sign_request(READ, &[]).unwrap();
     assert_eq!(client.submit_request(request).await, Resolution::Unknown);
+}
+
+#[tokio::test]
+async fn expiry_is_final_only_for_an_operation_that_is_not_idempotent() {
+    let (client, _) = start_servers([Expire; 4], ClientOptions::default());
+    let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+    for (operation, is_final) in [
+        (Operation::create_transfer(from, to, 1, None, &[]), true),
+        (Operation::create_transfer(from, to, 1, "INV-1".parse().ok(), &[]), false),
+        (Operation::Bank(BankAction::OpenAccount { account: from }.into()), false),
+    ] {
+        let request = client.sign_request(operation, &[]).unwrap();
+        assert_eq!(request.id.nonce.to_le_bytes().starts_with(b"idem"), !is_final);
+        match (client.submit_request(request.clone()).await, client.settle_request(request).await) {
+            (Resolution::Saved(_), Settlement::Saved(_)) if is_final => {}
+            (Resolution::Unknown, Settlement::Inconclusive(Rejection::Expired)) if !is_final => {}
+            results => panic!("is_final is {is_final}, but the results are {results:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn connection_that_owes_a_reply_is_replaced() {
+    let behaviours =
+        [IgnoreFirstConnection, RefuseConnections, RefuseConnections, RefuseConnections];
+    let (client, _sockets) = start_servers(behaviours, ClientOptions::default());
+    save_request(client).await;
 }
 
 #[tokio::test]

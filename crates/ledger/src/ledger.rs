@@ -186,7 +186,10 @@ impl Ledger {
             nonce,
         });
         let result = self.state.apply_operation(authority, &request.operation, position);
-        Ok(Some(result.unwrap_or_else(Outcome::Rejected)))
+        Ok(Some(result.unwrap_or_else(|rejection| {
+            let repeat_outcome = self.state.find_repeat_outcome(authority.bank, &request.operation);
+            repeat_outcome.unwrap_or(Outcome::Rejected(rejection))
+        })))
     }
 
     fn classify_request(&self, request: &CompactRequest) -> Result<IdStatus, Refusal> {

@@ -15,6 +15,7 @@ mod operations;
 mod paged_array;
 mod references;
 mod registry;
+mod repeats;
 mod snapshot;
 mod state;
 mod version_1;

@@ -109,12 +109,14 @@ impl State {
     }
 
     fn revoke_terminals(&mut self, bank: ReplicaId, enrolled_from: Micros) {
+        // Rules version 1 recorded no time, so any of its enrolments may follow a theft.
+        let unrecorded_time = if self.rules_version >= 3 { Micros::MAX - 1 } else { 1 };
         for row in 0..self.keys.get_row_count() {
             let (key, authority) = self.keys.get_row(row);
             if (authority.bank, authority.role) == (bank, Role::Terminal) {
                 let recorded_time = self.enrolment_times.find_row(&key).map(|(_, time)| time);
-                if recorded_time.unwrap_or((row >= self.genesis_key_count).into()) >= enrolled_from
-                {
+                let default_time = if row < self.genesis_key_count { 0 } else { unrecorded_time };
+                if recorded_time.unwrap_or(default_time) >= enrolled_from {
                     self.set_authority(key, Authority { role: Role::Revoked, ..authority });
                 }
             }

@@ -166,6 +166,10 @@ impl State {
             BankAction::EnrolRestricted { enrolment, permissions } => {
                 self.enrol_terminal(bank, enrolment, Some(permissions))?
             }
+            BankAction::EnrolPartial { enrolment, update } => {
+                let current = self.find_authority(&enrolment.terminal).unwrap_or_default();
+                self.enrol_terminal(bank, enrolment, Some(update.apply_to(current.permissions)))?
+            }
             BankAction::RevokeTerminal { terminal } => {
                 let authority = self.find_authority(&terminal).ok_or(Rejection::InvalidArgument)?;
                 let is_own_terminal = authority.bank == bank && authority.role != Role::Admin;

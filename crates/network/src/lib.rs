@@ -15,6 +15,7 @@ mod egress;
 pub mod egress;
 mod emulator;
 mod erasure;
+mod keepalive;
 #[cfg(not(fuzzing))]
 mod link;
 #[cfg(fuzzing)]
@@ -29,6 +30,7 @@ pub mod tls;
 pub use address::{Resolver, create_system_resolver};
 pub use config::{NetworkConfig, NetworkError, NetworkOptions, Peer, Transport};
 pub use emulator::{LinkConditions, PeerConditions};
+pub use keepalive::enable_keepalive;
 pub use message::{MAX_MESSAGE_BYTES, Outgoing, Receiver};
 pub use network::Network;
 pub use statistics::{EgressStatistics, LinkStatistics, PacketCounts};

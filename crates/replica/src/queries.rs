@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 
 use wulan_types::{
     Absence, Access, Block, CertifiedBlock, ClosedDay, Digest, EntryPosition, Height, Keyring,
-    Micros, PageScope, QueryAnswer, Receipt, Refusal, ReplicaId, RequestId, RequestSearch,
-    ServerMessage, Store, UNDISCLOSED_POSITION,
+    LEGACY_UNDISCLOSED_POSITION, Micros, PageScope, QueryAnswer, Receipt, Refusal, ReplicaId,
+    RequestId, RequestSearch, ServerMessage, Store,
 };
 
 pub(crate) use self::receipts::IncompleteReceipts;
@@ -39,11 +39,7 @@ pub(crate) enum ReadKind {
         start: EntryPosition,
         row_limit: u32,
     },
-    /// With `only_bank`, the other banks' positions are undisclosed.
-    NetPositions {
-        height: Height,
-        only_bank: Option<ReplicaId>,
-    },
+    NetPositions(PositionsRead),
     Receipts {
         access: Access,
         positions: Vec<EntryPosition>,
@@ -61,12 +57,27 @@ pub(crate) fn create_receipt_answer(block: &CertifiedBlock, index: u32) -> Optio
     block.create_receipt(index).map(Box::new).map(QueryAnswer::Receipt)
 }
 
-/// The differences between consecutive blocks' positions are the banks' payments.
-pub(crate) fn create_positions_answer(block: &Block, only_bank: Option<ReplicaId>) -> QueryAnswer {
-    let positions = (0..).zip(&block.net_positions).map(|(bank, &position)| {
-        if only_bank.is_none_or(|own| own == bank) { position } else { UNDISCLOSED_POSITION }
-    });
-    QueryAnswer::NetPositions { height: block.header.height, positions: positions.collect() }
+#[derive(Clone, Copy)]
+pub(crate) struct PositionsRead {
+    pub height: Height,
+    /// Hides the other banks' positions, whose differences between blocks are their payments.
+    pub only_bank: Option<ReplicaId>,
+    pub is_legacy: bool,
+}
+
+impl PositionsRead {
+    pub fn create_answer(self, block: &Block) -> QueryAnswer {
+        let Self { height, only_bank, is_legacy } = self;
+        let positions = (0..)
+            .zip(&block.net_positions)
+            .map(|(bank, &position)| only_bank.is_none_or(|own| own == bank).then_some(position));
+        if is_legacy {
+            let positions =
+                positions.map(|position| position.unwrap_or(LEGACY_UNDISCLOSED_POSITION));
+            return QueryAnswer::LegacyNetPositions { height, positions: positions.collect() };
+        }
+        QueryAnswer::NetPositions { height, positions: positions.collect() }
+    }
 }
 
 pub(crate) fn find_execution_index(block: &Block, id: &RequestId) -> Option<u32> {
@@ -123,9 +134,9 @@ impl Read {
             ReadKind::Page { scope, start, row_limit } => {
                 store.read_page(scope, start, row_limit).map(QueryAnswer::Page).map(create_answer)
             }
-            ReadKind::NetPositions { height, only_bank } => store
-                .read_block(height)
-                .map(|(block, _)| create_answer(create_positions_answer(&block, only_bank))),
+            ReadKind::NetPositions(read) => store
+                .read_block(read.height)
+                .map(|(block, _)| create_answer(read.create_answer(&block))),
             ReadKind::ClosedDay(height) => store
                 .read_block(height)
                 .and_then(|(block, certificate)| {

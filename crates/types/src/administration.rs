@@ -36,6 +36,11 @@ pub enum BankAction {
         permissions: crate::Permissions,
     },
     SetAddresses(crate::Addresses),
+    /// Like `EnrolRestricted`, but the key keeps each limit that `update` omits.
+    EnrolPartial {
+        enrolment: Enrolment,
+        update: crate::PermissionUpdate,
+    },
 }
 
 /// A terminal key's signed request to belong to `bank`. Its text form is `BANK:KEY:PROOF`.

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CompactRequest, Digest, Height, Operation, Reference, ReplicaId, RequestId};
 
+/// What every interface says of an [inconclusive rejection](Entry::get_inconclusive_rejection).
+pub const INCONCLUSIVE_MESSAGE: &str = "this request will never execute, but another request for the same operation may have; sign the operation again to get its result";
+
 /// The final result of a request. No later execution contradicts it.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -23,6 +26,8 @@ pub enum Outcome {
         height: Height,
         index: u32,
     },
+    /// The same administrative action took effect earlier. This request changed nothing.
+    AlreadyApplied,
 }
 
 /// Why a request had no effect, and never will.
@@ -58,7 +63,7 @@ pub enum Rejection {
     Conflict,
     #[error("the request expired before it executed")]
     Expired,
-    #[error("the account, key or proposal is already recorded")]
+    #[error("the account or the key is already recorded")]
     AlreadyExists,
     #[error("fewer than a quorum of banks approved the proposal")]
     InsufficientApprovals,
@@ -144,6 +149,18 @@ impl Entry {
     /// consume no id, so they may appear again, with the same outcome.
     pub fn is_execution(&self) -> bool {
         !matches!(self.outcome, Outcome::Rejected(Rejection::Conflict | Rejection::Expired))
+    }
+
+    /// Returns a rejection that concerns only this request. Another request may have carried out
+    /// the same operation, so no interface reports it as final.
+    pub fn get_inconclusive_rejection(&self) -> Option<Rejection> {
+        let Outcome::Rejected(reason) = self.outcome else { return None };
+        (!self.is_execution() && self.operation.is_idempotent()).then_some(reason)
+    }
+
+    /// Returns whether an earlier entry carried out the operation, and this one changed nothing.
+    pub fn is_repeat(&self) -> bool {
+        matches!(self.outcome, Outcome::AlreadySettled { .. } | Outcome::AlreadyApplied)
     }
 
     /// Returns whether this entry settled a transfer of `bank` with `reference`.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Entry, PageScope, ReplicaId};
+use crate::{AccountId, BankAction, Enrolment, Entry, PageScope, ReplicaId};
 
 /// Which accounts of its bank a key may read and debit, and by how much.
 #[derive(
@@ -31,6 +31,35 @@ impl Permissions {
 impl Default for Permissions {
     fn default() -> Self {
         Self::UNRESTRICTED
+    }
+}
+
+/// New values for some of a key's [`Permissions`].
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct PermissionUpdate {
+    /// The first and the last account number.
+    pub accounts: Option<(u32, u32)>,
+    #[serde(with = "crate::decimal::optional")]
+    pub max_amount: Option<u64>,
+}
+
+impl PermissionUpdate {
+    /// Returns `current` with the values of this update.
+    pub fn apply_to(self, current: Permissions) -> Permissions {
+        let (first_account, last_account) =
+            self.accounts.unwrap_or((current.first_account, current.last_account));
+        let max_amount = self.max_amount.unwrap_or(current.max_amount);
+        Permissions { first_account, last_account, max_amount }
+    }
+
+    /// Returns the action that enrols a key with these limits.
+    pub fn create_action(self, enrolment: Enrolment) -> BankAction {
+        match self {
+            Self { accounts: None, max_amount: None } => BankAction::Enrol(enrolment),
+            update => BankAction::EnrolPartial { enrolment, update },
+        }
     }
 }
 

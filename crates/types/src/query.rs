@@ -12,8 +12,8 @@ use crate::{
 
 /// The most rows in one page.
 pub const MAX_PAGE_ROWS: u32 = 1_000;
-/// Stands for a net position that the query's key may not read. No real position reaches it.
-pub const UNDISCLOSED_POSITION: i128 = i128::MIN;
+/// Stands for `None` in [`QueryAnswer::LegacyNetPositions`]. No real position reaches it.
+pub const LEGACY_UNDISCLOSED_POSITION: i128 = i128::MIN;
 /// The most transfers in one [`QueryKind::ReferenceStatuses`].
 pub const MAX_STATUS_TRANSFERS: usize = 100;
 
@@ -48,9 +48,9 @@ pub enum QueryKind {
     Statement { account: AccountId, start: EntryPosition, row_limit: u32 },
     /// The debits and credits of all accounts of a bank, from `start` on.
     Feed { bank: ReplicaId, start: EntryPosition, row_limit: u32 },
-    /// The net positions after block `height`, or after the latest block. Only an admin key reads
-    /// those of other banks.
-    NetPositions { height: Option<Height> },
+    /// `NetPositions`, as terminals of versions 1 and 2 send it.
+    #[doc(hidden)]
+    LegacyNetPositions { height: Option<Height> },
     /// The receipt of the transfer that holds `reference` in `bank`, or `UnusedReference`.
     Reference { bank: ReplicaId, reference: Reference },
     /// How each transfer relates to the reference table. It needs no history.
@@ -69,6 +69,9 @@ pub enum QueryKind {
     Table { table: LedgerTable, start: u64 },
     /// The changes of the members' keys and addresses that follow the first `known_count`.
     KeyChanges { known_count: u32 },
+    /// The net positions after block `height`, or after the latest block. Only an admin key reads
+    /// those of other banks.
+    NetPositions { height: Option<Height> },
 }
 
 /// The signed part of a query.
@@ -151,7 +154,8 @@ pub enum QueryAnswer {
     Receipt(Box<Receipt>),
     Absence(Signed<Absence>),
     Page(Page),
-    NetPositions {
+    #[doc(hidden)]
+    LegacyNetPositions {
         height: Height,
         positions: Vec<i128>,
     },
@@ -175,4 +179,9 @@ pub enum QueryAnswer {
     Table(TablePage),
     /// The next changes. Ask again until there is none.
     KeyChanges(Vec<crate::CertifiedChange>),
+    NetPositions {
+        height: Height,
+        /// By bank. `None` if the query's key may not read it.
+        positions: Vec<Option<i128>>,
+    },
 }

@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::{AccountId, DecodeError, Digest, EntryPosition, Micros, SECOND, hash_bytes};
 
@@ -32,6 +33,19 @@ impl Reference {
     /// Returns the text.
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// Parses the text of a lookup. Unlike [`FromStr`], it accepts all that the ledger accepts.
+    pub fn parse_for_lookup(text: &str) -> Result<Self, DecodeError> {
+        // Decomposed text may exceed the length limit that its composed form meets.
+        Self::try_from(text.to_owned()).or_else(|_| text.nfc().collect::<String>().try_into())
+    }
+
+    /// Lists this reference, and then its Unicode forms NFC and NFD where they differ from it.
+    pub fn list_unicode_forms(&self) -> Vec<Self> {
+        let forms: [String; 2] = [self.0.nfc().collect(), self.0.nfd().collect()];
+        let others = forms.into_iter().filter(|form| *form != self.0).flat_map(Self::try_from);
+        std::iter::once(self.clone()).chain(others).collect()
     }
 }
 

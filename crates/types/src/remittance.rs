@@ -88,10 +88,9 @@ impl Receipt {
         Some(EntryPosition { height, index })
     }
 
-    /// Adds the remittance of `request`, if it is a transfer and this is its own receipt.
+    /// Adds the remittance of `request`, if it is a transfer and this is its result.
     pub fn attach_remittance(&mut self, request: &Request) {
-        let is_own = self.proof.entry.request_digest == request.digest;
-        if is_own && request.operation.get_transfer().is_some() {
+        if self.is_result_of(request) && request.operation.get_transfer().is_some() {
             self.remittance = Some(Remittance(request.get_remittance().to_vec()));
         }
     }

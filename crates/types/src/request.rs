@@ -141,12 +141,20 @@ impl Operation {
         Some(&transfer.reference)
     }
 
+    /// Returns whether this is a change that takes effect once, however many requests carry it.
+    pub fn is_idempotent(&self) -> bool {
+        match self {
+            Self::ReferencedTransfer(_) | Self::Bank(_) | Self::Consortium(_) => true,
+            Self::Transfer { .. } | Self::Balance { .. } => false,
+        }
+    }
+
     pub fn get_enrolment(&self) -> Option<&crate::Enrolment> {
         let Self::Bank(action) = self else { return None };
         match &**action {
-            BankAction::Enrol(enrolment) | BankAction::EnrolRestricted { enrolment, .. } => {
-                Some(enrolment)
-            }
+            BankAction::Enrol(enrolment)
+            | BankAction::EnrolRestricted { enrolment, .. }
+            | BankAction::EnrolPartial { enrolment, .. } => Some(enrolment),
             _ => None,
         }
     }

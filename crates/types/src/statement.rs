@@ -46,7 +46,10 @@ impl Entry {
     pub fn get_movement(&self) -> Option<Movement> {
         match self.outcome {
             Outcome::Settled | Outcome::Applied => {}
-            Outcome::Balance(_) | Outcome::Rejected(_) | Outcome::AlreadySettled { .. } => {
+            Outcome::Balance(_)
+            | Outcome::Rejected(_)
+            | Outcome::AlreadySettled { .. }
+            | Outcome::AlreadyApplied => {
                 return None;
             }
         }
@@ -62,6 +65,7 @@ impl Entry {
                 | BankAction::EnrolTerminal { .. }
                 | BankAction::RevokeTerminal { .. }
                 | BankAction::EnrolRestricted { .. }
+                | BankAction::EnrolPartial { .. }
                 | BankAction::SetAddresses(_)
                 | BankAction::Enrol(_) => return None,
             },

@@ -130,7 +130,9 @@ impl<'a> Payer<'a> {
                 self.progress.inc(1);
                 RowResult::from_receipt(&receipt)
             }
-            Settlement::Saved(_) | Settlement::NeverExecuted => RowResult::default(),
+            Settlement::Saved(_) | Settlement::NeverExecuted | Settlement::Inconclusive(_) => {
+                RowResult::default()
+            }
             Settlement::Refused(reason) => {
                 self.stop_reason.get_or_insert(StopReason::Refused(reason));
                 create_unresolved(RowStatus::Refused, format_code(reason))

@@ -43,7 +43,7 @@ fn closing_a_day_certifies_its_positions_and_renews_the_debit_cap() {
     assert_eq!(submit_proposal(path, &early_close, 0..3, 3)["code"], "close_too_early");
     assert_eq!(submit_proposal(path, "close-day --day 2", 0..3, 3)["code"], "wrong_day");
     submit_proposal(path, "close-day --day 1", 0..3, 0);
-    assert_eq!(submit_proposal(path, "close-day --day 1", 0..3, 3)["code"], "wrong_day");
+    assert_eq!(submit_proposal(path, "close-day --day 1", 0..3, 0)["is_repeat"], true);
     run_wulan(path, transfer, 0);
     assert_eq!(run_wulan(path, transfer, 3)["code"], "debit_cap_exceeded");
 
@@ -228,6 +228,8 @@ fn a_restricted_key_reads_and_debits_only_what_its_enrolment_permits() {
     }
 
     run_wulan(path, &format!("{enrol} --read-only"), 0);
+    assert_eq!(run_restricted("balance 0-1", 3)["code"], "not_authorized");
+    run_wulan(path, &format!("{enrol} --accounts 0-0..0-{}", u32::MAX), 0);
     run_wulan(path, &format!("admin open-account 0-5000000 {ADMIN}"), 0);
     run_wulan(path, &format!("admin freeze 0-3 {ADMIN}"), 0);
     testnet.wait_for_equal_state(path);

@@ -24,11 +24,22 @@ fn a_stolen_admin_key_is_replaced_while_its_bank_is_suspended() {
     assert_eq!(run_as_thief(debit, 3)["code"], "bank_suspended");
     assert_eq!(run_wulan(path, TRANSFER, 3)["code"], "bank_suspended");
 
-    let propose = "admin propose replace-keys --bank 3 --output wrong.json --new-admin-key";
+    run_wulan(
+        path,
+        "admin propose replace-keys --bank 3 --output wrong.json --new-admin-key new.key",
+        2,
+    );
+    let propose = "admin propose replace-keys --bank 3 --output wrong.json --keep-genesis-terminals --new-admin-key";
     expect_error(path, &format!("{propose} bank-3/admin.key"), "already in use");
-    expect_error(path, &format!("{propose} new.key --keep-terminals-before 2999-01-01"), "future");
+    let in_future = propose.replace("genesis-terminals", "terminals-before 2999-01-01");
+    expect_error(path, &format!("{in_future} new.key"), "future");
     run_wulan(path, &format!("{propose} superseded.key"), 0);
-    submit_proposal(path, "replace-keys --bank 3 --new-admin-key new.key", 0..3, 0);
+    submit_proposal(
+        path,
+        "replace-keys --bank 3 --new-admin-key new.key --keep-genesis-terminals",
+        0..3,
+        0,
+    );
     expect_error(path, "admin approve wrong.json --key bank-0/admin.key", "is known to have");
     submit_proposal(path, "reinstate --bank 3", 0..3, 0);
 

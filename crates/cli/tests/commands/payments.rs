@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Testnet, expect_error, run_wulan};
+use crate::harness::{ProcessGroup, Testnet, create_command, expect_error, run_wulan, wait_until};
 
 fn list_amounts(page: &Value) -> Vec<u64> {
     let get_amount = |row: &Value| {
@@ -73,6 +73,10 @@ fn a_repeated_transfer_with_a_reference_pays_once() {
     for result in [repeat, run_wulan(path, "lookup --reference INV-1", 0)] {
         assert_eq!(result["receipt"]["proof"], first["receipt"]["proof"]);
     }
+    assert_eq!(
+        run_wulan(path, &format!("{command} --receipt genesis.json/r.json"), 7)["status"],
+        "settled"
+    );
     let conflict = run_wulan(path, &format!("{command} --remittance other"), 3);
     assert_eq!(conflict["code"], "reference_conflict");
     assert_eq!(run_wulan(path, "balance 0-1", 0)["balance"], 99_999_993);
@@ -160,4 +164,29 @@ fn enrolment_serves_only_the_bank_that_the_terminal_signed_for() {
     assert_eq!(run_wulan(path, &create_arguments(enrolment, 0), 3)["code"], "not_authorized");
     run_wulan(path, &create_arguments(enrolment, 1), 0);
     run_wulan(path, "balance 1-1 --key new.key", 0);
+
+    let enrol = create_arguments(enrolment, 1);
+    assert_eq!(run_wulan(path, &enrol, 0)["is_repeat"], true);
+    let pay = "transfer --from 1-1 --to 0-1 --amount 1 --key new.key --reference";
+    run_wulan(path, &format!("{pay} PAID"), 0);
+    run_wulan(path, &format!("{enrol} --read-only"), 0);
+    run_wulan(path, &format!("{enrol} --accounts 1-1"), 0);
+    assert_eq!(run_wulan(path, &format!("{pay} NEW"), 3)["code"], "not_authorized");
+    assert_eq!(run_wulan(path, &format!("{pay} PAID"), 0)["is_repeat"], true);
+}
+
+#[test]
+fn a_followed_feed_continues_after_an_outage() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    Testnet::start_cluster(path).stop_cluster();
+    let log = fs::File::create(path.join("feed")).unwrap();
+    let mut command = create_command(path, "feed 0 --follow --timeout 2");
+    let _follower =
+        ProcessGroup::spawn_command(command.stderr(log.try_clone().unwrap()).stdout(log));
+    let has_output = |text| fs::read_to_string(path.join("feed")).unwrap().contains(text);
+    wait_until("a query has timed out", || has_output("timeout"));
+    let _testnet = Testnet::start_cluster(path);
+    run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 1 --reference AFTER", 0);
+    wait_until("the feed has the transfer", || has_output("AFTER"));
 }

@@ -84,7 +84,12 @@ fn replace_stolen_admin_key(path: &Path) -> EntryPosition {
         serde_json::from_value(run_wulan(path, debit, 0)["receipt"].take()).unwrap();
     submit_proposal(path, "suspend --bank 3", QUORUM, 0);
     assert_eq!(run_wulan(path, debit, 3)["code"], "bank_suspended");
-    submit_proposal(path, "replace-keys --bank 3 --new-admin-key admin.key", QUORUM, 0);
+    submit_proposal(
+        path,
+        "replace-keys --bank 3 --new-admin-key admin.key --keep-genesis-terminals",
+        QUORUM,
+        0,
+    );
     submit_proposal(path, "reinstate --bank 3", QUORUM, 0);
     wait_for_replicas(path, 0..BANK_COUNT.into());
     assert_eq!(run_wulan(path, debit, 4)["code"], "unknown_terminal");

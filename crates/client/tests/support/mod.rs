@@ -7,12 +7,11 @@ pub const READ: Operation = Operation::Balance { account: AccountId { bank: 0, n
 
 /// Returns the receipt of a block that holds only `request`, signed by the first f + 1 members.
 pub fn create_receipt(cluster: &TestCluster, request: &Request) -> Box<Receipt> {
-    let entry = Entry {
-        id: request.id,
-        request_digest: request.digest,
-        operation: request.operation.clone(),
-        outcome: Outcome::Balance(7),
-    };
+    certify_outcome(cluster, request, Outcome::Balance(7))
+}
+
+pub fn certify_outcome(cluster: &TestCluster, request: &Request, outcome: Outcome) -> Box<Receipt> {
+    let entry = Entry::new(request, outcome);
     let header = BlockHeader {
         slot: 1,
         ..create_header(request.id.created_at, std::slice::from_ref(&entry))

@@ -55,9 +55,10 @@ fn forge_receipt(attacker: &mut Attacker, receipt: &mut Receipt) {
     proof.entry.outcome = match proof.entry.outcome {
         Outcome::Balance(balance) => Outcome::Balance(balance ^ 1),
         Outcome::Rejected(_) => Outcome::Settled,
-        Outcome::Settled | Outcome::AlreadySettled { .. } | Outcome::Applied => {
-            Outcome::Rejected(Rejection::InsufficientFunds)
-        }
+        Outcome::Settled
+        | Outcome::AlreadySettled { .. }
+        | Outcome::Applied
+        | Outcome::AlreadyApplied => Outcome::Rejected(Rejection::InsufficientFunds),
     };
     let effort = attacker.rng.random_range(0..4);
     let header = &mut certificate.header;

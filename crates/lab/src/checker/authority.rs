@@ -4,7 +4,8 @@ use std::collections::{HashMap, HashSet};
 
 use wulan_types::{
     AccountId, BankAction, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Day, Genesis,
-    KeyReplacement, Micros, Operation, Permissions, PublicKey, Rejection, ReplicaId, get_quorum,
+    KeyReplacement, Micros, Operation, PermissionUpdate, Permissions, PublicKey, Rejection,
+    ReplicaId, get_quorum,
 };
 
 use super::members::MemberModel;
@@ -73,6 +74,32 @@ impl AuthorityModel {
         self.restrictions.get(key).copied().unwrap_or(Permissions::UNRESTRICTED)
     }
 
+    fn merge_update(&self, key: &PublicKey, update: PermissionUpdate) -> Permissions {
+        update.apply_to(self.get_permissions(key))
+    }
+
+    /// Returns whether the keys and addresses of `bank` are already as `action` asks.
+    pub fn is_in_effect(&self, bank: ReplicaId, action: &BankAction) -> bool {
+        let (enrolment, permissions) = match *action {
+            BankAction::Enrol(enrolment) => (enrolment, Permissions::UNRESTRICTED),
+            BankAction::EnrolRestricted { enrolment, permissions } => (enrolment, permissions),
+            BankAction::EnrolPartial { enrolment, update } => {
+                (enrolment, self.merge_update(&enrolment.terminal, update))
+            }
+            BankAction::SetAddresses(ref new) => return self.members.has_addresses(bank, new),
+            _ => return false,
+        };
+        enrolment.bank == bank
+            && self.keys.get(&enrolment.terminal) == Some(&(bank, Role::Terminal))
+            && self.get_permissions(&enrolment.terminal) == permissions
+    }
+
+    pub fn is_applied(&self, proposal: &ConsortiumProposal) -> bool {
+        let closed_days = 1..self.open_day + Day::from(self.is_day_ending);
+        self.applied_proposals.contains(proposal)
+            || matches!(proposal.action, ConsortiumAction::CloseDay { day, .. } if closed_days.contains(&day))
+    }
+
     /// Returns whether a business day ends with the current block.
     pub fn finish_block(&mut self) -> bool {
         self.open_day += Day::from(self.is_day_ending);
@@ -117,6 +144,11 @@ impl AuthorityModel {
             Operation::Bank(action) => match **action {
                 BankAction::SetAddresses(ref new) => self.members.set_addresses(bank, new),
                 BankAction::EnrolRestricted { enrolment, permissions } => {
+                    self.keys.insert(enrolment.terminal, (bank, Role::Terminal));
+                    self.restrictions.insert(enrolment.terminal, permissions);
+                }
+                BankAction::EnrolPartial { enrolment, update } => {
+                    let permissions = self.merge_update(&enrolment.terminal, update);
                     self.keys.insert(enrolment.terminal, (bank, Role::Terminal));
                     self.restrictions.insert(enrolment.terminal, permissions);
                 }
@@ -204,6 +236,14 @@ impl AuthorityModel {
                         Rejection::AlreadyExists,
                     ),
                 ]
+            }
+            BankAction::EnrolPartial { enrolment, update } => {
+                let permissions = self.merge_update(&enrolment.terminal, update);
+                self.list_bank_defects(
+                    bank,
+                    &BankAction::EnrolRestricted { enrolment, permissions },
+                    get_balance,
+                )
             }
             BankAction::RevokeTerminal { terminal } => match self.keys.get(&terminal) {
                 Some(&(owner, role)) => {

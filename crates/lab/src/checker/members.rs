@@ -24,6 +24,10 @@ impl MemberModel {
         usize::from(bank) < self.members.len()
     }
 
+    pub fn has_addresses(&self, bank: ReplicaId, addresses: &Addresses) -> bool {
+        self.members[usize::from(bank)].0.addresses == *addresses
+    }
+
     pub fn list_address_defects(&self, bank: ReplicaId, new: &Addresses) -> Vec<(bool, Rejection)> {
         let (identity, change_count) = &self.members[usize::from(bank)];
         let texts = [&new.peer_address, &new.client_address];

@@ -1,6 +1,6 @@
 //! A simple ledger that shares no code with the product's. It judges every operation.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use rayon::prelude::*;
 use wulan_types::{
@@ -23,7 +23,8 @@ pub(super) struct LedgerModel<'a> {
     /// By bank and account number.
     balances: Vec<Vec<Option<u64>>>,
     opened_balances: HashMap<AccountId, u64>,
-    frozen_accounts: HashSet<AccountId>,
+    /// The latest `is_frozen` of each account that has had one.
+    latest_freezes: HashMap<AccountId, bool>,
     net_positions: Vec<i128>,
     debit_caps: Vec<Option<u64>>,
     /// By bank.
@@ -62,7 +63,7 @@ impl<'a> LedgerModel<'a> {
             executions: HashMap::new(),
             balances,
             opened_balances: HashMap::new(),
-            frozen_accounts: HashSet::new(),
+            latest_freezes: HashMap::new(),
             net_positions,
             debit_caps: vec![None; genesis.members.len()],
             references: (genesis.members.iter())
@@ -90,7 +91,7 @@ impl<'a> LedgerModel<'a> {
             outcome => {
                 let RequestId { terminal, created_at, nonce } = entry.id;
                 self.executions.entry((terminal, nonce)).or_default().push(created_at);
-                let expected_outcomes = match &entry.operation {
+                let mut expected_outcomes = match &entry.operation {
                     operation if self.authority.is_forbidden(bank, operation) => {
                         [Some(Outcome::Rejected(Rejection::BankSuspended)); OUTCOME_COUNT]
                     }
@@ -102,6 +103,13 @@ impl<'a> LedgerModel<'a> {
                         self.execute_referenced_operation(signer, ledger_time, position, operation)
                     }
                 };
+                let is_rejected = |outcome: &Outcome| matches!(outcome, Outcome::Rejected(_));
+                if expected_outcomes.iter().flatten().any(is_rejected)
+                    && let Some(repeat) =
+                        self.find_repeat_outcome(bank, ledger_time, &entry.operation)
+                {
+                    expected_outcomes = [Some(repeat); OUTCOME_COUNT];
+                }
                 if !window.contains(&ledger_time) {
                     return Err(format!("it executed at {ledger_time}, outside {window:?}"));
                 }
@@ -112,6 +120,34 @@ impl<'a> LedgerModel<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the outcome that must replace a rejection, if `operation` has taken effect before.
+    fn find_repeat_outcome(
+        &mut self,
+        bank: ReplicaId,
+        ledger_time: Micros,
+        operation: &Operation,
+    ) -> Option<Outcome> {
+        let is_applied = match operation {
+            Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => {
+                let outcome =
+                    self.references[usize::from(bank)].find_outcome(ledger_time, transfer);
+                return outcome.filter(|outcome| matches!(outcome, Outcome::AlreadySettled { .. }));
+            }
+            Operation::Bank(action) => match **action {
+                BankAction::OpenAccount { account } => {
+                    account.bank == bank && self.opened_balances.contains_key(&account)
+                }
+                BankAction::SetFrozen { account, is_frozen } => {
+                    account.bank == bank && self.latest_freezes.get(&account) == Some(&is_frozen)
+                }
+                _ => self.authority.is_in_effect(bank, action),
+            },
+            Operation::Consortium(request) => self.authority.is_applied(&request.proposal),
+            _ => false,
+        };
+        is_applied.then_some(Outcome::AlreadyApplied)
     }
 
     fn get_balance(&self, account: AccountId) -> Option<u64> {
@@ -156,15 +192,13 @@ impl<'a> LedgerModel<'a> {
                 BankAction::OpenAccount { account } => {
                     self.opened_balances.insert(account, 0);
                 }
-                BankAction::SetFrozen { account, is_frozen: true } => {
-                    self.frozen_accounts.insert(account);
-                }
-                BankAction::SetFrozen { account, is_frozen: false } => {
-                    self.frozen_accounts.remove(&account);
+                BankAction::SetFrozen { account, is_frozen } => {
+                    self.latest_freezes.insert(account, is_frozen);
                 }
                 BankAction::EnrolTerminal { .. }
                 | BankAction::Enrol(_)
                 | BankAction::EnrolRestricted { .. }
+                | BankAction::EnrolPartial { .. }
                 | BankAction::SetAddresses(_)
                 | BankAction::RevokeTerminal { .. } => {}
             },
@@ -241,7 +275,7 @@ impl<'a> LedgerModel<'a> {
         let (to, amount) = transfer.unzip();
         let has_unknown_payee = to.is_some_and(|to| self.get_balance(to).is_none());
         let is_frozen = to.is_some_and(|to| {
-            [from, to].iter().any(|account| self.frozen_accounts.contains(account))
+            [from, to].iter().any(|account| self.latest_freezes.get(account) == Some(&true))
         });
         let cap = self.debit_caps[usize::from(bank)];
         let exceeds_cap = cap.zip(transfer).is_some_and(|(cap, (to, amount))| {

@@ -108,7 +108,8 @@ fn create_server_messages(keys: &TestCluster, block: &Arc<Block>) -> Vec<ServerM
     let answers = [
         QueryAnswer::Absence(absence),
         QueryAnswer::Page(Page { rows: vec![row; 2], ..Page::default() }),
-        QueryAnswer::NetPositions { height: 1, positions: block.net_positions.clone() },
+        QueryAnswer::LegacyNetPositions { height: 1, positions: block.net_positions.clone() },
+        QueryAnswer::NetPositions { height: 1, positions: vec![Some(-1), None] },
     ];
     let others = [
         ServerMessage::ShortReceipt { height: 1, proof: receipt.proof.clone() },

@@ -7,5 +7,6 @@ mod members;
 mod model;
 mod properties;
 mod references;
+mod repeats;
 mod rules;
 mod snapshots;

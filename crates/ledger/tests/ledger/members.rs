@@ -57,6 +57,37 @@ fn replacement_revokes_the_old_admin_key_and_the_terminals_enrolled_since_a_time
 }
 
 #[test]
+fn terminal_without_a_recorded_enrolment_time_counts_as_enrolled_after_any_time() {
+    for (rules_version, revoke_terminals_from, expected_bank) in [
+        (3, START_TIME - SECOND, None),
+        (3, Micros::MAX, Some(VICTIM)),
+        (2, START_TIME - SECOND, Some(VICTIM)),
+    ] {
+        let mut fixture = Fixture::new();
+        let terminal = fixture.get_key(("terminal", VICTIM, 10));
+        let operation = Operation::Bank(BankAction::EnrolTerminal { terminal }.into());
+        let request = fixture.sign_request(("admin", VICTIM, 0), START_TIME, operation);
+        let entries = vec![Entry::new(&request, Applied)];
+        let header = BlockHeader { ledger_time: START_TIME, ..testing::create_header(1, &entries) };
+        fixture.ledger.apply_version_1_block(&Block {
+            header,
+            entries,
+            cut: Default::default(),
+            batches: Vec::new(),
+            net_positions: Vec::new(),
+            decision: Default::default(),
+        });
+        fixture.height = 1;
+        fixture.ledger.set_rules_version(rules_version);
+
+        let mut replacement = fixture.cluster.create_key_replacement(VICTIM, 1);
+        replacement.admin.as_mut().unwrap().revoke_terminals_from = revoke_terminals_from;
+        assert_eq!(replace_keys(&mut fixture, replacement), Applied);
+        assert_eq!(fixture.ledger.get_bank(&terminal), expected_bank);
+    }
+}
+
+#[test]
 fn approvals_of_a_retired_admin_key_do_not_count() {
     let mut fixture = Fixture::new();
     let replacement = fixture.cluster.create_key_replacement(VICTIM, 1);

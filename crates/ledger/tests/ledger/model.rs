@@ -11,6 +11,8 @@ pub struct Model {
     parameters: Parameters,
     pub balances: BTreeMap<AccountId, u64>,
     pub frozen: BTreeSet<AccountId>,
+    opened: BTreeSet<AccountId>,
+    latest_freezes: BTreeMap<AccountId, bool>,
     pub admins: BTreeMap<PublicKey, ReplicaId>,
     pub owners: BTreeMap<PublicKey, ReplicaId>,
     pub revoked: BTreeSet<PublicKey>,
@@ -121,12 +123,60 @@ impl Model {
             Ok(Some(Outcome::Rejected(Expired)))
         } else {
             self.executions.insert(id, (request.digest, height));
-            Ok(Some(self.apply_request(bank, request).unwrap_or_else(Outcome::Rejected)))
+            let repeat_outcome = self.find_repeat_outcome(bank, &request.operation);
+            let result = self.apply_request(bank, request);
+            Ok(Some(
+                result.unwrap_or_else(|reason| repeat_outcome.unwrap_or(Outcome::Rejected(reason))),
+            ))
         }
     }
 
+    fn get_permissions(&self, key: &PublicKey) -> Permissions {
+        self.permissions.get(key).copied().unwrap_or_default()
+    }
+
+    fn find_repeat_outcome(&self, bank: ReplicaId, operation: &Operation) -> Option<Outcome> {
+        let current = (operation.get_enrolment())
+            .filter(|enrolment| enrolment.bank == bank)
+            .map(|enrolment| &enrolment.terminal)
+            .filter(|key| self.owners.get(key) == Some(&bank))
+            .filter(|key| !self.revoked.contains(key) && !self.admins.contains_key(key))
+            .map(|key| self.get_permissions(key));
+        let is_applied = match operation {
+            Operation::ReferencedTransfer(transfer) => match self.get_reference_status(transfer) {
+                ReferenceStatus::Settled(EntryPosition { height, index })
+                    if transfer.from.bank == bank =>
+                {
+                    return Some(Outcome::AlreadySettled { height, index });
+                }
+                _ => false,
+            },
+            Operation::Bank(action) => match **action {
+                BankAction::OpenAccount { account } => {
+                    account.bank == bank && self.opened.contains(&account)
+                }
+                BankAction::SetFrozen { account, is_frozen } => {
+                    account.bank == bank && self.latest_freezes.get(&account) == Some(&is_frozen)
+                }
+                BankAction::EnrolRestricted { permissions, .. } => current == Some(permissions),
+                BankAction::EnrolPartial { update, .. } => {
+                    current.is_some_and(|current| update.apply_to(current) == current)
+                }
+                _ => current == Some(Permissions::UNRESTRICTED),
+            },
+            Operation::Consortium(request) => match request.proposal.action {
+                ConsortiumAction::CloseDay { day, .. } => {
+                    (1..=self.day_ends.len() as Day).contains(&day)
+                }
+                _ => self.proposals.contains(&request.proposal),
+            },
+            _ => false,
+        };
+        is_applied.then_some(Outcome::AlreadyApplied)
+    }
+
     fn apply_request(&mut self, bank: ReplicaId, request: &Request) -> Result<Outcome, Rejection> {
-        let permissions = self.permissions.get(&request.id.terminal).copied().unwrap_or_default();
+        let permissions = self.get_permissions(&request.id.terminal);
         let numbers = permissions.first_account..=permissions.last_account;
         self.max_amount = permissions.max_amount;
         if let Some((from, ..)) = request.operation.get_transfer() {
@@ -230,6 +280,7 @@ impl Model {
                 let exists = self.balances.contains_key(&account);
                 find_rejection(&[(account.bank != bank, NotAuthorized), (exists, AlreadyExists)])?;
                 self.balances.insert(account, 0);
+                self.opened.insert(account);
             }
             BankAction::SetFrozen { account, is_frozen } => {
                 let exists = self.balances.contains_key(&account);
@@ -237,6 +288,7 @@ impl Model {
                     (account.bank != bank, NotAuthorized),
                     (!exists, UnknownAccount),
                 ])?;
+                self.latest_freezes.insert(account, is_frozen);
                 self.frozen.remove(&account);
                 self.frozen.extend(is_frozen.then_some(account));
             }
@@ -260,6 +312,13 @@ impl Model {
                 self.owners.insert(terminal, bank);
                 self.revoked.remove(&terminal);
                 self.permissions.insert(terminal, permissions);
+            }
+            BankAction::EnrolPartial { enrolment, update } => {
+                let permissions = update.apply_to(self.get_permissions(&enrolment.terminal));
+                self.apply_bank_action(
+                    bank,
+                    &BankAction::EnrolRestricted { enrolment, permissions },
+                )?;
             }
             BankAction::RevokeTerminal { terminal } => {
                 let owner = *self.owners.get(&terminal).ok_or(InvalidArgument)?;

@@ -62,7 +62,19 @@ impl Generator<'_> {
                         last_account: self.sample_item(&[0, 7, u32::MAX]),
                         max_amount: self.sample_item(&[0, 1, 999, u64::MAX]),
                     };
-                    BankAction::EnrolRestricted { enrolment, permissions }
+                    let Permissions { first_account, last_account, max_amount } = permissions;
+                    let (accounts, max_amount) =
+                        (Some((first_account, last_account)), Some(max_amount));
+                    match self.sample_item(&[
+                        None,
+                        Some((accounts, None)),
+                        Some((None, max_amount)),
+                    ]) {
+                        Some((accounts, max_amount)) => {
+                            PermissionUpdate { accounts, max_amount }.create_action(enrolment)
+                        }
+                        None => BankAction::EnrolRestricted { enrolment, permissions },
+                    }
                 }
                 action => action,
             },

@@ -178,8 +178,9 @@ components:
           description: >-
             Present if the request repeats a reference and moved nothing. `receipt` proves that the
             payment settled at this position, and a `receipts` query returns that entry's receipt.
+        is_repeat: {const: true, description: Present if an earlier request carried out the operation.}
     Rejected:
-      description: Final. The request had no effect and never will.
+      description: Final. The operation has had no effect, and this request never will.
       type: object
       required: [status, code, message, receipt]
       properties:
@@ -198,10 +199,12 @@ components:
                  not_authorized, undecided, unknown_account, period_open]
         message: {type: string}
     Unknown:
-      description: Not final. The timeout passed.
+      description: >-
+        Not final. Without `code`, the timeout passed. With it, these bytes will never execute, but
+        another request may have carried out their operation: sign the operation again.
       type: object
       required: [status, message]
-      properties: {status: {const: unknown}, message: {type: string}}
+      properties: {status: {const: unknown}, code: {enum: [expired, conflict]}, message: {type: string}}
     Absent:
       description: This replica's signed statement that the id never executed. Proof needs f + 1 replicas.
       type: object
@@ -269,9 +272,9 @@ components:
         positions:
           description: >-
             Each bank's credits minus debits, as signed 128-bit numbers. Unless an admin key asks, every
-            other bank's element is -2^127, which means undisclosed.
+            other bank's element is null.
           type: array
-          items: {type: string, pattern: "^-?[0-9]+$"}
+          items: {type: [string, "null"], pattern: "^-?[0-9]+$"}
     ClosedDay:
       type: object
       required: [status, closed_day]
@@ -372,7 +375,7 @@ components:
         consortium: {type: object, description: "A `proposal` and its `approvals`, as in the wire format."}
     Outcome:
       oneOf:
-        - enum: [settled, applied]
+        - enum: [settled, applied, already_applied]
         - {type: object, required: [balance], properties: {balance: {$ref: "#/components/schemas/Amount"}}}
         - {type: object, required: [rejected], properties: {rejected: {$ref: "#/components/schemas/Rejection"}}}
         - {type: object, required: [already_settled], properties: {already_settled: {$ref: "#/components/schemas/Position"}}}

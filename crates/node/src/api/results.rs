@@ -2,9 +2,9 @@
 
 use serde::Serialize;
 use wulan_types::{
-    Absence, BlockReceipts, ClosedDay, EntryPosition, Height, Micros, Outcome, Page, QueryAnswer,
-    Receipt, ReferenceStatus, Refusal, Rejection, ServerMessage, Signed, StatementSummary,
-    TablePage, encode,
+    Absence, BlockReceipts, ClosedDay, EntryPosition, Height, INCONCLUSIVE_MESSAGE,
+    LEGACY_UNDISCLOSED_POSITION, Micros, Outcome, Page, QueryAnswer, Receipt, ReferenceStatus,
+    Refusal, Rejection, ServerMessage, Signed, StatementSummary, TablePage, encode,
 };
 
 /// The reply to one request or query.
@@ -16,6 +16,8 @@ pub(super) enum ApiResult {
         /// Where the same payment settled before, if the request repeats its reference.
         #[serde(skip_serializing_if = "Option::is_none")]
         first_position: Option<EntryPosition>,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        is_repeat: bool,
     },
     Rejected {
         code: Rejection,
@@ -27,6 +29,9 @@ pub(super) enum ApiResult {
         message: String,
     },
     Unknown {
+        /// Why these bytes will never execute, if that is certain.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        code: Option<Rejection>,
         message: &'static str,
     },
     Absent {
@@ -35,7 +40,7 @@ pub(super) enum ApiResult {
     Page(Page),
     NetPositions {
         height: Height,
-        positions: Vec<String>,
+        positions: Vec<Option<String>>,
     },
     UnusedReference {
         height: Height,
@@ -74,19 +79,25 @@ impl ApiResult {
                 Self::Refused { code: reason, message: reason.to_string() }
             }
             Some(ServerMessage::ShortReceipt { .. } | ServerMessage::Notice { .. }) | None => {
-                Self::Unknown { message: "no reply arrived before the timeout" }
+                Self::Unknown { code: None, message: "no reply arrived before the timeout" }
             }
         }
     }
 
     fn from_receipt(receipt: Box<Receipt>) -> Self {
-        match receipt.proof.entry.outcome {
+        let entry = &receipt.proof.entry;
+        if let code @ Some(_) = entry.get_inconclusive_rejection() {
+            return Self::Unknown { code, message: INCONCLUSIVE_MESSAGE };
+        }
+        let is_repeat = entry.is_repeat();
+        match entry.outcome {
             Outcome::Rejected(code) => Self::Rejected { code, message: code.to_string(), receipt },
             Outcome::Settled
             | Outcome::AlreadySettled { .. }
             | Outcome::Balance(_)
-            | Outcome::Applied => {
-                Self::Settled { first_position: receipt.get_first_position(), receipt }
+            | Outcome::Applied
+            | Outcome::AlreadyApplied => {
+                Self::Settled { first_position: receipt.get_first_position(), is_repeat, receipt }
             }
         }
     }
@@ -112,8 +123,19 @@ impl ApiResult {
             QueryAnswer::Page(page) => Self::Page(page),
             QueryAnswer::NetPositions { height, positions } => Self::NetPositions {
                 height,
-                positions: positions.iter().map(i128::to_string).collect(),
+                positions: positions
+                    .iter()
+                    .map(|position| position.as_ref().map(i128::to_string))
+                    .collect(),
             },
+            QueryAnswer::LegacyNetPositions { height, positions } => {
+                let positions = (positions.into_iter())
+                    .map(|position| (position != LEGACY_UNDISCLOSED_POSITION).then_some(position));
+                Self::from_answer(QueryAnswer::NetPositions {
+                    height,
+                    positions: positions.collect(),
+                })
+            }
         }
     }
 }

@@ -145,6 +145,7 @@ impl ClientPort {
         let registration = self.gateway.register_connection();
         let session = &registration.session;
         socket.set_nodelay(true)?;
+        wulan_network::enable_keepalive(&socket)?;
         session.monitor.get_or_init(|| self.monitor.clone());
         let address = socket.peer_addr()?;
         let handshake = Box::pin(acceptor.accept(socket));

@@ -11,9 +11,7 @@ use crate::ConnectionId;
 use crate::context::Context;
 use crate::gateway::{Gateway, GatewayInputs};
 use crate::queries::statements::{Bounds, SummaryRead};
-use crate::queries::{
-    Read, ReadKind, create_positions_answer, create_receipt_answer, find_receipt,
-};
+use crate::queries::{PositionsRead, Read, ReadKind, create_receipt_answer, find_receipt};
 
 /// A period that ends at most this long after the replica's clock is refused as `Undecided`.
 const CLOCK_TOLERANCE: Micros = 2 * SECOND;
@@ -57,8 +55,8 @@ impl Gateway {
             ReadKind::ReceiptAt(EntryPosition { height, index }) => {
                 create_receipt_answer(self.find_recent_block(height)?, index)
             }
-            ReadKind::NetPositions { height, only_bank } => {
-                Some(create_positions_answer(&self.find_recent_block(height)?.block, only_bank))
+            ReadKind::NetPositions(read) => {
+                Some(read.create_answer(&self.find_recent_block(read.height)?.block))
             }
             ReadKind::Search { .. }
             | ReadKind::Page { .. }
@@ -138,19 +136,17 @@ impl Gateway {
                 let page = inputs.ledger.view_committed().list_rows(table, bank, start);
                 return Ok(Plan::Answer(QueryAnswer::Table(page)));
             }
-            QueryKind::NetPositions { .. } if !has_all_accounts => Err(Refusal::NotAuthorized),
-            QueryKind::NetPositions { height: Some(height) }
-                if height > inputs.certified_height =>
-            {
-                Err(Refusal::TooEarly)
-            }
-            QueryKind::NetPositions { height } => {
-                // An admin key belongs to a member, whose replica holds every block anyway.
-                let only_bank = (!access.is_admin).then_some(bank);
-                Ok(ReadKind::NetPositions {
-                    height: height.unwrap_or(inputs.certified_height),
-                    only_bank,
-                })
+            QueryKind::NetPositions { height } | QueryKind::LegacyNetPositions { height } => {
+                match height.unwrap_or(inputs.certified_height) {
+                    _ if !has_all_accounts => Err(Refusal::NotAuthorized),
+                    height if height > inputs.certified_height => Err(Refusal::TooEarly),
+                    height => Ok(ReadKind::NetPositions(PositionsRead {
+                        height,
+                        // An admin key belongs to a member, whose replica holds every block anyway.
+                        only_bank: (!access.is_admin).then_some(bank),
+                        is_legacy: matches!(query.kind, QueryKind::LegacyNetPositions { .. }),
+                    })),
+                }
             }
             QueryKind::Reference { bank: payer_bank, ref reference } if payer_bank == bank => {
                 let height = inputs.certified_height;

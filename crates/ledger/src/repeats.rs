@@ -1,0 +1,79 @@
+//! An operation that has taken effect is never rejected, whatever has changed since.
+
+use wulan_types::{
+    BankAction, ConsortiumAction, ConsortiumProposal, Enrolment, EntryPosition, Operation, Outcome,
+    Permissions, ReferenceStatus, ReplicaId, Signable,
+};
+
+use crate::accounts::pack_account;
+use crate::references::PaymentDigests;
+use crate::state::{Role, State};
+
+impl State {
+    /// Returns the outcome that replaces the rejection of `operation`, which a key of `bank` signed.
+    pub fn find_repeat_outcome(&self, bank: ReplicaId, operation: &Operation) -> Option<Outcome> {
+        if self.rules_version < 3 {
+            return None;
+        }
+        let is_applied = match operation {
+            // Another bank's key must not learn what this bank has paid.
+            Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => {
+                let table = &self.references[usize::from(bank)];
+                let status =
+                    table.get_status(PaymentDigests::new(transfer), self.totals.ledger_time);
+                let ReferenceStatus::Settled(EntryPosition { height, index }) = status else {
+                    return None;
+                };
+                return Some(Outcome::AlreadySettled { height, index });
+            }
+            Operation::Bank(action) => self.is_bank_action_in_effect(bank, action),
+            Operation::Consortium(request) => self.is_proposal_applied(&request.proposal),
+            Operation::ReferencedTransfer(_)
+            | Operation::Transfer { .. }
+            | Operation::Balance { .. } => false,
+        };
+        is_applied.then_some(Outcome::AlreadyApplied)
+    }
+
+    fn is_bank_action_in_effect(&self, bank: ReplicaId, action: &BankAction) -> bool {
+        let find_permissions = |enrolment: Enrolment| {
+            let authority = self.find_authority(&enrolment.terminal)?;
+            ((enrolment.bank, authority.bank, authority.role) == (bank, bank, Role::Terminal))
+                .then_some(authority.permissions)
+        };
+        match *action {
+            BankAction::OpenAccount { account } => {
+                account.bank == bank
+                    && self.accounts.opened.find_row(&pack_account(account)).is_some()
+            }
+            BankAction::SetFrozen { account, is_frozen } => {
+                let row = self.accounts.frozen.find_row(&pack_account(account));
+                account.bank == bank && row.is_some_and(|(_, current)| current == is_frozen)
+            }
+            BankAction::SetAddresses(ref addresses) => {
+                self.totals.members[usize::from(bank)].identity.addresses == *addresses
+            }
+            BankAction::Enrol(enrolment) => {
+                find_permissions(enrolment) == Some(Permissions::UNRESTRICTED)
+            }
+            BankAction::EnrolRestricted { enrolment, permissions } => {
+                find_permissions(enrolment) == Some(permissions)
+            }
+            BankAction::EnrolPartial { enrolment, update } => find_permissions(enrolment)
+                .is_some_and(|current| update.apply_to(current) == current),
+            // The first never takes effect, and no rule rejects a repeat of the second.
+            BankAction::EnrolTerminal { .. } | BankAction::RevokeTerminal { .. } => false,
+        }
+    }
+
+    /// The number of a day identifies its close, as a reference does a payment.
+    fn is_proposal_applied(&self, proposal: &ConsortiumProposal) -> bool {
+        match proposal.action {
+            ConsortiumAction::CloseDay { day, .. } => self.closed_days.find_row(&day).is_some(),
+            _ => self
+                .applied_proposals
+                .find_row(&proposal.compute_digest(&self.cluster_id))
+                .is_some(),
+        }
+    }
+}

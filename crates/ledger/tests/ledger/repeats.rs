@@ -1,0 +1,126 @@
+//! Repeats of operations that have taken effect.
+
+use wulan_types::Outcome::{AlreadyApplied, AlreadySettled, Applied, Rejected, Settled};
+use wulan_types::Rejection::*;
+use wulan_types::*;
+
+use crate::fixture::*;
+
+const TERMINAL: KeyName = ("terminal", 0, 0);
+const ADMIN: KeyName = ("admin", 0, 0);
+const SUSPENSION: ConsortiumAction = ConsortiumAction::SetSuspended { bank: 0, is_suspended: true };
+
+fn create_update(
+    fixture: &Fixture,
+    accounts: Option<(u32, u32)>,
+    max_amount: Option<u64>,
+) -> BankAction {
+    let BankAction::Enrol(enrolment) = fixture.create_enrolment(TERMINAL, 0) else { panic!() };
+    PermissionUpdate { accounts, max_amount }.create_action(enrolment)
+}
+
+/// Returns the outcomes of `operation` under rules versions 2 and 3.
+fn run_under_each_version(
+    fixture: &mut Fixture,
+    key: KeyName,
+    operation: &Operation,
+) -> [Outcome; 2] {
+    [2, 3].map(|version| {
+        fixture.ledger.set_rules_version(version);
+        fixture.run_operation(key, operation.clone())
+    })
+}
+
+#[test]
+fn repeat_of_a_payment_names_the_first_whatever_has_changed() {
+    let mut fixture = Fixture::with_reference_limits(SECOND, 1);
+    let payment = add_reference(create_transfer((0, 0), (1, 0), 9), "INV-1", b"");
+    assert_eq!(fixture.run_operation(TERMINAL, payment.clone()), Settled);
+    let first = AlreadySettled { height: 1, index: 0 };
+    for (action, version_2_outcome) in [
+        (BankAction::SetFrozen { account: create_account(0, 0), is_frozen: true }, first),
+        (create_update(&fixture, None, Some(1)), first),
+        (create_update(&fixture, None, Some(0)), Rejected(NotAuthorized)),
+        (create_update(&fixture, Some((5, 6)), Some(9)), Rejected(NotAuthorized)),
+    ] {
+        assert_eq!(fixture.run_bank_action(0, action), Applied);
+        assert_eq!(
+            run_under_each_version(&mut fixture, TERMINAL, &payment),
+            [version_2_outcome, first]
+        );
+    }
+    fixture.run_consortium_action(SUSPENSION);
+    assert_eq!(
+        run_under_each_version(&mut fixture, ADMIN, &payment),
+        [Rejected(BankSuspended), first]
+    );
+    assert_eq!(fixture.run_operation(("terminal", 1, 0), payment), Rejected(NotAuthorized));
+    let other_amount = add_reference(create_transfer((0, 0), (1, 0), 8), "INV-1", b"");
+    assert_eq!(fixture.run_operation(ADMIN, other_amount), Rejected(BankSuspended));
+}
+
+#[test]
+fn bank_action_that_is_in_effect_is_not_rejected() {
+    let mut fixture = Fixture::new();
+    let (account, [peer_address, client_address]) =
+        (create_account(0, 99), ["a:1", "a:2"].map(String::from));
+    let actions = [
+        BankAction::OpenAccount { account },
+        fixture.create_enrolment(("terminal", 0, 10), 0),
+        create_update(&fixture, None, Some(5)),
+        BankAction::SetFrozen { account, is_frozen: false },
+        BankAction::SetAddresses(Addresses { peer_address, client_address }),
+    ];
+    let run_actions =
+        |fixture: &mut Fixture| actions.clone().map(|action| fixture.run_bank_action(0, action));
+    assert_eq!(run_actions(&mut fixture), [Applied; 5]);
+    assert_eq!(
+        run_actions(&mut fixture),
+        [AlreadyApplied, AlreadyApplied, Applied, Applied, Applied]
+    );
+    let in_genesis = BankAction::OpenAccount { account: create_account(0, 0) };
+    assert_eq!(fixture.run_bank_action(0, in_genesis), Rejected(AlreadyExists));
+    assert_eq!(fixture.run_bank_action(1, actions[0].clone()), Rejected(NotAuthorized));
+    fixture.run_consortium_action(SUSPENSION);
+    assert_eq!(run_actions(&mut fixture), [AlreadyApplied; 5]);
+    assert_eq!(
+        fixture.run_bank_action(0, create_update(&fixture, None, Some(6))),
+        Rejected(BankSuspended)
+    );
+}
+
+#[test]
+fn applied_proposal_is_not_rejected_after_its_approvals_become_void() {
+    let mut fixture = Fixture::new();
+    let admins = (1..4).map(|bank| fixture.cluster.create_signer("admin", bank, 0));
+    let replacement = fixture.cluster.create_key_replacement(3, 1);
+    let operations = [
+        ConsortiumAction::Issue { account: create_account(0, 0), amount: 5 },
+        ConsortiumAction::CloseDay { day: 1, not_before: 0 },
+        ConsortiumAction::ReplaceKeys(replacement.into()),
+    ]
+    .map(|action| fixture.cluster.approve_action(action, 0, admins.clone()));
+    for operation in operations.clone() {
+        assert_eq!(fixture.run_operation(ADMIN, operation), Applied);
+    }
+    let balance = fixture.read_balance(0, 0);
+    for operation in &operations {
+        let expected = [Rejected(InsufficientApprovals), AlreadyApplied];
+        assert_eq!(run_under_each_version(&mut fixture, ADMIN, operation), expected);
+    }
+    assert_eq!((fixture.read_balance(0, 0), fixture.ledger.count_closed_days()), (balance, 1));
+}
+
+#[test]
+fn second_enrolment_keeps_the_limits_that_it_omits() {
+    let mut fixture = Fixture::new();
+    for (accounts, max_amount, expected) in [
+        (None, Some(0), (0, u32::MAX, 0)),
+        (Some((2, 3)), None, (2, 3, 0)),
+        (None, Some(50), (2, 3, 50)),
+    ] {
+        fixture.run_bank_action(0, create_update(&fixture, accounts, max_amount));
+        let limits = fixture.ledger.get_access(&fixture.get_key(TERMINAL)).unwrap().permissions;
+        assert_eq!((limits.first_account, limits.last_account, limits.max_amount), expected);
+    }
+}
