@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Batch, Environment, Keyring, Micros, Recipients, ReplicaId, ReplicaSet};
+use wulan_types::{
+    Batch, Environment, Generations, Keyring, Micros, Recipients, ReplicaId, ReplicaSet, Threshold,
+};
 
 use crate::ack_queue::AckQueue;
 use crate::config::Limits;
@@ -19,8 +21,8 @@ pub struct Context {
     /// The latest time that the driver has passed in.
     pub now: Micros,
     pub keyring: Keyring,
-    pub quorum: usize,
-    pub weak_quorum: usize,
+    /// Whose acks count.
+    pub generations: Generations,
     pub config: MempoolConfig,
     pub limits: Limits,
     pub timing: Timing,
@@ -51,8 +53,7 @@ impl Context {
         let limits = Limits::new(&config, committee.get_size());
         Self {
             now: 0,
-            quorum: committee.get_quorum(),
-            weak_quorum: committee.get_weak_quorum(),
+            generations: Generations::new(committee.get_size()),
             progress: ProgressClock::default(),
             lane_window: limits.send_window,
             limits,
@@ -94,6 +95,10 @@ impl Context {
 
     pub fn get_replica_count(&self) -> usize {
         self.keyring.committee.get_size()
+    }
+
+    pub fn get_threshold(&self, threshold: Threshold) -> usize {
+        self.generations.get_threshold(threshold)
     }
 
     pub fn is_peer(&self, id: ReplicaId) -> bool {

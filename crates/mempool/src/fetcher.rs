@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use wulan_types::{
     Batch, BatchId, MILLISECOND, Micros, Observation, RateLimiter, ReplicaId, ReplicaSet, SECOND,
-    Tip, compute_cost,
+    Tally, Threshold, Tip, compute_cost,
 };
 
 use crate::config::MAX_RESPONSE_MEMORY;
@@ -121,11 +121,11 @@ impl Fetcher {
                 // All others wait one attempt for the acks of these, or every delay of a holder
                 // would cost a full broadcast.
                 let missing_ack_count =
-                    context.weak_quorum.saturating_sub(pending.acks.get_count());
+                    pending.acks.count_missing(&context.generations, Threshold::BatchValidity);
                 let is_selected = fetch.attempt_count > 0
                     || compute_standby_rank(context, id.lane, holders) <= missing_ack_count;
                 let sources = match is_selected {
-                    true => self.choose_sources(context, id.lane, pending.acks, fetch),
+                    true => self.choose_sources(context, id.lane, &pending.acks, fetch),
                     false => Vec::new(),
                 };
                 let range =
@@ -145,7 +145,7 @@ impl Fetcher {
         range: Option<FetchRange>,
     ) {
         let Some(missing) = lane.missing.get_mut(&tip) else { return };
-        if missing.is_unreferenced()
+        if missing.is_unreferenced(context)
             && (range.is_none() || missing.fetch.attempt_count >= MAX_UNREFERENCED_ATTEMPTS)
         {
             lane.missing.remove(&tip);
@@ -165,7 +165,7 @@ impl Fetcher {
         let sources = if missing.need == Some(Need::Announced) {
             context.is_peer(lane.owner).then_some(lane.owner).into_iter().collect()
         } else {
-            self.choose_sources(context, lane.owner, missing.acks, &missing.fetch)
+            self.choose_sources(context, lane.owner, &missing.acks, &missing.fetch)
         };
         missing.response = Response { above_position: range.above_position, memory_bytes: 0 };
         self.start_attempt(context, &mut missing.fetch, sources, range);
@@ -194,17 +194,18 @@ impl Fetcher {
         &mut self,
         context: &Context,
         owner: ReplicaId,
-        acks: ReplicaSet,
+        acks: &Tally,
         fetch: &FetchAttempts,
     ) -> Vec<ReplicaId> {
         // Acks can be lost, so later attempts take every peer in turn, the least recently asked first.
         let is_selective = fetch.attempt_count < 3;
+        let ackers = acks.get_members(&context.generations);
         let mut peers: Vec<_> = context.keyring.get_peers().collect();
         peers.sort_by_cached_key(|&peer| {
             let source = &self.sources[usize::from(peer)];
             let preference = is_selective.then(|| {
                 (
-                    !acks.contains(peer),
+                    !ackers.contains(peer),
                     // A correct leader has what it proposes, so it is not blamed for faulty ackers.
                     fetch.attempt_count == 0 || context.leader != Some(peer),
                     !source.throttle.is_ready(context.now),
@@ -228,7 +229,7 @@ impl Fetcher {
             _ if !is_hedged => 1,
             0 | 1 => HEDGED_SOURCE_COUNT,
             // These include a correct acker, or all ackers.
-            _ => HEDGED_SOURCE_COUNT.max(context.weak_quorum),
+            _ => HEDGED_SOURCE_COUNT.max(context.get_threshold(Threshold::CorrectRecipient)),
         });
         peers
     }

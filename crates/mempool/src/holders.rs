@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use wulan_types::{MILLISECOND, Micros, ReplicaId, ReplicaSet, Replication};
+use wulan_types::{MILLISECOND, Micros, ReplicaId, ReplicaSet, Replication, Threshold};
 
 use crate::context::Context;
 use crate::peer_lags::PeerLags;
@@ -113,7 +113,11 @@ impl HolderSelector {
         };
         let mut peers: Vec<_> = context.keyring.get_peers().filter_map(measure_lag).collect();
         peers.sort_unstable();
-        peers.into_iter().map(|(_, peer)| peer).take(context.weak_quorum - 1).collect()
+        peers
+            .into_iter()
+            .map(|(_, peer)| peer)
+            .take(context.get_threshold(Threshold::BatchValidity) - 1)
+            .collect()
     }
 
     /// Prefers responsive peers, among them a leader that proposes what it has verified, and then

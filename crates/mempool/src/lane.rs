@@ -12,8 +12,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Availability, Batch, BatchHeader, BatchId, Digest, Evidence, Micros, RateLimiter, ReplicaId,
-    ReplicaSet, SECOND, Signed, Tip, get_incarnation,
+    Author, Availability, Batch, BatchHeader, BatchId, Digest, Evidence, Micros, RateLimiter,
+    ReplicaId, SECOND, Signed, Tally, Threshold, Tip, get_incarnation,
 };
 
 pub use self::missing::FetchAttempts;
@@ -39,7 +39,7 @@ pub struct PendingBatch {
     /// A copy from the header, which saves each ack a cache miss.
     parent_digest: Digest,
     pub stored_at: Micros,
-    pub acks: ReplicaSet,
+    pub acks: Tally,
     pub durability: Durability,
     pub validity: Validity,
     pub is_weakly_certified: bool,
@@ -212,7 +212,7 @@ impl Lane {
             parent_digest: batch.header.value.parent,
             batch,
             stored_at: now,
-            acks: ReplicaSet::default(),
+            acks: Tally::default(),
             durability: Durability::default(),
             validity: Validity::Unknown,
             is_weakly_certified: false,
@@ -262,39 +262,39 @@ impl Lane {
         }
     }
 
-    /// Counts the ack of member `acker` for `tip` and its ancestors. The walk ends at the first
-    /// batch that already has this ack, so it takes one step for each batch and acker.
-    pub fn record_ack(&mut self, context: &mut Context, acker: ReplicaId, mut tip: Tip) {
+    /// Counts the ack of `acker` for `tip` and its ancestors. The walk ends at the first batch that
+    /// already has this ack, so it takes one step for each batch and acker.
+    pub fn record_ack(&mut self, context: &mut Context, acker: Author, mut tip: Tip) {
         while self.is_pending(tip) {
             let Some(pending) = self.batches.get_mut(&tip) else {
                 return self.record_missing_ack(context, acker, tip);
             };
-            if !pending.acks.insert(acker) {
+            let (acks, generations) = (&mut pending.acks, &context.generations);
+            if !acks.add_statement(generations, acker, ()) {
                 return;
             }
-            let ack_count = pending.acks.get_count();
             let parent = Tip { position: tip.position - 1, digest: pending.parent_digest };
-            if ack_count == context.weak_quorum {
+            if acks.equals_threshold(generations, Threshold::BatchValidity) {
                 self.mark_weakly_certified(context, tip);
-            }
-            if ack_count == context.quorum {
+            } else if acks.equals_threshold(generations, Threshold::BatchAvailability) {
                 self.ordering.record_certified(context.now, tip);
             }
             tip = parent;
         }
     }
 
-    /// Drops every ack of `acker`, which may have lost the batches. What its acks proved valid stays
-    /// so, but a tip that loses its quorum is no longer due.
-    pub fn retract_acks(&mut self, context: &Context, acker: ReplicaId) {
+    /// Revises what rested on the acks of `acker`, which are void. A held batch that they proved
+    /// valid stays so, but a tip that has lost its quorum is no longer due.
+    pub fn handle_void_acks(&mut self, context: &Context, acker: ReplicaId) {
         for pending in self.batches.values_mut() {
-            self.fetch_at = self.fetch_at.min(pending.retract_ack(context, acker));
+            self.fetch_at = self.fetch_at.min(pending.record_disk_loss(context));
         }
-        self.retract_missing_acks(context, acker);
+        self.revise_missing_batches(context, acker);
         self.ordering.retain_certified(|tip| {
-            let acks = self.batches.get(&tip).map(|pending| pending.acks);
-            acks.or_else(|| Some(self.missing.get(&tip)?.acks))
-                .is_some_and(|acks| acks.get_count() >= context.quorum)
+            let acks = self.batches.get(&tip).map(|pending| &pending.acks);
+            acks.or_else(|| Some(&self.missing.get(&tip)?.acks)).is_some_and(|acks| {
+                acks.reaches_threshold(&context.generations, Threshold::BatchAvailability)
+            })
         });
     }
 

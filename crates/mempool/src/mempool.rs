@@ -9,9 +9,9 @@ mod rounds;
 use std::cell::RefCell;
 
 use wulan_types::{
-    BatchHeader, BatchId, Environment, EpochConfiguration, Keyring, Leadership, MILLISECOND,
-    Micros, RateLimiter, Recipients, ReplicaId, ReplicaSet, Replication, SECOND, Signed, Tip,
-    TipMode, compute_cost,
+    Author, BatchHeader, BatchId, Environment, EpochConfiguration, Keyring, Leadership,
+    MILLISECOND, Micros, RateLimiter, Recipients, ReplicaId, ReplicaSet, Replication, SECOND,
+    Signed, Tip, TipMode, compute_cost,
 };
 
 use crate::ack_queue::MAX_DELIVERIES;
@@ -106,7 +106,7 @@ impl Mempool {
             }
             let batches = self.lanes[self.get_own_index()].batches.values();
             for pending in batches.filter(|pending| pending.durability.is_synced()) {
-                self.sender.add_own_batch(&self.context, pending.batch.clone(), pending.acks);
+                self.sender.add_own_batch(&self.context, pending);
             }
         }
     }
@@ -189,9 +189,10 @@ impl Mempool {
         self.sender.select_holders(&mut self.context);
     }
 
-    /// Handles a message that the link has authenticated as coming from `from`.
-    pub fn handle_message(&mut self, now: Micros, from: ReplicaId, message: Message) {
+    /// Handles a message that the link has authenticated as coming from `author`.
+    pub fn handle_message(&mut self, now: Micros, author: Author, message: Message) {
         self.context.set_time(now);
+        let from = author.member;
         if !self.context.is_peer(from) {
             return;
         }
@@ -205,9 +206,7 @@ impl Mempool {
                 let tags = deliveries.map(|(_, tag)| tag).take(MAX_DELIVERIES);
                 self.sender.record_deliveries(self.context.now, from, tags);
                 self.router.record_status(self.context.now, from, lane_status);
-                if incarnation >= self.lanes[usize::from(from)].get_incarnation() {
-                    self.record_acks(from, &acks);
-                }
+                self.record_acks(Author { incarnation, ..author }, &acks);
             }
             Message::Fetch(ranges) => self.serve_fetch(from, &ranges),
             Message::Forward { sequence_number, requests } => {
@@ -228,14 +227,14 @@ impl Mempool {
         self.quotas[usize::from(from)].acks.admit_cost(context.now, cost)
     }
 
-    fn record_acks(&mut self, from: ReplicaId, acks: &[BatchId]) {
+    fn record_acks(&mut self, acker: Author, acks: &[BatchId]) {
         let context = &mut self.context;
         for id in acks.iter().take(MAX_ACKS_PER_LANE * self.lanes.len()) {
             let Some(lane) = self.lanes.get_mut(usize::from(id.lane)) else { continue };
             if id.lane == context.keyring.own_id && lane.is_pending(id.get_tip()) {
                 self.sender.record_ack();
             }
-            lane.record_ack(context, from, id.get_tip());
+            lane.record_ack(context, acker, id.get_tip());
         }
     }
 
@@ -248,7 +247,7 @@ impl Mempool {
         let mut acks = Vec::new();
         self.lanes.iter_mut().for_each(|lane| lane.repeat_acks(true, &mut acks));
         self.send_acks(&Recipients::One(peer), &acks, Vec::new());
-        self.sender.reset_window(&self.lanes[self.get_own_index()], peer);
+        self.sender.reset_window(&self.context, &self.lanes[self.get_own_index()], peer);
     }
 
     /// Ends an iteration: runs timers, seals batches, and sends coalesced acks, fetches and forwards.

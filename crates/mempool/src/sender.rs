@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchForm, Micros, Recipients, ReplicaId, ReplicaSet, Tip};
+use wulan_types::{Batch, BatchForm, Micros, Recipients, ReplicaId, ReplicaSet, Threshold, Tip};
 
 use crate::Output;
 use crate::context::Context;
 use crate::holders::HolderSelector;
-use crate::lane::{Lane, get_tip_range};
+use crate::lane::{Lane, PendingBatch, get_tip_range};
 use crate::message::DeliveryTag;
 use crate::send_window::SendWindow;
 
@@ -146,8 +146,9 @@ impl Sender {
         self.selector.select_holders(context, &self.windows);
     }
 
-    /// Queues a synced own batch for the peers that are not in `acks`.
-    pub fn add_own_batch(&mut self, context: &Context, batch: Arc<Batch>, acks: ReplicaSet) {
+    /// Queues a synced own batch for the peers that have not acked it.
+    pub fn add_own_batch(&mut self, context: &Context, pending: &PendingBatch) {
+        let batch = pending.batch.clone();
         let peers: ReplicaSet = context.keyring.get_peers().collect();
         let (full_recipients, timer) = match batch.header.value.partial {
             Some(partial) if batch.is_full() => {
@@ -155,7 +156,7 @@ impl Sender {
             }
             _ => (peers, HedgeTimer::Stopped),
         };
-        let unsent = peers.subtract(acks);
+        let unsent = peers.subtract(pending.get_ackers(context));
         self.waiting_peers = self.waiting_peers.unite(unsent);
         self.own_batches.insert(
             batch.id.get_tip(),
@@ -164,10 +165,14 @@ impl Sender {
     }
 
     /// Queues again what `peer` has not acked, because its link has dropped what was in flight.
-    pub fn reset_window(&mut self, own_lane: &Lane, peer: ReplicaId) {
+    pub fn reset_window(&mut self, context: &Context, own_lane: &Lane, peer: ReplicaId) {
         self.windows[usize::from(peer)] = SendWindow::new(peer);
         for (tip, own) in &mut self.own_batches {
-            if own_lane.batches.get(tip).is_some_and(|pending| !pending.acks.contains(peer)) {
+            if own_lane
+                .batches
+                .get(tip)
+                .is_some_and(|pending| !pending.get_ackers(context).contains(peer))
+            {
                 own.unsent.insert(peer);
                 self.waiting_peers.insert(peer);
             }
@@ -230,9 +235,12 @@ impl Sender {
             for (tip, own) in self.own_batches.iter_mut().filter(|(_, own)| !own.unsent.is_empty())
             {
                 // A peer that has acked the batch has fetched it.
-                own.unsent = own
-                    .unsent
-                    .subtract(own_lane.batches.get(tip).map_or(own.unsent, |pending| pending.acks));
+                own.unsent = own.unsent.subtract(
+                    own_lane
+                        .batches
+                        .get(tip)
+                        .map_or(own.unsent, |pending| pending.get_ackers(context)),
+                );
                 own.send_copies(context, &mut self.windows, ready_peers);
                 self.waiting_peers = self.waiting_peers.unite(own.unsent);
             }
@@ -252,11 +260,12 @@ impl Sender {
             self.own_batches.iter_mut().filter(|(_, own)| own.timer != HedgeTimer::Stopped)
         {
             let Some(pending) = own_lane.batches.get(tip) else { continue };
-            let awaited = own.full_recipients.subtract(pending.acks);
-            let missing_ack_count = context.quorum.saturating_sub(pending.acks.get_count());
+            let awaited = own.full_recipients.subtract(pending.get_ackers(context));
+            let missing_ack_count =
+                pending.acks.count_missing(&context.generations, Threshold::BatchAvailability);
             if own.timer == HedgeTimer::Suspended
                 && awaited.list_members().filter(|&peer| context.is_connected(peer)).count()
-                    < context.weak_quorum
+                    < context.get_threshold(Threshold::BatchValidity)
             {
                 let timeout = context.timing.get_holder_timeout(now - own.sent_at);
                 own.timer = HedgeTimer::AwaitingHolders { timeout };
@@ -280,7 +289,9 @@ impl Sender {
                     let silent: ReplicaSet =
                         context.keyring.get_peers().filter(is_silent).collect();
                     // A silent quorum shows a jump of the round trip, in which hedges only add load.
-                    if !pending.is_weakly_certified && silent.get_count() < context.quorum {
+                    if !pending.is_weakly_certified
+                        && silent.get_count() < context.get_threshold(Threshold::Liveness)
+                    {
                         failed_holders = failed_holders.unite(awaited.intersect(silent));
                     }
                 }
@@ -293,7 +304,7 @@ impl Sender {
                         context,
                         &mut self.windows,
                         &self.selector,
-                        pending.acks,
+                        pending.get_ackers(context),
                         copy_count,
                     );
                     self.check_at = 0;
@@ -324,15 +335,18 @@ impl Sender {
             else {
                 continue;
             };
-            let expected_ack_count =
-                own.full_recipients.subtract(failed_holders).unite(pending.acks).get_count();
-            if expected_ack_count < context.weak_quorum {
+            let expected_ack_count = own
+                .full_recipients
+                .subtract(failed_holders)
+                .unite(pending.get_ackers(context))
+                .get_count();
+            if expected_ack_count < context.get_threshold(Threshold::BatchValidity) {
                 let copy_count = context.keyring.committee.get_holder_count() - expected_ack_count;
                 own.send_hedges(
                     context,
                     &mut self.windows,
                     &self.selector,
-                    pending.acks,
+                    pending.get_ackers(context),
                     copy_count,
                 );
                 self.selector.record_timeout(context.now, failed_holders, true);

@@ -132,7 +132,7 @@ struct Recorder {
 }
 
 impl Receiver for Recorder {
-    fn handle_message(&self, from: u16, message: Bytes) {
+    fn handle_message(&self, from: u16, _: wulan_types::KeyGeneration, message: Bytes) {
         let due_at = message.first_chunk().copied().map_or(0, u64::from_le_bytes);
         if self.window.contains(&due_at) {
             let delay = get_unix_time_us() as i64 - due_at as i64;
@@ -209,7 +209,7 @@ fn start_replicas(
         let address = arguments.get_address(index)?;
         if !addresses.contains(&address) {
             let transport_key = tls::derive_transport_key(&create_secret(index))?;
-            peers.push(Peer { address: address.to_string(), transport_key });
+            peers.push(Peer { address: address.to_string(), transport_key, key_generation: 0 });
             addresses.push(address);
         }
     }

@@ -21,6 +21,8 @@ pub struct Peer {
     pub address: String,
     /// The pinned Ed25519 public key.
     pub transport_key: [u8; 32],
+    /// Accompanies each message that `transport_key` authenticates.
+    pub key_generation: wulan_types::KeyGeneration,
 }
 
 /// Everything that [`Network::start`](crate::Network::start) needs.

@@ -1,7 +1,7 @@
 //! What the network's user sends and receives.
 
 use bytes::Bytes;
-use wulan_types::Priority;
+use wulan_types::{KeyGeneration, Priority};
 
 /// Size of the largest message.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -18,8 +18,8 @@ pub struct Outgoing {
 
 /// Callbacks that run on the network's threads. While one runs, that thread's links wait.
 pub trait Receiver: Send + Sync + 'static {
-    /// Handles a message from the authenticated replica `from`.
-    fn handle_message(&self, from: u16, message: Bytes);
+    /// Handles a message that the key of `key_generation` of replica `from` has authenticated.
+    fn handle_message(&self, from: u16, key_generation: KeyGeneration, message: Bytes);
 
     /// Reports that the link to `peer` accepts messages, and that earlier ones may have been
     /// dropped. Called after each connection, and after a queue that overflowed has drained.

@@ -114,7 +114,7 @@ impl Network {
     pub fn set_peers(&self, peers: &[Peer]) {
         for (index, _) in self.context.config.list_remote_peers() {
             let Some(peer) = peers.get(usize::from(index)) else { return };
-            self.context.keys.set_key(index, peer.transport_key);
+            self.context.keys.set_key(index, (peer.transport_key, peer.key_generation));
             self.context.get_address(index).set_name(&peer.address);
         }
     }

@@ -3,38 +3,46 @@
 use std::io;
 
 use tokio::sync::watch;
+use wulan_types::KeyGeneration;
 
 use crate::NetworkConfig;
 
-/// One Ed25519 public key for each replica. Clones share the keys.
+/// An Ed25519 public key with its generation.
+pub(crate) type PeerKey = ([u8; 32], KeyGeneration);
+
+/// One key for each replica. Clones share the keys.
 #[derive(Clone, Debug)]
-pub(crate) struct PeerKeys(watch::Sender<Vec<[u8; 32]>>);
+pub(crate) struct PeerKeys(watch::Sender<Vec<PeerKey>>);
 
 impl PeerKeys {
-    pub fn new(keys: Vec<[u8; 32]>) -> Self {
+    pub fn new(keys: Vec<PeerKey>) -> Self {
         Self(watch::Sender::new(keys))
     }
 
     pub fn from_config(config: &NetworkConfig) -> Self {
-        Self::new(config.peers.iter().map(|peer| peer.transport_key).collect())
+        Self::new(
+            config.peers.iter().map(|peer| (peer.transport_key, peer.key_generation)).collect(),
+        )
     }
 
-    pub fn get_key(&self, peer_index: u16) -> [u8; 32] {
+    pub fn get_key(&self, peer_index: u16) -> PeerKey {
         self.0.borrow()[usize::from(peer_index)]
     }
 
-    pub fn set_key(&self, peer_index: u16, key: [u8; 32]) {
+    pub fn set_key(&self, peer_index: u16, key: PeerKey) {
         self.0.send_if_modified(|keys| {
             std::mem::replace(&mut keys[usize::from(peer_index)], key) != key
         });
     }
 
-    pub fn find_peer(&self, key: &[u8; 32]) -> Option<u16> {
-        self.0.borrow().iter().position(|known| known == key).map(|index| index as u16)
+    pub fn find_peer(&self, key: &[u8; 32]) -> Option<(u16, KeyGeneration)> {
+        let keys = self.0.borrow();
+        let index = keys.iter().position(|(known, _)| known == key)?;
+        Some((index as u16, keys[index].1))
     }
 
     /// Returns a receiver that tells of later changes without taking a lock.
-    pub fn subscribe_to_changes(&self) -> watch::Receiver<Vec<[u8; 32]>> {
+    pub fn subscribe_to_changes(&self) -> watch::Receiver<Vec<PeerKey>> {
         self.0.subscribe()
     }
 
@@ -47,7 +55,7 @@ impl PeerKeys {
         let mut receiver = self.subscribe_to_changes();
         tokio::select! {
             biased;
-            _ = receiver.wait_for(|keys| !keys.contains(&key)) => {
+            _ = receiver.wait_for(|keys| keys.iter().all(|(known, _)| *known != key)) => {
                 Err(io::Error::other("the peer's transport key is retired"))
             }
             result = task => result,

@@ -8,11 +8,12 @@ use crate::Home;
 use crate::process::stop_process;
 
 pub(crate) fn list_peers(history: &KeyHistory) -> Vec<Peer> {
-    let create_peer = |identity: &Identity| Peer {
+    let create_peer = |(member, identity): (_, &Identity)| Peer {
         address: identity.addresses.peer_address.clone(),
         transport_key: identity.transport_key.0,
+        key_generation: history.get_committee().get_key_generation(member),
     };
-    history.get_identities().iter().map(create_peer).collect()
+    (0..).zip(history.get_identities()).map(create_peer).collect()
 }
 
 pub(crate) struct KeyChangeHandler {

@@ -6,7 +6,9 @@ use anyhow::Result;
 use bytes::Bytes;
 use wulan_network::{Network, NetworkConfig, Outgoing, Priority, Receiver};
 use wulan_replica::{Event, PeerMessage};
-use wulan_types::{Keyring, LinkMeasurement, Recipients, ReplicaId, encode, encode_into};
+use wulan_types::{
+    KeyGeneration, Keyring, LinkMeasurement, Recipients, ReplicaId, encode, encode_into,
+};
 
 use crate::Home;
 use crate::activity::Counters;
@@ -31,10 +33,12 @@ impl Decoder {
 }
 
 impl Receiver for Decoder {
-    fn handle_message(&self, from: ReplicaId, frame: Bytes) {
+    fn handle_message(&self, from: ReplicaId, key_generation: KeyGeneration, frame: Bytes) {
         let byte_count = frame.len();
         match PeerMessage::decode(frame) {
-            Ok(message) => self.push_event(from, Event::Peer { from, message }, byte_count),
+            Ok(message) => {
+                self.push_event(from, Event::Peer { from, key_generation, message }, byte_count)
+            }
             Err(error) => {
                 self.counters.malformed_peer_messages.inc();
                 tracing::debug!(from, %error, "dropped a peer's message");

@@ -28,6 +28,7 @@ fn certificate_holds_only_strictly_valid_first_signatures() {
     let signers = [0, 1, 2, 3].map(|id| HashScheme.create_signer(&derive_seed("signing", id, 0)));
     let keys = signers.iter().map(|signer| signer.get_public_key()).collect();
     let committee = Committee {
+        transport_keys: Vec::new(),
         cluster_id: Digest([0; 32]),
         keys,
         scheme: Arc::new(LenientScheme),

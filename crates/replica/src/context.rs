@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, Committee, Digest, Environment, Epoch, Genesis, KeyHistory, Keyring,
-    MILLISECOND, Micros, Recipients, Record, Refusal, ReplicaId, RulesVersion, SECOND,
+    Batch, BatchId, Committee, Digest, Environment, Epoch, Generations, Genesis, KeyHistory,
+    Keyring, MILLISECOND, Micros, Recipients, Record, Refusal, ReplicaId, RulesVersion, SECOND,
     ServerMessage,
 };
 
@@ -24,6 +24,8 @@ pub(crate) struct Context {
     /// Its committee has every change that is certified or executed here.
     pub keyring: Keyring,
     pub key_history: Arc<KeyHistory>,
+    /// The peers' keys in `keyring`, and their incarnations in the executed state.
+    pub generations: Generations,
     pub config: ReplicaConfig,
     pub environment: Environment,
     pub peers: Peers,
@@ -51,6 +53,7 @@ impl Context {
             genesis: setup.genesis,
             keyring: Keyring { committee: history.get_committee().clone(), ..setup.keyring },
             key_history: Arc::new(history),
+            generations: Generations::new(replica_count),
             config: setup.config,
             environment: Environment {
                 links: vec![Default::default(); replica_count],

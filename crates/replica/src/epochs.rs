@@ -6,8 +6,8 @@ use std::sync::Arc;
 use wulan_consensus::{Host, Message, Output, Proposal, Protocol, create_protocol};
 use wulan_mempool::Mempool;
 use wulan_types::{
-    BlockCertificate, BlockHeader, Cut, Epoch, EpochConfiguration, Evidence, Leadership, Micros,
-    NO_LEADER, Observation, Record, ReplicaId, Signed, Slot, View, Vote,
+    Author, BlockCertificate, BlockHeader, Cut, Epoch, EpochConfiguration, Evidence, Leadership,
+    Micros, NO_LEADER, Observation, Record, ReplicaId, Signed, Slot, View, Vote,
 };
 
 use crate::chain::ChainState;
@@ -73,7 +73,7 @@ impl Instance {
 #[derive(Default)]
 struct EarlyMessages {
     /// Each with its arrival time and its size.
-    messages: VecDeque<(Epoch, Message, Micros, usize)>,
+    messages: VecDeque<(Author, Epoch, Message, Micros, usize)>,
     byte_count: usize,
 }
 
@@ -183,10 +183,10 @@ impl Epochs {
             }
         }
         if has_started {
-            for (from, early) in std::mem::take(&mut self.early_messages) {
-                for (epoch, message, received_at, _) in early.messages {
+            for early in std::mem::take(&mut self.early_messages).into_values() {
+                for (author, epoch, message, received_at, _) in early.messages {
                     self.buffered_us = context.now - received_at;
-                    self.handle_message(context, mempool, from, epoch, message);
+                    self.handle_message(context, mempool, author, epoch, message);
                 }
             }
             self.buffered_us = 0;
@@ -248,20 +248,24 @@ impl Epochs {
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
-        from: ReplicaId,
+        author: Author,
         epoch: Epoch,
         message: Message,
     ) {
         let is_started =
             self.instances.get(&epoch).is_some_and(|instance| instance.protocol.is_some());
+        let from = author.member;
         if is_started {
-            self.call_protocol(context, mempool, epoch, |protocol, host| {
-                protocol.handle_message(host, from, message)
-            });
+            if author.key_generation == context.get_epoch_committee(epoch).get_key_generation(from)
+            {
+                self.call_protocol(context, mempool, epoch, |protocol, host| {
+                    protocol.handle_message(host, from, message)
+                });
+            }
         } else if epoch >= self.latest_epoch {
             let early = self.early_messages.entry(from).or_default();
             let byte_count = borsh::object_length(&message).unwrap_or(0) + EARLY_MESSAGE_OVERHEAD;
-            early.messages.push_back((epoch, message, context.now, byte_count));
+            early.messages.push_back((author, epoch, message, context.now, byte_count));
             early.byte_count += byte_count;
             while early.byte_count > EARLY_BYTE_LIMIT
                 && let Some((.., byte_count)) = early.messages.pop_front()

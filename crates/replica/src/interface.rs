@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use wulan_learner::Learner;
 use wulan_types::{
-    Batch, BatchId, CertifiedBlock, Cut, Digest, Environment, Genesis, Keyring, Micros, Query,
-    Recipients, Record, ReplicaId, Report, Request, ServerMessage,
+    Batch, BatchId, CertifiedBlock, Cut, Digest, Environment, Genesis, KeyGeneration, Keyring,
+    Micros, Query, Recipients, Record, ReplicaId, Report, Request, ServerMessage,
 };
 
 use crate::{
@@ -28,6 +28,8 @@ pub struct Setup {
 pub enum Event {
     Peer {
         from: ReplicaId,
+        /// Of the key that authenticated `message`, which may have been retired since.
+        key_generation: KeyGeneration,
         message: PeerMessage,
     },
     /// The link to this peer is new, or has dropped messages.

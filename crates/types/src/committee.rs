@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockHeader, Digest, Entry, Epoch, Hasher, Height, KeyChange, MemberChange, Micros, Period,
-    PublicKey, ReplicaId, Signature, SignatureCheck, SignatureScheme, Signer,
+    BlockHeader, Digest, Entry, Epoch, Hasher, Height, KeyChange, KeyGeneration, MemberChange,
+    Micros, Period, PublicKey, ReplicaId, Signature, SignatureCheck, SignatureScheme, Signer,
+    Threshold,
 };
 
 /// A value that is signed under its own domain tag.
@@ -42,6 +43,7 @@ pub type SignatureSet = Vec<(ReplicaId, Signature)>;
 pub struct Committee {
     pub cluster_id: Digest,
     pub keys: Vec<PublicKey>,
+    pub transport_keys: Vec<(PublicKey, KeyGeneration)>,
     pub scheme: Arc<dyn SignatureScheme>,
     /// See [`crate::Parameters::validity_before_us`].
     pub validity_before_us: Micros,
@@ -69,6 +71,11 @@ impl Committee {
             if let Some(key) = successor.keys.get_mut(usize::from(*bank)) {
                 *key = identity.signing_key;
             }
+            if let Some((key, generation)) = successor.transport_keys.get_mut(usize::from(*bank))
+                && std::mem::replace(key, identity.transport_key) != identity.transport_key
+            {
+                *generation += 1;
+            }
         }
         let (last_header, change) = (last_header.clone(), change.clone());
         successor.handover =
@@ -86,6 +93,11 @@ impl Committee {
     /// Returns the number of changes since the genesis.
     pub fn get_change_count(&self) -> u32 {
         self.handover.as_ref().map_or(0, |handover| handover.change.number)
+    }
+
+    /// Returns the generation of the current transport key of `member`.
+    pub fn get_key_generation(&self, member: ReplicaId) -> KeyGeneration {
+        self.transport_keys.get(usize::from(member)).map_or(0, |&(_, generation)| generation)
     }
 
     /// Returns the lowest height that the current keys sign.
@@ -168,6 +180,11 @@ impl Committee {
     /// Returns f, the number of members that may be faulty.
     pub fn get_fault_bound(&self) -> usize {
         get_fault_bound(self.get_size())
+    }
+
+    /// Returns the number of members that reach `threshold`.
+    pub fn get_threshold(&self, threshold: Threshold) -> usize {
+        threshold.get_size(self.get_size())
     }
 
     /// Returns the size of sets that pairwise share a correct member.

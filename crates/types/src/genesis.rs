@@ -236,6 +236,7 @@ impl Genesis {
         Committee {
             cluster_id: self.compute_cluster_id(),
             keys: self.members.iter().map(|member| member.signing_key).collect(),
+            transport_keys: self.members.iter().map(|member| (member.transport_key, 0)).collect(),
             scheme,
             validity_before_us: self.parameters.validity_before_us,
             handover: None,

@@ -40,7 +40,9 @@ mod snapshot;
 mod statement;
 mod statement_proof;
 mod store;
+mod tally;
 pub mod testing;
+mod threshold;
 pub mod version_1;
 
 pub use administration::*;
@@ -80,6 +82,8 @@ pub use snapshot::*;
 pub use statement::*;
 pub use statement_proof::*;
 pub use store::*;
+pub use tally::*;
+pub use threshold::*;
 
 /// Index of a member in the genesis. It also names the member's bank and lane.
 pub type ReplicaId = u16;

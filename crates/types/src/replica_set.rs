@@ -9,7 +9,18 @@ const _: () = assert!(MAX_REPLICAS <= u128::BITS as usize);
 
 /// A set of member indexes. It never contains an index of [`MAX_REPLICAS`] or more.
 #[derive(
-    Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
 )]
 #[serde(from = "Vec<ReplicaId>", into = "Vec<ReplicaId>")]
 pub struct ReplicaSet(u128);
@@ -40,6 +51,11 @@ impl ReplicaSet {
 
     pub fn get_count(self) -> usize {
         self.0.count_ones() as usize
+    }
+
+    /// Returns the index of `member` in [`Self::list_members`], if it is or were in the set.
+    pub fn count_below(self, member: ReplicaId) -> usize {
+        Self(self.0 & get_bit(member).wrapping_sub(1)).get_count()
     }
 
     pub fn unite(self, other: Self) -> Self {

@@ -265,7 +265,10 @@ impl Cluster {
         match action {
             Action::Send { to, message } => {
                 for peer in to.list_ids(&process.keyring) {
-                    self.pass_event(peer, Event::Peer { from: bank, message: message.clone() });
+                    self.pass_event(
+                        peer,
+                        Event::Peer { from: bank, key_generation: 0, message: message.clone() },
+                    );
                 }
             }
             Action::Append(_) if process.appended_count >= self.record_limit => {

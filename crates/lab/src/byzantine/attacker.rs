@@ -19,11 +19,13 @@ pub(super) struct Attacker {
     pub keyring: Keyring,
     pub faults: Arc<FaultSet>,
     pub rng: ChaCha8Rng,
+    /// That of the latest acks of the replica.
+    pub incarnation: u64,
 }
 
 impl Attacker {
     pub fn new(keyring: Keyring, faults: Arc<FaultSet>, seed: u64) -> Self {
-        Self { keyring, faults, rng: ChaCha8Rng::seed_from_u64(seed) }
+        Self { keyring, faults, rng: ChaCha8Rng::seed_from_u64(seed), incarnation: 0 }
     }
 
     pub fn has_fault(&self, kind: FaultKind) -> bool {

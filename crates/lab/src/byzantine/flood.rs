@@ -129,7 +129,7 @@ impl Flooder {
                 let acks = vec![BatchId { position: known.position + distance, digest, ..known }];
                 PeerMessage::Mempool(MempoolMessage::Acks {
                     acks,
-                    incarnation: u64::MAX,
+                    incarnation: attacker.incarnation,
                     deliveries: Vec::new(),
                     lane_status: LaneStatus::AVAILABLE,
                 })

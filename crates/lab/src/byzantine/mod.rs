@@ -14,6 +14,7 @@ mod process;
 mod vote_delay;
 mod withholding;
 
+use wulan_mempool::Message::{Acks, Forward};
 use wulan_replica::{Action, Core, Event, PeerMessage, Replica, ReplicaStatus};
 use wulan_types::Micros;
 
@@ -107,6 +108,14 @@ impl Core for ByzantineReplica {
         let attacker = &mut self.attacker;
         attacker.faults = self.shared_faults.load_faults();
         let mut actions = self.replica.poll(now);
+        for action in &actions {
+            if let Action::Send {
+                message: PeerMessage::Mempool(Acks { incarnation, .. }), ..
+            } = action
+            {
+                attacker.incarnation = *incarnation;
+            }
+        }
         if attacker.has_fault(FaultKind::Equivocate) {
             filter_actions(&mut actions, |action, output| {
                 self.equivocator.split_action(attacker, action, output)
@@ -150,7 +159,6 @@ impl Core for ByzantineReplica {
 }
 
 fn is_request(event: &Event) -> bool {
-    use wulan_mempool::Message::Forward;
     matches!(
         event,
         Event::Request { .. } | Event::Peer { message: PeerMessage::Mempool(Forward { .. }), .. }

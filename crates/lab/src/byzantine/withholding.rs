@@ -26,17 +26,19 @@ pub(super) fn ack_blindly(attacker: &Attacker, message: &PeerMessage, output: &m
     };
     let acks: Vec<_> = acks.into_iter().filter(|id| attacker.is_colluder(id.lane)).collect();
     if !acks.is_empty() {
-        output.push(Action::Send { to: Recipients::AllPeers, message: create_false_acks(acks) });
+        output.push(Action::Send {
+            to: Recipients::AllPeers,
+            message: create_false_acks(acks, attacker.incarnation),
+        });
     }
 }
 
-/// Returns acks that claim an incarnation which no rejoin ends.
-pub fn create_false_acks(acks: Vec<BatchId>) -> PeerMessage {
-    let (incarnation, deliveries) = (u64::MAX, Vec::new());
+/// Returns acks that count wherever `incarnation` is that of their sender's lane.
+pub fn create_false_acks(acks: Vec<BatchId>, incarnation: u64) -> PeerMessage {
     PeerMessage::Mempool(Message::Acks {
         acks,
         incarnation,
-        deliveries,
+        deliveries: Vec::new(),
         lane_status: LaneStatus::AVAILABLE,
     })
 }

@@ -31,11 +31,11 @@ pub(super) fn handle_process_event(
         ProcessEvent::Deliver { from, .. } if process.offenders.is_suspended(now, from) => {
             return Ok(());
         }
-        ProcessEvent::Deliver { from, message, .. } => {
+        ProcessEvent::Deliver { from, key_generation, message, .. } => {
             machine
                 .cpu
                 .charge_background(world.plan.hardware.count_packets(&message) * PACKET_COST);
-            Event::Peer { from, message: Rc::unwrap_or_clone(message) }
+            Event::Peer { from, key_generation, message: Rc::unwrap_or_clone(message) }
         }
         ProcessEvent::Submit { terminal, message } => match ClientMessage::decode(message) {
             Err(_) => return Ok(()),

@@ -118,6 +118,7 @@ fn use_stolen_key(world: &mut World, bank: ReplicaId, key_index: u32) {
                 let delay = world.sample_duration(50 * MILLISECOND);
                 let event = ProcessEvent::Deliver {
                     from: bank,
+                    key_generation: key_index,
                     message: Rc::new(message),
                     departs_at: now,
                 };

@@ -21,6 +21,7 @@ pub(super) type MachineIndex = usize;
 pub(super) enum ProcessEvent {
     Deliver {
         from: ReplicaId,
+        key_generation: wulan_types::KeyGeneration,
         message: Rc<PeerMessage>,
         /// When the message leaves the egress queue of `from`.
         departs_at: Micros,

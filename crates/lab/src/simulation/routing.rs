@@ -156,6 +156,7 @@ impl<'a> Router<'a> {
         let Some(target) = world.find_peer_machine(index, peer).filter(is_listening) else {
             return;
         };
+        let key_generation = world.machines[index].key_index;
         let is_healed = !matches!(world.stage, Stage::Phases);
         let scheduled_delay = (self.adversary.as_ref()).map_or(Some(0), |adversary| {
             adversary.schedule_message((from, peer), message, is_healed)
@@ -175,7 +176,12 @@ impl<'a> Router<'a> {
             world.schedule_for_process(
                 delay,
                 target,
-                ProcessEvent::Deliver { from, message: message.clone(), departs_at },
+                ProcessEvent::Deliver {
+                    from,
+                    key_generation,
+                    message: message.clone(),
+                    departs_at,
+                },
             );
         }
     }

@@ -1,6 +1,6 @@
 //! Batches that are known by digest but not held.
 
-use wulan_types::{Batch, Micros, ReplicaId, ReplicaSet, Tip};
+use wulan_types::{Author, Batch, Micros, ReplicaId, Tally, Threshold, Tip};
 
 use super::{Lane, get_parent_tip, get_tip_range};
 use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory};
@@ -31,7 +31,7 @@ pub struct Response {
 }
 
 pub struct MissingBatch {
-    pub acks: ReplicaSet,
+    pub acks: Tally,
     pub need: Option<Need>,
     pub has_child: bool,
     pub fetch: FetchAttempts,
@@ -40,8 +40,10 @@ pub struct MissingBatch {
 
 impl MissingBatch {
     /// Returns whether only a proposal, if anything, names this batch.
-    pub fn is_unreferenced(&self) -> bool {
-        self.acks.get_count() == 0 && !self.has_child && self.need != Some(Need::Blocking)
+    pub fn is_unreferenced(&self, context: &Context) -> bool {
+        self.acks.get_members(&context.generations).is_empty()
+            && !self.has_child
+            && self.need != Some(Need::Blocking)
     }
 }
 
@@ -60,7 +62,7 @@ impl Lane {
 
     fn track_missing(&mut self, tip: Tip) -> &mut MissingBatch {
         self.missing.entry(tip).or_insert_with(|| MissingBatch {
-            acks: ReplicaSet::default(),
+            acks: Tally::default(),
             need: None,
             has_child: false,
             fetch: FetchAttempts::default(),
@@ -94,9 +96,14 @@ impl Lane {
         self.fetch_at = self.fetch_at.min(fetch_at);
     }
 
-    pub(super) fn record_missing_ack(&mut self, context: &Context, acker: ReplicaId, tip: Tip) {
+    pub(super) fn record_missing_ack(&mut self, context: &Context, author: Author, tip: Tip) {
+        let (generations, acker) = (&context.generations, author.member);
+        // Nothing would bound the entries without an ack.
+        if !generations.is_current(author) {
+            return;
+        }
         let missing = self.track_missing(tip);
-        if !missing.acks.insert(acker) {
+        if !missing.acks.add_statement(generations, author, ()) {
             return;
         }
         // The attempts that have failed say nothing about a new source, so their back-off ends.
@@ -104,14 +111,14 @@ impl Lane {
             let due_at = context.now + context.timing.get_fetch_timeout(1);
             missing.fetch.due_at = missing.fetch.due_at.min(due_at);
         }
-        let (ack_count, due_at) = (missing.acks.get_count(), missing.fetch.due_at);
+        let (acks, due_at) = (missing.acks.clone(), missing.fetch.due_at);
         self.fetch_at = self.fetch_at.min(due_at);
-        if ack_count >= context.weak_quorum {
+        if acks.reaches_threshold(generations, Threshold::BatchValidity) {
             self.require_batch(context, tip, Need::WeaklyCertified);
         } else if acker == self.owner {
             self.require_batch(context, tip, Need::Announced);
         }
-        if ack_count == context.quorum {
+        if acks.equals_threshold(generations, Threshold::BatchAvailability) {
             self.ordering.record_certified(context.now, tip);
         }
         let unresolved = &mut self.unresolved_acks[usize::from(acker)];
@@ -119,37 +126,37 @@ impl Lane {
         if unresolved.len() > MAX_UNRESOLVED_ACKS
             && let Some(oldest) = unresolved.pop_front()
         {
-            self.forget_missing_ack(acker, oldest);
+            self.forget_missing_ack(context, acker, oldest);
         }
     }
 
-    pub(super) fn retract_missing_acks(&mut self, context: &Context, acker: ReplicaId) {
+    pub(super) fn revise_missing_batches(&mut self, context: &Context, acker: ReplicaId) {
         self.unresolved_acks[usize::from(acker)].clear();
         self.missing.retain(|_, missing| {
-            let had_ack = missing.acks.contains(acker);
-            missing.acks.remove(acker);
+            let had_ack = missing.acks.remove_statement(acker);
             if had_ack
                 && !missing.has_child
                 && missing.need == Some(Need::WeaklyCertified)
-                && missing.acks.get_count() < context.weak_quorum
+                && !missing.acks.reaches_threshold(&context.generations, Threshold::BatchValidity)
             {
                 // No correct replica need hold it any more, but an owner that has acked it still may.
-                missing.need = missing.acks.contains(self.owner).then_some(Need::Announced);
+                let ackers = missing.acks.get_members(&context.generations);
+                missing.need = ackers.contains(self.owner).then_some(Need::Announced);
                 // The next need must start a new fetch.
                 missing.fetch.attempt_count = 0;
                 if missing.need.is_none() {
                     missing.fetch.due_at = Micros::MAX;
                 }
             }
-            !(had_ack && missing.is_unreferenced())
+            !(had_ack && missing.is_unreferenced(context))
         });
     }
 
-    fn forget_missing_ack(&mut self, acker: ReplicaId, tip: Tip) {
+    fn forget_missing_ack(&mut self, context: &Context, acker: ReplicaId, tip: Tip) {
         // The acks of a held child are not repeated, so its parent keeps them.
         if let Some(missing) = self.missing.get_mut(&tip).filter(|missing| !missing.has_child) {
-            missing.acks.remove(acker);
-            if missing.is_unreferenced() {
+            missing.acks.remove_statement(acker);
+            if missing.is_unreferenced(context) {
                 self.missing.remove(&tip);
             }
         }
@@ -173,8 +180,9 @@ impl Lane {
         if need >= Need::WeaklyCertified {
             self.mark_weakly_certified(context, tip);
         }
-        for acker in resolved.iter().flat_map(|missing| missing.acks.list_members()) {
-            self.record_ack(context, acker, tip);
+        let ackers = resolved.map(|missing| missing.acks.get_members(&context.generations));
+        for acker in ackers.unwrap_or_default().list_members() {
+            self.record_ack(context, context.generations.get_author(acker), tip);
         }
     }
 

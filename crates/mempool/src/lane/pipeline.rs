@@ -3,7 +3,7 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchId, Micros, ReplicaId, Tip};
+use wulan_types::{Batch, BatchId, Micros, ReplicaSet, Threshold, Tip};
 
 use super::{Lane, Need, PendingBatch, get_parent_tip, has_payload};
 use crate::Output;
@@ -55,6 +55,10 @@ pub enum Validity {
 }
 
 impl PendingBatch {
+    pub fn get_ackers(&self, context: &Context) -> ReplicaSet {
+        self.acks.get_members(&context.generations)
+    }
+
     /// Outputs the batch's log record, unless it has one.
     pub fn start_write(&mut self, context: &mut Context) {
         if self.durability.needs_write() {
@@ -87,13 +91,13 @@ impl PendingBatch {
     /// batches. A faulty owner could keep one uncertified until all correct holders were wiped in
     /// turn. A certified one soon executes, because f + 1 correct members have acked it to all.
     pub fn needs_full_form(&self, context: &Context) -> bool {
-        let is_at_risk = self.has_outlived_disk && self.acks.get_count() < context.quorum;
+        let is_at_risk = self.has_outlived_disk
+            && !self.acks.reaches_threshold(&context.generations, Threshold::BatchAvailability);
         self.is_unverifiable() || (is_at_risk && !self.batch.is_full())
     }
 
-    /// Drops the ack of `acker`, which has lost its disk. Returns when to fetch the full form.
-    pub(super) fn retract_ack(&mut self, context: &Context, acker: ReplicaId) -> Micros {
-        self.acks.remove(acker);
+    /// Notes that a member may have lost its disk. Returns when to fetch the full form.
+    pub(super) fn record_disk_loss(&mut self, context: &Context) -> Micros {
         if !self.is_weakly_certified {
             return Micros::MAX;
         }
@@ -113,7 +117,7 @@ impl PendingBatch {
             partial.holders.list_members().filter(|&holder| context.is_connected(holder)).count();
         let mut spares = (candidates.iter().cycle())
             .skip(id.position as usize % candidates.len().max(1))
-            .take(connected_count.saturating_sub(context.weak_quorum));
+            .take(connected_count.saturating_sub(context.get_threshold(Threshold::BatchValidity)));
         spares.any(|&holder| holder == context.keyring.own_id)
     }
 
@@ -206,7 +210,7 @@ impl Lane {
             pending.queue_ack(context);
             self.unacked.remove(&tip);
             self.ordering.record_acked(tip);
-            self.record_ack(context, context.keyring.own_id, tip);
+            self.record_ack(context, context.generations.get_author(context.keyring.own_id), tip);
         }
         verify_at
     }

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchForm, BatchId, Micros, ReplicaId, Tip, compute_cost};
+use wulan_types::{
+    Author, Batch, BatchForm, BatchId, Micros, ReplicaId, Threshold, Tip, compute_cost,
+    get_incarnation,
+};
 
 use super::Mempool;
 use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory, compute_form_memory};
@@ -46,9 +49,9 @@ impl Mempool {
     }
 
     /// Handles a batch from its owner or in response to a fetch. Its signatures are unverified.
-    pub fn handle_batch(&mut self, now: Micros, from: ReplicaId, batch: Arc<Batch>) {
+    pub fn handle_batch(&mut self, now: Micros, author: Author, batch: Arc<Batch>) {
         self.context.set_time(now);
-        let (id, tip) = (batch.id, batch.id.get_tip());
+        let (from, id, tip) = (author.member, batch.id, batch.id.get_tip());
         let lane_index = usize::from(id.lane);
         if !self.context.is_peer(from) || lane_index >= self.lanes.len() {
             return;
@@ -81,7 +84,8 @@ impl Mempool {
         }
         // A correct owner sends only what it has synced and verified.
         if from == id.lane {
-            self.lanes[lane_index].record_ack(&mut self.context, from, tip);
+            let acker = Author { incarnation: get_incarnation(id.position), ..author };
+            self.lanes[lane_index].record_ack(&mut self.context, acker, tip);
         }
     }
 
@@ -192,7 +196,7 @@ impl Mempool {
         lane.process_at = 0;
         let is_own = id.lane == self.context.keyring.own_id;
         if is_own && pending.durability.is_synced() && !pending.is_weakly_certified {
-            self.sender.add_own_batch(&self.context, pending.batch.clone(), pending.acks);
+            self.sender.add_own_batch(&self.context, pending);
         }
     }
 
@@ -258,7 +262,12 @@ impl Mempool {
         }
         let form = match needs_full_form {
             // The acks of f + 1 correct replicas are on their way to `peer`.
-            true if pending.acks.get_count() >= self.context.quorum => return None,
+            true if pending
+                .acks
+                .reaches_threshold(&self.context.generations, Threshold::BatchAvailability) =>
+            {
+                return None;
+            }
             true => BatchForm::Full,
             false if pending.is_weakly_certified => BatchForm::Compact,
             false => pending.batch.get_assigned_form(peer),

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Availability, Batch, BatchId, Cut, MILLISECOND, Micros, Observation, ReplicaSet, Tip, TipMode,
-    get_incarnation,
+    Availability, Batch, BatchId, Cut, MILLISECOND, Micros, Observation, ReplicaSet, Threshold,
+    Tip, TipMode, get_incarnation,
 };
 
 use super::Mempool;
@@ -204,7 +204,7 @@ impl Mempool {
         let fetched_at = times.first()? + self.context.timing.get_withholding_allowance();
         Some(
             times
-                .get(self.context.weak_quorum - 1)
+                .get(self.context.get_threshold(Threshold::Timeout) - 1)
                 .map_or(fetched_at, |&time| time.min(fetched_at)),
         )
     }
@@ -293,15 +293,13 @@ impl Mempool {
     pub fn advance_lanes(&mut self, now: Micros, progress: &[LaneProgress]) {
         self.context.set_time(now);
         self.executed_batches.start_generation();
-        let context = &self.context;
-        for (member, progress) in (0..).zip(progress).take(self.lanes.len()) {
-            if member != context.keyring.own_id
-                && get_incarnation(progress.executed.position)
-                    > self.lanes[usize::from(member)].get_incarnation()
-            {
-                self.lanes.iter_mut().for_each(|lane| lane.retract_acks(context, member));
+        for peer in self.context.keyring.get_peers() {
+            let position = progress.get(usize::from(peer)).map_or(0, |lane| lane.executed.position);
+            if self.context.generations.raise_incarnation(peer, get_incarnation(position)) {
+                self.handle_void_acks(peer);
             }
         }
+        let context = &self.context;
         for (lane, &progress) in self.lanes.iter_mut().zip(progress) {
             let removed = lane.advance_prefix(progress);
             // Every executed batch has a log record. Others are forks or junk.

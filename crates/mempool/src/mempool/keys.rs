@@ -1,8 +1,8 @@
-//! Lanes whose owner gets a new signing key.
+//! Members that get new keys.
 
 use std::sync::Arc;
 
-use wulan_types::Committee;
+use wulan_types::{Committee, Keyring, ReplicaId};
 
 use super::Mempool;
 use crate::lane::OwnerKey;
@@ -17,5 +17,15 @@ impl Mempool {
             }
         }
         self.context.keyring.committee = committee;
+    }
+
+    /// Voids the acks of the transport keys that `keyring` has replaced, even before that executes here.
+    pub fn raise_peer_keys(&mut self, keyring: &Keyring) {
+        let peers = self.context.generations.raise_peer_keys(keyring);
+        peers.list_members().for_each(|peer| self.handle_void_acks(peer));
+    }
+
+    pub(super) fn handle_void_acks(&mut self, acker: ReplicaId) {
+        self.lanes.iter_mut().for_each(|lane| lane.handle_void_acks(&self.context, acker));
     }
 }

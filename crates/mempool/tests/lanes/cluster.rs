@@ -492,12 +492,12 @@ impl Replica {
     fn handle_event(&mut self, now: Micros, event: Event) {
         match event {
             Event::Packet(from, Packet::Message(message)) => {
-                self.mempool.handle_message(now, from, message)
+                self.mempool.handle_message(now, from.into(), message)
             }
             Event::Packet(from, Packet::Batch(batch)) => {
                 self.counters.received_batch_bytes += batch.get_bytes().len();
                 *self.counters.received_copies.entry(batch.id).or_default() += 1;
-                self.mempool.handle_batch(now, from, batch)
+                self.mempool.handle_batch(now, from.into(), batch)
             }
             Event::Synced(batch) => {
                 self.mempool.handle_batch_synced(now, batch.id);

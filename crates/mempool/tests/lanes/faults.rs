@@ -51,7 +51,7 @@ fn send_batches(cluster: &mut Cluster, batches: &[Arc<Batch>], receivers: &[Repl
 fn send_byzantine_acks(cluster: &mut Cluster, acks: Vec<BatchId>) {
     let packet = Packet::Message(Message::Acks {
         acks,
-        incarnation: u64::MAX,
+        incarnation: 0,
         deliveries: Vec::new(),
         lane_status: LaneStatus::AVAILABLE,
     });

@@ -1,6 +1,7 @@
 //! An established link, and the QUIC connection that carries its packets.
 
 use quinn_proto::{ConnectionError, ConnectionEvent, ConnectionHandle};
+use wulan_types::KeyGeneration;
 
 use super::exported_keys::{self, PacketKeys};
 use super::output::PacketOutput;
@@ -38,6 +39,7 @@ struct ExportedKeys {
 
 pub struct Connection {
     peer_index: u16,
+    key_generation: KeyGeneration,
     session: Session,
     link: Link,
     /// Present if both ends use the `udp` transport.
@@ -51,7 +53,13 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(now: Micros, context: &Context, peer_index: u16, session: Session) -> Self {
+    pub fn new(
+        now: Micros,
+        context: &Context,
+        peer_index: u16,
+        key_generation: KeyGeneration,
+        session: Session,
+    ) -> Self {
         let options = &context.config.options;
         let link_config = LinkConfig {
             queue_bytes: options.queue_bytes,
@@ -68,6 +76,7 @@ impl Connection {
         let link = Link::new(now, link_config, round_trip);
         Self {
             peer_index,
+            key_generation,
             session,
             link,
             keys,
@@ -174,8 +183,13 @@ impl Connection {
 
     fn handle_frames(&mut self, polling: &PollContext, number: u64, frames: &[u8]) {
         if self.violation.is_none() {
-            let deliver =
-                |message| polling.context.receiver.handle_message(self.peer_index, message);
+            let deliver = |message| {
+                polling.context.receiver.handle_message(
+                    self.peer_index,
+                    self.key_generation,
+                    message,
+                )
+            };
             self.violation = self.link.handle_packet(polling.now, number, frames, deliver).err();
         }
     }

@@ -12,6 +12,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use quinn_proto::{ClientConfig, ConnectionError, ConnectionEvent, ConnectionHandle};
+use wulan_types::KeyGeneration;
 
 use super::connection::{CloseReason, Connection};
 use super::endpoint::create_client_config;
@@ -32,6 +33,7 @@ const MAX_HANDSHAKES: usize = 16;
 pub struct RemotePeer {
     index: u16,
     transport_key: [u8; 32],
+    key_generation: KeyGeneration,
     address: Arc<PeerAddress>,
     is_selector: bool,
     client_config: ClientConfig,
@@ -46,10 +48,12 @@ pub struct RemotePeer {
 
 impl RemotePeer {
     pub fn new(context: &Context, index: u16) -> Result<Self, NetworkError> {
-        let (address, transport_key) = (context.get_address(index), context.keys.get_key(index));
+        let address = context.get_address(index);
+        let (transport_key, key_generation) = context.keys.get_key(index);
         Ok(Self {
             index,
             transport_key,
+            key_generation,
             address: address.clone(),
             is_selector: context.config.own_index < index,
             client_config: create_client_config(&context.config, &transport_key)?,
@@ -160,7 +164,8 @@ impl RemotePeer {
 
     /// Closes the link and its handshakes if their key is retired. It sets no deadline.
     pub fn update_key(&mut self, polling: &mut PollContext, output: &mut PacketOutput) -> Micros {
-        let key = polling.context.keys.get_key(self.index);
+        let (key, key_generation) = polling.context.keys.get_key(self.index);
+        self.key_generation = key_generation;
         if std::mem::replace(&mut self.transport_key, key) != key {
             self.close_connection(polling, output);
             self.remove_handshakes(polling.router);
@@ -278,7 +283,8 @@ impl RemotePeer {
         self.remove_handshakes(polling.router);
         self.schedule.reset_backoff();
         self.has_reported_failure = false;
-        let connection = Connection::new(polling.now, polling.context, self.index, session);
+        let connection =
+            Connection::new(polling.now, polling.context, self.index, self.key_generation, session);
         polling.context.receiver.handle_connected(self.index);
         self.connection.insert(connection).receive_datagrams(polling);
     }

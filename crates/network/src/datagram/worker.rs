@@ -48,7 +48,7 @@ pub struct Worker {
     sockets: Sockets,
     router: Router,
     peers: PeerTable,
-    key_changes: tokio::sync::watch::Receiver<Vec<[u8; 32]>>,
+    key_changes: tokio::sync::watch::Receiver<Vec<crate::peer_keys::PeerKey>>,
     egress: Egress,
     coalescing: CoalescingPolicy,
     is_isolated: bool,

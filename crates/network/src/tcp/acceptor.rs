@@ -14,6 +14,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
+use wulan_types::KeyGeneration;
 
 use super::{PING, STREAM_BUFFER_BYTES, TIMEOUT, run_unless_isolated, sleep_until};
 use crate::context::Context;
@@ -29,6 +30,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 struct Connection {
     peer_index: u16,
     key: [u8; 32],
+    key_generation: KeyGeneration,
     priority: Priority,
     stream: TlsStream<TcpStream>,
 }
@@ -92,12 +94,12 @@ impl Acceptor {
         let session = stream.get_ref().1;
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let key = certificate.and_then(|certificate| tls::parse_public_key(certificate).ok());
-        let peer_index = key.and_then(|key| self.context.keys.find_peer(&key));
-        let peer = peer_index.filter(|&index| index != self.context.config.own_index).zip(key);
+        let peer = key.and_then(|key| self.context.keys.find_peer(&key));
+        let peer = peer.filter(|&(index, _)| index != self.context.config.own_index).zip(key);
         // Without ALPN the dialer has not named the cluster.
         match (peer, priority, session.alpn_protocol()) {
-            (Some((peer_index, key)), Some(&priority), Some(_)) => {
-                Ok(Connection { peer_index, key, priority, stream })
+            (Some(((peer_index, key_generation), key)), Some(&priority), Some(_)) => {
+                Ok(Connection { peer_index, key, key_generation, priority, stream })
             }
             _ => Err(io::Error::other("invalid key, priority or protocol")),
         }
@@ -105,13 +107,13 @@ impl Acceptor {
 
     async fn serve_connection(
         self: Arc<Self>,
-        Connection { peer_index, key, stream, .. }: Connection,
+        Connection { peer_index, key, key_generation, stream, .. }: Connection,
     ) {
         let (reader, writer) = tokio::io::split(stream);
         let (ping_sender, pings) = mpsc::channel(1);
         let connection = async {
             tokio::select! {
-                result = self.read_frames(peer_index, reader, ping_sender) => result,
+                result = self.read_frames(peer_index, key_generation, reader, ping_sender) => result,
                 result = self.write_echoes(peer_index, writer, pings) => result,
             }
         };
@@ -123,6 +125,7 @@ impl Acceptor {
     async fn read_frames(
         &self,
         peer_index: u16,
+        key_generation: KeyGeneration,
         reader: impl AsyncRead + Unpin,
         pings: mpsc::Sender<Micros>,
     ) -> io::Result<Infallible> {
@@ -137,7 +140,11 @@ impl Acceptor {
             } else if length as usize <= MAX_MESSAGE_BYTES {
                 let mut message = vec![0; length as usize];
                 reader.read_exact(&mut message).await?;
-                self.context.receiver.handle_message(peer_index, Bytes::from(message));
+                self.context.receiver.handle_message(
+                    peer_index,
+                    key_generation,
+                    Bytes::from(message),
+                );
                 tokio::task::consume_budget().await;
             } else {
                 return Err(io::Error::other(format!("message length {length} exceeds the limit")));

@@ -38,7 +38,7 @@ impl Dialer {
                 sleep(DIAL_POLL_INTERVAL).await;
                 continue;
             };
-            let key = self.context.keys.get_key(self.peer_index);
+            let (key, _) = self.context.keys.get_key(self.peer_index);
             let connections = self.run_connections(address, key);
             let connections = self.context.keys.run_until_retired(key, connections);
             let Err(error) = run_unless_isolated(&self.conditions, connections).await;

@@ -63,6 +63,7 @@ fn links_follow_a_new_key_and_address_on_every_transport() {
             NetworkConfig { listen_address: allocate_address(), ..configs[1].clone() };
         use_unknown_key(&mut successor, &configs);
         successor.peers[1].address = successor.listen_address.to_string();
+        successor.peers[1].key_generation = 5;
         replicas[0].network.set_peers(&successor.peers);
 
         let attacker = replicas.pop().unwrap();
@@ -75,6 +76,11 @@ fn links_follow_a_new_key_and_address_on_every_transport() {
         replicas.push(Replica::start(&successor));
         wait_for_links(&replicas);
         check_exchange(&replicas);
+        for (replica, expected_generation) in replicas.iter().zip([5, 0]) {
+            let mut key_generations = replica.recorder.key_generations.lock();
+            key_generations.dedup();
+            assert_eq!(*key_generations, [expected_generation]);
+        }
     }
 }
 

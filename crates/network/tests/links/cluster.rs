@@ -3,6 +3,7 @@
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use wulan_types::KeyGeneration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,12 +21,14 @@ pub const UNRESOLVED_ADDRESS: &str = "unresolved:1";
 #[derive(Default)]
 pub struct Recorder {
     pub messages: Mutex<Vec<(u16, Bytes)>>,
+    pub key_generations: Mutex<Vec<KeyGeneration>>,
     pub connections: Mutex<Vec<u16>>,
     pub suspended_peer: Mutex<Option<u16>>,
 }
 
 impl Receiver for Recorder {
-    fn handle_message(&self, from: u16, message: Bytes) {
+    fn handle_message(&self, from: u16, key_generation: KeyGeneration, message: Bytes) {
+        self.key_generations.lock().push(key_generation);
         self.messages.lock().push((from, message));
     }
 
@@ -141,6 +144,7 @@ pub fn create_configs(replica_count: u16, options: &NetworkOptions) -> Vec<Netwo
     let create_peer = |secret| Peer {
         address: allocate_address().to_string(),
         transport_key: tls::derive_transport_key(secret).unwrap(),
+        key_generation: 0,
     };
     let peers: Vec<_> = secrets.iter().map(create_peer).collect();
     let create_config = |own_index| NetworkConfig {

@@ -3,8 +3,8 @@
 use wulan_ledger::Admission;
 use wulan_mempool::Message as MempoolMessage;
 use wulan_types::{
-    Control, Digest, MILLISECOND, Micros, Observation, Period, Query, QueryKind, Recipients,
-    ReplicaId, Replication, Request,
+    Author, Control, Digest, MILLISECOND, Micros, Observation, Period, Query, QueryKind,
+    Recipients, ReplicaId, Replication, Request,
 };
 
 use crate::certifier::Certifier;
@@ -50,8 +50,9 @@ impl Replica {
                 && self.context.get_committee().get_ids().contains(&id)
         };
         match event {
-            Event::Peer { from, message } if is_peer(from) => {
-                self.handle_peer_message(from, message)
+            Event::Peer { from, key_generation, message } if is_peer(from) => {
+                let author = Author { key_generation, ..self.context.generations.get_author(from) };
+                self.handle_peer_message(author, message)
             }
             Event::Connected(peer) if is_peer(peer) => self.handle_connected(peer),
             Event::Peer { .. } | Event::Connected(_) => {}
@@ -137,9 +138,13 @@ impl Replica {
         }
     }
 
-    fn handle_peer_message(&mut self, from: ReplicaId, message: PeerMessage) {
+    fn handle_peer_message(&mut self, author: Author, message: PeerMessage) {
         let context = &mut self.context;
-        let now = context.now;
+        let (now, from) = (context.now, author.member);
+        // The message was queued when the certificate of a key change closed its link.
+        if author.key_generation != context.key_history.get_committee().get_key_generation(from) {
+            return;
+        }
         context.peers.get_peer_mut(from).heard_at = now;
         match message {
             PeerMessage::HandshakeRequest { nonce } => {
@@ -186,13 +191,13 @@ impl Replica {
                     message,
                     PeerMessage::TransferRequest { .. } | PeerMessage::TransferResponse { .. }
                 ) => {}
-            PeerMessage::Batch(batch) => self.mempool.handle_batch(now, from, batch),
+            PeerMessage::Batch(batch) => self.mempool.handle_batch(now, author, batch),
             PeerMessage::Mempool(MempoolMessage::Forward { sequence_number, requests }) => {
-                self.handle_forward(from, sequence_number, requests)
+                self.handle_forward(author, sequence_number, requests)
             }
-            PeerMessage::Mempool(message) => self.mempool.handle_message(now, from, message),
+            PeerMessage::Mempool(message) => self.mempool.handle_message(now, author, message),
             PeerMessage::Consensus { epoch, message } => {
-                self.epochs.handle_message(context, &mut self.mempool, from, epoch, message)
+                self.epochs.handle_message(context, &mut self.mempool, author, epoch, message)
             }
             PeerMessage::SnapshotSignature(signature) => {
                 self.snapshots.add_signature(context, from, signature)
@@ -251,18 +256,13 @@ impl Replica {
     }
 
     /// Drops the requests that cannot execute, which every replica would otherwise store.
-    fn handle_forward(
-        &mut self,
-        from: ReplicaId,
-        sequence_number: u64,
-        mut requests: Vec<Request>,
-    ) {
+    fn handle_forward(&mut self, author: Author, sequence_number: u64, mut requests: Vec<Request>) {
         let sample = requests.extract_if(.., |request| !self.is_new_request(request)).last();
         let Some(request) = sample.filter(|_| requests.is_empty()) else {
             let forward = MempoolMessage::Forward { sequence_number, requests };
-            return self.mempool.handle_message(self.context.now, from, forward);
+            return self.mempool.handle_message(self.context.now, author, forward);
         };
-        let now = self.context.now;
+        let (now, from) = (self.context.now, author.member);
         let decline = MempoolMessage::Decline { sequence_number };
         self.context.send_to_peer(from, PeerMessage::Mempool(decline));
         // A sample is still verified, because the driver suspends the sender of an invalid one.

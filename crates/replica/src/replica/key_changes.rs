@@ -42,6 +42,7 @@ impl Replica {
         if committee.get_change_count() > self.context.get_committee().get_change_count() {
             self.context.actions.push(Action::SetCommittee(committee.clone()));
             self.context.keyring.committee = committee;
+            self.follow_generations();
             // Retired keys may have signed these.
             self.idle.drop_readings();
             while self.downloader.take_block_up_to(u64::MAX).is_some() {}

@@ -17,7 +17,7 @@ use wulan_learner::{EpochProgress, Monitor, MonitorOutput};
 use wulan_mempool::{Mempool, Output};
 use wulan_types::{
     Control, Evidence, Height, IntervalLimit, Keyring, MILLISECOND, Micros, Observation,
-    Recipients, SECOND,
+    Recipients, SECOND, get_incarnation,
 };
 
 use self::timers::{Timer, Timers};
@@ -126,6 +126,7 @@ impl Replica {
             executor,
         };
         replica.follow_executed_keys();
+        replica.follow_generations();
         replica
     }
 
@@ -134,6 +135,18 @@ impl Replica {
         let context = &self.context;
         self.mempool = create_mempool(context, &self.executor.state);
         self.mempool.set_environment(&context.environment);
+        self.follow_generations();
+    }
+
+    /// Voids the statements of the keys and the incarnations that are known to have ended.
+    fn follow_generations(&mut self) {
+        let Context { keyring, generations, .. } = &mut self.context;
+        generations.raise_peer_keys(keyring);
+        for peer in keyring.get_peers() {
+            let position = self.executor.state.get_member(peer).executed.position;
+            generations.raise_incarnation(peer, get_incarnation(position));
+        }
+        self.mempool.raise_peer_keys(keyring);
     }
 
     /// Installs the lab's hooks.

@@ -35,6 +35,8 @@ pub(super) struct Leader<'a> {
     chain_blocks: BTreeMap<(Epoch, View), Option<Arc<ChainBlock>>>,
     /// The tips of the latest false acks.
     acked_tips: Vec<Tip>,
+    /// That of the latest acks of each member.
+    incarnations: Vec<u64>,
 }
 
 impl<'a> Leader<'a> {
@@ -46,6 +48,7 @@ impl<'a> Leader<'a> {
             proposed_slots: BTreeMap::new(),
             chain_blocks: BTreeMap::new(),
             acked_tips: Vec::new(),
+            incarnations: vec![0; replica_count],
         }
     }
 
@@ -61,10 +64,13 @@ impl<'a> Leader<'a> {
                 let message = self.filter_consensus_message(context, from, epoch, message)?;
                 return Some(PeerMessage::Consensus { epoch, message });
             }
-            PeerMessage::Mempool(wulan_mempool::Message::Acks { ref acks, .. })
-                if !context.controls_member(from) =>
-            {
-                acks.iter().for_each(|id| self.ack_log.record_ack(context.now, from, id));
+            PeerMessage::Mempool(wulan_mempool::Message::Acks {
+                ref acks, incarnation, ..
+            }) => {
+                self.incarnations[usize::from(from)] = incarnation;
+                if !context.controls_member(from) {
+                    acks.iter().for_each(|id| self.ack_log.record_ack(context.now, from, id));
+                }
             }
             _ => {}
         }
@@ -163,7 +169,8 @@ impl<'a> Leader<'a> {
             .map(|(lane, tip)| BatchId { lane, position: tip.position, digest: tip.digest })
             .collect();
         for member in context.list_controlled() {
-            context.broadcast_message(member, create_false_acks(acks.clone()), 0);
+            let message = create_false_acks(acks.clone(), self.incarnations[usize::from(member)]);
+            context.broadcast_message(member, message, 0);
         }
     }
 

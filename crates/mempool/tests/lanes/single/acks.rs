@@ -7,9 +7,9 @@ fn ack_waits_for_sync_and_verification_of_all_ancestors() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let parent = fixture.create_batch(1, Tip::default());
     let child = fixture.create_batch(1, parent.id.get_tip());
-    fixture.mempool.handle_batch(fixture.now, 1, child.clone());
+    fixture.mempool.handle_batch(fixture.now, 1.into(), child.clone());
     assert_eq!(fixture.run_iteration(0).persisted, []);
-    fixture.mempool.handle_batch(fixture.now, 1, parent.clone());
+    fixture.mempool.handle_batch(fixture.now, 1.into(), parent.clone());
     assert_eq!(fixture.run_iteration(0).persisted, [parent.id, child.id]);
     fixture.mempool.handle_batch_verified(fixture.now, child.id, true);
     fixture.mempool.handle_batch_synced(fixture.now, child.id);
@@ -66,7 +66,7 @@ fn vote_waits_for_the_own_copy_of_a_weakly_certified_batch() {
         }
         assert!(!fixture.can_vote(&cut));
         assert_eq!(fixture.run_iteration(SECOND).fetched[0].tip, batch.id);
-        fixture.mempool.handle_batch(fixture.now, 2, batch.clone());
+        fixture.mempool.handle_batch(fixture.now, 2.into(), batch.clone());
         assert!(!fixture.can_vote(&cut));
         let outputs = fixture.run_iteration(0);
         assert_eq!((outputs.verified, outputs.persisted), (vec![], vec![batch.id]));
@@ -107,10 +107,14 @@ fn ack_without_weak_certification_waits_for_the_sync_of_its_full_form() {
         requests,
         holders,
     ));
-    fixture.mempool.handle_batch(fixture.now, 1, Arc::new(full.create_compact_form().unwrap()));
+    fixture.mempool.handle_batch(
+        fixture.now,
+        1.into(),
+        Arc::new(full.create_compact_form().unwrap()),
+    );
     let outputs = fixture.run_iteration(0);
     assert_eq!((outputs.persisted, outputs.verified), (vec![full.id], vec![]));
-    fixture.mempool.handle_batch(fixture.now, 1, full.clone());
+    fixture.mempool.handle_batch(fixture.now, 1.into(), full.clone());
     let outputs = fixture.run_iteration(0);
     assert_eq!((outputs.persisted, outputs.verified), (vec![full.id], vec![full.id]));
     fixture.mempool.handle_batch_verified(fixture.now, full.id, true);
@@ -147,7 +151,7 @@ fn child_of_an_invalid_fork_is_acked_only_after_the_block_that_replaces_the_fork
             (fixture.create_batch(1, Tip::default()), fixture.create_batch(1, Tip::default()));
         let child = fixture.create_batch(1, invalid.id.get_tip());
         for batch in [&invalid, &child] {
-            fixture.mempool.handle_batch(fixture.now, 1, batch.clone());
+            fixture.mempool.handle_batch(fixture.now, 1.into(), batch.clone());
         }
         fixture.run_iteration(0);
         fixture.mempool.handle_batch_verified(fixture.now, invalid.id, false);
@@ -189,7 +193,7 @@ fn approvals_count_against_the_request_rate_of_a_lane() {
             vec![request.unwrap()],
         );
         tip = batch.id.get_tip();
-        fixture.mempool.handle_batch(fixture.now, 1, Arc::new(batch));
+        fixture.mempool.handle_batch(fixture.now, 1.into(), Arc::new(batch));
     }
     // Each batch has a second's worth of signatures, and the burst is one second.
     assert_eq!(fixture.run_iteration(0).verified.len(), 2);

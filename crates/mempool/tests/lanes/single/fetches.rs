@@ -11,7 +11,7 @@ fn next_cut_is_fetched_although_forks_fill_the_window() {
     for timestamp in 0..20 {
         let fork = Batch::sign(&keyring, Tip::default(), timestamp, Vec::new(), requests.clone());
         fixture.mempool.mark_cut_weakly_certified(fixture.now, &create_cut(fork.id));
-        fixture.mempool.handle_batch(fixture.now, 1, Arc::new(fork));
+        fixture.mempool.handle_batch(fixture.now, 1.into(), Arc::new(fork));
     }
     let parent = fixture.create_batch(1, Tip::default());
     let child = fixture.create_batch(1, parent.id.get_tip());
@@ -24,8 +24,8 @@ fn next_cut_is_fetched_although_forks_fill_the_window() {
     fixture.mempool.mark_cut_weakly_certified(fixture.now, &cut);
     fixture.mempool.require_cut(fixture.now, &cut);
     assert_eq!(fixture.run_iteration(SECOND).fetched[0].tip, child.id);
-    fixture.mempool.handle_batch(fixture.now, 2, child.clone());
-    fixture.mempool.handle_batch(fixture.now, 2, parent.clone());
+    fixture.mempool.handle_batch(fixture.now, 2.into(), child.clone());
+    fixture.mempool.handle_batch(fixture.now, 2.into(), parent.clone());
     assert_eq!(fixture.run_iteration(0).persisted, [parent.id, child.id]);
 }
 
@@ -38,8 +38,8 @@ fn proposal_cannot_plant_a_forged_batch_in_a_correct_lane() {
     let forged = Arc::new(Batch::decode(bytes.into()).unwrap());
     let unrequested = fixture.create_batch(2, Tip::default());
     assert!(!fixture.can_vote(&create_cut(forged.id)));
-    fixture.mempool.handle_batch(fixture.now, 3, forged);
-    fixture.mempool.handle_batch(fixture.now, 3, unrequested);
+    fixture.mempool.handle_batch(fixture.now, 3.into(), forged);
+    fixture.mempool.handle_batch(fixture.now, 3.into(), unrequested);
     assert_eq!(fixture.run_iteration(SECOND).persisted, []);
     assert_eq!(fixture.mempool.get_latest_header(1), None);
 }
@@ -56,7 +56,7 @@ fn committed_cut_fetches_its_fork_and_speculation_does_not() {
     assert_eq!(fixture.run_iteration(SECOND).fetched, []);
     assert_eq!(fixture.mempool.collect_batches(fixture.now, &cut, &executed, true), None);
     assert_eq!(fixture.run_iteration(20 * MILLISECOND).fetched[0].tip, child.id);
-    fixture.mempool.handle_batch(fixture.now, 2, child.clone());
+    fixture.mempool.handle_batch(fixture.now, 2.into(), child.clone());
     assert!(fixture.mempool.holds_batch(&child.id) && !fixture.mempool.holds_batch(&parent.id));
 
     // The walk ends above the executed position, whatever the parent is.
@@ -80,10 +80,10 @@ fn executed_batch_is_served_within_quota_until_retention_ends() {
     fixture.store_batch(&batch);
     fixture.advance_lane(1, batch.id.get_tip(), false);
     (0..100).for_each(|_| fixture.fetch_batch(2, &batch));
-    fixture.mempool.handle_message(fixture.now, 3, create_fetch(batch.id));
+    fixture.mempool.handle_message(fixture.now, 3.into(), create_fetch(batch.id));
     assert_eq!(fixture.run_iteration(4 * SECOND).sent, [batch.id; 6]);
     fixture.advance_lane(1, batch.id.get_tip(), false);
-    fixture.mempool.handle_message(fixture.now, 3, create_fetch(batch.id));
+    fixture.mempool.handle_message(fixture.now, 3.into(), create_fetch(batch.id));
     assert_eq!(fixture.run_iteration(0).sent, []);
 }
 
@@ -93,7 +93,9 @@ fn batch_in_flight_is_not_served_again_until_it_counts_as_lost() {
     let batch = fixture.create_batch(1, Tip::default());
     fixture.store_batch(&batch);
     for expected_count in [1, 0, 1, 0, 1] {
-        (0..5).for_each(|_| fixture.mempool.handle_message(fixture.now, 2, create_fetch(batch.id)));
+        (0..5).for_each(|_| {
+            fixture.mempool.handle_message(fixture.now, 2.into(), create_fetch(batch.id))
+        });
         assert_eq!(fixture.run_iteration(30 * MILLISECOND).sent.len(), expected_count);
     }
 }
@@ -107,7 +109,7 @@ fn queueing_egress_passes_one_response_for_each_queueing_delay() {
         fixture.mempool.set_environment(&Environment { egress_queue_us, ..Environment::default() });
         fixture.store_batch(&parent);
         fixture.store_batch(&child);
-        fixture.mempool.handle_message(fixture.now, 2, create_fetch(child.id));
+        fixture.mempool.handle_message(fixture.now, 2.into(), create_fetch(child.id));
         assert_eq!(fixture.run_iteration(0).sent.len(), expected_count);
     }
 }
@@ -161,16 +163,18 @@ fn forged_forks_do_not_hide_a_real_one() {
         let unconnected = Tip { position: 500, digest: Digest::default() };
         for timestamp in 0..=forged_count {
             let forged = Batch::sign(&forger, unconnected, timestamp, Vec::new(), Vec::new());
-            fixture.mempool.handle_batch(fixture.now, 1, Arc::new(forged));
+            fixture.mempool.handle_batch(fixture.now, 1.into(), Arc::new(forged));
         }
         let forks = [(); 2].map(|()| fixture.create_batch(1, Tip::default()));
-        forks.iter().for_each(|fork| fixture.mempool.handle_batch(fixture.now, 1, fork.clone()));
+        forks
+            .iter()
+            .for_each(|fork| fixture.mempool.handle_batch(fixture.now, 1.into(), fork.clone()));
         let is_stored = fixture.mempool.holds_batch(&forks[1].id);
         assert_eq!(is_stored, forged_count == 1);
         if !is_stored {
             // Another replica has acked the fork, and supplies it.
             fixture.receive_ack(2, forks[1].id);
-            fixture.mempool.handle_batch(fixture.now, 2, forks[1].clone());
+            fixture.mempool.handle_batch(fixture.now, 2.into(), forks[1].clone());
         }
         let outputs = fixture.mempool.take_outputs();
         let mut evidence = outputs.iter().filter_map(|output| match output {

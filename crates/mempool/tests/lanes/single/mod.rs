@@ -81,12 +81,12 @@ impl Fixture {
         let (acks, deliveries) = (vec![id], Vec::new());
         let message =
             Message::Acks { acks, incarnation, deliveries, lane_status: LaneStatus::default() };
-        self.mempool.handle_message(self.now, from, message);
+        self.mempool.handle_message(self.now, from.into(), message);
     }
 
     /// Receives a batch from its owner, and takes it through disk and verification.
     fn store_batch(&mut self, batch: &Arc<Batch>) -> IterationOutputs {
-        self.mempool.handle_batch(self.now, batch.id.lane, batch.clone());
+        self.mempool.handle_batch(self.now, batch.id.lane.into(), batch.clone());
         self.run_iteration(0);
         self.mempool.handle_batch_synced(self.now, batch.id);
         self.mempool.handle_batch_verified(self.now, batch.id, true);
@@ -95,7 +95,7 @@ impl Fixture {
 
     /// Fetches `batch` and reports its delivery, so that only the quota limits `from`.
     fn fetch_batch(&mut self, from: ReplicaId, batch: &Batch) {
-        self.mempool.handle_message(self.now, from, create_fetch(batch.id));
+        self.mempool.handle_message(self.now, from.into(), create_fetch(batch.id));
         self.report_delivery(from, batch);
     }
 
@@ -103,7 +103,7 @@ impl Fixture {
         let (acks, deliveries) = (Vec::new(), vec![(0, DeliveryTag::new(batch))]);
         let message =
             Message::Acks { acks, incarnation: 0, deliveries, lane_status: LaneStatus::default() };
-        self.mempool.handle_message(self.now, from, message);
+        self.mempool.handle_message(self.now, from.into(), message);
     }
 
     fn can_vote(&mut self, cut: &Cut) -> bool {

@@ -26,7 +26,7 @@ fn own_batch_is_paced_and_leaves_only_after_its_sync() {
     let outputs = fixture.run_iteration(0);
     let id = outputs.sealed[0].id;
     assert_eq!((outputs.persisted, outputs.verified, outputs.sent), (vec![id], vec![], vec![]));
-    fixture.mempool.handle_message(fixture.now, 1, create_fetch(id));
+    fixture.mempool.handle_message(fixture.now, 1.into(), create_fetch(id));
     fixture.mempool.handle_connected(fixture.now, 1);
     fixture.mempool.submit_control(fixture.now, Control::Complaint { epoch: 0, leader: 1 });
     assert_eq!(fixture.run_iteration(MILLISECOND).sent, []);
@@ -49,7 +49,7 @@ fn full_disk_refuses_requests_and_forwards() {
     assert_eq!(fixture.mempool.submit_request(fixture.now, 0, request.clone()), Err(Refusal::Busy));
     fixture.mempool.handle_message(
         fixture.now,
-        1,
+        1.into(),
         Message::Forward { sequence_number: 0, requests: vec![request] },
     );
     assert_eq!(fixture.run_iteration(0).declined_count, 1);
@@ -60,7 +60,7 @@ fn passive_replica_does_not_refill_its_lane_and_continues_after_a_jump() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let lost = fixture.create_batch(0, Tip::default());
     (1..4).for_each(|from| fixture.receive_ack(from, lost.id));
-    fixture.mempool.handle_batch(fixture.now, 1, lost);
+    fixture.mempool.handle_batch(fixture.now, 1.into(), lost);
     let outputs = fixture.run_iteration(SECOND);
     assert_eq!((outputs.fetched, outputs.persisted), (vec![], vec![]));
     assert_eq!(fixture.mempool.get_own_tip(), Tip::default());
@@ -80,7 +80,7 @@ fn forwarded_request_returns_unless_its_batch_executes() {
         let (acks, deliveries) = (Vec::new(), Vec::new());
         let offer =
             Message::Acks { acks, incarnation: 0, deliveries, lane_status: LaneStatus::AVAILABLE };
-        fixture.mempool.handle_message(fixture.now, 1, offer);
+        fixture.mempool.handle_message(fixture.now, 1.into(), offer);
         fixture.run_iteration(0);
         for _ in 0..2 {
             let request = fixture.create_request();

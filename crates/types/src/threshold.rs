@@ -1,0 +1,79 @@
+//! Every number of members from which a conclusion is drawn, named by that conclusion.
+
+use crate::{get_fault_bound, get_quorum};
+
+/// What the statements of enough distinct members prove. [`Self::get_size`] says how many.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Threshold {
+    /// Acks: a correct member has verified the batch, and has its full form.
+    BatchValidity,
+    /// Prepare votes: a correct member has accepted the cut, and has its batches.
+    CutValidity,
+    /// Signatures on a header, snapshot or statement: a correct member has computed it.
+    ExecutionResult,
+    /// View requests, stalled peers or overdue lanes: a correct member waits in vain.
+    Timeout,
+    /// Round headers: the round's cut has the tip of a correct lane.
+    RoundContent,
+    /// Claims of a height, snapshot or key change: a correct member has it.
+    PeerProgress,
+    /// Refusals or absences of a request: a correct member gives that answer.
+    Refusal,
+    /// Ordered accusations: the holder has failed the spot checks of a correct member.
+    CustodyFailure,
+    /// Clock readings: a correct member is idle.
+    Idleness,
+    /// Recipients of a request: one of them is correct.
+    CorrectRecipient,
+
+    /// Acks: f + 1 correct members store the batch, so that no leader may omit it.
+    BatchAvailability,
+    /// Prepare votes: no other value has as many in this view.
+    Lock,
+    /// Commit votes: the reports of every later view include the value's lock.
+    Commit,
+    /// View requests: every correct member will enter the view.
+    ViewEntry,
+    /// View reports: they include the lock of every committed value.
+    SafeValue,
+    /// Positions that name a lane as late: no correct member keeps it in the round's cut.
+    LaneOmission,
+    /// Responsive members: they can commit without the others.
+    Liveness,
+    /// Ordered approvals, support or requests: f + 1 correct members agree.
+    Consent,
+
+    /// Handshake answers: the most for which a replica can wait while f peers are faulty.
+    Handshake,
+    /// Prepare votes: f + 1 reports of every later view name the value.
+    FastCommit,
+}
+
+impl Threshold {
+    /// Returns the number of distinct members, out of `replica_count`.
+    #[inline]
+    pub fn get_size(self, replica_count: usize) -> usize {
+        match self {
+            Self::BatchValidity
+            | Self::CutValidity
+            | Self::ExecutionResult
+            | Self::Timeout
+            | Self::RoundContent
+            | Self::PeerProgress
+            | Self::Refusal
+            | Self::CustodyFailure
+            | Self::Idleness
+            | Self::CorrectRecipient => get_fault_bound(replica_count) + 1,
+            Self::BatchAvailability
+            | Self::Lock
+            | Self::Commit
+            | Self::ViewEntry
+            | Self::SafeValue
+            | Self::LaneOmission
+            | Self::Liveness
+            | Self::Consent => get_quorum(replica_count),
+            Self::Handshake => replica_count.saturating_sub(get_fault_bound(replica_count) + 1),
+            Self::FastCommit => replica_count,
+        }
+    }
+}
