@@ -20,7 +20,7 @@ mod zyzzyva;
 
 pub use interface::*;
 pub use message::*;
-pub use stable::decode_voted_cut;
+pub use stable::{compute_plan, decode_voted_cut};
 
 use stable::StableLeader;
 use wulan_types::ProtocolKind;

@@ -57,7 +57,9 @@ impl BatchId {
 }
 
 /// How much of its requests a copy of a batch has.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum BatchForm {
     /// What execution reads. Only a partially replicated batch has this form.
     Compact,

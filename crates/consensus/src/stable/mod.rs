@@ -22,6 +22,7 @@ use wulan_types::{
 };
 
 pub use self::rules::Rules;
+pub use self::safe_value::compute_plan;
 pub use self::slot::decode_voted_cut;
 
 use self::reports::ReportCollector;

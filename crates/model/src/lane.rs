@@ -1,0 +1,299 @@
+//! One batch under `partial` replication at n = 4: its forms, its acks and their retraction.
+//!
+//! Any replica may receive either form at any time, which covers every owner and choice of holders.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use stateright::{Model, Property};
+use wulan_types::{Author, BatchForm, ReplicaId, Tally, Threshold};
+
+use crate::Defect;
+use crate::membership::{Membership, RepairKind, RepairStep};
+
+const REPLICA_COUNT: usize = 4;
+
+pub const VALIDITY: &str = "no forged batch commits";
+pub const DURABILITY: &str = "a correct replica has the full form of a committed batch";
+pub const PROGRESS: &str = "a batch that one correct replica sees certified gets every correct ack";
+
+#[derive(Debug, Clone, Copy)]
+pub struct LaneModel {
+    pub repair_count: usize,
+    pub defect: Option<Defect>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Action {
+    StoreBatch {
+        replica: ReplicaId,
+        form: BatchForm,
+    },
+    DeliverAck {
+        from: ReplicaId,
+        to: ReplicaId,
+    },
+    DeliverForgedAck {
+        author: Author,
+        to: ReplicaId,
+    },
+    Restart {
+        replica: ReplicaId,
+    },
+    /// A quorum votes for a cut with the batch.
+    Commit,
+    Repair(RepairStep),
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+struct Replica {
+    /// The only field on disk.
+    form: Option<BatchForm>,
+    acks: Tally,
+    is_weakly_certified: bool,
+    /// Whether its ack may be in the network, even from before a restart.
+    has_sent_ack: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct State {
+    membership: Arc<Membership>,
+    /// A faulty member's entry is the default.
+    replicas: [Replica; REPLICA_COUNT],
+    /// Whether a request in the batch has an invalid signature.
+    is_forged: bool,
+    is_committed: bool,
+}
+
+impl State {
+    fn get_replica(&self, id: ReplicaId) -> &Replica {
+        &self.replicas[usize::from(id)]
+    }
+
+    /// Returns whether `id` repeats its ack, and may vote for the batch.
+    fn is_acked(&self, id: ReplicaId) -> bool {
+        let replica = self.get_replica(id);
+        replica.is_weakly_certified || (replica.form == Some(BatchForm::Full) && !self.is_forged)
+    }
+
+    fn reaches_threshold(&self, id: ReplicaId, threshold: Threshold) -> bool {
+        self.get_replica(id).acks.reaches_threshold(self.membership.get_generations(id), threshold)
+    }
+
+    fn is_certified(&self) -> bool {
+        (self.membership.list_correct())
+            .any(|id| self.reaches_threshold(id, Threshold::BatchAvailability))
+    }
+
+    fn has_full_form(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.form == Some(BatchForm::Full))
+    }
+
+    fn has_compact_acker(&self) -> bool {
+        (self.replicas.iter())
+            .any(|replica| replica.has_sent_ack && replica.form == Some(BatchForm::Compact))
+    }
+
+    fn has_repaired_acker(&self, kind: RepairKind) -> bool {
+        (self.membership.list_correct())
+            .any(|id| self.membership.is_repaired(id, kind) && self.is_acked(id))
+    }
+
+    fn store_batch(&mut self, id: ReplicaId, form: BatchForm) {
+        let replica = &mut self.replicas[usize::from(id)];
+        replica.form = replica.form.max(Some(form));
+        self.process_batch(id);
+    }
+
+    fn deliver_ack(&mut self, from: ReplicaId, to: ReplicaId) {
+        self.record_ack(self.membership.get_granted_generations().get_author(from), to);
+    }
+
+    fn record_ack(&mut self, author: Author, to: ReplicaId) {
+        let acks = &mut self.replicas[usize::from(to)].acks;
+        if acks.add_statement(self.membership.get_generations(to), author, ()) {
+            self.process_batch(to);
+        }
+    }
+
+    fn process_batch(&mut self, id: ReplicaId) {
+        let is_proven = self.reaches_threshold(id, Threshold::BatchValidity);
+        let replica = &mut self.replicas[usize::from(id)];
+        replica.is_weakly_certified |= is_proven && replica.form.is_some();
+        if self.is_acked(id) {
+            self.replicas[usize::from(id)].has_sent_ack = true;
+            self.deliver_ack(id, id);
+        }
+    }
+
+    fn apply_repair_step(&mut self, step: RepairStep) {
+        // Custody rebuilds the member's share before it stops counting as faulty.
+        if let RepairStep::Complete { member, .. } = step
+            && self.is_committed
+            && self.has_full_form()
+        {
+            self.replicas[usize::from(member)].form = Some(BatchForm::Full);
+        }
+        self.membership = self.membership.apply_step(step, &mut self.replicas);
+        // A tally drops void statements lazily. Doing it now merges equivalent states.
+        for (id, replica) in (0..).zip(&mut self.replicas) {
+            replica.acks =
+                replica.acks.select_members(self.membership.get_generations(id), |_| true);
+        }
+    }
+}
+
+impl LaneModel {
+    /// Lists the authors to which replica `to` may attribute an attacker's ack.
+    fn list_forged_authors(&self, state: &State, to: ReplicaId) -> impl Iterator<Item = Author> {
+        let membership = &state.membership;
+        let authors = membership.get_compromised_authors().iter().flat_map(move |&author| {
+            let current = membership.get_generations(to).get_author(author.member);
+            // The holder of a retired key is still active, and can read the log.
+            let knows_incarnation = author.key_generation < current.key_generation
+                || self.defect == Some(Defect::PredictableIncarnation);
+            let is_untagged = self.defect == Some(Defect::UntaggedAcks)
+                && membership.find_member_under_repair() == Some(author.member);
+            let Author { key_generation, .. } = if is_untagged { current } else { author };
+            [Some(author), knows_incarnation.then_some(Author { key_generation, ..current })]
+        });
+        authors.flatten()
+    }
+
+    /// Returns the state in which repeated acks and fetches end, if the faulty member stays silent.
+    fn run_stable_network(&self, mut state: State) -> State {
+        let pairs = state.membership.list_correct().permutations(2).collect_vec();
+        loop {
+            let previous_replicas = state.replicas.clone();
+            for (from, to) in pairs.iter().map(|pair| (pair[0], pair[1])) {
+                if state.is_acked(from) {
+                    state.deliver_ack(from, to);
+                }
+                let Some(form) = state.get_replica(from).form else { continue };
+                if state.reaches_threshold(to, Threshold::BatchValidity) {
+                    state.store_batch(to, BatchForm::Compact);
+                }
+                let is_refused = self.defect == Some(Defect::RefusedFullForm)
+                    && state.reaches_threshold(from, Threshold::BatchAvailability);
+                if state.get_replica(to).form.is_some() && !state.is_acked(to) && !is_refused {
+                    state.store_batch(to, form);
+                }
+            }
+            if state.replicas == previous_replicas {
+                return state;
+            }
+        }
+    }
+
+    /// A replica refuses every cut without a batch that it has long seen certified. So the ledger
+    /// halts unless all correct replicas, which are just a quorum, can vote for that batch.
+    fn can_progress(&self, state: &State) -> bool {
+        let is_votable =
+            |state: &State| state.membership.list_correct().all(|id| state.is_acked(id));
+        !state.is_certified()
+            || is_votable(state)
+            || is_votable(&self.run_stable_network(state.clone()))
+    }
+}
+
+impl Model for LaneModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let create_state = |is_forged| State {
+            membership: Membership::new(REPLICA_COUNT),
+            replicas: Default::default(),
+            is_forged,
+            is_committed: false,
+        };
+        vec![create_state(false), create_state(true)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let membership = &state.membership;
+        let is_completion_delayed =
+            state.has_compact_acker() && self.defect != Some(Defect::RepairIgnoresPendingBatch);
+        let mut steps = membership.list_steps(self.repair_count, self.defect);
+        steps
+            .retain(|step| !(is_completion_delayed && matches!(step, RepairStep::Complete { .. })));
+        actions.extend(steps.into_iter().map(Action::Repair));
+        if state.is_committed {
+            return;
+        }
+        for to in membership.list_correct() {
+            let forms = [BatchForm::Compact, BatchForm::Full];
+            actions.extend(forms.map(|form| Action::StoreBatch { replica: to, form }));
+            let ackers = membership.list_correct().filter(|&id| state.get_replica(id).has_sent_ack);
+            actions
+                .extend(ackers.filter(|&id| id != to).map(|from| Action::DeliverAck { from, to }));
+            let authors = self.list_forged_authors(state, to);
+            actions.extend(authors.map(|author| Action::DeliverForgedAck { author, to }));
+            actions.push(Action::Restart { replica: to });
+        }
+        let voters = membership.list_correct().filter(|&id| state.is_acked(id));
+        if voters.chain(membership.list_faulty()).count() >= Threshold::Lock.get_size(REPLICA_COUNT)
+        {
+            actions.push(Action::Commit);
+        }
+    }
+
+    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+        let mut state = previous.clone();
+        match action {
+            Action::StoreBatch { replica, form } => state.store_batch(replica, form),
+            Action::DeliverAck { from, to } => state.deliver_ack(from, to),
+            Action::DeliverForgedAck { author, to } => state.record_ack(author, to),
+            Action::Restart { replica: id } => {
+                let replica = &mut state.replicas[usize::from(id)];
+                let generations = state.membership.get_generations(id);
+                replica.acks = replica.acks.select_members(generations, |_| false);
+                replica.is_weakly_certified = false;
+                state.process_batch(id);
+            }
+            Action::Commit => {
+                state.is_committed = true;
+                for replica in &mut state.replicas {
+                    *replica = Replica { form: replica.form, ..Replica::default() };
+                }
+            }
+            Action::Repair(step) => state.apply_repair_step(step),
+        }
+        (state != *previous).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let (always, sometimes) = (Property::<Self>::always, Property::<Self>::sometimes);
+        vec![
+            always(VALIDITY, |_, state| !(state.is_committed && state.is_forged)),
+            always(DURABILITY, |_, state| {
+                !state.is_committed || state.is_forged || state.has_full_form()
+            }),
+            always(PROGRESS, |model, state| state.is_forged || model.can_progress(state)),
+            sometimes("a batch commits with one correct copy of its full form", |_, state| {
+                let forms = state.replicas.iter().filter_map(|replica| replica.form);
+                state.is_committed && forms.filter(|&form| form == BatchForm::Full).count() == 1
+            }),
+            sometimes("a stored forged batch has an ack", |_, state| {
+                let count_acks = |id| {
+                    let generations = state.membership.get_generations(id);
+                    state.get_replica(id).acks.get_members(generations).get_count()
+                };
+                state.is_forged
+                    && (state.membership.list_correct())
+                        .any(|id| state.get_replica(id).form.is_some() && count_acks(id) > 0)
+            }),
+            sometimes("a restart withdraws an ack of a certified batch", |_, state| {
+                (state.membership.list_correct())
+                    .any(|id| state.get_replica(id).has_sent_ack && !state.is_acked(id))
+                    && state.is_certified()
+            }),
+            sometimes("a member acks after its rejoin", |_, state| {
+                state.has_repaired_acker(RepairKind::Rejoin)
+            }),
+            sometimes("a member acks with new keys", |_, state| {
+                state.has_repaired_acker(RepairKind::KeyChange)
+            }),
+        ]
+    }
+}

@@ -1,0 +1,47 @@
+//! Stateright models of replication and consensus under a faulty set that moves.
+//!
+//! Each model has the product's rules, and takes at most one [`Defect`], which the search must find.
+//! `docs/model-checking.md` lists the abstractions and the bounds.
+
+pub mod lane;
+mod membership;
+mod safe_value;
+pub mod slot;
+
+/// A deliberate departure from the product's rules.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Defect {
+    /// Version 2: f + 1 unsigned claims decide a slot, and they stay buffered across a repair.
+    BufferedDecisionClaims,
+    /// Version 2: until its link closes, any key's ack counts if it claims a high enough incarnation.
+    UntaggedAcks,
+    /// Version 2: a holder that has counted a quorum of acks refuses to serve the full form.
+    RefusedFullForm,
+
+    /// A faulty member can name the incarnation that its rejoin will start.
+    PredictableIncarnation,
+    /// A member stops counting as faulty before every correct replica has executed its repair.
+    RepairEndsBeforeExecution,
+    /// A member stops counting as faulty while an epoch that accepts its old votes is open.
+    RepairEndsInOldEpoch,
+    /// A member stops counting as faulty while a pending batch may rely on its lost copy.
+    RepairIgnoresPendingBatch,
+
+    /// The safe-value rule ignores votes, as if there were no fast path.
+    IgnoredVotes,
+    /// The safe-value rule ignores locks.
+    IgnoredLocks,
+    /// The safe-value rule counts votes together only if their views are equal.
+    VotesMatchedByView,
+    /// The safe-value rule gives a fast candidate the highest view of any of its votes.
+    HighestVoteView,
+    /// The safe-value rule prefers a fast candidate to a lock of the same view.
+    VotesWinTie,
+
+    /// A restart loses the latest prepare vote.
+    VolatileVote,
+    /// A restart loses the lock.
+    VolatileLock,
+    /// A restart returns to the view of the latest prepare vote.
+    VolatileView,
+}
