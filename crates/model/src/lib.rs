@@ -6,6 +6,7 @@
 pub mod lane;
 mod membership;
 mod safe_value;
+pub mod shards;
 pub mod slot;
 
 /// A deliberate departure from the product's rules.
@@ -18,7 +19,7 @@ pub enum Defect {
     /// Version 2: a holder that has counted a quorum of acks refuses to serve the full form.
     RefusedFullForm,
 
-    /// A faulty member can name the incarnation that its rejoin will start.
+    /// A rejoin also repairs a member that has sent acks for its next incarnation.
     PredictableIncarnation,
     /// A member stops counting as faulty before every correct replica has executed its repair.
     RepairEndsBeforeExecution,
@@ -44,4 +45,19 @@ pub enum Defect {
     VolatileLock,
     /// A restart returns to the view of the latest prepare vote.
     VolatileView,
+
+    /// Coded: f + 1 acks let a replica vote without its shard, as they do with a compact form.
+    WeakAvailability,
+    /// Coded: a leader proposes a forced cut that is not certified, without its own shard.
+    UncheckedForcedProposal,
+    /// Coded: a leader starts its view on the first quorum of reports, whatever they force.
+    FirstQuorumOfReports,
+    /// Coded: a leader that has its own shard of a forced cut waits for no further report.
+    OwnShardEndsWait,
+    /// Coded: a member stops counting as faulty before it has rebuilt its shards.
+    RepairEndsBeforeRebuild,
+    /// Coded: a member prunes once a quorum has acknowledged the block.
+    PruningAfterQuorum,
+    /// Coded: a member that finds an encoding inconsistent acknowledges it without the proof.
+    DiscardedProof,
 }

@@ -14,7 +14,7 @@ const MAX_REPAIR_COUNT: usize = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum RepairKind {
-    /// The member keeps its keys, and the attacker loses its access to them.
+    /// The member keeps its keys. Any statement of its old incarnation may still arrive.
     Rejoin,
     /// The attacker keeps the retired keys.
     KeyChange,

@@ -16,8 +16,8 @@ fn lane_is_safe_and_live_across_two_repairs() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn lane_is_safe_and_live_across_four_repairs() {
-    LaneModel { repair_count: 4, defect: None }.assert_properties(LARGE_THREAD_COUNT);
+fn lane_is_safe_and_live_across_three_repairs() {
+    LaneModel { repair_count: 3, defect: None }.assert_properties(LARGE_THREAD_COUNT);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! The ignored tests have larger bounds. `--nocapture` shows state counts and counterexamples.
 
+mod coded;
 mod lane;
 mod slot;
 
@@ -9,9 +10,35 @@ use std::fmt::Debug;
 use std::hash::Hash;
 use std::time::Instant;
 
-use stateright::{Checker, HasDiscoveries, Model};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const LARGE_THREAD_COUNT: usize = 6;
+
+/// A model with only the named property, so that the search ends at its first counterexample.
+struct SingleProperty<M>(M, &'static str);
+
+impl<M: Model> Model for SingleProperty<M> {
+    type State = M::State;
+    type Action = M::Action;
+
+    fn init_states(&self) -> Vec<M::State> {
+        self.0.init_states()
+    }
+
+    fn actions(&self, state: &M::State, actions: &mut Vec<M::Action>) {
+        self.0.actions(state, actions);
+    }
+
+    fn next_state(&self, state: &M::State, action: M::Action) -> Option<M::State> {
+        self.0.next_state(state, action)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![Property::always(self.1, |Self(model, name), state| {
+            (model.property(name).condition)(model, state)
+        })]
+    }
+}
 
 trait CheckedModel:
     Model<State: Clone + Debug + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
@@ -31,10 +58,9 @@ trait CheckedModel:
         checker.assert_properties();
     }
 
-    /// Searches on one thread, so that the counterexample of `invariant` is reproducible.
+    /// Searches on one thread, so that it finds a shortest counterexample of `invariant`.
     fn assert_violation(self, invariant: &'static str) {
-        let builder = self.checker().finish_when(HasDiscoveries::AnyOf([invariant].into()));
-        let checker = builder.spawn_bfs().join();
+        let checker = SingleProperty(self, invariant).checker().spawn_bfs().join();
         let actions = checker.assert_any_discovery(invariant).into_actions();
         let (step_count, state_count) = (actions.len(), checker.unique_state_count());
         println!("{self:?} violates \"{invariant}\": {step_count} steps, {state_count} states");

@@ -10,6 +10,7 @@ pub const FIXED_FAULTS: SlotModel = SlotModel {
     view_count: 3,
     repair_count: 0,
     has_fast_path: true,
+    is_coded: false,
     defect: None,
 };
 const MOVING_FAULTS: SlotModel = SlotModel { view_count: 2, repair_count: 2, ..FIXED_FAULTS };
@@ -34,13 +35,16 @@ fn two_views_agree_across_two_repairs() {
 }
 
 #[test]
+fn two_views_of_seven_replicas_agree() {
+    SlotModel { replica_count: 7, view_count: 2, ..FIXED_FAULTS }.assert_properties(1);
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn views_agree_within_larger_bounds() {
-    for model in [
-        SlotModel { view_count: 4, ..FIXED_FAULTS },
-        SlotModel { repair_count: 3, ..FIXED_FAULTS },
-        SlotModel { replica_count: 7, view_count: 2, ..FIXED_FAULTS },
-    ] {
+    for model in
+        [SlotModel { view_count: 4, ..FIXED_FAULTS }, SlotModel { repair_count: 3, ..FIXED_FAULTS }]
+    {
         model.assert_properties(LARGE_THREAD_COUNT);
     }
 }

@@ -4,6 +4,8 @@
 //! covers correct leaders, equivocating ones and `leaderless`. Every message that was ever sent can
 //! arrive at any time, so a step that needs a threshold of messages counts all of them at once.
 
+mod coded;
+
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -11,6 +13,7 @@ use itertools::{Itertools, iproduct};
 use stateright::{Model, Property};
 use wulan_types::{Generations, ReplicaId, Tally, Threshold, get_fault_bound};
 
+pub use self::coded::{AVAILABILITY, TAKEOVER};
 use crate::Defect;
 use crate::membership::{Membership, RepairKind, RepairStep};
 use crate::safe_value::{Ballot, Cut, Report, find_forced_cut};
@@ -26,6 +29,7 @@ pub struct SlotModel {
     pub view_count: u8,
     pub repair_count: usize,
     pub has_fast_path: bool,
+    pub is_coded: bool,
     pub defect: Option<Defect>,
 }
 
@@ -55,6 +59,10 @@ pub enum Action {
         member: ReplicaId,
         cut: Cut,
     },
+    /// Syncs and acks the own shard of the coded batch.
+    StoreShard {
+        replica: ReplicaId,
+    },
     Repair(RepairStep),
 }
 
@@ -83,6 +91,7 @@ struct Replica {
     sent_commits: BallotSet,
     sent_reports: [Option<Report>; MAX_VIEW_COUNT],
     buffered_claim: Option<Cut>,
+    has_shard: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -154,9 +163,14 @@ impl SlotModel {
                 .any(|ballot| state.has_slow_commit(ballot) || self.has_fast_commit(state, ballot))
     }
 
-    /// Lists every set of reports that can start `view`. A forged report has any vote, and any
-    /// lock for which a certificate can exist.
-    fn list_report_sets(&self, state: &State, view: u8) -> impl Iterator<Item = Vec<Report>> {
+    /// Lists every set of reports that can start `view`, and has `min_correct_count` correct ones.
+    /// A forged report has any vote, and any lock for which a certificate can exist.
+    fn list_report_sets(
+        &self,
+        state: &State,
+        view: u8,
+        min_correct_count: usize,
+    ) -> impl Iterator<Item = Vec<Report>> {
         let votes = list_ballots(view).filter(|_| self.has_fast_path);
         let locks = list_ballots(view).filter(|&lock| state.has_prepares(lock, Threshold::Lock));
         let forged_reports =
@@ -171,7 +185,8 @@ impl SlotModel {
             .replicas
             .iter()
             .filter_map(move |replica| replica.sent_reports[usize::from(view)]);
-        (reports.powerset().cartesian_product(0..=forger_count))
+        (reports.powerset().filter(move |reports| reports.len() >= min_correct_count))
+            .cartesian_product(0..=forger_count)
             .filter(move |(reports, forged_count)| reports.len() + forged_count >= quorum)
             .flat_map(move |(reports, forged_count)| {
                 (forged_reports.clone().into_iter().combinations_with_replacement(forged_count))
@@ -185,7 +200,7 @@ impl SlotModel {
             return Cut::ALL.into();
         }
         let fault_bound = get_fault_bound(self.replica_count);
-        let mut forced_cuts = (self.list_report_sets(state, view))
+        let mut forced_cuts = (self.list_report_sets(state, view, 0))
             .map(|reports| find_forced_cut(&reports, fault_bound, self.defect));
         match forced_cuts.next() {
             None => Vec::new(),
@@ -197,12 +212,13 @@ impl SlotModel {
     fn add_voter_actions(&self, state: &State, actions: &mut Vec<Action>) {
         let mut cuts_by_view = [const { None }; MAX_VIEW_COUNT];
         for replica in state.membership.list_correct().filter(|&id| state.is_voter(id)) {
-            let Replica { view, latest, .. } = state.replicas[usize::from(replica)];
+            let voter @ Replica { view, latest, .. } = state.replicas[usize::from(replica)];
             match latest.vote.filter(|vote| vote.view == view) {
                 None => {
                     let cuts = cuts_by_view[usize::from(view)]
                         .get_or_insert_with(|| self.list_proposable_cuts(state, view));
-                    let ballots = cuts.iter().map(|&cut| Ballot { view, cut });
+                    let ballots = (cuts.iter().map(|&cut| Ballot { view, cut }))
+                        .filter(|&ballot| self.permits_vote(state, &voter, ballot));
                     actions.extend(ballots.map(|ballot| Action::Prepare { replica, ballot }));
                 }
                 Some(ballot) if state.has_prepares(ballot, Threshold::Lock) => {
@@ -214,6 +230,7 @@ impl SlotModel {
                 actions.push(Action::EnterView { replica, view: view + 1 });
             }
             actions.push(Action::Restart { replica });
+            actions.extend(self.is_coded.then_some(Action::StoreShard { replica }));
         }
     }
 }
@@ -280,6 +297,7 @@ impl Model for SlotModel {
             Action::BufferClaim { member, cut } => {
                 state.replicas[usize::from(member)].buffered_claim.get_or_insert(cut);
             }
+            Action::StoreShard { replica } => state.replicas[usize::from(replica)].has_shard = true,
             Action::Repair(step) => {
                 state.membership = state.membership.apply_step(step, &mut state.replicas);
             }
@@ -309,6 +327,9 @@ impl Model for SlotModel {
                     && model.has_fast_commit(state, INITIAL)
                     && model.list_proposable_cuts(state, 1) == [INITIAL.cut]
             }));
+        }
+        if self.is_coded {
+            properties.extend(self.list_coded_properties());
         }
         if self.repair_count > 0 {
             properties.push(sometimes("a member commits after its rejoin", |_, state| {

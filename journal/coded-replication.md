@@ -1,0 +1,215 @@
+# Coded replication
+
+**Problem.** With 1,450-byte packets, `partial` refuses 49% of a 150,000/s burst while ten members are down. Each survivor's share
+grows as members fail, and an optimistic leader holds every lane. Under `coded`, the terminal signs the root of its remittance's
+shards, and each replica verifies that signature and syncs one shard. Its traffic then depends on neither faults nor its role.
+
+This entry is the design. The rules marked (M) are in the [model](../docs/model-checking.md); the others rest on the arguments here.
+Sizes and line counts are computed or estimated, not measured. Numbers are for n = 31, f = 10 and a quorum q = 21.
+
+## Parameters
+
+There are n shards, and member i stores shard i. Any k = c − ⌊c / 5⌋ of them decode, where c = f + 1. So k is 2, 3 and 9 at
+n = 4, 7 and 31, and the genesis needs no new field. The arguments need k ≤ q − f and k ≤ n − 2f, which a test checks for every n.
+
+k = 11 would save 17 bytes. But 9 leaves two spare shards at the receipt, and with k ≤ f one owner's crash in the middle of a send
+resolves if all others are up: either k replicas have shards, or a quorum has none and omits the lane.
+
+## Request version 3
+
+```text
+fields  = 3: u8 | cluster_id | id | operation | shard_count: u8 | length: u32
+request = fields | remittance | signature
+```
+
+`shard_count` must be n. The id has a nonce. The terminal sends the plain remittance, and signs the *request digest*:
+
+1. Pad the remittance with zeros to a multiple of k bytes, and split it into k contiguous shards.
+2. At each offset, take the polynomial over GF(256), modulus 0x11D, of degree below k, whose value at j is shard j's byte. Shard i has its value at i.
+3. `content = H("request-content", fields | H("remittance", remittance))`.
+4. Let L be the least power of two that is at least n. Node x is the first 16 bytes of `H("code", content[..16] | x: u8 | data)`.
+   For node L + i, `data` is shard i, or empty if i ≥ n. For the other nodes it is nodes 2x and 2x + 1.
+5. `digest = H("coded-request", content | node 1)`.
+
+The root is never sent. Whoever has the remittance recomputes it, so an inconsistent encoding has no valid full form. The SDKs sign version 3
+whenever a shard, its path and the remittance digest are shorter than the remittance: from 128 bytes at n = 31. Shorter ones stay version 2.
+An entry does not name its request's version, so `verify_remittance` takes n and accepts either digest.
+
+Vectors from a Python prototype: `cluster_id` is 32 × 0x11, the terminal 32 × 0x22, `created_at` 1,800,000,000,000,000, the nonce 1, the operation
+a transfer of 100 from 0-1 to 1-2, and byte i of the 854-byte remittance is i mod 251.
+
+| n | Node 1 | Request digest |
+|---|---|---|
+| 4 | `aa85c01ee851c978820fe3bb0e9ddc4f` | `66033c1d27e744fad993fd3d6558598f40d39e0ef8eca0a2dd58dcc9377d412c` |
+| 7 | `4830a8c2b700c1b43d82a859a59eeeb0` | `c2e7e6a1c88292367c8e6262cc67de0cc96d6c64e2f927582a72666fa0f3a07b` |
+| 31 | `ed23bd0c803887d03b10e90f935128fe` | `b218fc8706734bc04687f53d502a50d0c36e87a3ea610f5a99f9810bdab9ca10` |
+
+## Batches
+
+Today's extended header ends with an `Option` whose tag is 1. Tag 2 introduces a *packed* batch, which owners seal whenever they have requests:
+
+```text
+0: u64 | position | parent | timestamp | payload_digest | 2: u8 | mode | compact_digest | request_bytes: u32
+mode = 0 (full) | 1 (partial), holders: u128 | 2 (coded), shard_count: u8
+
+signed header | form | cluster_id, unless compact | controls | records
+form = 0 (compact) | 1 (full) | 2 (shard), index: u8
+```
+
+`payload_digest` is unchanged: it covers each request's digest and signature, so it authenticates every shard form. A full or shard form decodes
+only if it also matches `compact_digest` and `request_bytes`, which stays the unpacked length. All forms thus have the same requests and signatures.
+
+| Record | Encoding | Compact | Shard | Full |
+|---|---|---|---|---|
+| Flags | The request's version; whole, shard or proof; whether the terminal repeats | 1 | 1 | 1 |
+| Terminal | Its key, or the varint index of an earlier record with it | 32 | 32 | 32 |
+| Time, nonce | A zigzag varint of the wrapping difference from `timestamp`; u64 | 11 | 11 | 11 |
+| Operation | A transfer's numbers as varints; any other operation as today | 12 | 12 | 12 |
+| Request digest | | 32 | | |
+| Length, signature | A varint; 64 bytes | | 66 | 66 |
+| Remittance | | | | 854 |
+| Remittance digest | Omitted if the operation has it, as a referenced transfer does | | 32 | |
+| Shard, path | ⌈length / k⌉ bytes; log₂ L nodes | | 175 | |
+| Bytes (today) | | 88 (101) | 329 | 976 (1,028) |
+
+In a shard form, a request of version 1 or 2 has its full record. An owner under `coded` seals a `partial` batch instead if that sends fewer bytes.
+
+A *proof* record has k of (index, shard, path) instead of one. It decodes only if all paths give one root, and the remittance that those
+shards yield does not give the request digest. A coded batch is valid only if it would fit `MAX_BATCH_BYTES` with a proof for every version 3 request.
+Otherwise a member could be unable to store its form.
+
+## Lanes and votes
+
+A member's *share* of a coded batch is its own shard form, or the full form.
+
+1. **Ack and vote only with the own share** of the batch and of its pending ancestors, synced, and verified or weakly certified (M). A shard
+   form is verifiable alone, so this ack survives a restart. Execution takes any form.
+2. **f + 1 acks or votes prove validity, and only a quorum proves availability** (M). A tip is *available* at a replica if it is executed or
+   certified there, or if it is `Stored` and each uncertified coded batch of its chain is held in full.
+3. **A proposal is its leader's vote.** So the leader proposes a tip, forced or fresh, only if it is `Stored` or available (M). Today
+   `start_own_view` proposes forced cuts unchecked. At n = 4 the model then commits a cut of which one correct shard exists.
+4. **A replica that needs its share** asks the owner. After one timeout, and once k members have acked or voted for the batch, it asks k of them
+   for their shares, and later every peer. A peer with the full form answers with the asker's shard form, and charges the full length. From k forms the replica decodes its own.
+   No fetch is refused for good.
+
+So every lock, commit and certified tip leaves q − f ≥ k shares at correct members. Their acks make every correct replica recover its own.
+
+## The view change
+
+The safe-value rule is unchanged, and no timeout ever frees a forced slot. But f + 1 reported votes force a cut, and f of them may be false.
+One shard then exists, no quorum can vote, and f faulty members could repeat that in every view.
+
+5. **A `NewView` has at least a quorum of reports, not exactly a quorum.** `compute_plan` already uses the threshold |reports| − f.
+6. **The leader computes the plan from all reports that it has.** It starts the view if every forced cut is locked or available, or if all n have
+   reported, or `get_synchronization_delay` after the quorum's last report. Meanwhile it fetches its shares (M). Its own shard ends no wait (M).
+7. It then proposes the forced slots in order, each once rule 3 permits it, and fresh cuts after them.
+
+With the reports of all n − f correct members and of b faulty ones, the threshold is n − 2f + b. So n − 2f ≥ k correct members have voted for
+a cut that votes force, and it is decodable. A cut that committed on the fast path has every correct vote, and reaches the threshold of any set.
+The deadline matters only for liveness. It doubles with the back-off, and `get_takeover_timeout` grows by it and by two fetches.
+
+`pbft`, `cheapbft` and `prime` report only locks, and need not wait (M). `hotstuff2` has no forced cut: a leader extends a certified block, whose
+quorum of votes is a lock. The model checks that property of locks, but not HotStuff-2's chain.
+
+| Rejected | Reason |
+|---|---|
+| Search for a quorum of reports whose cuts are decodable | It is a search over subsets, jointly for all slots. Taking all reports is monotonic, and needs none. |
+| Force a cut only on f + k votes, or drop it after a timeout | A fast commit leaves only f + 1 votes in a quorum. The model forks without them. |
+| Wait without a deadline until the leader has decoded | A voter needs no share of a forked tip whose position it has executed. The leader learns that only after an earlier forced slot commits. |
+
+## Optimistic tips
+
+An owner can send its batch to fewer than k correct members, among them the leader, which then cannot serve what it has proposed.
+
+8. **`leaderless` keeps its rules.** A lane is ready once the own share is stored, and is omitted if a quorum names it as late. If it is kept, replicas recover
+   their shares. If they cannot, the round falls back as today. At least n − f − k + 1 > f correct members have then seen the lane late.
+9. **A leader proposes an unavailable coded tip only until the epoch's first view change**, and never that of a delayed lane. So the next view omits a
+   lane whose shards are late, by rules 5 and 6. Under `hotstuff2` the block gets no certificate, and the next leader extends its parent.
+10. **That view change is the lane's failure.** A tip is *withheld* if its proposal is older than the certification timeout, it is coded and not certified,
+    its lane is not delayed, and the replica holds a header that the owner signed for it. Any form has that header, and a fetch asks the leader too. A replica that
+    leaves the epoch's first failed view with a withheld tip in its lowest open slot reports that lane, and observes `Fallback` instead of `ViewChange`.
+11. **A lane that f + 1 reports name is delayed for 64 epochs**, twice as long each time, and that decision does not bar the first replaced leader.
+
+Without rules 10 and 11, faulty owners could have every correct leader barred in turn. With them, each costs one view change in each such period. A leader that
+invents a tip has no header to show. An owner that crashes in the middle of a send can also cost a view change, which `partial` does not.
+
+| Rejected | Reason |
+|---|---|
+| Omit within a led view | The leader and the holders of shards have voted already. With ten down, the others are never a quorum. |
+| Vote on prefixes | Votes would no longer match by digest, in the tallies, the certificates and the safe-value rule of all protocols. |
+| Send the leader every full form | It adds 650 bytes a request at one host: 28,000 packets a second at 60,000/s. |
+
+## Custody
+
+12. **Every member is a holder of its share**, with today's acks, spot checks and scrub. A coded batch has no substitutes. A member that has executed
+    without its share fetches it by rule 4, from the owner first.
+13. **A repaired member counts as faulty until it has rebuilt its shares** (M), up to the last block of the last epoch in which its old votes count. Today's
+    `rejoin_height` is the block before the rejoin, which is too low: it must follow `last_height` until `first_voting_epoch` starts.
+14. **A member announces before it prunes.** `CustodyAck::oldest_height` becomes the height below which its retention has *released* the blocks. It deletes a released
+    share once all n members have acknowledged the block, or once f + 1 have released it (M). Moving it to an archive needs neither.
+15. **A member that finds an encoding inconsistent stores the proof as its share** (M). Its shard cannot be derived.
+
+Until f + 1 members have released a block, at most f prune it, and f more may be faulty. That leaves n − 2f ≥ k shares. As today, the guarantee
+lasts for the shortest retention of a correct member, and a member that prunes because its disk is full counts as faulty. Today's limit ignores replaced members,
+and the model loses a request with such a limit.
+
+A correct terminal's receipt names its request digest. So k correct members hold shards under its own root, whatever its replica and the owner did.
+The payee's replica asks the owner for a request, then k members for its shard record. An audit checks every signature and the own shards. Proving the remittances takes k members' data.
+
+**Inconsistent encodings** need a faulty terminal and a faulty owner. The transfer settles, and each choice of k shards yields the proof, which a query returns
+instead of the remittance. In the prototype, 600 decodings of altered encodings all did, and 600 of correct ones none. Nobody can make a proof against a correct terminal
+without a second preimage of a 16-byte node, which the salt and the index keep at 2^128. A terminal can find a collision with 2^64 work, and make both a remittance and a proof exist.
+The proof is then still true, the remittance prevails, and the 32-byte remittance digest excludes a second one.
+
+## Implementation plan
+
+Paths are under `crates/`. Part A lands its first two rows first. B starts in `consensus`, and C with rules 13 and 14, which need nothing of A. The shared interface:
+
+```rust
+pub fn get_data_shard_count(replica_count: usize) -> usize;   // moves here from `model`
+pub enum Replication { Full, Partial, Coded }
+pub enum BatchForm { Compact, Full, Shard(u8) }               // loses `Ord`
+impl Batch {
+    pub fn is_coded(&self) -> bool;
+    pub fn get_assigned_form(&self, member: ReplicaId) -> BatchForm;   // `Shard(member)` if coded
+    pub fn get_holders(&self) -> ReplicaSet;                           // the owner alone if coded
+    pub fn contains_form(&self, form: BatchForm) -> bool;              // replaces every `<` on forms
+    pub fn create_forms(&self, forms: &[BatchForm]) -> Option<Vec<Batch>>;   // encodes once
+    pub fn select_shards(&self, request_indexes: &[u32]) -> Vec<ShardRecord>;
+    /// Takes k shard forms of one batch. Returns the full form, or `Shard(member)` with proofs.
+    pub fn recover_share(forms: &[Arc<Batch>], member: ReplicaId) -> Option<Batch>;
+}
+pub fn decode_request(records: &[ShardRecord]) -> Option<Result<Request, InconsistencyProof>>;
+```
+
+A replica stores only its shard form of a recovered full form. Recovery moves whole shard forms, 3 KB a request, because `Batch::decode` already verifies them.
+
+### A. Formats and terminals, about 750 lines
+
+| Files | Change |
+|---|---|
+| `types/src/coding.rs` (new), `request.rs` | The code, from `reed-solomon-erasure`, whose matrix is this polynomial's. The tree, `ShardRecord`, `InconsistencyProof`, `decode_request`. Version 3 in `parse_body`; `add_checks` compares `shard_count` with n. |
+| `types/src/{batch,batch_header,protocol}.rs`, `packed_request.rs` (new) | The packed header and records, and the interface above. `add_checks` accepts a shard form. Old batches keep their decoder. |
+| `types/src/{remittance,statement_proof}.rs`, `client/src/{client,verifier}.rs`, `cli/src/receipts.rs`, `../python` | Sign version 3, and verify either digest. A journal resends its stored bytes, since the same id in another version is a `conflict`. An appended answer carries the proof, which commands show as `invalid_remittance`. |
+| `../docs/wire-format.md`, `../tests/outside`, `../fuzz` | The vectors; the outside terminal's own encoder, and its check that a transfer has one outcome; shard forms in `batch_forms` |
+
+### B. Lanes and consensus, about 550 lines
+
+| Files | Change |
+|---|---|
+| `consensus/src/stable/{reports,view_change,mod}.rs`, `timeouts.rs` | Rules 5 to 7. `verify_new_view` accepts q to n reports, and `select_reports` returns all. `create_new_view` consumes them only when the view starts. `ActiveView` queues the forced cuts, and a leader that restarts with such a queue requests the next view. |
+| `consensus/src/interface.rs`, `hotstuff2/synchronization.rs`, `replica/src/host.rs` | `Host::is_cut_available` and `list_withheld_lanes`. `create_cut` learns whether a view of this epoch has failed (rules 9 and 10). |
+| `mempool/src/lane/pipeline.rs`, `lane.rs`, `mempool/cuts.rs` | Rules 1 and 2: `is_logged` needs `contains_form(assigned)` if coded, and `needs_full_form` becomes `get_needed_form`. Verify shard forms. `find_votable_ancestor` and `holds_most_lanes` skip coded batches. |
+| `mempool/src/{fetcher,message}.rs`, `mempool/batches.rs` | Rule 4. `FetchRange` names a form, and `DeliveryTag` the shard. A pending batch keeps up to k foreign forms, charged to its lane's window. Executed batches serve shares too. |
+| `mempool/src/{producer,sender,replication,lane_share,config}.rs`, `replica/src/job.rs` | Seal and send coded batches, without holders or hedges. Encoding and `recover_share` take about 14 µs a request, so they run as jobs, the first during the batch's sync. A burst falls back to `coded`. |
+| `lab/src/byzantine/forms.rs`, `simulation/{acks,sampling}.rs` | Owners that send k − 1 shards, foreign shards or inconsistent encodings; reports with false votes. An ack needs a synced share. |
+
+### C. Custody, storage and the learner, about 600 lines
+
+| Files | Change |
+|---|---|
+| `replica/src/custody/state.rs`, `chain.rs`, `storage/src/retention.rs`, `types/src/store.rs` | Rules 13 and 14, with `Store::get_released_height`. Coded blocks count as partial ones, without substitutes. |
+| `storage/src/{tracker,history,payload_files,snapshots,storage}.rs`, `lab/src/simulation/disk.rs` | Most uses of `is_full` ask whether a form is worth more than the stored one, or is the own share. A foreign shard form is logged as compact, so the order on disk is compact, shard, full. `packed_block.rs` refers only to compact forms. |
+| `replica/src/custody/{mod,jobs,sample,recent}.rs`, `transfer/{payloads,missing_payload,responses}.rs`, `types/src/custody.rs` | Rules 12 and 15. Append `Payload::Shards` and `Payload::Proof`. A fetched item collects k answers, which `CustodyTask::Store` decodes. Catch-up serves compact forms, so a returning member votes before it rebuilds. |
+| `replica/src/queries/receipts.rs`, `cli/src/audit/payloads.rs`, `lab/src/simulation/custody.rs` | Answer with a proof; count missing shares; check that correct disks decode every saved request |
+| `learner/src/{capacity,model,standings,tuning,conditions}.rs`, `monitor/`, `types/src/measurement.rs` | `coded` replaces `partial` above the full-load limit, unless a mode is pinned. It has the delays of `full`. Rule 11. |
