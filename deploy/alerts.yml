@@ -45,6 +45,10 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Archiving or pruning fails, so the disk will fill. The replica's log names the cause."}
+      - alert: WulanReferencesNearLimit
+        expr: wulan_member_reference_ratio > 0.8
+        labels: {severity: ticket}
+        annotations: {summary: "Bank {{ $labels.member }} or one of its keys is at {{ $value | humanizePercentage }} of its limit of payment references. At 100% its new references are rejected."}
       - alert: WulanHistoryDamaged
         expr: max_over_time(wulan_damaged_blocks[1h]) > 0
         labels: {severity: ticket}

@@ -67,6 +67,16 @@ pub enum ProposeCommand {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
+    /// Set how many of a bank's payment references one key may hold
+    ReferenceShare {
+        #[arg(long, value_name = "INDEX")]
+        bank: ReplicaId,
+        /// The share of the capacity that the other keys leave free; with 100 a key can fill the table
+        #[arg(long, value_parser = clap::value_parser!(u8).range(1..=100))]
+        percent: u8,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
     /// Replace the limits on the learner's choice; without options, remove them
     Protocols {
         /// Run only this protocol
@@ -209,6 +219,9 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
             let limits = ReferenceLimits { window_us: Micros::from(window_hours) * HOUR, capacity };
             limits.validate_ranges().map_err(anyhow::Error::msg)?;
             (ConsortiumAction::SetReferenceLimits { bank, limits }, Some(bank), proposal)
+        }
+        ProposeCommand::ReferenceShare { bank, percent, proposal } => {
+            (ConsortiumAction::SetReferenceShare { bank, percent }, Some(bank), proposal)
         }
         ProposeCommand::CloseDay { day, not_before, proposal } => {
             let not_before = not_before.unwrap_or(0);

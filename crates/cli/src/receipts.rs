@@ -278,6 +278,9 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
             limits.capacity,
             limits.window_us as f64 / 3.6e9
         ),
+        ConsortiumAction::SetReferenceShare { bank, percent } => {
+            format!("let one key of bank {bank} hold {percent}% of the free reference capacity")
+        }
         ConsortiumAction::CloseDay { day, not_before: 0 } => {
             format!("close business day {day} at once")
         }

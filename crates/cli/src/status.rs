@@ -73,6 +73,19 @@ fn describe_socket_buffers(status: &NodeStatus) -> String {
     }
 }
 
+fn describe_references(status: &NodeStatus) -> String {
+    let usage = status.replica.members[usize::from(status.replica.replica_id)].references;
+    format!(
+        "{} of {}, each for {:.1} h; the most of one key is {} of {}{}",
+        usage.held_count,
+        usage.capacity,
+        usage.window_us as f64 / 3.6e9,
+        usage.key_count,
+        usage.key_limit,
+        if usage.compute_ratio() >= 1.0 { ", FULL" } else { "" }
+    )
+}
+
 fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
     let replica = &status.replica;
     let get_name = |index: usize| status.member_names.get(index).cloned().unwrap_or_default();
@@ -137,6 +150,7 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
             format_milliseconds(status.sync_us),
             if status.is_disk_full { ", FULL" } else { "" }
         ),
+        format!("  references {}", describe_references(status)),
         format!("  buffers    {}", describe_socket_buffers(status)),
         format!("  dashboard  http://{address}/\n"),
         format_table(

@@ -23,7 +23,7 @@ pub struct TransferArguments {
     /// Text that travels with the payment
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     remittance: String,
-    /// A unique name of up to 35 characters, such as an invoice number. Repeating the command then
+    /// A unique name of up to 36 characters, such as an invoice number. Repeating the command then
     /// returns the first result instead of paying again
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use wulan_types::{
     Access, AccountId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height, Micros,
-    Outcome, Parameters, ProtocolRules, PublicKey, Reference, ReferenceLimits, ReferenceStatus,
+    Outcome, Parameters, ProtocolRules, PublicKey, Reference, ReferenceStatus, ReferenceUsage,
     ReferencedTransfer, Refusal, Rejection, ReplicaId, RequestId, RulesVersion,
 };
 
@@ -185,7 +185,7 @@ impl Ledger {
             fingerprint,
             nonce,
         });
-        let result = self.state.apply_operation(authority, &request.operation, position);
+        let result = self.state.apply_operation(key_row, authority, &request.operation, position);
         Ok(Some(result.unwrap_or_else(|rejection| {
             let repeat_outcome = self.state.find_repeat_outcome(authority.bank, &request.operation);
             repeat_outcome.unwrap_or(Outcome::Rejected(rejection))
@@ -258,9 +258,9 @@ impl Ledger {
         table.find_position(reference, self.state.totals.ledger_time)
     }
 
-    /// Returns the current limits of `bank`.
-    pub fn get_reference_limits(&self, bank: ReplicaId) -> Option<ReferenceLimits> {
-        self.state.references.get(usize::from(bank)).map(|table| table.limits)
+    /// Returns the limits and the occupancy of the reference table of the member `bank`.
+    pub fn get_reference_usage(&self, bank: ReplicaId) -> ReferenceUsage {
+        self.state.references[usize::from(bank)].get_usage(self.state.totals.ledger_time)
     }
 
     /// Compares `transfer` with the settled transfer that holds its reference.

@@ -44,6 +44,7 @@ fn is_allowed_while_suspended(operation: &Operation) -> bool {
 impl State {
     pub fn apply_operation(
         &mut self,
+        key_row: u32,
         authority: Authority,
         operation: &Operation,
         position: EntryPosition,
@@ -63,7 +64,7 @@ impl State {
                     access.can_debit_account(transfer.from),
                     Rejection::NotAuthorized,
                 )?;
-                self.apply_referenced_transfer(transfer, max_amount, position)
+                self.apply_referenced_transfer(key_row, transfer, max_amount, position)
             }
             &Operation::Balance { account } => {
                 require_condition(access.can_read_account(account), Rejection::NotAuthorized)?;
@@ -125,6 +126,7 @@ impl State {
     /// Only a settlement takes the reference, so a rejected payment can be corrected and repeated.
     fn apply_referenced_transfer(
         &mut self,
+        key_row: u32,
         transfer: &ReferencedTransfer,
         max_amount: u64,
         position: EntryPosition,
@@ -137,10 +139,14 @@ impl State {
             }
             ReferenceStatus::Conflict(_) => Err(Rejection::ReferenceConflict),
             ReferenceStatus::Unused => {
-                require_condition(!table.is_full(ledger_time), Rejection::ReferenceTableFull)?;
+                let key_count =
+                    self.key_usages.get_element(key_row as usize).count_references(ledger_time);
+                require_condition(
+                    table.has_capacity(key_count, ledger_time),
+                    Rejection::ReferenceTableFull,
+                )?;
                 self.apply_transfer(transfer.from, transfer.to, transfer.amount, max_amount)?;
-                self.references[usize::from(bank)].insert_payment(payment, position, ledger_time);
-                self.undo_log.push(Undo::Reference(bank));
+                self.insert_reference(bank, key_row, payment, position);
                 Ok(Outcome::Settled)
             }
         }
@@ -284,6 +290,13 @@ impl State {
                     Rejection::InvalidArgument,
                 )?;
                 self.totals.approved_rules_version = version;
+            }
+            ConsortiumAction::SetReferenceShare { bank, percent } => {
+                require_condition((1..=100).contains(&percent), Rejection::InvalidArgument)?;
+                let table =
+                    self.references.get_mut(usize::from(bank)).ok_or(Rejection::InvalidArgument)?;
+                let previous_percent = std::mem::replace(&mut table.share_percent, percent);
+                self.undo_log.push(Undo::ReferenceShare(bank, previous_percent));
             }
             ConsortiumAction::SetReferenceLimits { bank, limits } => {
                 require_condition(limits.validate_ranges().is_ok(), Rejection::InvalidArgument)?;

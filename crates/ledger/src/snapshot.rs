@@ -3,8 +3,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Chunk, Day, DecodeError, Digest, Genesis, Height, MAX_CHUNK_BYTES, Micros, Permissions,
-    PublicKey, ReferenceLimits, ReplicaId, RulesVersion, encode_into,
+    Chunk, DEFAULT_REFERENCE_SHARE_PERCENT, Day, DecodeError, Digest, Genesis, Height,
+    MAX_CHUNK_BYTES, Micros, Permissions, PublicKey, ReferenceLimits, ReplicaId, RulesVersion,
+    encode_into,
 };
 
 use crate::Ledger;
@@ -12,7 +13,7 @@ use crate::accounts::AccountKey;
 use crate::duplicates::{Execution, ExecutionLog};
 use crate::paged_array::PagedArray;
 use crate::references::log::REFERENCE_PAGE_TAG;
-use crate::references::{Page, ReferenceLog, ReferenceTable};
+use crate::references::{KeyUsage, Page, ReferenceLog, ReferenceTable};
 use crate::registry::Rows;
 use crate::state::{Authority, Totals};
 
@@ -40,6 +41,9 @@ enum Item {
     ClosedDay(Day, Height),
     EnrolmentTime(PublicKey, Micros),
     Member(ReplicaId, crate::MemberRecord),
+    ReferenceShare(ReplicaId, u8),
+    /// With the row of its key.
+    KeyUsage(u32, KeyUsage),
 }
 
 /// The ledger at one height. It shares unchanged pages with the live ledger.
@@ -55,6 +59,8 @@ pub struct LedgerSnapshot {
     balance_offsets: PagedArray<u64>,
     executions: ExecutionLog,
     references: Vec<(ReferenceLimits, ReferenceLog)>,
+    share_percents: Vec<u8>,
+    key_usages: PagedArray<KeyUsage>,
 }
 
 impl LedgerSnapshot {
@@ -78,7 +84,7 @@ impl LedgerSnapshot {
         })
     }
 
-    /// Omits zero offsets and expired ids, whose presence in memory depends on local history.
+    /// Omits zero offsets, expired ids and expired counters, whose presence in memory depends on local history.
     fn iterate_items(&self) -> impl Iterator<Item = Item> {
         let balances = self.balance_offsets.iterate_pages().filter_map(|(first_index, page)| {
             let offsets: Vec<_> =
@@ -96,6 +102,14 @@ impl LedgerSnapshot {
             Permissions::UNRESTRICTED => Item::Key(key, authority),
             permissions => Item::RestrictedKey(key, authority, permissions),
         });
+        let shares = (0..).zip(&self.share_percents).filter_map(|(bank, &percent)| {
+            (percent != DEFAULT_REFERENCE_SHARE_PERCENT)
+                .then_some(Item::ReferenceShare(bank, percent))
+        });
+        let key_usages = (self.key_usages.iterate_pages())
+            .flat_map(|(first_row, page)| (first_row as u32..).zip(page))
+            .filter(|(_, usage)| usage.count_references(self.totals.ledger_time) > 0)
+            .map(|(row, usage)| Item::KeyUsage(row, *usage));
         keys.chain(self.opened.iterate_rows().map(|(key, ())| Item::OpenedAccount(key)))
             .chain(self.frozen.iterate_rows().map(|(key, is_frozen)| Item::Frozen(key, is_frozen)))
             .chain(self.applied_proposals.iterate_rows().map(|row| Item::AppliedProposal(row.0)))
@@ -113,6 +127,8 @@ impl LedgerSnapshot {
             .chain(
                 (0..).zip(&self.references).map(|(bank, row)| Item::ReferenceLimits(bank, row.0)),
             )
+            .chain(shares)
+            .chain(key_usages)
             .chain([Item::ApprovedRulesVersion(self.totals.approved_rules_version)])
             .chain(self.totals.pinned_replication.map(Item::PinnedReplication))
             .chain([Item::End(self.totals.clone())])
@@ -134,6 +150,8 @@ impl Ledger {
             closed_days: state.closed_days.share_rows(),
             balance_offsets: state.accounts.balance_offsets.clone(),
             executions: self.duplicates.share_log(),
+            share_percents: state.references.iter().map(|table| table.share_percent).collect(),
+            key_usages: state.key_usages.clone(),
             references: state
                 .references
                 .iter()
@@ -162,11 +180,25 @@ impl Ledger {
                 if is_last {
                     ledger.state.references.iter_mut().for_each(ReferenceTable::rebuild_index);
                     ledger.state.derive_base_balances();
+                    ledger.record_key_usages();
                     return Ok(ledger);
                 }
             }
         }
         Err(DecodeError("the ledger snapshot lacks its last chunk".into()))
+    }
+
+    fn record_key_usages(&mut self) {
+        let state = &mut self.state;
+        for row in 0..state.keys.get_row_count() {
+            let (_, authority) = state.keys.get_row(row);
+            if let Some(table) = state.references.get_mut(usize::from(authority.bank)) {
+                table.record_key_usage(
+                    state.key_usages.get_element(row as usize),
+                    state.totals.ledger_time,
+                );
+            }
+        }
     }
 
     fn get_reference_table(&mut self, bank: ReplicaId) -> Result<&mut ReferenceTable, DecodeError> {
@@ -208,6 +240,18 @@ impl Ledger {
                 self.duplicates.insert_execution(Execution { nonce, ..execution });
             }
             Item::ReferenceLimits(bank, limits) => self.get_reference_table(bank)?.limits = limits,
+            Item::ReferenceShare(bank, percent) => {
+                self.get_reference_table(bank)?.share_percent = percent
+            }
+            Item::KeyUsage(row, usage) => {
+                let row_count = state.keys.get_row_count();
+                if row >= row_count {
+                    return Err(DecodeError(format!(
+                        "key row is {row}, expected less than {row_count}"
+                    )));
+                }
+                state.key_usages.set_element(row as usize, usage);
+            }
             Item::ApprovedRulesVersion(version) => state.totals.approved_rules_version = version,
             Item::PinnedReplication(mode) => state.totals.pinned_replication = Some(mode),
             Item::End(totals) => {

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Access, Day, Digest, Genesis, Height, Micros, Permissions, ProtocolRules, PublicKey,
-    ReferenceLimits, ReplicaId, RulesVersion,
+    Access, Day, Digest, EntryPosition, Genesis, Height, Micros, Permissions, ProtocolRules,
+    PublicKey, ReferenceLimits, ReplicaId, RulesVersion,
 };
 
 use crate::accounts::{Account, Accounts};
 use crate::members::MemberRecord;
-use crate::references::ReferenceTable;
+use crate::paged_array::PagedArray;
+use crate::references::{KeyUsage, PaymentDigests, ReferenceTable};
 use crate::registry::{Change, Registry};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -87,6 +88,8 @@ pub(crate) enum Undo {
     ClosedDay(Change<Height>),
     Reference(ReplicaId),
     ReferenceLimits(ReplicaId, ReferenceLimits),
+    ReferenceShare(ReplicaId, u8),
+    KeyUsage(u32, KeyUsage),
 }
 
 pub(crate) struct State {
@@ -102,6 +105,8 @@ pub(crate) struct State {
     pub applied_proposals: Registry<Digest, ()>,
     /// The last block of each closed business day.
     pub closed_days: Registry<Day, Height>,
+    /// By row of `keys`.
+    pub key_usages: PagedArray<KeyUsage>,
     /// One table for each bank.
     pub references: Vec<ReferenceTable>,
     /// The rules version of the block that is executing.
@@ -139,6 +144,7 @@ impl State {
             enrolment_times: Registry::default(),
             applied_proposals: Registry::default(),
             closed_days: Registry::default(),
+            key_usages: PagedArray::default(),
             references: (0..genesis.members.len() as ReplicaId)
                 .map(|bank| ReferenceTable::new(bank, genesis.get_reference_limits()))
                 .collect(),
@@ -173,6 +179,27 @@ impl State {
         self.accounts.set_balance(account, balance);
     }
 
+    /// Rules version 2 has no shares, so its references count towards no key.
+    pub fn insert_reference(
+        &mut self,
+        bank: ReplicaId,
+        key_row: u32,
+        payment: PaymentDigests,
+        position: EntryPosition,
+    ) {
+        let (table, ledger_time) =
+            (&mut self.references[usize::from(bank)], self.totals.ledger_time);
+        let expires_at = table.insert_payment(payment, position, ledger_time);
+        self.undo_log.push(Undo::Reference(bank));
+        if self.rules_version >= 3 {
+            let mut usage = self.key_usages.get_element(key_row as usize);
+            self.undo_log.push(Undo::KeyUsage(key_row, usage));
+            usage.add_reference(ledger_time, expires_at, table.limits.window_us);
+            table.record_key_usage(usage, ledger_time);
+            self.key_usages.set_element(key_row as usize, usage);
+        }
+    }
+
     pub fn revert_changes(&mut self, undo_log: Vec<Undo>) {
         for undo in undo_log.into_iter().rev() {
             match undo {
@@ -184,6 +211,10 @@ impl State {
                 Undo::Proposal(change) => self.applied_proposals.revert_change(change),
                 Undo::ClosedDay(change) => self.closed_days.revert_change(change),
                 Undo::Reference(bank) => self.references[usize::from(bank)].revert_insertion(),
+                Undo::KeyUsage(row, usage) => self.key_usages.set_element(row as usize, usage),
+                Undo::ReferenceShare(bank, percent) => {
+                    self.references[usize::from(bank)].share_percent = percent;
+                }
                 Undo::ReferenceLimits(bank, limits) => {
                     self.references[usize::from(bank)].limits = limits;
                 }

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Epoch, Height, LinkMeasurement, Micros, ProtocolKind, ReplicaId, ReplicaSet, RulesVersion,
-    TipMode, View,
+    Epoch, Height, LinkMeasurement, Micros, ProtocolKind, ReferenceUsage, ReplicaId, ReplicaSet,
+    RulesVersion, TipMode, View,
 };
 
 use crate::PendingJump;
@@ -51,6 +51,7 @@ pub struct MemberStatus {
     pub offence_count: u32,
     /// The latest rules version that it has advertised in its lane.
     pub supported_rules_version: RulesVersion,
+    pub references: ReferenceUsage,
 }
 
 /// A replica's state.

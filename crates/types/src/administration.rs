@@ -144,6 +144,11 @@ pub enum ConsortiumAction {
         bank: ReplicaId,
         is_suspended: bool,
     },
+    /// Lets one key hold `percent`, from 1 to 100, of the capacity that the bank's other keys leave free.
+    SetReferenceShare {
+        bank: ReplicaId,
+        percent: u8,
+    },
 }
 
 /// The consortium's limits on the learner's choice.

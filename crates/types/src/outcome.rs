@@ -79,7 +79,9 @@ pub enum Rejection {
     ProofRequired,
     #[error("the bank has settled a different payment under this reference")]
     ReferenceConflict,
-    #[error("the bank's reference table is full until its oldest reference expires")]
+    #[error(
+        "the bank's reference table, or this key's share of it, is full until references expire"
+    )]
     ReferenceTableFull,
     #[error("the amount exceeds the key's limit for one transfer")]
     AmountLimitExceeded,

@@ -10,12 +10,16 @@ use unicode_normalization::UnicodeNormalization;
 
 use crate::{AccountId, DecodeError, Digest, EntryPosition, Micros, SECOND, hash_bytes};
 
-/// The most Unicode scalar values in a reference, as in ISO 20022's `Max35Text`.
-pub const MAX_REFERENCE_CHARACTERS: usize = 35;
+/// The most Unicode scalar values in a reference, which is the length of a UETR.
+pub const MAX_REFERENCE_CHARACTERS: usize = 36;
+/// The most UTF-8 bytes in a reference. Any `Max35Text` of ISO 20022 fits.
+pub const MAX_REFERENCE_BYTES: usize = 140;
 /// The longest reference window.
 pub const MAX_REFERENCE_WINDOW: Micros = 400 * DAY;
 /// The largest reference capacity of one bank.
 pub const MAX_REFERENCE_CAPACITY: u32 = 250_000_000;
+/// The share that one key may hold of the capacity that the other keys of its bank leave free.
+pub const DEFAULT_REFERENCE_SHARE_PERCENT: u8 = 50;
 
 const DAY: Micros = 86_400 * SECOND;
 /// By default the banks share this capacity evenly, so the memory bound is the same in any cluster.
@@ -57,6 +61,12 @@ impl TryFrom<String> for Reference {
         if !(1..=MAX_REFERENCE_CHARACTERS).contains(&character_count) {
             return Err(DecodeError(format!(
                 "the reference has {character_count} characters, expected 1 to {MAX_REFERENCE_CHARACTERS}"
+            )));
+        }
+        if text.len() > MAX_REFERENCE_BYTES {
+            return Err(DecodeError(format!(
+                "the reference has {} bytes, the limit is {MAX_REFERENCE_BYTES}",
+                text.len()
             )));
         }
         if text.contains(char::is_control) {
@@ -187,5 +197,27 @@ impl ReferenceLimits {
             ));
         }
         Ok(())
+    }
+}
+
+/// The occupancy of one bank's reference table.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReferenceUsage {
+    pub window_us: Micros,
+    pub capacity: u32,
+    pub held_count: u32,
+    /// The highest count of one key.
+    pub key_count: u32,
+    /// The count at which that key's new references are rejected.
+    pub key_limit: u32,
+}
+
+impl ReferenceUsage {
+    /// Returns the higher of the bank's and the key's utilisation. Rejections begin at 1.
+    pub fn compute_ratio(&self) -> f64 {
+        let divide = |count: u32, limit: u32| {
+            if count >= limit { 1.0 } else { f64::from(count) / f64::from(limit) }
+        };
+        divide(self.held_count, self.capacity).max(divide(self.key_count, self.key_limit))
     }
 }

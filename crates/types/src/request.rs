@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::implement_borsh_as_bytes;
 use crate::{
-    BankAction, ConsortiumRequest, DecodeError, Digest, MAX_REFERENCE_CHARACTERS, Micros,
-    NONCE_BYTES, PublicKey, Reference, ReferencedTransfer, ReplicaId, RequestId, Signable,
-    Signature, SignatureCheck, Signer, encode, encode_into, hash_bytes, hash_each, hash_remittance,
+    BankAction, ConsortiumRequest, DecodeError, Digest, MAX_REFERENCE_BYTES, Micros, NONCE_BYTES,
+    PublicKey, Reference, ReferencedTransfer, ReplicaId, RequestId, Signable, Signature,
+    SignatureCheck, Signer, encode, encode_into, hash_bytes, hash_each, hash_remittance,
     hash_value,
 };
 
@@ -22,10 +22,8 @@ pub const MAX_REQUEST_BYTES: usize = 128 * 1024;
 /// The encoded size of a transfer without a nonce, a reference and remittance bytes.
 pub const TRANSFER_OVERHEAD_BYTES: usize = 162;
 /// The remittance that fits any transfer. A reference adds a length, its text and a digest.
-pub const MAX_REMITTANCE_BYTES: usize = MAX_REQUEST_BYTES
-    - TRANSFER_OVERHEAD_BYTES
-    - NONCE_BYTES
-    - (4 + 4 * MAX_REFERENCE_CHARACTERS + 32);
+pub const MAX_REMITTANCE_BYTES: usize =
+    MAX_REQUEST_BYTES - TRANSFER_OVERHEAD_BYTES - NONCE_BYTES - (4 + MAX_REFERENCE_BYTES + 32);
 
 pub(crate) const SIGNATURE_BYTES: usize = 64;
 const CLUSTER_ID_RANGE: std::ops::Range<usize> = 1..33;

@@ -79,6 +79,7 @@ impl Entry {
                 | ConsortiumAction::ReplaceKeys(_)
                 | ConsortiumAction::SetSuspended { .. }
                 | ConsortiumAction::ActivateRules { .. }
+                | ConsortiumAction::SetReferenceShare { .. }
                 | ConsortiumAction::SetReferenceLimits { .. } => return None,
             },
         };

@@ -101,19 +101,31 @@ fn a_payment_is_found_by_its_reference_after_a_restart_and_in_the_archive() {
 }
 
 #[test]
-fn a_quorum_changes_the_capacity_of_a_bank() {
+fn a_quorum_changes_the_capacity_of_a_bank_and_the_share_of_a_key() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     let _testnet = Testnet::start_cluster(path);
-    let limits = "--bank 0 --capacity 1 --window-hours 24";
-    run_wulan(path, &format!("admin propose reference-limits {limits} --output p.json"), 0);
-    for bank in 0..3 {
-        let options = format!("--key bank-{bank}/admin.key --output {bank}.json");
-        run_wulan(path, &format!("admin approve p.json {options}"), 0);
-    }
-    run_wulan(path, "admin submit p.json 0.json 1.json 2.json --key bank-0/admin.key", 0);
+    let decide_proposal = |name: &str, options: &str| {
+        run_wulan(path, &format!("admin propose {name} --bank 0 {options} --output {name}"), 0);
+        for bank in 0..3 {
+            let options = format!("--key bank-{bank}/admin.key --output {name}.{bank}");
+            run_wulan(path, &format!("admin approve {name} {options}"), 0);
+        }
+        let files = format!("{name} {name}.0 {name}.1 {name}.2");
+        run_wulan(path, &format!("admin submit {files} --key bank-0/admin.key"), 0);
+    };
     let payer = Payer::new(path, "terminal.key");
-    let outcomes = ["A", "B"]
-        .map(|reference| payer.submit_transfer(&create_transfer(reference, 1)).proof.entry.outcome);
-    assert_eq!(outcomes, [Outcome::Settled, Outcome::Rejected(Rejection::ReferenceTableFull)]);
+    let pay_reference =
+        |reference| payer.submit_transfer(&create_transfer(reference, 1)).proof.entry.outcome;
+    let expected = [Outcome::Settled, Outcome::Rejected(Rejection::ReferenceTableFull)];
+    decide_proposal("reference-limits", "--capacity 2 --window-hours 24");
+    assert_eq!(["A", "B"].map(pay_reference), expected);
+    wait_until("the status shows the key at its limit", || {
+        let status = run_wulan(path, "status --home bank-0", 0);
+        let usage = &status["members"][0]["references"];
+        ["held_count", "capacity", "key_count", "key_limit"].map(|name| usage[name].clone())
+            == [1, 2, 1, 1]
+    });
+    decide_proposal("reference-share", "--percent 100");
+    assert_eq!(["B", "C"].map(pay_reference), expected);
 }

@@ -100,13 +100,19 @@ impl<'a> LedgerModel<'a> {
                     }
                     operation => {
                         let signer = (bank, self.authority.get_permissions(&terminal));
-                        self.execute_referenced_operation(signer, ledger_time, position, operation)
+                        self.execute_referenced_operation(
+                            terminal,
+                            signer,
+                            ledger_time,
+                            position,
+                            operation,
+                        )
                     }
                 };
                 let is_rejected = |outcome: &Outcome| matches!(outcome, Outcome::Rejected(_));
                 if expected_outcomes.iter().flatten().any(is_rejected)
                     && let Some(repeat) =
-                        self.find_repeat_outcome(bank, ledger_time, &entry.operation)
+                        self.find_repeat_outcome(terminal, bank, ledger_time, &entry.operation)
                 {
                     expected_outcomes = [Some(repeat); OUTCOME_COUNT];
                 }
@@ -125,6 +131,7 @@ impl<'a> LedgerModel<'a> {
     /// Returns the outcome that must replace a rejection, if `operation` has taken effect before.
     fn find_repeat_outcome(
         &mut self,
+        key: PublicKey,
         bank: ReplicaId,
         ledger_time: Micros,
         operation: &Operation,
@@ -132,7 +139,7 @@ impl<'a> LedgerModel<'a> {
         let is_applied = match operation {
             Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => {
                 let outcome =
-                    self.references[usize::from(bank)].find_outcome(ledger_time, transfer);
+                    self.references[usize::from(bank)].find_outcome(ledger_time, key, transfer);
                 return outcome.filter(|outcome| matches!(outcome, Outcome::AlreadySettled { .. }));
             }
             Operation::Bank(action) => match **action {
@@ -212,6 +219,9 @@ impl<'a> LedgerModel<'a> {
                 ConsortiumAction::SetReferenceLimits { bank, limits } => {
                     self.references.get_mut(usize::from(bank))?.limits = limits;
                 }
+                ConsortiumAction::SetReferenceShare { bank, percent } => {
+                    self.references.get_mut(usize::from(bank))?.share_percent = percent;
+                }
                 ConsortiumAction::SetDebitCap { bank, cap } => {
                     *self.debit_caps.get_mut(usize::from(bank))? = cap;
                 }
@@ -232,6 +242,7 @@ impl<'a> LedgerModel<'a> {
     /// Applies the rule of references, if `operation` has one, around [`Self::execute_operation`].
     fn execute_referenced_operation(
         &mut self,
+        key: PublicKey,
         signer @ (bank, _): (ReplicaId, Permissions),
         ledger_time: Micros,
         position: EntryPosition,
@@ -246,13 +257,13 @@ impl<'a> LedgerModel<'a> {
             _ => return self.execute_operation(signer, operation),
         };
         if let Some(outcome) =
-            self.references[usize::from(bank)].find_outcome(ledger_time, transfer)
+            self.references[usize::from(bank)].find_outcome(ledger_time, key, transfer)
         {
             return [Some(outcome); OUTCOME_COUNT];
         }
         let outcomes = self.execute_operation(signer, operation);
         if outcomes[0] == Some(Outcome::Settled) {
-            self.references[usize::from(bank)].add_settlement(ledger_time, transfer, position);
+            self.references[usize::from(bank)].add_settlement(ledger_time, key, transfer, position);
         }
         outcomes
     }

@@ -35,6 +35,16 @@ pub(crate) struct Record {
     pub expires_at: Micros,
 }
 
+/// Like `slice::partition_point`, for the indexes below `length`. A result of 0 takes one probe.
+pub(super) fn find_partition_point(length: usize, predicate: impl Fn(usize) -> bool) -> usize {
+    let (mut start, mut end, mut probe) = (0, length, 0);
+    while start < end {
+        (start, end) = if predicate(probe) { (probe + 1, end) } else { (start, probe) };
+        probe = start.midpoint(end);
+    }
+    start
+}
+
 /// The encoding of consecutive records, which is also a snapshot chunk.
 pub(crate) struct Page {
     bytes: Bytes,
@@ -105,6 +115,12 @@ impl ReferenceLog {
             Some(page) => page.get_record(index_in_page),
             None => self.open_page.get_element(index_in_page),
         }
+    }
+
+    pub fn count_expired_records(&self, ledger_time: Micros) -> usize {
+        find_partition_point(self.count_records(), |index| {
+            self.get_record(index).expires_at < ledger_time
+        })
     }
 
     /// Returns the key of each record, without decoding the rest.

@@ -1,13 +1,15 @@
 //! One bank's reference table: a log of settled references, and a local hash index of it.
 
+mod key_usage;
 pub(crate) mod log;
 mod synthetic;
 
 use wulan_types::{
-    DecodeError, EntryPosition, Micros, Reference, ReferenceLimits, ReferenceStatus,
-    ReferencedTransfer, ReplicaId, hash_value,
+    DEFAULT_REFERENCE_SHARE_PERCENT, DecodeError, EntryPosition, Micros, Reference,
+    ReferenceLimits, ReferenceStatus, ReferenceUsage, ReferencedTransfer, ReplicaId, hash_value,
 };
 
+pub(crate) use self::key_usage::KeyUsage;
 pub use self::log::REFERENCE_PAGE_LENGTH;
 pub(crate) use self::log::{Page, ReferenceLog};
 use self::log::{Record, ReferenceKey};
@@ -35,6 +37,9 @@ fn compute_key(reference: &Reference) -> ReferenceKey {
 
 pub(crate) struct ReferenceTable {
     pub limits: ReferenceLimits,
+    pub share_percent: u8,
+    /// The highest counter of one key. It is local, and only reported: no rollback reverts it.
+    highest_key_usage: KeyUsage,
     log: ReferenceLog,
     /// The row number of the log's first record. Row numbers are local, and wrap.
     first_row: u32,
@@ -48,6 +53,8 @@ impl ReferenceTable {
     pub fn new(bank: ReplicaId, limits: ReferenceLimits) -> Self {
         Self {
             limits,
+            share_percent: DEFAULT_REFERENCE_SHARE_PERCENT,
+            highest_key_usage: KeyUsage::default(),
             log: ReferenceLog::new(bank),
             first_row: 0,
             pruned_count: 0,
@@ -85,21 +92,46 @@ impl ReferenceTable {
         }
     }
 
-    /// Returns whether `capacity` references are held. They are the latest, as they expire in order.
-    pub fn is_full(&self, ledger_time: Micros) -> bool {
-        let record_count = self.log.count_records();
-        record_count.checked_sub(self.limits.capacity as usize).is_some_and(|index| {
-            index == record_count || self.log.get_record(index).expires_at >= ledger_time
-        })
+    /// The held references are the latest, as they expire in order.
+    fn count_held_references(&self, ledger_time: Micros) -> u32 {
+        (self.log.count_records() - self.log.count_expired_records(ledger_time)) as u32
     }
 
-    /// Adds a payment whose status is `Unused`.
+    /// Returns the most references that a key may hold, if it has `key_count` of `held_count`.
+    fn compute_key_limit(&self, key_count: u32, held_count: u32) -> u32 {
+        let free_count = self.limits.capacity.saturating_sub(held_count);
+        let available_count = u64::from(key_count.saturating_add(free_count));
+        (available_count * u64::from(self.share_percent)).div_ceil(100) as u32
+    }
+
+    /// Returns whether a key that holds `key_count` references may add one. In a full table none may.
+    pub fn has_capacity(&self, key_count: u32, ledger_time: Micros) -> bool {
+        key_count < self.compute_key_limit(key_count, self.count_held_references(ledger_time))
+    }
+
+    pub fn record_key_usage(&mut self, usage: KeyUsage, ledger_time: Micros) {
+        if usage.count_references(ledger_time)
+            >= self.highest_key_usage.count_references(ledger_time)
+        {
+            self.highest_key_usage = usage;
+        }
+    }
+
+    pub fn get_usage(&self, ledger_time: Micros) -> ReferenceUsage {
+        let ReferenceLimits { window_us, capacity } = self.limits;
+        let held_count = self.count_held_references(ledger_time);
+        let key_count = self.highest_key_usage.count_references(ledger_time);
+        let key_limit = self.compute_key_limit(key_count, held_count);
+        ReferenceUsage { window_us, capacity, held_count, key_count, key_limit }
+    }
+
+    /// Adds a payment whose status is `Unused`, and returns its expiry.
     pub fn insert_payment(
         &mut self,
         PaymentDigests { key, content }: PaymentDigests,
         position: EntryPosition,
         ledger_time: Micros,
-    ) {
+    ) -> Micros {
         let record_count = self.log.count_records();
         // After the window is shortened, new references wait for the older ones to expire.
         let previous_expiry =
@@ -107,6 +139,7 @@ impl ReferenceTable {
         let expires_at = ledger_time.saturating_add(self.limits.window_us).max(previous_expiry);
         self.index.insert_row(self.hasher.hash_one(key), self.get_row(record_count));
         self.log.push_record(Record { key, content, position, expires_at });
+        expires_at
     }
 
     /// Reverts the latest insertion that is not yet reverted.

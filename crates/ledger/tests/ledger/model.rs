@@ -28,6 +28,9 @@ pub struct Model {
     pub executions: BTreeMap<RequestId, (Digest, Height)>,
     time: Micros,
     reference_limits: Vec<ReferenceLimits>,
+    share_percents: Vec<u8>,
+    /// For each settlement, its key and the last time at which it counts towards the key's share.
+    key_expiries: Vec<(PublicKey, Micros)>,
     /// Each settled transfer with its position and its expiry.
     payments: Vec<(ReferencedTransfer, EntryPosition, Micros)>,
     next_position: EntryPosition,
@@ -46,6 +49,7 @@ impl Model {
         for (bank, member) in (0..).zip(&genesis.members) {
             model.net_positions.push(0);
             model.reference_limits.push(genesis.get_reference_limits());
+            model.share_percents.push(50);
             model.admins.insert(member.admin_key, bank);
             model
                 .owners
@@ -190,7 +194,7 @@ impl Model {
                 self.apply_transfer(bank, from, to, amount)
             }
             Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => {
-                self.apply_referenced_transfer(bank, transfer)
+                self.apply_referenced_transfer(bank, request.id.terminal, transfer)
             }
             Operation::Balance { account }
                 if account.bank == bank && numbers.contains(&account.number) =>
@@ -254,6 +258,7 @@ impl Model {
     fn apply_referenced_transfer(
         &mut self,
         bank: ReplicaId,
+        key: PublicKey,
         transfer: &ReferencedTransfer,
     ) -> Result<Outcome, Rejection> {
         let status = self.get_reference_status(transfer);
@@ -262,13 +267,26 @@ impl Model {
         }
         let (limits, payments) =
             (self.reference_limits[usize::from(bank)], self.list_retained_payments(bank));
+        let key_rows = self.key_expiries.iter().filter(|row| row.0 == key && row.1 >= self.time);
+        let key_count = key_rows.clone().count();
+        let bucket_ends: BTreeSet<_> = key_rows.map(|row| row.1).collect();
+        let available_count = key_count + (limits.capacity as usize).saturating_sub(payments.len());
+        let share_percent = usize::from(self.share_percents[usize::from(bank)]);
         find_rejection(&[
             (status != ReferenceStatus::Unused, ReferenceConflict),
             (payments.len() >= limits.capacity as usize, ReferenceTableFull),
+            (100 * key_count >= share_percent * available_count, ReferenceTableFull),
         ])?;
         let expires_at =
             payments.iter().map(|row| row.2).fold(self.time + limits.window_us, Micros::max);
         self.apply_transfer(bank, transfer.from, transfer.to, transfer.amount)?;
+        let last_end = bucket_ends.last().copied().unwrap_or(0);
+        let end = if last_end >= expires_at { last_end } else { expires_at + limits.window_us / 3 };
+        if bucket_ends.len() == 4 {
+            let last_rows = self.key_expiries.iter_mut().filter(|row| **row == (key, last_end));
+            last_rows.for_each(|row| row.1 = end);
+        }
+        self.key_expiries.push((key, end));
         self.payments.push((transfer.clone(), self.next_position, expires_at));
         Ok(Outcome::Settled)
     }
@@ -375,6 +393,10 @@ impl Model {
             ConsortiumAction::SetReferenceLimits { bank, limits } => {
                 find_rejection(&[(limits.window_us < SECOND, InvalidArgument)])?;
                 *self.reference_limits.get_mut(usize::from(bank)).ok_or(InvalidArgument)? = limits;
+            }
+            ConsortiumAction::SetReferenceShare { bank, percent } => {
+                find_rejection(&[(percent == 0 || percent > 100, InvalidArgument)])?;
+                *self.share_percents.get_mut(usize::from(bank)).ok_or(InvalidArgument)? = percent;
             }
             ConsortiumAction::PinReplication(mode) => self.pinned_replication = mode,
             ConsortiumAction::ActivateRules { version } => {

@@ -110,12 +110,14 @@ impl Generator<'_> {
             window_us: self.sample_item(&[0, 5, 60]) * SECOND,
             capacity: self.sample_item(&[0, 2, 10]),
         };
+        let percent = self.sample_item(&[0, 1, 80, 100, 100, 101]);
         let not_before = self.sample_item(&[0, START_TIME + 40 * SECOND]);
         let day = self.random.random_range(0..4);
         let action = self.sample_item(&[
             ConsortiumAction::CloseDay { day, not_before },
             ConsortiumAction::CloseDay { day: day + 1, not_before },
             ConsortiumAction::SetReferenceLimits { bank: account.bank, limits },
+            ConsortiumAction::SetReferenceShare { bank: account.bank, percent },
             ConsortiumAction::Issue { account, amount },
             ConsortiumAction::Withdraw { account, amount },
             ConsortiumAction::SetDebitCap { bank: account.bank, cap },

@@ -13,6 +13,14 @@ const WINDOW: Micros = 100 * SECOND;
 const CONFLICT: Outcome = Outcome::Rejected(Rejection::ReferenceConflict);
 const TABLE_FULL: Outcome = Outcome::Rejected(Rejection::ReferenceTableFull);
 
+/// One key may fill the table of bank 0.
+fn create_fixture_without_shares(capacity: u32) -> Fixture {
+    let mut fixture = Fixture::with_reference_limits(WINDOW, capacity);
+    let action = ConsortiumAction::SetReferenceShare { bank: 0, percent: 100 };
+    assert_eq!(fixture.run_consortium_action(action), Outcome::Applied);
+    fixture
+}
+
 fn run_payment(fixture: &mut Fixture, bank: ReplicaId, reference: &str, amount: u64) -> Outcome {
     let operation = add_reference(create_transfer((bank, 0), (3, 1), amount), reference, &[]);
     fixture.run_operation(("terminal", bank, 0), operation)
@@ -85,15 +93,52 @@ fn a_reference_is_retained_for_seven_days_by_default() {
 }
 
 #[test]
-fn a_full_table_rejects_only_new_references_of_its_bank() {
+fn a_key_holds_at_most_half_of_the_capacity_that_other_keys_leave_free() {
+    let mut fixture = Fixture::with_reference_limits(WINDOW, 40);
+    let fill_share = |fixture: &mut Fixture, key| {
+        let outcomes = (0..41).map(|_| {
+            let transfer = create_transfer((0, 0), (1, 0), 1);
+            fixture.run_operation(key, add_reference(transfer, &fixture.time.to_string(), &[]))
+        });
+        outcomes.take_while(|outcome| *outcome != TABLE_FULL).count()
+    };
+    let keys = [("terminal", 0, 0), ("terminal", 0, 1), ("admin", 0, 0)];
+    assert_eq!(fill_share(&mut fixture, keys[0]), 20);
+    fixture.ledger =
+        restore_ledger(&fixture.cluster.genesis, encode_ledger(&fixture.ledger)).unwrap();
+    let expected = ReferenceUsage {
+        window_us: WINDOW,
+        capacity: 40,
+        held_count: 20,
+        key_count: 20,
+        key_limit: 20,
+    };
+    assert_eq!(fixture.ledger.get_reference_usage(0), expected);
+    assert_eq!(keys.map(|key| fill_share(&mut fixture, key)), [0, 10, 5]);
+    fixture.time += WINDOW + WINDOW / 3;
+    assert_eq!(keys.map(|key| fill_share(&mut fixture, key)), [20, 10, 5]);
+}
+
+#[test]
+fn rules_version_2_has_no_shares() {
     let mut fixture = Fixture::with_reference_limits(WINDOW, 2);
+    fixture.ledger.set_rules_version(2);
+    assert_eq!(
+        commit_payments(&mut fixture, 0..3),
+        [Outcome::Settled, Outcome::Settled, TABLE_FULL]
+    );
+}
+
+#[test]
+fn a_full_table_rejects_only_new_references_of_its_bank() {
+    let mut fixture = create_fixture_without_shares(2);
     assert_eq!(run_payment(&mut fixture, 0, "A", 1), Outcome::Settled);
     fixture.time += WINDOW / 2;
     assert_eq!(run_payment(&mut fixture, 0, "B", 1), Outcome::Settled);
     assert_eq!(run_payment(&mut fixture, 0, "C", 1), TABLE_FULL);
     assert_eq!(
         run_payment(&mut fixture, 0, "A", 1),
-        Outcome::AlreadySettled { height: 1, index: 0 }
+        Outcome::AlreadySettled { height: 2, index: 0 }
     );
     assert_eq!(run_payment(&mut fixture, 1, "C", 1), Outcome::Settled);
     assert_eq!(fixture.run_transfer((0, 0), (1, 0), 1), Outcome::Settled);
@@ -104,7 +149,7 @@ fn a_full_table_rejects_only_new_references_of_its_bank() {
 
 #[test]
 fn lower_limits_forget_no_reference_early() {
-    let mut fixture = Fixture::with_reference_limits(WINDOW, 2);
+    let mut fixture = create_fixture_without_shares(2);
     assert_eq!(commit_payments(&mut fixture, 0..2), [Outcome::Settled; 2]);
     let limits = ReferenceLimits { window_us: SECOND, capacity: 1 };
     let action = ConsortiumAction::SetReferenceLimits { bank: 0, limits };
@@ -135,7 +180,7 @@ fn a_rollback_across_a_page_boundary_leaves_no_trace() {
 
 #[test]
 fn snapshots_share_full_pages_and_do_not_depend_on_restores_or_pruning() {
-    let mut fixtures = [(); 2].map(|()| Fixture::with_reference_limits(WINDOW, 4 * PAGE_LENGTH));
+    let mut fixtures = [(); 2].map(|()| create_fixture_without_shares(4 * PAGE_LENGTH));
     let step_length = PAGE_LENGTH * 2 / 3;
     let mut previous_chunks = Vec::new();
     for step in 0..8 {
@@ -160,7 +205,7 @@ fn snapshots_share_full_pages_and_do_not_depend_on_restores_or_pruning() {
 
 #[test]
 fn a_reference_that_is_reused_before_its_old_record_is_pruned_is_retained() {
-    let mut fixture = Fixture::with_reference_limits(WINDOW, PAGE_LENGTH);
+    let mut fixture = create_fixture_without_shares(PAGE_LENGTH);
     commit_payments(&mut fixture, 0..PAGE_LENGTH);
     fixture.time += WINDOW + 1;
     assert_eq!(commit_payments(&mut fixture, PAGE_LENGTH - 1..PAGE_LENGTH), [Outcome::Settled]);

@@ -368,7 +368,7 @@ components:
             from: {$ref: "#/components/schemas/Account"}
             to: {$ref: "#/components/schemas/Account"}
             amount: {$ref: "#/components/schemas/Amount"}
-            reference: {type: string, minLength: 1, maxLength: 35}
+            reference: {type: string, minLength: 1, maxLength: 36}
             remittance_digest: {$ref: "#/components/schemas/Digest"}
         balance: {type: object, required: [account], properties: {account: {$ref: "#/components/schemas/Account"}}}
         bank: {type: object, description: "A `BankAction` of the wire format, keyed by its name."}

@@ -202,7 +202,7 @@ fn list_reference_statuses(
         return Err(Refusal::Malformed);
     }
     let height = inputs.certified_height;
-    let window_us = inputs.ledger.get_reference_limits(bank).ok_or(Refusal::Malformed)?.window_us;
+    let window_us = inputs.ledger.get_reference_usage(bank).window_us;
     let statuses =
         transfers.iter().map(|transfer| match inputs.ledger.get_reference_status(transfer) {
             ReferenceStatus::Settled(position) | ReferenceStatus::Conflict(position)

@@ -86,6 +86,7 @@ impl Replica {
                 is_suspended: self.executor.ledger.is_suspended(id),
                 offence_count: member.offence_count,
                 supported_rules_version: member.get_supported_rules_version(),
+                references: self.executor.ledger.get_reference_usage(id),
             }
         });
         ReplicaStatus {
