@@ -103,19 +103,24 @@ impl Certifier {
 
     /// Accepts the verified certificate of an executed block.
     ///
-    /// # Panics
-    ///
-    /// If the cluster certified another header. That takes more than f faults or a bug in
-    /// execution, and the replica's state can then no longer be trusted.
-    pub fn add_certificate(&mut self, certificate: BlockCertificate) {
-        self.unsigned.remove(&certificate.header.height);
-        if let Some(block) = self.get_block_mut(certificate.header.height) {
-            assert_eq!(
-                block.executed.block.header, certificate.header,
-                "the executed header differs from the certified header"
-            );
-            block.certificate = Some(certificate);
+    /// Stops the replica if the cluster certified another header. That takes more than f faults or
+    /// a bug in execution, and the replica's state can then no longer be trusted.
+    pub fn add_certificate(&mut self, context: &mut Context, certificate: BlockCertificate) {
+        let height = certificate.header.height;
+        match self.get_block_mut(height) {
+            Some(block) if block.executed.block.header != certificate.header => {
+                // Execution retires keys before the change has a certificate to prove blocks with.
+                if !context.get_committee().is_retired_epoch(certificate.header.epoch) {
+                    context.stop_replica(format!(
+                        "the executed header of block {height} differs from the certified header"
+                    ));
+                }
+                return;
+            }
+            Some(block) => block.certificate = Some(certificate),
+            None => {}
         }
+        self.unsigned.remove(&height);
     }
 
     pub fn get_uncertified_block(&self, height: Height) -> Option<&Block> {
@@ -127,10 +132,11 @@ impl Certifier {
         self.blocks.get_mut(height.checked_sub(self.certified_height + 1)? as usize)
     }
 
-    /// Signs the blocks that have become durable, and retransmits during a stall.
-    pub fn sign_headers(&mut self, context: &mut Context) {
+    /// Signs the blocks up to `max_height` that have become durable, and retransmits during a stall.
+    pub fn sign_headers(&mut self, context: &mut Context, max_height: Height) {
         while let Some(oldest) =
             self.unsigned.first_entry().filter(|oldest| context.is_synced(oldest.get().0))
+            && *oldest.key() <= max_height
         {
             let (height, (_, digest)) = oldest.remove_entry();
             let signature = HeightSignature {

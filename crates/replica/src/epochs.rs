@@ -233,6 +233,12 @@ impl Epochs {
         context.is_synced(*record_count).then(|| cut.clone())
     }
 
+    /// Returns the cut of `header` at least if this replica has voted for it.
+    pub fn find_voted_cut(&self, header: &BlockHeader) -> Option<Arc<Cut>> {
+        let protocol = self.instances.get(&header.epoch)?.protocol.as_ref()?;
+        protocol.find_cut(header.slot, &header.cut_digest)
+    }
+
     pub fn get_speculative_cut(&self, epoch: Epoch, slot: Slot) -> Option<Arc<Cut>> {
         self.instances.get(&epoch)?.slots.get_speculation(slot).cloned()
     }

@@ -1,85 +1,94 @@
 //! Reaches a certified key change without a consensus quorum of the outgoing keys.
 //!
 //! The certificate retires those keys, possibly before most replicas have committed its block or
-//! that block's ancestors, and catch-up serves only certified blocks. But a correct signer has
-//! them all, and the hash chain from the certified header proves their cuts. A replica that
-//! executes them signs their headers, which yields the missing certificates.
+//! that block's ancestors, and catch-up serves only certified blocks. One of its signers is correct:
+//!
+//! - If that member keeps its keys, it serves the cuts, and the [`HeaderChain`] proves them.
+//! - If the change replaces its keys, nobody can reach it, and its disk may be gone. But it has
+//!   signed only after a correct member that keeps its keys had certified the parent. The block's
+//!   own cut remains with those who voted for it, and the certified header has its digest.
+//!
+//! A replica that executes these cuts signs their headers, which yields the missing certificates.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{
-    BlockHeader, Cut, Digest, Height, IntervalLimit, Recipients, ReplicaId, Signable,
-};
+use wulan_types::{BlockHeader, Cut, Height, IntervalLimit, Recipients, ReplicaId, ReplicaSet};
 
 use crate::PeerMessage;
 use crate::certifier::{Certifier, MAX_UNCERTIFIED_BLOCKS};
 use crate::context::Context;
+use crate::epochs::Epochs;
 use crate::replica::PEER_DEMAND_INTERVAL;
+use crate::transfer::HeaderChain;
 
 /// The most blocks in one `HandoverBlocks` message.
 const PAGE_BLOCK_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct HandoverFetch {
-    /// Each proven block's parent digest and cut. The heights are consecutive up to the next change.
-    blocks: BTreeMap<Height, (Digest, Arc<Cut>)>,
+    /// The fetched cuts. The heights are consecutive up to the next change.
+    cuts: BTreeMap<Height, Arc<Cut>>,
     request_limit: IntervalLimit,
+    /// The height of the block that replaces this replica's keys, and the members that keep theirs.
+    pub retirement: Option<(Height, ReplicaSet)>,
 }
 
 impl HandoverFetch {
-    pub fn get_cut(&self, height: Height) -> Option<Arc<Cut>> {
-        self.blocks.get(&height).map(|(_, cut)| cut.clone())
+    /// Returns the cut of block `height`, if a certified change proves it.
+    pub fn find_cut(&self, context: &Context, epochs: &Epochs, height: Height) -> Option<Arc<Cut>> {
+        self.cuts.get(&height).cloned().or_else(|| {
+            let header = context.key_history.find_change_header(height);
+            epochs.find_voted_cut(header.filter(|header| header.height == height)?)
+        })
     }
 
-    /// Drops the executed blocks. Returns the height and the header digest of the highest block up
-    /// to the next change that is neither executed nor proven, and that a signer may lack a
-    /// certificate for.
-    fn find_missing_block(
-        &mut self,
-        context: &Context,
-        executed_height: Height,
-    ) -> Option<(Height, Digest)> {
-        self.blocks.retain(|&height, _| height > executed_height);
-        let changes = context.key_history.get_changes().iter().rev();
-        let last_header = (changes.map(|change| &change.certificate.header))
-            .take_while(|header| header.height > executed_height)
-            .last()?;
-        let (height, digest) = match self.blocks.first_key_value() {
-            Some((height, (parent, _))) => (height - 1, *parent),
-            None => (
-                last_header.height,
-                last_header.compute_digest(&context.get_committee().cluster_id),
-            ),
-        };
-        (height > executed_height
-            && last_header.height.saturating_sub(height) < MAX_UNCERTIFIED_BLOCKS)
-            .then_some((height, digest))
+    /// Returns the highest block whose header this replica may sign.
+    pub fn get_signing_limit(&self, context: &Context) -> Height {
+        let Some((height, remaining_members)) = self.retirement else { return Height::MAX };
+        let holders =
+            context.peers.select_peers(|peer| peer.progress.certified_height >= height - 1);
+        // Rules version 2 could replace all keys at once.
+        let required_count =
+            context.get_committee().get_weak_quorum().min(remaining_members.get_count());
+        let is_parent_safe = holders.intersect(remaining_members).get_count() >= required_count;
+        if is_parent_safe { Height::MAX } else { height - 1 }
+    }
+
+    /// Drops the executed cuts. Returns the highest block up to the next change that is neither
+    /// executed nor fetched, and that a signer may lack a certificate for.
+    fn find_missing_cut(&mut self, context: &Context, executed_height: Height) -> Option<Height> {
+        self.cuts.retain(|&height, _| height > executed_height);
+        let change_height = context.key_history.find_change_header(executed_height + 1)?.height;
+        let height = self.cuts.first_key_value().map_or(change_height, |(height, _)| height - 1);
+        (height > executed_height && change_height.saturating_sub(height) < MAX_UNCERTIFIED_BLOCKS)
+            .then_some(height)
     }
 
     pub fn send_request(&mut self, context: &mut Context, executed_height: Height) {
-        if let Some((height, _)) = self.find_missing_block(context, executed_height)
+        if let Some(height) = self.find_missing_cut(context, executed_height)
             && self.request_limit.try_pass(context.now, PEER_DEMAND_INTERVAL)
         {
             context.send_message(Recipients::AllPeers, PeerMessage::HandoverRequest { height });
         }
     }
 
-    /// Keeps the prefix of `blocks` that continues the hash chain downwards.
+    /// Keeps the prefix of `blocks` that continues `header_chain` downwards.
     pub fn add_blocks(
         &mut self,
         context: &Context,
+        header_chain: &mut HeaderChain,
         executed_height: Height,
         blocks: Vec<(BlockHeader, Cut)>,
     ) {
         for (header, cut) in blocks {
-            let digest = header.compute_digest(&context.get_committee().cluster_id);
-            if self.find_missing_block(context, executed_height) != Some((header.height, digest))
+            if self.find_missing_cut(context, executed_height) != Some(header.height)
                 || header.cut_digest != cut.compute_digest()
+                || !header_chain.verify_header(context, &header)
             {
                 return;
             }
-            self.blocks.insert(header.height, (header.parent, Arc::new(cut)));
+            self.cuts.insert(header.height, Arc::new(cut));
         }
     }
 }

@@ -124,6 +124,7 @@ pub struct HandshakeAnswer {
     pub nonce: Digest,
     pub batch: Option<Signed<BatchHeader>>,
     pub vote: Option<Signed<Vote>>,
+    pub key_change_count: u32,
     pub has_version_1_history: bool,
 }
 
@@ -176,6 +177,11 @@ pub enum TransferRequest {
     SnapshotLease {
         height: Height,
     },
+    /// The headers of certified blocks, from `last_height` down to `first_height`.
+    Headers {
+        first_height: Height,
+        last_height: Height,
+    },
 }
 
 /// Names a payload of the block at `height`.
@@ -197,6 +203,7 @@ pub enum TransferResponse {
     Chunk(Vec<u8>),
     Unavailable,
     SnapshotLease,
+    Headers(Vec<BlockHeader>),
 }
 
 /// A certified block without its entries and payloads, which may exceed any message size.

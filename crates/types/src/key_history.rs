@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, BlockCertificate, Committee, Digest, Genesis, Identity, KeyRole, PublicKey, ReplicaId,
-    SignatureScheme, hash_value,
+    Block, BlockCertificate, BlockHeader, Committee, Digest, Genesis, Height, Identity, KeyRole,
+    PublicKey, ReplicaId, ReplicaSet, SignatureScheme, hash_value,
 };
 
 /// A list of changes in one message ends once it has this size.
@@ -41,6 +41,14 @@ pub struct KeyChange {
 }
 
 impl KeyChange {
+    /// Returns the members whose replicas get new keys.
+    pub fn get_replaced_replicas(&self) -> ReplicaSet {
+        let get_bank = |&MemberChange::Update { bank, lane_position, .. }: &MemberChange| {
+            (lane_position > 0).then_some(bank)
+        };
+        self.members.iter().filter_map(get_bank).collect()
+    }
+
     /// Returns the `decision_digest` of the block that has this change.
     pub fn compute_decision_digest(&self, record_digest: &Digest) -> Digest {
         hash_value("key-change", &(self, record_digest))
@@ -114,6 +122,13 @@ impl KeyHistory {
 
     pub fn get_change_count(&self) -> u32 {
         self.changes.len() as u32
+    }
+
+    /// Returns the header of the first change at or above `height`.
+    pub fn find_change_header(&self, height: Height) -> Option<&BlockHeader> {
+        let index =
+            self.changes.partition_point(|change| change.certificate.header.height < height);
+        Some(&self.changes.get(index)?.certificate.header)
     }
 
     /// Returns the member whose current key of `role` is `key`.

@@ -158,7 +158,8 @@ fn perform_action(
             world.machines[index].history.push((world.queue.now, block));
         }
         Action::Stop(reason) => {
-            require!(!world.plan.next_rules.is_empty(), "stops: {reason}");
+            let lacks_rules = !world.plan.next_rules.is_empty() && reason.contains("rules version");
+            require!(lacks_rules, "stops: {reason}");
             world.counts.stops.push((world.machines[index].id, reason));
             world.kill_process(index, false);
         }

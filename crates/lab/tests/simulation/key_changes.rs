@@ -100,18 +100,19 @@ fn member_that_alone_executed_its_retirement_still_votes_in_that_epoch_after_a_r
     }
 }
 
-/// Member 1 rotates its keys. From `start_ms` on only members 1 and 3 commit, and only `certifier`
-/// gets header signatures. Member 3 serves no block, and then crashes for good.
+/// Member 1 rotates its keys. From `start_ms` on only `committer` and member 3 commit, and only
+/// `certifier` gets header signatures. Member 3 serves no block, and then crashes for good.
 fn run_minority_handover(
     start_ms: Micros,
-    certifier: ReplicaId,
+    (committer, certifier): (ReplicaId, ReplicaId),
     mut script: impl FnMut(&mut Transit),
 ) {
     let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), SECOND);
     let interval = start_ms * MILLISECOND..600 * MILLISECOND;
+    let excluded = Vec::from_iter((0..3).filter(|&id| id != committer));
     let others = Vec::from_iter((0..4).filter(|&id| id != certifier));
     for (targets, traffic) in
-        [(&[0, 2][..], Traffic::Votes(VoteKind::Commit)), (&others, Traffic::HeaderSignatures)]
+        [(&excluded, Traffic::Votes(VoteKind::Commit)), (&others, Traffic::HeaderSignatures)]
     {
         add_disruption(
             &mut plan,
@@ -134,7 +135,7 @@ fn certified_change_proves_its_uncertified_ancestors_and_no_forged_ones() {
     let mut longest_page = 0;
     for start_ms in (280..350).step_by(10) {
         for (genuine_count, forges_header) in [(0, false), (0, true), (1, false), (1, true)] {
-            run_minority_handover(start_ms, 3, |transit| {
+            run_minority_handover(start_ms, (2, 3), |transit| {
                 let PeerMessage::HandoverBlocks(blocks) = &mut transit.message else { return };
                 longest_page = blocks.len().max(longest_page);
                 if transit.time < SECOND {
@@ -154,7 +155,7 @@ fn certified_change_proves_its_uncertified_ancestors_and_no_forged_ones() {
 #[test]
 fn retired_replica_runs_until_it_can_pass_on_the_only_certificate() {
     for start_ms in (280..350).step_by(10) {
-        run_minority_handover(start_ms, 1, |transit| {
+        run_minority_handover(start_ms, (1, 1), |transit| {
             let has_certificate = matches!(
                 transit.message,
                 PeerMessage::KeyChanges(_) | PeerMessage::TransferResponse { .. }
@@ -167,7 +168,7 @@ fn retired_replica_runs_until_it_can_pass_on_the_only_certificate() {
 #[test]
 fn rotation_outlasts_the_loss_of_the_only_certificate() {
     for start_ms in (280..350).step_by(10) {
-        run_minority_handover(start_ms, 3, |transit| {
+        run_minority_handover(start_ms, (1, 3), |transit| {
             transit.drop_if(
                 transit.from == 3 && matches!(transit.message, PeerMessage::KeyChanges(_)),
             );

@@ -156,11 +156,15 @@ impl Replica {
                     nonce,
                     batch: self.mempool.get_latest_header(from),
                     vote: self.epochs.get_latest_vote(from),
+                    key_change_count: context.key_history.get_change_count(),
                     has_version_1_history: self.upgrade.is_some()
                         || self.executor.state.configuration.version_1_tip.is_some(),
                 };
                 context.send_to_peer(from, PeerMessage::HandshakeAnswer(Box::new(answer)));
             }
+            // The changes follow, and catch-up must not begin before them.
+            PeerMessage::HandshakeAnswer(answer)
+                if answer.key_change_count > context.key_history.get_change_count() => {}
             PeerMessage::HandshakeAnswer(answer) => {
                 let state = &self.executor.state;
                 if self.membership.handle_answer(context, &self.epochs, state, from, &answer) {
@@ -196,6 +200,9 @@ impl Replica {
                 self.handle_forward(author, sequence_number, requests)
             }
             PeerMessage::Mempool(message) => self.mempool.handle_message(now, author, message),
+            // Retired keys can sign any vote and any certificate of their epochs.
+            PeerMessage::Consensus { epoch, .. }
+                if context.key_history.get_committee().is_retired_epoch(epoch) => {}
             PeerMessage::Consensus { epoch, message } => {
                 self.epochs.handle_message(context, &mut self.mempool, author, epoch, message)
             }
@@ -206,7 +213,9 @@ impl Replica {
                 serve_handover_blocks(context, &self.certifier, from, height)
             }
             PeerMessage::HandoverBlocks(blocks) => {
-                self.handover_fetch.add_blocks(context, self.executor.state.height, blocks)
+                let (chain, height) =
+                    (&mut self.downloader.header_chain, self.executor.state.height);
+                self.handover_fetch.add_blocks(context, chain, height, blocks)
             }
             PeerMessage::ClockReading(reading) => self.idle.add_reading(context, from, reading),
             PeerMessage::Resume => {

@@ -70,7 +70,8 @@ impl Replica {
         let height = state.height + 1;
         let committed_cut =
             self.epochs.get_committed_cut(&self.context, state.configuration.epoch, state.slot + 1);
-        if let Some(cut) = committed_cut.or_else(|| self.handover_fetch.get_cut(height))
+        let proven_cut = self.handover_fetch.find_cut(&self.context, &self.epochs, height);
+        if let Some(cut) = proven_cut.or(committed_cut)
             && let Some(executed) = self.execute_cut(cut)
         {
             return Some(executed);
@@ -186,10 +187,11 @@ impl Replica {
     /// has their certificates already.
     pub(super) fn certify_blocks(&mut self, is_replay: bool) {
         while let Some(downloaded) = self.downloader.take_block_up_to(self.executor.state.height) {
-            self.certifier.add_certificate(downloaded.metadata.certificate);
+            self.certifier.add_certificate(&mut self.context, downloaded.metadata.certificate);
         }
         if !is_replay {
-            self.certifier.sign_headers(&mut self.context);
+            let max_height = self.handover_fetch.get_signing_limit(&self.context);
+            self.certifier.sign_headers(&mut self.context, max_height);
         }
         while let Some((block, mut refusals)) = self.certifier.take_certified_block(&self.context) {
             let block = Arc::new(block);
@@ -240,6 +242,13 @@ impl Replica {
     /// Fetches the blocks, or the snapshot, that consensus has not delivered in time.
     pub(super) fn catch_up(&mut self) {
         let context = &mut self.context;
+        let (header_chain, first_height) =
+            (&mut self.downloader.header_chain, self.certifier.certified_height + 1);
+        // No peer serves the header of a block that nobody has certified yet.
+        while let Some(height) = header_chain.find_missing_header(context, first_height)
+            && let Some(block) = self.certifier.get_uncertified_block(height)
+            && header_chain.verify_header(context, &block.header)
+        {}
         self.handover_fetch.send_request(context, self.executor.state.height);
         self.snapshot_fetch.advance_fetch(
             context,
@@ -268,9 +277,10 @@ impl Replica {
             > EXCLUSION_MARGIN + context.environment.get_quorum_round_trip()
             && is_certified
             && !has_next_cut;
-        let needs_latest = self.is_behind || is_excluded || !self.epochs.is_voting();
-        let heights = self.certifier.certified_height + 1..=Height::MAX;
-        self.downloader.send_requests(context, heights, |peer| {
+        let is_epoch_retired = context.key_history.find_change_header(first_height).is_some();
+        let needs_latest =
+            self.is_behind || is_excluded || is_epoch_retired || !self.epochs.is_voting();
+        self.downloader.send_requests(context, first_height..=Height::MAX, |peer| {
             if needs_latest { peer.progress.certified_height } else { peer.overdue_height }
         });
         if !self.is_behind {

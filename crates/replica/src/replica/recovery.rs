@@ -79,7 +79,7 @@ impl Recovery {
             }
             Record::Version1Tip(boundary) => replica.restore_boundary(boundary),
             Record::Certificate(certificate) => {
-                replica.certifier.add_certificate(certificate);
+                replica.certifier.add_certificate(&mut replica.context, certificate);
                 replica.certify_blocks(true);
             }
             Record::Consensus { epoch, payload } => replica.epochs.restore_record(epoch, payload),

@@ -11,7 +11,7 @@ use wulan_types::{
 
 use super::block::{BatchState, DownloadedBlock};
 use super::requests::Requests;
-use super::{MAX_BACKGROUND_BYTES, MAX_ITEM_COUNT};
+use super::{HeaderChain, MAX_BACKGROUND_BYTES, MAX_ITEM_COUNT};
 use crate::context::Context;
 use crate::peers::Peer;
 use crate::{BlockMetadata, TransferRequest, TransferResponse};
@@ -33,6 +33,8 @@ const SHORT_METADATA_COUNT: usize = 8;
 
 #[derive(Clone)]
 enum Tag {
+    /// The headers from this height downwards.
+    Headers(Height),
     Metadata {
         first_height: Height,
         count: usize,
@@ -53,6 +55,7 @@ pub(crate) enum Purpose {
 
 pub(crate) struct Downloader {
     purpose: Purpose,
+    pub header_chain: HeaderChain,
     blocks: BTreeMap<Height, DownloadedBlock>,
     buffered_bytes: usize,
     /// The moving average size of the received batches.
@@ -68,10 +71,16 @@ fn verify_metadata(committee: &Committee, metadata: &BlockMetadata) -> bool {
         && metadata.certificate.verify_signatures(committee)
 }
 
+fn is_hedge_due(context: &Context, pending: &[(ReplicaId, Micros)]) -> bool {
+    let delay = 2 * context.environment.get_quorum_round_trip() + HEDGING_MARGIN;
+    pending.iter().all(|&(_, sent_at)| context.now >= sent_at + delay)
+}
+
 impl Downloader {
     pub fn new(purpose: Purpose) -> Self {
         Self {
             purpose,
+            header_chain: HeaderChain::default(),
             blocks: BTreeMap::new(),
             buffered_bytes: 0,
             mean_batch_bytes: 0,
@@ -121,7 +130,15 @@ impl Downloader {
         for tag in self.requests.take_expired(context.now) {
             self.reset_batches(&tag);
         }
-        let first_height = heights.clone().find(|height| !self.blocks.contains_key(height));
+        let mut first_height = heights.clone().find(|height| !self.blocks.contains_key(height));
+        if let Some(change_height) = self.find_change_height(context, *heights.start()) {
+            let missing_height = self.header_chain.find_missing_header(context, *heights.start());
+            // The chain proves the blocks of one committee at a time.
+            first_height.take_if(|height| missing_height.is_some() || *height > change_height);
+            if let Some(last_height) = missing_height {
+                self.request_headers(context, *heights.start(), last_height);
+            }
+        }
         while let Some(first_height) =
             first_height.filter(|height| height - heights.start() < MAX_BLOCK_COUNT as u64)
             && let peers = context.peers.select_peers(|peer| get_height(peer) >= first_height)
@@ -148,6 +165,32 @@ impl Downloader {
         {}
     }
 
+    /// Returns the height of the change whose header chain has to prove block `height`. The history
+    /// is filled downwards, so there the stored child proves a block.
+    fn find_change_height(&self, context: &Context, height: Height) -> Option<Height> {
+        let header = context.key_history.find_change_header(height)?;
+        (self.purpose != Purpose::History).then_some(header.height)
+    }
+
+    fn request_headers(
+        &mut self,
+        context: &mut Context,
+        first_height: Height,
+        last_height: Height,
+    ) {
+        let pending = (self.requests)
+            .list_pending(|tag| matches!(tag, Tag::Headers(height) if *height == last_height));
+        let peers = (context.peers)
+            .select_peers(|peer| peer.progress.certified_height >= last_height)
+            .subtract(pending.iter().map(|&(peer, _)| peer).collect());
+        if is_hedge_due(context, &pending)
+            && let Some(peer) = self.requests.choose_peer(context, peers)
+        {
+            let request = TransferRequest::Headers { first_height, last_height };
+            self.requests.send_request(context, peer, request, Tag::Headers(last_height));
+        }
+    }
+
     /// Returns the peer to ask for metadata and the block count, unless the pending requests suffice.
     fn choose_metadata_source(
         &self,
@@ -164,10 +207,7 @@ impl Downloader {
         });
         // Metadata with results is large, and only fills the history.
         let max_long_count = if self.needs_results() { 1 } else { MAX_METADATA_REQUEST_COUNT };
-        let is_long_due = long.len() < max_long_count
-            && long
-                .iter()
-                .all(|&(_, sent_at)| context.now >= sent_at + 2 * round_trip + HEDGING_MARGIN);
+        let is_long_due = long.len() < max_long_count && is_hedge_due(context, &long);
         let waiting_since = pending.first().map_or(context.now, |&(_, sent_at)| sent_at);
         let max_pending_count =
             match (context.now - waiting_since) / (round_trip + SHORT_HEDGING_MARGIN) {
@@ -239,10 +279,20 @@ impl Downloader {
         let Some(tag) = self.requests.take_request(context.now, id) else { return 0 };
         let bytes_before = self.buffered_bytes;
         let is_useful = match (&tag, response) {
+            (&Tag::Headers(last_height), TransferResponse::Headers(headers)) => {
+                let valid =
+                    (0..=last_height).rev().zip(&headers).take_while(|&(height, header)| {
+                        header.height == height && self.header_chain.verify_header(context, header)
+                    });
+                valid.count() > 0
+            }
             (&Tag::Metadata { first_height, count }, TransferResponse::Metadata(metadata_list)) => {
                 let valid = (first_height..).zip(metadata_list).take(count).take_while(
                     |(height, metadata)| {
-                        metadata.certificate.header.height == *height
+                        let header = &metadata.certificate.header;
+                        header.height == *height
+                            && (self.find_change_height(context, *height).is_none()
+                                || self.header_chain.verify_header(context, header))
                             && metadata.results.is_some() == self.needs_results()
                             && verify_metadata(context.get_committee(), metadata)
                     },

@@ -5,6 +5,7 @@ mod chunks;
 mod download;
 #[cfg(test)]
 mod download_tests;
+mod header_chain;
 mod history;
 mod missing_payload;
 mod payloads;
@@ -16,6 +17,7 @@ mod snapshot;
 pub(crate) use block::DownloadedBlock;
 pub(crate) use block::{FillResult, find_missing_heights, rebuild_block, store_blocks};
 pub(crate) use download::{Downloader, Purpose};
+pub(crate) use header_chain::HeaderChain;
 pub(crate) use history::HistoryFill;
 pub(crate) use missing_payload::{FetchedPayload, MissingPayload};
 pub(crate) use payloads::{FetchPolicy, FinishedFetch, PayloadFetcher};
@@ -25,6 +27,7 @@ pub(crate) use snapshot::SnapshotFetch;
 
 /// The most blocks, and batches, in one request.
 const MAX_ITEM_COUNT: usize = 64;
+const MAX_HEADER_COUNT: usize = 128;
 const MAX_PAYLOAD_COUNT: usize = 512;
 /// What one background request asks for at most, so that its response delays no batch for long.
 const MAX_BACKGROUND_BYTES: usize = 256 * 1024;

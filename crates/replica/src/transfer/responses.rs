@@ -5,7 +5,7 @@ use std::sync::Arc;
 use wulan_types::{Batch, Block, BlockCertificate, Payload, ReplicaId, Store};
 
 use crate::custody::recent::RecentBlocks;
-use crate::transfer::{MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};
+use crate::transfer::{MAX_HEADER_COUNT, MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};
 use crate::{BlockMetadata, BlockResults, PayloadKey, TransferRequest, TransferResponse};
 
 /// A response ends once this many bytes have been read for it.
@@ -40,6 +40,10 @@ pub(super) fn create_metadata(
         net_positions: block.net_positions.clone(),
         results,
     }
+}
+
+fn estimate_read_bytes(block: &Block) -> usize {
+    METADATA_BYTES + ENTRY_BYTES * block.entries.len()
 }
 
 /// Reads items, each with its size, until one is unavailable or a limit is reached.
@@ -95,11 +99,19 @@ pub(crate) fn read_response(
                     let (block, certificate) = store.read_block(height)?;
                     Some((
                         create_metadata(&block, certificate, with_results),
-                        METADATA_BYTES + ENTRY_BYTES * block.entries.len(),
+                        estimate_read_bytes(&block),
                     ))
                 },
             );
             (TransferResponse::Metadata(metadata_list), byte_count)
+        }
+        TransferRequest::Headers { first_height, last_height } => {
+            let heights = (first_height..=last_height).rev().take(MAX_HEADER_COUNT);
+            let (headers, byte_count) = read_prefix(heights, |height| {
+                let (block, certificate) = store.read_block(height)?;
+                Some((certificate.header, estimate_read_bytes(&block)))
+            });
+            (TransferResponse::Headers(headers), byte_count)
         }
         TransferRequest::Batches(ids) => {
             let (batches, byte_count) =

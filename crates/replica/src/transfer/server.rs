@@ -7,8 +7,8 @@ use wulan_types::{
     CertifiedBlock, Height, RateLimiter, ReplicaId, SnapshotCertificate, compute_cost,
 };
 
-use super::MAX_ITEM_COUNT;
 use super::responses::create_metadata;
+use super::{MAX_HEADER_COUNT, MAX_ITEM_COUNT};
 use crate::context::Context;
 use crate::custody::recent::RecentBlocks;
 use crate::job::Task;
@@ -30,13 +30,17 @@ pub(crate) struct MemorySources<'a> {
 }
 
 impl MemorySources<'_> {
-    fn list_metadata(&self, first_height: Height, count: u32) -> Option<Vec<BlockMetadata>> {
+    fn find_block(&self, height: Height) -> Option<&CertifiedBlock> {
         let blocks = self.certified_blocks;
-        let start = blocks.partition_point(|block| block.certificate.header.height < first_height);
-        let metadata_list: Vec<_> = (blocks.range(start..).zip(first_height..))
-            .take_while(|(block, height)| block.certificate.header.height == *height)
+        let index = blocks.binary_search_by_key(&height, |block| block.certificate.header.height);
+        Some(&blocks[index.ok()?])
+    }
+
+    fn list_metadata(&self, first_height: Height, count: u32) -> Option<Vec<BlockMetadata>> {
+        let metadata_list: Vec<_> = (first_height..=Height::MAX)
+            .map_while(|height| self.find_block(height))
             .take(MAX_ITEM_COUNT.min(count as usize))
-            .map(|(block, _)| create_metadata(&block.block, block.certificate.clone(), false))
+            .map(|block| create_metadata(&block.block, block.certificate.clone(), false))
             .collect();
         (!metadata_list.is_empty()).then_some(metadata_list)
     }
@@ -84,6 +88,15 @@ impl TransferServer {
             {
                 self.charge_request(context, peer, RECENT_METADATA_BYTES * metadata_list.len());
                 Some(TransferResponse::Metadata(metadata_list))
+            }
+            TransferRequest::Headers { first_height, last_height }
+                if sources.find_block(last_height).is_some() =>
+            {
+                self.charge_request(context, peer, 0);
+                let heights = (first_height..=last_height).rev().take(MAX_HEADER_COUNT);
+                let blocks = heights.map_while(|height| sources.find_block(height));
+                let headers = blocks.map(|block| block.certificate.header.clone());
+                Some(TransferResponse::Headers(headers.collect()))
             }
             request => {
                 quota.job_count += 1;

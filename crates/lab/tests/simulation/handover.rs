@@ -1,0 +1,122 @@
+//! A rotation whose block only the outgoing member and f faulty members have executed.
+
+use std::ops::Range;
+
+use wulan_lab::scenario::FaultKind;
+use wulan_lab::simulation::{
+    ChangeKind, NEVER, Plan, PlannedChange, Traffic, Transit, run_scripted_plan,
+};
+use wulan_replica::PeerMessage;
+use wulan_types::*;
+
+use crate::support::*;
+
+const OUTGOING_MEMBER: ReplicaId = 1;
+const CRASH_TIME: Micros = 550 * MILLISECOND;
+const RESTART_INTERVAL: Range<Micros> = 560 * MILLISECOND..700 * MILLISECOND;
+
+struct MinorityRotation {
+    plan: Plan,
+    /// The f members that commit the change's block, serve no block, and crash at `CRASH_TIME`.
+    faulty_members: Vec<ReplicaId>,
+    /// The header of the change's block in a run without faults.
+    header: BlockHeader,
+}
+
+impl MinorityRotation {
+    /// `restart` tells what happens to the outgoing member's disk in `RESTART_INTERVAL`.
+    fn new(replica_count: usize, protocol: ProtocolKind, restart: FaultKind) -> Self {
+        let policy = Policy::FixedWith(protocol, Replication::Full);
+        let mut plan = create_plan(replica_count, policy, SECOND);
+        let (start, kind) = (300 * MILLISECOND, ChangeKind::Rotation);
+        plan.changes.push(PlannedChange { start, bank: OUTGOING_MEMBER, kind });
+        let change_block = run_checked(&plan).chain.into_iter().find(|block| {
+            block.decision.get_record().is_some_and(|record| record.input.key_change.is_some())
+        });
+        let faulty_members = Vec::from_iter((3..).take(get_fault_bound(replica_count)));
+        let crash = create_fault(FaultKind::Crash, &faulty_members);
+        add_disruption(&mut plan, CRASH_TIME..NEVER, crash);
+        add_disruption(&mut plan, RESTART_INTERVAL, create_fault(restart, &[OUTGOING_MEMBER]));
+        Self { plan, faulty_members, header: change_block.unwrap().header.clone() }
+    }
+
+    /// Lets only the minority commit the last `block_count` blocks before the change, and only the
+    /// faulty members certify them.
+    fn exclude_majority(&self, transit: &mut Transit, block_count: u64) {
+        let BlockHeader { epoch: last_epoch, slot, height, .. } = self.header;
+        let is_faulty = |member| self.faulty_members.contains(&member);
+        let is_dropped = match &transit.message {
+            PeerMessage::Consensus { epoch, .. } if *epoch == last_epoch => {
+                let vote = get_vote(&transit.message);
+                Traffic::Votes(VoteKind::Commit).contains_message(&transit.message)
+                    && vote.is_none_or(|(vote, _)| vote.slot + block_count > slot)
+                    && !is_faulty(transit.to)
+                    && transit.to != OUTGOING_MEMBER
+            }
+            PeerMessage::HeaderSignature(signature) => {
+                signature.height + block_count > height && !is_faulty(transit.to)
+            }
+            PeerMessage::TransferResponse { .. } | PeerMessage::HandoverBlocks(_) => {
+                is_faulty(transit.from)
+            }
+            _ => false,
+        };
+        transit.drop_if(is_dropped);
+    }
+
+    /// The faulty members pass on the proof, which closes the links of the outgoing member.
+    fn run_with_proof(&self) {
+        let (mut is_proof_sent, mut informed_members) = (false, ReplicaSet::default());
+        let outcome = run_scripted_plan(&self.plan, |transit| {
+            if transit.time >= RESTART_INTERVAL.start {
+                return;
+            }
+            self.exclude_majority(transit, 1);
+            transit.drop_if(is_proof_sent && transit.from == OUTGOING_MEMBER);
+            match &transit.message {
+                PeerMessage::KeyChanges(_) => is_proof_sent = true,
+                PeerMessage::Progress(progress) if progress.key_change_count > 0 => {
+                    informed_members.insert(transit.from);
+                }
+                _ => {}
+            }
+        });
+        informed_members.insert(OUTGOING_MEMBER);
+        assert!(is_proof_sent);
+        assert_eq!(informed_members.get_count(), self.plan.scenario.replicas);
+        assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+    }
+}
+
+#[test]
+fn confirmed_rotation_onto_an_empty_data_directory_does_not_halt_the_cluster() {
+    for replica_count in [4, 31] {
+        MinorityRotation::new(replica_count, ProtocolKind::Pbft, FaultKind::Wipe).run_with_proof();
+    }
+}
+
+#[test]
+fn control_confirmed_rotation_with_the_data_directory_does_not_halt_the_cluster() {
+    for replica_count in [4, 31] {
+        MinorityRotation::new(replica_count, ProtocolKind::Pbft, FaultKind::Crash).run_with_proof();
+    }
+}
+
+/// Its signature would complete a proof of blocks that no other correct member can recover.
+#[test]
+fn outgoing_member_withholds_its_signature_until_a_correct_member_has_the_parent() {
+    let mut rotation = MinorityRotation::new(4, ProtocolKind::Pbft, FaultKind::Crash);
+    rotation.plan.disruptions.retain(|disruption| disruption.start != RESTART_INTERVAL.start);
+    assert!(rotation.header.slot > 1, "the parent is in another epoch");
+    let mut signers = ReplicaSet::default();
+    run_scripted(&rotation.plan, |transit| {
+        if transit.time < RESTART_INTERVAL.start {
+            rotation.exclude_majority(transit, 2);
+            if matches!(transit.message, PeerMessage::HeaderSignature(signature) if signature.height == rotation.header.height)
+            {
+                signers.insert(transit.from);
+            }
+        }
+    });
+    assert_eq!(Vec::from_iter(signers.list_members()), rotation.faulty_members);
+}
