@@ -47,7 +47,7 @@ pub struct NodeStatus {
     pub socket_buffer_bytes: Option<usize>,
     pub requested_socket_buffer_bytes: usize,
     pub uptime_us: Micros,
-    /// The time since the certified height last rose, or the replica was last idle.
+    /// The time since the certified height last rose, also before a restart, or the replica was last idle.
     pub stall_us: Micros,
     pub connection_count: usize,
     pub cpu_permille: u16,
@@ -62,7 +62,8 @@ pub struct NodeStatus {
 pub(crate) struct Publication {
     pub replica: ReplicaStatus,
     pub cpu_permille: u16,
-    pub progressed_at: Micros,
+    /// `None` until this process has certified a block.
+    pub progressed_at: Option<Micros>,
 }
 
 /// Builds [`NodeStatus`] without waiting for the core thread.
@@ -82,11 +83,11 @@ impl StatusSource {
     /// Replaces the publication, and logs the changes that concern an operator.
     pub fn publish_status(&self, replica: ReplicaStatus, cpu_permille: u16, now: Micros) {
         let mut publication = self.publication.lock();
-        let mut progressed_at = now;
+        let mut progressed_at = None;
         if let Some(previous) = publication.as_ref() {
-            if previous.replica.certified_height == replica.certified_height && !replica.is_idle {
-                progressed_at = previous.progressed_at;
-            }
+            let has_progressed =
+                previous.replica.certified_height != replica.certified_height || replica.is_idle;
+            progressed_at = has_progressed.then_some(now).or(previous.progressed_at);
             log_changes(&previous.replica, &replica);
         }
         *publication = Some(Publication { replica, cpu_permille, progressed_at });
@@ -100,7 +101,11 @@ impl StatusSource {
             (publication.replica.clone(), publication.cpu_permille, publication.progressed_at)
         };
         let now = self.clock.get_time();
-        let stall_us = now.saturating_sub(progressed_at);
+        let stall_us = match progressed_at {
+            Some(time) => now.saturating_sub(time),
+            None if replica.ledger_time == 0 => now,
+            None => get_unix_time().saturating_sub(replica.ledger_time),
+        };
         if replica.is_ready && stall_us >= MAX_STALL {
             (replica.is_ready, replica.problem) = (false, Some(Problem::Stalled));
             replica.fault_margin = replica.fault_margin.min(-1);

@@ -66,6 +66,16 @@ pub(crate) struct Gateway {
     admission: AdmissionState,
 }
 
+/// What a replica may tell terminals.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ServiceLevel {
+    /// Its lane does not run, or it knows that it is behind.
+    Unavailable,
+    /// It may lack blocks that have receipts, so it states only what no later block changes.
+    Stale,
+    Current,
+}
+
 /// What the gateway needs to know of the rest of the replica.
 pub(crate) struct GatewayInputs<'a> {
     pub ledger: &'a Ledger,
@@ -73,11 +83,23 @@ pub(crate) struct GatewayInputs<'a> {
     pub committed_height: Height,
     pub certified_height: Height,
     pub certified_at: Micros,
-    /// Whether the replica's lane runs and its state is current.
-    pub is_serving: bool,
+    pub service_level: ServiceLevel,
 }
 
 impl GatewayInputs<'_> {
+    /// Precedes each answer that a block which this replica lacks could contradict.
+    fn require_current_state(&self) -> Result<(), Refusal> {
+        (self.service_level == ServiceLevel::Current).then_some(()).ok_or(Refusal::NotReady)
+    }
+
+    /// Returns `NotReady` in place of a `reason` that may only be due to a stale state.
+    fn mask_stale_refusal(&self, reason: Refusal) -> Refusal {
+        use Refusal::{NotAuthorized, PeriodOpen, UnknownAccount, UnknownTerminal};
+        let depends_on_state =
+            matches!(reason, UnknownTerminal | UnknownAccount | NotAuthorized | PeriodOpen);
+        self.require_current_state().err().filter(|_| depends_on_state).unwrap_or(reason)
+    }
+
     /// During a stall, ordering a request again only adds to the backlog.
     fn is_overdue(&self, now: Micros, submitted_at: Micros) -> bool {
         now >= submitted_at + RESUBMIT_DELAY && self.certified_at + RESUBMIT_DELAY / 2 > now
@@ -104,7 +126,7 @@ impl Gateway {
     ) -> bool {
         let digest = request.digest;
         self.admit_request(context, mempool, inputs, connection, request).unwrap_or_else(|reason| {
-            context.send_refusal(connection, digest, reason);
+            context.send_refusal(connection, digest, inputs.mask_stale_refusal(reason));
             false
         })
     }
@@ -117,7 +139,7 @@ impl Gateway {
         connection: ConnectionId,
         request: Request,
     ) -> Result<bool, Refusal> {
-        if !inputs.is_serving {
+        if inputs.service_level == ServiceLevel::Unavailable {
             return Err(Refusal::NotReady);
         }
         let (id, digest, now) = (request.id, request.digest, context.now);

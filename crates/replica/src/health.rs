@@ -4,7 +4,7 @@
 //! twice a minute.
 //! Nothing here affects agreement, and members' claims about themselves are taken on trust.
 
-use wulan_types::{Height, Micros, ReplicaId, SECOND, Tip};
+use wulan_types::{Epoch, Height, Micros, ReplicaId, ReplicaSet, SECOND, Tip};
 
 use crate::certifier::Certifier;
 use crate::chain::ChainState;
@@ -29,6 +29,8 @@ pub(crate) struct HealthInputs<'a> {
     pub own_claim: Progress,
     pub is_upgrading: bool,
     pub has_pending_requests: bool,
+    /// Whether a batch that this process has sealed is certified.
+    pub has_caught_up: bool,
 }
 
 impl HealthInputs<'_> {
@@ -36,6 +38,25 @@ impl HealthInputs<'_> {
     pub fn get_claim(&self, id: ReplicaId) -> Progress {
         let is_own = id == self.context.keyring.own_id;
         if is_own { self.own_claim } else { self.context.peers.get_peer(id).progress }
+    }
+
+    /// Returns the epoch of the first key change after the last batch of `id`, or the current one.
+    fn estimate_epoch(&self, id: ReplicaId) -> Epoch {
+        let changes = self.context.key_history.get_changes().iter();
+        (changes.map(|change| &change.certificate.header))
+            .find(|header| header.ledger_time > self.state.clocks.get_timestamp(id))
+            .map_or(self.own_claim.epoch, |header| header.epoch)
+    }
+
+    /// Returns the members that are heard, and claim to vote and to store batches.
+    fn get_active_members(&self, now: Micros) -> ReplicaSet {
+        let is_active = |&id: &ReplicaId| {
+            let claim = self.get_claim(id);
+            !is_silent(self.context, now, id)
+                && claim.standing == Standing::Voting
+                && !claim.is_disk_full
+        };
+        self.context.get_committee().get_ids().filter(is_active).collect()
     }
 }
 
@@ -50,6 +71,8 @@ struct MemberProgress {
     acknowledged_at: Micros,
     height: Height,
     height_raised_at: Micros,
+    /// The latest epoch that the member has reached. It is estimated until the member is heard.
+    epoch: Epoch,
 }
 
 #[derive(Default)]
@@ -79,19 +102,21 @@ impl HealthMonitor {
             self.idle_at = now;
         }
         let committee = inputs.context.get_committee();
-        let is_active = |id| {
-            let claim = inputs.get_claim(id);
-            !is_silent(inputs.context, now, id)
-                && claim.standing == Standing::Voting
-                && !claim.is_disk_full
-        };
-        let activity: Vec<_> = committee.get_ids().map(is_active).collect();
-        let has_quorum = activity[usize::from(inputs.context.keyring.own_id)]
-            && activity.iter().filter(|&&is_active| is_active).count() >= committee.get_quorum();
+        let active_members = inputs.get_active_members(now);
+        let has_quorum = active_members.contains(inputs.context.keyring.own_id)
+            && active_members.get_count() >= committee.get_quorum();
         for (index, id) in committee.get_ids().enumerate() {
             let position = inputs.state.get_member(id).executed.position;
             let Progress { certified_height: height, is_idle, .. } = inputs.get_claim(id);
             let member = &mut self.members[index];
+            match inputs.context.peers.get_peer(id).highest_epoch {
+                Some(epoch) => member.epoch = epoch,
+                None if id == inputs.context.keyring.own_id => {
+                    member.epoch = inputs.own_claim.epoch
+                }
+                None if !inputs.has_caught_up => member.epoch = inputs.estimate_epoch(id),
+                None => {}
+            }
             let previous_position = member.lane_position.replace(position);
             if previous_position != Some(position) {
                 member.has_lane_advanced = previous_position.is_some();
@@ -99,7 +124,10 @@ impl HealthMonitor {
             if previous_position != Some(position) || is_idle {
                 (member.lane_advanced_at, member.acknowledged_at) = (now, now);
             }
-            if certified_tips[index].position > position || !has_quorum || !activity[index] {
+            if certified_tips[index].position > position
+                || !has_quorum
+                || !active_members.contains(id)
+            {
                 member.acknowledged_at = now;
             }
             if std::mem::replace(&mut member.height, height) != height
@@ -114,6 +142,36 @@ impl HealthMonitor {
     pub fn has_stalled_lane(&self, inputs: &HealthInputs, now: Micros) -> bool {
         let lane = &self.members[usize::from(inputs.context.keyring.own_id)];
         now > lane.lane_advanced_at.min(inputs.certifier.certified_at) + STALL_TIMEOUT / 3
+    }
+
+    /// Returns the members whose latest key change or rejoin `observer` has yet to complete. What they
+    /// signed before still counts there.
+    fn list_pending_repairs(state: &ChainState, observer: &MemberProgress) -> ReplicaSet {
+        let members = (0..).zip(&state.members);
+        members
+            .filter(|(_, member)| member.first_voting_epoch > observer.epoch)
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    /// Returns f minus the most faults that the cluster, or any one replica, has to tolerate.
+    pub fn compute_fault_margin(&self, inputs: &HealthInputs, health: &[MemberHealth]) -> i64 {
+        let faulty_members: ReplicaSet = (0..)
+            .zip(health)
+            .filter(|(_, health)| {
+                !matches!(health, MemberHealth::Healthy | MemberHealth::RepairPending)
+            })
+            .map(|(id, _)| id)
+            .collect();
+        let count_faults_at = |(id, observer)| {
+            let mut members =
+                faulty_members.unite(Self::list_pending_repairs(inputs.state, observer));
+            members.remove(id);
+            members.get_count()
+        };
+        let fault_counts = (0..).zip(&self.members).map(count_faults_at);
+        inputs.context.get_committee().get_fault_bound() as i64
+            - fault_counts.fold(faulty_members.get_count(), usize::max) as i64
     }
 
     pub fn assess_member(
@@ -134,6 +192,7 @@ impl HealthMonitor {
         let custody = &inputs.state.custody;
         let lacks_payloads = custody.is_overdue(id)
             || custody.has_failed_spot_checks(inputs.context.get_committee(), id);
+        let first_voting_epoch = inputs.state.get_member(id).first_voting_epoch;
         let conditions = [
             (inputs.state.get_member(id).offence_count > 0, MemberHealth::Equivocated),
             (is_silent(inputs.context, now, id), MemberHealth::Silent),
@@ -146,6 +205,10 @@ impl HealthMonitor {
             (is_lagging, MemberHealth::Lagging),
             (certified_at > member.lane_advanced_at + STALL_TIMEOUT, MemberHealth::LaneStalled),
             (lacks_payloads, MemberHealth::MissingPayloads),
+            (
+                self.members.iter().any(|observer| observer.epoch < first_voting_epoch),
+                MemberHealth::RepairPending,
+            ),
         ];
         find_first_condition(conditions).unwrap_or(MemberHealth::Healthy)
     }
@@ -165,21 +228,24 @@ impl HealthMonitor {
         let step = jump.map_or(inputs.idle.get_idle_duration(), |jump| jump.size_us);
         let next_time = state.ledger_time.saturating_add(step);
         let clock_error = inputs.context.environment.get_unix_time(now).abs_diff(next_time);
+        let is_block_overdue =
+            now >= inputs.certifier.certified_at.max(self.idle_at) + STALL_TIMEOUT;
+        let has_quorum = inputs.get_active_members(now).get_count()
+            >= inputs.context.get_committee().get_quorum();
         let key = inputs.context.keyring.signer.get_public_key();
         find_first_condition([
             (inputs.is_upgrading, Problem::Upgrading),
             (inputs.context.get_committee().is_retired_key(own_id, &key), Problem::RetiredKey),
             (!inputs.context.keyring.has_current_key(), Problem::UnknownKey),
+            // No start, rejoin or catch-up ends during a stall, so they must not hide it.
+            (is_block_overdue && !has_quorum && state.ledger_time > 0, Problem::Stalled),
             (standing == Standing::Starting, Problem::Starting),
             (standing == Standing::Rejoining, Problem::Rejoining),
             (standing == Standing::CatchingUp, Problem::CatchingUp),
             (inputs.context.environment.is_disk_full, Problem::DiskFull),
             (state.get_member(own_id).closed_until > state.ledger_time, Problem::LaneClosed),
             (now > lane.acknowledged_at + STALL_TIMEOUT, Problem::BatchesLost),
-            (
-                now >= inputs.certifier.certified_at.max(self.idle_at) + STALL_TIMEOUT,
-                Problem::Stalled,
-            ),
+            (is_block_overdue, Problem::Stalled),
             (now > lane.lane_advanced_at + STALL_TIMEOUT, Problem::LaneStalled),
             (state.ledger_time == 0 || !lane.has_lane_advanced, Problem::Starting),
             (is_jump_blocking, Problem::ClockJump),

@@ -47,7 +47,7 @@ pub(crate) struct IdleDetector {
     active_until: Micros,
     is_idle: bool,
     /// When the replica was last idle without pending work.
-    unoccupied_at: Micros,
+    pub unoccupied_at: Micros,
     silent_member_count: usize,
     clock_offset_us: i64,
     /// The current second, and the requests that were certified in it.

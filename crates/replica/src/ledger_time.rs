@@ -104,6 +104,11 @@ impl LaneClocks {
         Self(timestamps.map(create_clock).collect())
     }
 
+    /// Returns the timestamp of the latest executed batch or reading of `lane`.
+    pub fn get_timestamp(&self, lane: ReplicaId) -> Micros {
+        self.0[usize::from(lane)].timestamp
+    }
+
     /// Returns what the owner of `lane` signs when its clock shows `timestamp`.
     pub fn create_reading(&self, lane: ReplicaId, timestamp: Micros) -> ClockReading {
         ClockReading { batch_timestamp: self.0[usize::from(lane)].batch_timestamp, timestamp }

@@ -113,6 +113,8 @@ pub struct Progress {
     pub key_change_count: u32,
     /// The rest is only for the operator's status.
     pub standing: Standing,
+    /// The epoch of the next block to execute.
+    pub epoch: Epoch,
     pub is_disk_full: bool,
     pub is_idle: bool,
     pub unix_time: Micros,

@@ -1,6 +1,6 @@
 //! When each peer was last heard, and what it claims to hold.
 
-use wulan_types::{Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet};
+use wulan_types::{Epoch, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet};
 
 use crate::Progress;
 
@@ -12,6 +12,8 @@ pub(crate) const IDLE_PROGRESS_INTERVAL: Micros = 600 * MILLISECOND;
 pub(crate) struct Peer {
     pub heard_at: Micros,
     pub progress: Progress,
+    /// The highest epoch that it has claimed to this process.
+    pub highest_epoch: Option<Epoch>,
     /// The peer's Unix time minus this replica's monotonic time, less the delay of the link.
     pub clock_offset_us: Option<i64>,
     /// A claimed height that is old enough for consensus to have delivered it here too.
@@ -71,6 +73,7 @@ impl Peers {
     ) {
         let peer = self.get_peer_mut(id);
         peer.progress = progress;
+        peer.highest_epoch = peer.highest_epoch.max(Some(progress.epoch));
         let unix_time = i64::try_from(progress.unix_time).unwrap_or(i64::MAX);
         peer.clock_offset_us = Some(unix_time.saturating_sub_unsigned(now));
         let (height, claimed_at) = peer.aging_claim;

@@ -38,6 +38,8 @@ pub(crate) enum ReadKind {
         scope: PageScope,
         start: EntryPosition,
         row_limit: u32,
+        /// Whether the page may state that no row follows.
+        is_current: bool,
     },
     NetPositions(PositionsRead),
     Receipts {
@@ -131,8 +133,14 @@ impl Read {
                 }
             }
             .map(create_answer),
-            ReadKind::Page { scope, start, row_limit } => {
-                store.read_page(scope, start, row_limit).map(QueryAnswer::Page).map(create_answer)
+            ReadKind::Page { scope, start, row_limit, is_current } => {
+                store.read_page(scope, start, row_limit).map(|mut page| {
+                    if page.is_complete && !is_current && page.rows.is_empty() {
+                        return ServerMessage::Refusal { digest, reason: Refusal::NotReady };
+                    }
+                    page.is_complete &= is_current;
+                    create_answer(QueryAnswer::Page(page))
+                })
             }
             ReadKind::NetPositions(read) => store
                 .read_block(read.height)

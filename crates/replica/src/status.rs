@@ -61,10 +61,12 @@ pub struct ReplicaStatus {
     pub standing: Standing,
     /// Whether requests settle here. `problem` says why not.
     pub is_ready: bool,
+    /// Whether it also answers the queries that depend on the latest blocks.
+    pub is_current: bool,
     /// Whether blocks are rare for lack of requests.
     pub is_idle: bool,
     pub problem: Option<Problem>,
-    /// f minus the members that are not healthy, and below zero if the cluster settles nothing.
+    /// How many more members may become faulty. It is below zero if the cluster settles nothing.
     pub fault_margin: i64,
     pub member_health: Vec<MemberHealth>,
     /// The latest decided epoch. The next four fields describe it.
@@ -121,6 +123,8 @@ pub enum MemberHealth {
     Lagging,
     /// It has not acknowledged its share of the payloads, or has failed spot checks of it.
     MissingPayloads,
+    /// It has new keys or has rejoined, but some member has yet to reach its first epoch since.
+    RepairPending,
 }
 
 /// Why requests do not settle at this replica.

@@ -1,12 +1,14 @@
 //! What the status says while requests do not settle, or would not after one more fault.
 
 use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::{DisruptionKind, Plan, Traffic, Transit, run_scripted_plan};
+use wulan_lab::simulation::{
+    ChangeKind, DisruptionKind, Plan, PlannedChange, Traffic, Transit, run_scripted_plan,
+};
 use wulan_replica::MemberHealth::{self, *};
 use wulan_replica::{PeerMessage, Problem, ReplicaStatus};
-use wulan_types::{Micros, Policy, ProtocolKind, SECOND, encode};
+use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, SECOND, encode};
 
-use crate::support::{add_disruption, create_fault, create_partition, create_plan};
+use crate::support::{add_disruption, create_fault, create_partition, create_plan, run_scripted};
 
 const DURATION: Micros = 6 * SECOND;
 
@@ -137,4 +139,64 @@ fn stall_names_the_silent_members() {
     let plan = create_faulty_plan([create_fault(FaultKind::Crash, &[2, 3])]);
     let health = [Healthy, Healthy, Silent, Silent];
     check_status(&collect_statuses(&plan, |_| {})[0], Some(Problem::Stalled), -1, health);
+}
+
+#[test]
+fn restart_during_a_stall_does_not_hide_it() {
+    let mut plan = create_faulty_plan([create_fault(FaultKind::Crash, &[2, 3])]);
+    add_disruption(&mut plan, 2 * SECOND..2 * SECOND + 1, create_fault(FaultKind::Crash, &[0]));
+    let health = [Starting, Healthy, Silent, Silent];
+    check_status(&collect_statuses(&plan, |_| {})[0], Some(Problem::Stalled), -2, health);
+}
+
+/// Member 6 is down, so when it returns it still accepts what members 1 and 2 signed before.
+#[test]
+fn repaired_members_count_as_faulty_until_every_replica_has_executed_the_repair() {
+    for restarts_observer in [false, true] {
+        let mut plan = create_plan(7, Policy::Fixed(ProtocolKind::Pbft), DURATION);
+        add_disruption(&mut plan, 1..DURATION, create_fault(FaultKind::Crash, &[6]));
+        let create_rotation =
+            |bank| PlannedChange { start: SECOND, bank, kind: ChangeKind::Rotation };
+        plan.changes.push(create_rotation(1));
+        let restart = if restarts_observer {
+            plan.changes.push(create_rotation(2));
+            create_fault(FaultKind::Crash, &[0])
+        } else {
+            create_fault(FaultKind::Wipe, &[2])
+        };
+        add_disruption(&mut plan, 2 * SECOND..2 * SECOND + 1, restart);
+        let status = &collect_statuses(&plan, |_| {})[0];
+        let health = [Healthy, RepairPending, RepairPending, Healthy, Healthy, Healthy, Silent];
+        assert_eq!((status.fault_margin, &status.member_health[..]), (0, &health[..]));
+
+        plan.disruptions[0].end = 4 * SECOND;
+        let status = &collect_statuses(&plan, |_| {})[0];
+        assert_eq!((status.fault_margin, &status.member_health[..]), (2, &[Healthy; 7][..]));
+    }
+}
+
+/// No peer's claim shows replica 3 that it is behind, until its return is 300 ms old.
+#[test]
+fn returning_replica_is_current_only_once_it_has_every_earlier_block() {
+    use FaultKind::{Crash, Isolate, Pause, Rollback, Wipe};
+    for (kind, outage_ms) in
+        [(Crash, 500), (Rollback, 500), (Wipe, 500), (Pause, 3_000), (Isolate, 3_000)]
+    {
+        let (mut plan, returns_at) = (create_faulty_plan([]), SECOND + outage_ms * MILLISECOND);
+        add_disruption(&mut plan, SECOND..returns_at, create_fault(kind, &[3]));
+        let (mut earlier_height, mut first_current_height) = (0, None);
+        run_scripted(&plan, |transit| {
+            let PeerMessage::Progress(progress) = &mut transit.message else { return };
+            if transit.time < returns_at {
+                earlier_height = earlier_height.max(progress.certified_height);
+            } else if let Some(status) = (transit.get_status)(3).filter(|status| status.is_current)
+            {
+                first_current_height.get_or_insert(status.certified_height);
+            }
+            if transit.to == 3 && transit.time < returns_at + 300 * MILLISECOND {
+                progress.certified_height = 0;
+            }
+        });
+        assert!(first_current_height.unwrap() >= earlier_height, "{kind:?}");
+    }
 }

@@ -9,7 +9,7 @@ use wulan_types::{
 
 use crate::ConnectionId;
 use crate::context::Context;
-use crate::gateway::{Gateway, GatewayInputs};
+use crate::gateway::{Gateway, GatewayInputs, ServiceLevel};
 use crate::queries::statements::{Bounds, SummaryRead};
 use crate::queries::{PositionsRead, Read, ReadKind, create_receipt_answer, find_receipt};
 
@@ -22,6 +22,19 @@ const QUERY_VALIDITY: Micros = 60 * SECOND;
 enum Plan {
     Answer(QueryAnswer),
     Read(ReadKind),
+}
+
+/// Returns whether no later block changes `answer`.
+fn is_permanent(answer: &QueryAnswer) -> bool {
+    match answer {
+        QueryAnswer::KeyChanges(changes) => !changes.is_empty(),
+        answer => matches!(
+            answer,
+            QueryAnswer::Receipt(_)
+                | QueryAnswer::NetPositions { .. }
+                | QueryAnswer::LegacyNetPositions { .. }
+        ),
+    }
 }
 
 impl Gateway {
@@ -37,13 +50,16 @@ impl Gateway {
         let result =
             self.plan_query(context, inputs, connection, query).and_then(|plan| match plan {
                 Plan::Answer(answer) => {
+                    if !is_permanent(&answer) {
+                        inputs.require_current_state()?;
+                    }
                     context.send_reply(connection, ServerMessage::Answer { digest, answer });
                     Ok(())
                 }
                 Plan::Read(kind) => self.start_read(context, Read { connection, digest, kind }),
             });
         if let Err(reason) = result {
-            context.send_refusal(connection, digest, reason);
+            context.send_refusal(connection, digest, inputs.mask_stale_refusal(reason));
         }
     }
 
@@ -74,7 +90,7 @@ impl Gateway {
         connection: ConnectionId,
         query: &Query,
     ) -> Result<Plan, Refusal> {
-        if !inputs.is_serving {
+        if inputs.service_level == ServiceLevel::Unavailable {
             return Err(Refusal::NotReady);
         }
         let access = inputs.ledger.get_access(&query.terminal).ok_or(Refusal::UnknownTerminal)?;
@@ -89,7 +105,13 @@ impl Gateway {
         }
         self.charge_query(context, connection, bank, query)?;
         let plan_page = |scope, start, row_limit: u32| {
-            Ok(ReadKind::Page { scope, start, row_limit: row_limit.clamp(1, MAX_PAGE_ROWS) })
+            let is_current = inputs.service_level == ServiceLevel::Current;
+            Ok(ReadKind::Page {
+                scope,
+                start,
+                row_limit: row_limit.clamp(1, MAX_PAGE_ROWS),
+                is_current,
+            })
         };
         let filter_lookup = |lookup| ReadKind::Filtered { access, lookup: Box::new(lookup) };
         let kind = match query.kind {
@@ -140,6 +162,9 @@ impl Gateway {
                 return Ok(Plan::Answer(QueryAnswer::Table(page)));
             }
             QueryKind::NetPositions { height } | QueryKind::LegacyNetPositions { height } => {
+                if height.is_none() {
+                    inputs.require_current_state()?;
+                }
                 match height.unwrap_or(inputs.certified_height) {
                     _ if !has_all_accounts => Err(Refusal::NotAuthorized),
                     height if height > inputs.certified_height => Err(Refusal::TooEarly),

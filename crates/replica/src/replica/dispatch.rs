@@ -9,7 +9,7 @@ use wulan_types::{
 
 use crate::certifier::Certifier;
 use crate::executor::Executor;
-use crate::gateway::GatewayInputs;
+use crate::gateway::{GatewayInputs, ServiceLevel};
 use crate::handover::serve_handover_blocks;
 use crate::idle::DeferredLookup;
 use crate::job::TaskResult;
@@ -28,7 +28,7 @@ const TERMINAL_TIME_INTERVAL: Micros = 500 * MILLISECOND;
 pub(super) fn create_gateway_inputs<'a>(
     executor: &'a Executor,
     certifier: &Certifier,
-    is_serving: bool,
+    service_level: ServiceLevel,
 ) -> GatewayInputs<'a> {
     let (certified_height, certified_at) = (certifier.certified_height, certifier.certified_at);
     GatewayInputs {
@@ -36,7 +36,7 @@ pub(super) fn create_gateway_inputs<'a>(
         committed_height: executor.state.height,
         certified_height,
         certified_at,
-        is_serving,
+        service_level,
     }
 }
 
@@ -44,7 +44,11 @@ impl Replica {
     pub(super) fn dispatch_event(&mut self, now: Micros, event: Event) {
         self.context.now = now;
         self.confirm_clock_jump(&event);
-        let inputs = create_gateway_inputs(&self.executor, &self.certifier, self.is_serving());
+        let inputs = create_gateway_inputs(
+            &self.executor,
+            &self.certifier,
+            self.get_service_level(self.context.now),
+        );
         let is_peer = |id| {
             id != self.context.keyring.own_id
                 && self.context.get_committee().get_ids().contains(&id)
@@ -116,7 +120,11 @@ impl Replica {
     }
 
     pub(super) fn answer_query(&mut self, connection: ConnectionId, digest: Digest, query: &Query) {
-        let inputs = create_gateway_inputs(&self.executor, &self.certifier, self.is_serving());
+        let inputs = create_gateway_inputs(
+            &self.executor,
+            &self.certifier,
+            self.get_service_level(self.context.now),
+        );
         self.gateway.handle_query(&mut self.context, &inputs, connection, digest, query)
     }
 

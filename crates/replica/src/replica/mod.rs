@@ -27,7 +27,7 @@ use crate::context::Context;
 use crate::custody::Custody;
 use crate::epochs::Epochs;
 use crate::executor::Executor;
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, ServiceLevel};
 use crate::handover::HandoverFetch;
 use crate::health::{HealthMonitor, is_silent};
 use crate::idle::{Activity, IdleDetector};
@@ -44,9 +44,11 @@ const MONITOR_INTERVAL: Micros = 5 * MILLISECOND;
 pub(crate) const PEER_DEMAND_INTERVAL: Micros = 200 * MILLISECOND;
 /// A replica is behind if f + 1 peers are ahead and its ledger time is this old.
 const MAX_LEDGER_AGE: Micros = 2 * SECOND;
+/// An answer that a later block can contradict covers all receipts that are older than this.
+const MAX_STALENESS: Micros = 3 * SECOND;
 
 struct SealedBatch {
-    pub position: u64,
+    pub tip: wulan_types::Tip,
     pub sealed_at: Micros,
     pub request_count: u32,
 }
@@ -75,6 +77,9 @@ pub struct Replica {
     advertisement_limit: IntervalLimit,
     /// Own batches that are not certified yet.
     sealed_batches: VecDeque<SealedBatch>,
+    /// When this process sealed its latest certified batch. That batch's block follows every block
+    /// that had a receipt by then, whatever the peers claim.
+    caught_up_at: Option<Micros>,
     is_behind: bool,
     terminal_time_limit: IntervalLimit,
     timers: Timers,
@@ -115,6 +120,7 @@ impl Replica {
             custody: Custody::new(&context.keyring, &nonce, state),
             transfer_server: TransferServer::default(),
             sealed_batches: VecDeque::new(),
+            caught_up_at: None,
             is_behind: false,
             terminal_time_limit: IntervalLimit::default(),
             progress_sent_at: 0,
@@ -192,10 +198,9 @@ impl Replica {
                     context.actions.push(Action::VerifyForward { from, requests })
                 }
                 Output::Sealed(batch) => {
-                    let position = batch.id.position;
-                    self.membership.signed_position = position;
+                    self.membership.signed_position = batch.id.position;
                     self.sealed_batches.push_back(SealedBatch {
-                        position,
+                        tip: batch.id.get_tip(),
                         sealed_at: now,
                         request_count: batch.requests.len() as u32,
                     });
@@ -239,8 +244,11 @@ impl Replica {
     fn run_periodic_work(&mut self) {
         let (now, state) = (self.context.now, &self.executor.state);
         self.gateway.expire_requests(now);
-        let inputs =
-            dispatch::create_gateway_inputs(&self.executor, &self.certifier, self.is_serving());
+        let inputs = dispatch::create_gateway_inputs(
+            &self.executor,
+            &self.certifier,
+            self.get_service_level(self.context.now),
+        );
         self.gateway.submit_deferred(&mut self.context, &mut self.mempool, &inputs);
         self.is_behind = self.context.get_unix_time().saturating_sub(state.ledger_time)
             > MAX_LEDGER_AGE + self.idle.get_idle_duration()
@@ -383,6 +391,18 @@ impl Replica {
             silent_member_count: committee.get_size() - heard_ids().count(),
         };
         self.idle.check_activity(&mut self.context, &mut self.mempool, state, &activity);
+    }
+
+    fn get_service_level(&self, now: Micros) -> ServiceLevel {
+        // An idle replica seals few batches, and relies on its peers' claims in between.
+        let caught_up_at = self.caught_up_at.map(|time| time.max(self.idle.unoccupied_at));
+        if !self.is_serving() {
+            ServiceLevel::Unavailable
+        } else if caught_up_at.is_some_and(|time| now < time + MAX_STALENESS) {
+            ServiceLevel::Current
+        } else {
+            ServiceLevel::Stale
+        }
     }
 
     fn is_serving(&self) -> bool {

@@ -212,19 +212,20 @@ impl Replica {
                 let record_count =
                     self.context.append_record(Record::Certificate(block.certificate.clone()));
                 self.snapshots.handle_certified(&block.certificate, record_count);
-                self.measure_own_batches(&block.block);
+                self.record_own_batches(&block.block);
                 self.context.actions.push(Action::Certified(block));
             }
         }
     }
 
-    fn measure_own_batches(&mut self, block: &Block) {
+    fn record_own_batches(&mut self, block: &Block) {
         let now = self.context.now;
         for id in block.batches.iter().filter(|id| id.lane == self.context.keyring.own_id) {
             while let Some(sealed) =
-                self.sealed_batches.pop_front_if(|sealed| sealed.position <= id.position)
+                self.sealed_batches.pop_front_if(|sealed| sealed.tip.position <= id.position)
             {
-                if sealed.position == id.position {
+                if sealed.tip == id.get_tip() {
+                    self.caught_up_at = Some(sealed.sealed_at);
                     let (epoch, latency_us) = (block.header.epoch, now - sealed.sealed_at);
                     self.monitor.record_observation(
                         now,

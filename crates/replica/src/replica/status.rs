@@ -2,6 +2,7 @@
 
 use wulan_types::{Height, Micros, TipMode};
 
+use crate::gateway::ServiceLevel;
 use crate::health::{HealthInputs, compute_clock_offsets};
 use crate::{MemberHealth, MemberStatus, Progress, Replica, ReplicaStatus, Standing};
 
@@ -29,6 +30,7 @@ impl Replica {
             snapshot_height: self.snapshots.get_height(),
             key_change_count: self.context.key_history.get_change_count(),
             standing: self.get_standing(),
+            epoch: self.executor.state.configuration.epoch,
             is_disk_full: self.context.environment.is_disk_full,
             is_idle: self.idle.is_idle(),
             unix_time: self.context.get_unix_time(),
@@ -44,6 +46,7 @@ impl Replica {
             own_claim: self.create_progress(),
             is_upgrading: self.upgrade.is_some(),
             has_pending_requests: self.gateway.get_pending_count() > 0,
+            has_caught_up: self.caught_up_at.is_some(),
         }
     }
 
@@ -67,9 +70,7 @@ impl Replica {
             .map(|(id, &offset)| self.health.assess_member(&inputs, now, id, offset))
             .collect();
         let problem = self.health.find_problem(&inputs, now);
-        let fault_count = member_health.iter().filter(|&&health| health != MemberHealth::Healthy);
-        let mut fault_margin =
-            context.get_committee().get_fault_bound() as i64 - fault_count.count() as i64;
+        let mut fault_margin = self.health.compute_fault_margin(&inputs, &member_health);
         // A problem that is not this replica's own fault is the cluster's.
         if problem.is_some() && member_health[usize::from(own_id)] == MemberHealth::Healthy {
             fault_margin = fault_margin.min(-1);
@@ -93,6 +94,7 @@ impl Replica {
             replica_id: own_id,
             standing: self.get_standing(),
             is_ready: problem.is_none(),
+            is_current: self.get_service_level(now) == ServiceLevel::Current,
             is_idle: self.idle.is_idle(),
             problem,
             fault_margin,
