@@ -46,7 +46,7 @@ class Authority(NamedTuple):
 
 
 class Ledger:
-    """The workload's bank actions are all valid, so they must be applied.
+    """The workload's bank actions are all valid, so they must be applied unless superseded.
 
     A record is too short for a reference to expire or for a table to fill.
     """
@@ -59,6 +59,7 @@ class Ledger:
         self.applied_proposals: set[bytes] = set()
         self.balances: dict[Account, int] = {}
         self.frozen_accounts: set[Account] = set()
+        self.freeze_times: dict[tuple[bytes, Account], int] = {}
         self.executed_digests: dict[RequestId, bytes] = {}
         self.settlements: dict[tuple[int, bytes], tuple[Transfer, Position]] = {}
 
@@ -125,6 +126,9 @@ class Ledger:
                     Rejection.NOT_AUTHORIZED: not authority.covers_account(account),
                     Rejection.UNKNOWN_ACCOUNT: account not in self.balances,
                 }
+            case SetFrozen(account):
+                latest_time = self.freeze_times.get((entry.id.terminal, account), 0)
+                conditions = {Rejection.SUPERSEDED: entry.id.created_at < latest_time}
             case Proposal(action, approvals=approvals):
                 approvers = {approval[:32] for approval in approvals}.intersection(self.admin_keys)
                 is_approved = len(approvers) >= self.genesis.quorum_size
@@ -143,6 +147,8 @@ class Ledger:
             return
         if isinstance(entry.operation, Proposal):
             self.applied_proposals.add(entry.operation.encode_body())
+        if isinstance(entry.operation, SetFrozen):
+            self.freeze_times[entry.id.terminal, entry.operation.account] = entry.id.created_at
         match entry.operation:
             case Transfer(source, target, amount, reference):
                 if reference:

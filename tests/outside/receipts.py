@@ -58,6 +58,8 @@ class Rejection(IntEnum):
     WRONG_DAY = 18
     CLOSE_TOO_EARLY = 19
     BANK_SUSPENDED = 20
+    SUPERSEDED = 21
+    TOO_MANY_KEY_CHANGES = 22
 
 
 class Outcome(NamedTuple):

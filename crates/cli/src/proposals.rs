@@ -257,6 +257,7 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
     let genesis = arguments.genesis.read_genesis()?;
     bank.map(|bank| check_bank(&genesis, bank)).transpose()?;
     let proposal = ConsortiumProposal {
+        created_at: Some(get_unix_time()),
         action,
         // Any JSON tool keeps a 32-bit number exact, and `expires_at` adds to the uniqueness.
         nonce: rand::random::<u32>().into(),

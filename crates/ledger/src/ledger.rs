@@ -89,6 +89,11 @@ impl Ledger {
         self.state.rules_version = version;
     }
 
+    /// Names the signing keys with which the members' replicas have started, for the next blocks.
+    pub fn set_active_keys(&mut self, keys: Vec<PublicKey>) {
+        self.state.active_keys = keys;
+    }
+
     /// Executes verified requests as an uncommitted block, above all earlier heights.
     pub fn execute_block<'a, R: Borrow<CompactRequest> + 'a>(
         &mut self,
@@ -185,7 +190,7 @@ impl Ledger {
             fingerprint,
             nonce,
         });
-        let result = self.state.apply_operation(key_row, authority, &request.operation, position);
+        let result = self.state.apply_operation(key_row, authority, request, position);
         Ok(Some(result.unwrap_or_else(|rejection| {
             let repeat_outcome = self.state.find_repeat_outcome(authority.bank, &request.operation);
             repeat_outcome.unwrap_or(Outcome::Rejected(rejection))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     Addresses, Genesis, Identity, KeyReplacement, KeyRole, Micros, NewKey, PublicKey, Rejection,
-    ReplicaId, parse_address,
+    ReplicaId, get_fault_bound, parse_address,
 };
 
 use crate::operations::{increment_count, require_condition};
@@ -74,6 +74,11 @@ impl State {
             require_condition(is_unused, Rejection::AlreadyExists)?;
             identity.set_key(role, key);
         }
+        if self.rules_version >= 3 && replacement.replica.is_some() {
+            let fault_bound = get_fault_bound(self.totals.members.len());
+            let keeps_quorum = self.count_inactive_replicas(bank) < fault_bound;
+            require_condition(keeps_quorum, Rejection::TooManyKeyChanges)?;
+        }
         self.get_member_mut(bank)?.identity = identity;
         for (role, NewKey { old_key, key, .. }) in replacement.list_keys() {
             // A thief may have enrolled a replica's key as a terminal of any bank.
@@ -91,6 +96,14 @@ impl State {
             (totals.enrolled_key_count, totals.opened_account_count) = (0, 0);
         }
         Ok(())
+    }
+
+    /// Counts the members besides `bank` whose replicas have yet to start with their new keys.
+    fn count_inactive_replicas(&self, bank: ReplicaId) -> usize {
+        let others = (0..).zip(self.totals.members.iter()).filter(|&(id, _)| bank != id);
+        others
+            .filter(|(_, member)| !self.active_keys.contains(&member.identity.signing_key))
+            .count()
     }
 
     /// Returns whether `key` is or was any member's or terminal's.

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use wulan_types::{
-    AccountId, BankAction, ConsortiumAction, ConsortiumRequest, Enrolment, EntryPosition, Height,
-    Leadership, Operation, Outcome, Permissions, ProtocolKind, ProtocolRules, PublicKey,
-    ReferenceStatus, ReferencedTransfer, Rejection, ReplicaId, Signable, get_quorum,
+    AccountId, BankAction, CompactRequest, ConsortiumAction, ConsortiumRequest, Enrolment,
+    EntryPosition, Height, Leadership, Micros, Operation, Outcome, Permissions, ProtocolKind,
+    ProtocolRules, PublicKey, ReferenceStatus, ReferencedTransfer, Rejection, ReplicaId, Setting,
+    Signable, get_quorum, hash_value,
 };
 
 use crate::accounts::{Account, pack_account};
@@ -46,7 +47,7 @@ impl State {
         &mut self,
         key_row: u32,
         authority: Authority,
-        operation: &Operation,
+        CompactRequest { id, operation, .. }: &CompactRequest,
         position: EntryPosition,
     ) -> Result<Outcome, Rejection> {
         if !is_allowed_while_suspended(operation) {
@@ -72,12 +73,31 @@ impl State {
             }
             _ if authority.role != Role::Admin => Err(Rejection::NotAuthorized),
             Operation::Bank(action) => {
-                self.apply_bank_action(authority.bank, action).map(|()| Outcome::Applied)
+                let apply = |state: &mut Self| state.apply_bank_action(authority.bank, action);
+                self.write_setting(operation.get_setting_write(id), apply)
+                    .map(|()| Outcome::Applied)
             }
-            Operation::Consortium(request) => {
-                self.apply_consortium_request(request, position.height).map(|()| Outcome::Applied)
-            }
+            Operation::Consortium(request) => self
+                .apply_consortium_request(request, operation.get_setting_write(id), position.height)
+                .map(|()| Outcome::Applied),
         }
+    }
+
+    /// Runs `apply`, unless its `write` is older than the setting's latest one.
+    fn write_setting(
+        &mut self,
+        write: Option<(Setting, Micros)>,
+        apply: impl FnOnce(&mut Self) -> Result<(), Rejection>,
+    ) -> Result<(), Rejection> {
+        let Some((setting, time)) = write.filter(|_| self.rules_version >= 3) else {
+            return apply(self);
+        };
+        let digest = hash_value("setting", &setting);
+        let latest_time = self.setting_times.find_row(&digest).map_or(0, |(_, time)| time);
+        require_condition(time >= latest_time, Rejection::Superseded)?;
+        apply(self)?;
+        self.undo_log.push(Undo::SettingTime(self.setting_times.set_value(digest, time)));
+        Ok(())
     }
 
     #[inline(always)]
@@ -224,6 +244,7 @@ impl State {
     fn apply_consortium_request(
         &mut self,
         request: &ConsortiumRequest,
+        write: Option<(Setting, Micros)>,
         height: Height,
     ) -> Result<(), Rejection> {
         let approving_banks: BTreeSet<_> = (request.approvals.iter())
@@ -238,7 +259,9 @@ impl State {
         require_condition(is_new, Rejection::AlreadyExists)?;
         let is_current = self.totals.ledger_time <= request.proposal.expires_at;
         require_condition(is_current, Rejection::ProposalExpired)?;
-        self.apply_consortium_action(&request.proposal.action, height)?;
+        self.write_setting(write, |state| {
+            state.apply_consortium_action(&request.proposal.action, height)
+        })?;
         self.undo_log.push(Undo::Proposal(self.applied_proposals.set_value(digest, ())));
         Ok(())
     }

@@ -44,6 +44,7 @@ enum Item {
     ReferenceShare(ReplicaId, u8),
     /// With the row of its key.
     KeyUsage(u32, KeyUsage),
+    SettingTime(Digest, Micros),
 }
 
 /// The ledger at one height. It shares unchanged pages with the live ledger.
@@ -55,6 +56,7 @@ pub struct LedgerSnapshot {
     opened: Rows<AccountKey, ()>,
     frozen: Rows<AccountKey, bool>,
     applied_proposals: Rows<Digest, ()>,
+    setting_times: Rows<Digest, Micros>,
     closed_days: Rows<Day, Height>,
     balance_offsets: PagedArray<u64>,
     executions: ExecutionLog,
@@ -122,6 +124,7 @@ impl LedgerSnapshot {
                     .zip(self.totals.members.iter().cloned())
                     .map(|row| Item::Member(row.0, row.1)),
             )
+            .chain(self.setting_times.iterate_rows().map(|row| Item::SettingTime(row.0, row.1)))
             .chain(balances)
             .chain(executions)
             .chain(
@@ -147,6 +150,7 @@ impl Ledger {
             opened: state.accounts.opened.share_rows(),
             frozen: state.accounts.frozen.share_rows(),
             applied_proposals: state.applied_proposals.share_rows(),
+            setting_times: state.setting_times.share_rows(),
             closed_days: state.closed_days.share_rows(),
             balance_offsets: state.accounts.balance_offsets.clone(),
             executions: self.duplicates.share_log(),
@@ -216,6 +220,7 @@ impl Ledger {
             }
             Item::ClosedDay(day, height) => _ = state.closed_days.set_value(day, height),
             Item::EnrolmentTime(key, time) => _ = state.enrolment_times.set_value(key, time),
+            Item::SettingTime(digest, time) => _ = state.setting_times.set_value(digest, time),
             Item::Member(bank, record) => {
                 let describe_error = |_| DecodeError(format!("member {bank} does not exist"));
                 *state.get_member_mut(bank).map_err(describe_error)? = record;

@@ -85,6 +85,7 @@ pub(crate) enum Undo {
     Key(Change<Authority>),
     EnrolmentTime(Change<Micros>),
     Proposal(Change<()>),
+    SettingTime(Change<Micros>),
     ClosedDay(Change<Height>),
     Reference(ReplicaId),
     ReferenceLimits(ReplicaId, ReferenceLimits),
@@ -103,6 +104,10 @@ pub(crate) struct State {
     pub enrolment_times: Registry<PublicKey, Micros>,
     /// The digests of consortium proposals that took effect.
     pub applied_proposals: Registry<Digest, ()>,
+    /// The time of the latest write of each [`wulan_types::Setting`], by its digest.
+    pub setting_times: Registry<Digest, Micros>,
+    /// An input of each block, and so in no snapshot. See [`crate::Ledger::set_active_keys`].
+    pub active_keys: Vec<PublicKey>,
     /// The last block of each closed business day.
     pub closed_days: Registry<Day, Height>,
     /// By row of `keys`.
@@ -143,6 +148,8 @@ impl State {
             keys,
             enrolment_times: Registry::default(),
             applied_proposals: Registry::default(),
+            setting_times: Registry::default(),
+            active_keys: genesis.members.iter().map(|member| member.signing_key).collect(),
             closed_days: Registry::default(),
             key_usages: PagedArray::default(),
             references: (0..genesis.members.len() as ReplicaId)
@@ -209,6 +216,7 @@ impl State {
                 Undo::Key(change) => self.keys.revert_change(change),
                 Undo::EnrolmentTime(change) => self.enrolment_times.revert_change(change),
                 Undo::Proposal(change) => self.applied_proposals.revert_change(change),
+                Undo::SettingTime(change) => self.setting_times.revert_change(change),
                 Undo::ClosedDay(change) => self.closed_days.revert_change(change),
                 Undo::Reference(bank) => self.references[usize::from(bank)].revert_insertion(),
                 Undo::KeyUsage(row, usage) => self.key_usages.set_element(row as usize, usage),

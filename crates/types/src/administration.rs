@@ -1,6 +1,7 @@
 //! Operations that banks and the consortium sign with admin keys.
 
 use std::fmt;
+use std::io::{self, Read};
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -161,14 +162,41 @@ pub struct ProtocolRules {
 }
 
 /// The value that banks approve offline. It takes effect at most once.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConsortiumProposal {
+    /// Orders proposals for one [`crate::Setting`]. Without it, the time of the submission does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub created_at: Option<Micros>,
     pub action: ConsortiumAction,
     /// Distinguishes proposals that are otherwise equal.
     #[serde(with = "crate::decimal")]
     pub nonce: u64,
     /// The ledger time after which the approvals are void.
     pub expires_at: Micros,
+}
+
+/// Precedes `created_at`. No action has this number, so a proposal without it keeps its encoding.
+const CREATION_TIME_TAG: u8 = u8::MAX;
+
+impl BorshSerialize for ConsortiumProposal {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(created_at) = self.created_at {
+            BorshSerialize::serialize(&(CREATION_TIME_TAG, created_at), writer)?;
+        }
+        BorshSerialize::serialize(&(&self.action, self.nonce, self.expires_at), writer)
+    }
+}
+
+impl BorshDeserialize for ConsortiumProposal {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (created_at, (action, nonce, expires_at)) = match u8::deserialize_reader(reader)? {
+            CREATION_TIME_TAG => {
+                (Some(Micros::deserialize_reader(reader)?), <_>::deserialize_reader(reader)?)
+            }
+            tag => (None, <_>::deserialize_reader(&mut [tag].chain(reader))?),
+        };
+        Ok(Self { created_at, action, nonce, expires_at })
+    }
 }
 
 impl Signable for ConsortiumProposal {

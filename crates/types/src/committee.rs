@@ -172,6 +172,18 @@ impl Committee {
         earliest.map_or(self, |handover| &handover.predecessor)
     }
 
+    /// Lists the current keys, except a new one whose lane has no batch yet in `tips`.
+    pub fn list_active_keys(&self, tips: &[crate::Tip]) -> Vec<PublicKey> {
+        let mut keys: Vec<_> = self.keys.iter().copied().map(Some).collect();
+        let changes = self.list_handovers().flat_map(|handover| &handover.change.members);
+        for &MemberChange::Update { bank, lane_position, .. } in changes {
+            if lane_position > 0 && tips[usize::from(bank)].position == lane_position {
+                keys[usize::from(bank)] = None;
+            }
+        }
+        keys.into_iter().flatten().collect()
+    }
+
     /// Returns n.
     pub fn get_size(&self) -> usize {
         self.keys.len()

@@ -91,6 +91,10 @@ pub enum Rejection {
     CloseTooEarly,
     #[error("the consortium has suspended the bank of the key or of the credited account")]
     BankSuspended,
+    #[error("a later request or proposal has already changed the same setting")]
+    Superseded,
+    #[error("the replicas of f other banks have yet to start with their new keys")]
+    TooManyKeyChanges,
 }
 
 /// One replica's reason for not answering. The same bytes may execute until a lookup proves otherwise.

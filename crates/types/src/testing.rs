@@ -125,7 +125,8 @@ impl TestCluster {
         nonce: u64,
         admins: impl IntoIterator<Item = Arc<dyn Signer>>,
     ) -> Operation {
-        let proposal = ConsortiumProposal { action, nonce, expires_at: Micros::MAX };
+        let proposal =
+            ConsortiumProposal { created_at: None, action, nonce, expires_at: Micros::MAX };
         let digest = proposal.compute_digest(&self.committee.cluster_id);
         let approvals = (admins.into_iter())
             .map(|admin| Approval {

@@ -21,7 +21,8 @@ pub(super) struct AuthorityModel {
     keys: HashMap<PublicKey, (ReplicaId, Role)>,
     restrictions: HashMap<PublicKey, Permissions>,
     enrolment_times: HashMap<PublicKey, Micros>,
-    members: MemberModel,
+    pub setting_times: HashMap<wulan_types::Setting, Micros>,
+    pub members: MemberModel,
     open_day: Day,
     /// Whether the current block has closed `open_day`.
     is_day_ending: bool,
@@ -39,6 +40,7 @@ impl AuthorityModel {
         Self {
             keys: keys.collect(),
             restrictions: HashMap::new(),
+            setting_times: HashMap::new(),
             enrolment_times: HashMap::new(),
             members: MemberModel::new(genesis),
             open_day: 1,

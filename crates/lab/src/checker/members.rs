@@ -12,12 +12,18 @@ pub(super) struct MemberModel {
     /// Each member, with the address changes of its admin key.
     members: Vec<(Identity, u32)>,
     pub suspended_banks: HashSet<ReplicaId>,
+    /// The banks that have ever replaced their replica keys.
+    replaced_replicas: HashSet<ReplicaId>,
 }
 
 impl MemberModel {
     pub fn new(genesis: &Genesis) -> Self {
         let members = genesis.list_identities().into_iter().map(|identity| (identity, 0));
-        Self { members: members.collect(), suspended_banks: HashSet::new() }
+        Self {
+            members: members.collect(),
+            suspended_banks: HashSet::new(),
+            replaced_replicas: HashSet::new(),
+        }
     }
 
     pub fn has_bank(&self, bank: ReplicaId) -> bool {
@@ -65,7 +71,14 @@ impl MemberModel {
         defects
     }
 
+    /// Entries do not show when a replica starts with its new keys, so any of them may be inactive.
+    pub fn may_lose_quorum(&self, replacement: &KeyReplacement) -> bool {
+        let others = self.replaced_replicas.iter().filter(|&&bank| bank != replacement.bank);
+        replacement.replica.is_some() && others.count() >= (self.members.len() - 1) / 3
+    }
+
     pub fn replace_keys(&mut self, replacement: &KeyReplacement) {
+        self.replaced_replicas.extend(replacement.replica.map(|_| replacement.bank));
         let (identity, change_count) = &mut self.members[usize::from(replacement.bank)];
         replacement.list_keys().for_each(|(role, new)| identity.set_key(role, new.key));
         if replacement.admin.is_some() {

@@ -181,11 +181,25 @@ impl<'a> LedgerModel<'a> {
         entry: &Entry,
     ) -> [Option<Outcome>; OUTCOME_COUNT] {
         let (signer, operation) = (&entry.id.terminal, &entry.operation);
-        let rejections =
+        let mut rejections =
             self.authority.list_rejections(ledger_time, signer, operation, |account| {
                 self.get_balance(account)
             });
+        let write = operation.get_setting_write(&entry.id);
+        if write
+            .is_some_and(|(setting, time)| self.authority.setting_times.get(&setting) > Some(&time))
+        {
+            rejections.push(Rejection::Superseded);
+        }
+        if entry.outcome == Outcome::Rejected(Rejection::TooManyKeyChanges)
+            && let Operation::Consortium(request) = operation
+            && let Some(replacement) = request.get_key_replacement()
+            && self.authority.members.may_lose_quorum(replacement)
+        {
+            rejections.push(Rejection::TooManyKeyChanges);
+        }
         if rejections.is_empty() {
+            self.authority.setting_times.extend(write);
             self.authority.apply_operation(ledger_time, signer, operation);
             return [self.apply_administration(operation); OUTCOME_COUNT];
         }

@@ -18,7 +18,8 @@ pub(super) fn sample_close(world: &mut World) -> Option<Request> {
     let day = Some(world.rng.random_range(1..8)).filter(|&day| day <= 2)?;
     let (keys, now) = (&world.keys, UNIX_START + world.queue.now);
     let action = ConsortiumAction::CloseDay { day, not_before: 0 };
-    let proposal = ConsortiumProposal { action, nonce: now, expires_at: Micros::MAX };
+    let proposal =
+        ConsortiumProposal { created_at: None, action, nonce: now, expires_at: Micros::MAX };
     let digest = proposal.compute_digest(&keys.committee.cluster_id);
     let admins: Vec<_> =
         keys.committee.get_ids().map(|bank| keys.create_signer("admin", bank, 0)).collect();

@@ -81,6 +81,7 @@ fn create_client_messages(keys: &TestCluster, request: Request) -> Vec<ClientMes
     let (signer, cluster_id) = (keys.create_signer("admin", 0, 0), keys.committee.cluster_id);
     let rules = ProtocolRules { pinned: None, barred: vec![ProtocolKind::Prime] };
     let proposal = ConsortiumProposal {
+        created_at: None,
         action: ConsortiumAction::SetProtocolRules(rules),
         nonce: 0,
         expires_at: 0,

@@ -37,7 +37,8 @@ fn install_next_version(plan: &mut Plan, replica: ReplicaId, interval: Range<Mic
 fn inject_proposal(transit: &mut Transit, version: RulesVersion) {
     let (keys, created_at) = (transit.keys, transit.unix_time);
     let action = ConsortiumAction::ActivateRules { version };
-    let proposal = ConsortiumProposal { action, nonce: 0, expires_at: Micros::MAX };
+    let proposal =
+        ConsortiumProposal { created_at: None, action, nonce: 0, expires_at: Micros::MAX };
     let cluster_id = keys.committee.cluster_id;
     let approve = |bank| {
         let signer = keys.create_signer("admin", bank, 0);

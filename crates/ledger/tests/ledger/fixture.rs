@@ -113,7 +113,12 @@ impl Fixture {
     }
 
     pub fn run_consortium_action(&mut self, action: ConsortiumAction) -> Outcome {
-        let proposal = ConsortiumProposal { action, nonce: self.time, expires_at: Micros::MAX };
+        let proposal = ConsortiumProposal {
+            created_at: None,
+            action,
+            nonce: self.time,
+            expires_at: Micros::MAX,
+        };
         let operation = self.approve_proposal(proposal, &[0, 1, 2].map(|bank| ("admin", bank, 0)));
         self.run_operation(("admin", 3, 0), operation)
     }

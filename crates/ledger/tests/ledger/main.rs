@@ -9,4 +9,5 @@ mod properties;
 mod references;
 mod repeats;
 mod rules;
+mod settings;
 mod snapshots;

@@ -208,3 +208,27 @@ fn address_changes_are_validated_and_limited_for_each_admin_key() {
         assert_eq!(fixture.run_operation(key, create_address_change(99)), expected);
     }
 }
+
+#[test]
+fn replacement_that_would_cost_the_quorum_waits_until_the_earlier_new_key_is_active() {
+    for (rules_version, expected) in [(2, Applied), (3, Rejected(TooManyKeyChanges))] {
+        let mut fixture = Fixture::new();
+        fixture.ledger.set_rules_version(rules_version);
+        let cluster = fixture.cluster.clone();
+        let replace_replica_keys = |fixture: &mut Fixture, bank, index| {
+            let replacement = cluster.create_key_replacement(bank, index);
+            replace_keys(fixture, KeyReplacement { admin: None, ..replacement })
+        };
+        // Keys that never became active can be replaced, and so can any admin key.
+        assert_eq!([1, 2].map(|index| replace_replica_keys(&mut fixture, 2, index)), [Applied; 2]);
+        let admin_replacement =
+            KeyReplacement { replica: None, ..cluster.create_key_replacement(VICTIM, 1) };
+        assert_eq!(replace_keys(&mut fixture, admin_replacement), Applied);
+        assert_eq!(replace_replica_keys(&mut fixture, VICTIM, 1), expected);
+
+        let members = fixture.commit_requests(&[]).members;
+        let signing_keys = members.iter().map(|member| member.identity.signing_key);
+        fixture.ledger.set_active_keys(signing_keys.collect());
+        assert_eq!(replace_replica_keys(&mut fixture, 1, 1), Applied);
+    }
+}

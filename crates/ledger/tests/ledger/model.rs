@@ -34,8 +34,10 @@ pub struct Model {
     /// Each settled transfer with its position and its expiry.
     payments: Vec<(ReferencedTransfer, EntryPosition, Micros)>,
     next_position: EntryPosition,
+    setting_writes: Vec<(Setting, Micros)>,
     /// Of the request that is executing.
     max_amount: u64,
+    is_superseded: bool,
 }
 
 fn find_rejection(checks: &[(bool, Rejection)]) -> Result<(), Rejection> {
@@ -128,10 +130,15 @@ impl Model {
         } else {
             self.executions.insert(id, (request.digest, height));
             let repeat_outcome = self.find_repeat_outcome(bank, &request.operation);
-            let result = self.apply_request(bank, request);
-            Ok(Some(
-                result.unwrap_or_else(|reason| repeat_outcome.unwrap_or(Outcome::Rejected(reason))),
-            ))
+            let write = request.operation.get_setting_write(&id);
+            self.is_superseded = write.is_some_and(|(setting, time)| {
+                self.setting_writes.iter().any(|other| other.0 == setting && other.1 > time)
+            });
+            let outcome = self
+                .apply_request(bank, request)
+                .unwrap_or_else(|reason| repeat_outcome.unwrap_or(Outcome::Rejected(reason)));
+            self.setting_writes.extend(write.filter(|_| outcome == Outcome::Applied));
+            Ok(Some(outcome))
         }
     }
 
@@ -292,6 +299,7 @@ impl Model {
     }
 
     fn apply_bank_action(&mut self, bank: ReplicaId, action: &BankAction) -> Result<(), Rejection> {
+        find_rejection(&[(self.is_superseded, Superseded)])?;
         match *action {
             BankAction::SetAddresses(_) => unreachable!("only members.rs creates {action:?}"),
             BankAction::OpenAccount { account } => {
@@ -360,6 +368,7 @@ impl Model {
             ),
             (self.proposals.contains(&request.proposal), AlreadyExists),
             (self.time > request.proposal.expires_at, ProposalExpired),
+            (self.is_superseded, Superseded),
         ])?;
         match request.proposal.action.clone() {
             action @ (ConsortiumAction::ReplaceKeys(_) | ConsortiumAction::SetSuspended { .. }) => {

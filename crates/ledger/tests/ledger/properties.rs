@@ -132,7 +132,10 @@ impl Generator<'_> {
             true => ("admin", bank, 0),
             false => self.sample_key(0),
         });
-        self.fixture.approve_proposal(ConsortiumProposal { action, nonce: 0, expires_at }, &keys)
+        self.fixture.approve_proposal(
+            ConsortiumProposal { created_at: None, action, nonce: 0, expires_at },
+            &keys,
+        )
     }
 
     fn sample_request(&mut self, time: Micros) -> Request {

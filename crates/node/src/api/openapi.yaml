@@ -348,7 +348,7 @@ components:
              same_account, debit_cap_exceeded, conflict, expired, already_exists,
              insufficient_approvals, invalid_argument, proposal_expired, limit_reached, proof_required,
              reference_conflict, reference_table_full, amount_limit_exceeded, wrong_day,
-             close_too_early, bank_suspended]
+             close_too_early, bank_suspended, superseded, too_many_key_changes]
     Operation:
       type: object
       minProperties: 1

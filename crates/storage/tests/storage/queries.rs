@@ -161,6 +161,7 @@ fn a_statement_lists_issued_funds() {
     let mut harness = Harness::open(directory.path(), &create_config(1 << 20));
     let account = AccountId { bank: 1, number: 2 };
     let proposal = ConsortiumProposal {
+        created_at: None,
         action: ConsortiumAction::Issue { account, amount: 5 },
         nonce: 0,
         expires_at: 0,

@@ -215,7 +215,12 @@ impl Sampler<'_, '_> {
         };
         let expires_at =
             self.choose_item(&[Micros::MAX, Micros::MAX, UNIX_START + self.context.now]);
-        let proposal = ConsortiumProposal { action, nonce: self.choose_item(&[0, 1]), expires_at };
+        let proposal = ConsortiumProposal {
+            created_at: None,
+            action,
+            nonce: self.choose_item(&[0, 1]),
+            expires_at,
+        };
         let digest = proposal.compute_digest(&keys.committee.cluster_id);
         let banks = match self.context.rng.random() {
             true => keys.committee.get_ids().collect(),

@@ -178,7 +178,7 @@ fn approvals_count_against_the_request_rate_of_a_lane() {
     let action = ConsortiumAction::SetDebitCap { bank: 0, cap: None };
     let approval = Approval { key: Default::default(), signature: Default::default() };
     let operation = Operation::Consortium(Box::new(ConsortiumRequest {
-        proposal: ConsortiumProposal { action, nonce: 0, expires_at: 0 },
+        proposal: ConsortiumProposal { created_at: None, action, nonce: 0, expires_at: 0 },
         approvals: vec![approval; 999],
     }));
     let (signer, mut tip) = (fixture.keys.create_signer("admin", 1, 0), Tip::default());

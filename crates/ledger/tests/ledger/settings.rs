@@ -1,0 +1,94 @@
+//! Administrative changes that execute in another order than they were decided.
+
+use wulan_types::Outcome::{Applied, Rejected};
+use wulan_types::Rejection::Superseded;
+use wulan_types::*;
+
+use crate::fixture::*;
+
+const ADMIN: KeyName = ("admin", 1, 0);
+
+/// Executes `operation` in a request of `created_at`, on a ledger restored from a snapshot.
+fn run_after_restore(fixture: &mut Fixture, created_at: Micros, operation: Operation) -> Outcome {
+    fixture.ledger =
+        restore_ledger(&fixture.cluster.genesis, encode_ledger(&fixture.ledger)).unwrap();
+    let request = fixture.sign_request(ADMIN, created_at, operation);
+    fixture.commit_requests(&[request]).entries[0].outcome
+}
+
+fn create_address_change(host: &str) -> BankAction {
+    let [peer_address, client_address] = [1, 2].map(|port| format!("{host}:{port}"));
+    BankAction::SetAddresses(Addresses { peer_address, client_address })
+}
+
+#[test]
+fn delayed_bank_action_undoes_no_later_one() {
+    let fixture = Fixture::new();
+    let set_frozen =
+        |number, is_frozen| BankAction::SetFrozen { account: create_account(1, number), is_frozen };
+    let enrol = |index| fixture.create_enrolment(("terminal", 1, index), 1);
+    let revoke = BankAction::RevokeTerminal { terminal: fixture.get_key(("terminal", 1, 0)) };
+    for (earlier, later, expected) in [
+        (create_address_change("a"), create_address_change("b"), Rejected(Superseded)),
+        (set_frozen(0, false), set_frozen(0, true), Rejected(Superseded)),
+        (enrol(0), revoke.clone(), Rejected(Superseded)),
+        (set_frozen(1, false), set_frozen(0, true), Applied),
+        (enrol(10), revoke, Applied),
+    ] {
+        let mut fixture = Fixture::new();
+        let outcomes =
+            [(START_TIME, later), (START_TIME - 1, earlier.clone())].map(|(time, action)| {
+                run_after_restore(&mut fixture, time, Operation::Bank(action.into()))
+            });
+        assert_eq!(outcomes, [Applied, expected], "{earlier:?}");
+    }
+}
+
+#[test]
+fn rules_version_2_applies_changes_in_the_order_of_execution() {
+    let mut fixture = Fixture::new();
+    fixture.ledger.set_rules_version(2);
+    let requests = [(START_TIME, "b"), (START_TIME - 1, "a")].map(|(time, host)| {
+        fixture.sign_request(ADMIN, time, Operation::Bank(create_address_change(host).into()))
+    });
+    assert_eq!(
+        fixture.commit_requests(&requests).members[1].identity.addresses.peer_address,
+        "a:1"
+    );
+}
+
+#[test]
+fn proposal_that_is_submitted_late_undoes_no_later_one() {
+    let limits = ReferenceLimits { window_us: SECOND, capacity: 1 };
+    for action in [
+        ConsortiumAction::SetDebitCap { bank: 0, cap: None },
+        ConsortiumAction::SetReferenceLimits { bank: 0, limits },
+        ConsortiumAction::SetReferenceShare { bank: 0, percent: 50 },
+        ConsortiumAction::SetSuspended { bank: 0, is_suspended: false },
+        ConsortiumAction::SetProtocolRules(ProtocolRules::default()),
+        ConsortiumAction::ActivateRules { version: LATEST_RULES_VERSION },
+        ConsortiumAction::PinReplication(None),
+    ] {
+        let mut fixture = Fixture::new();
+        // A creation time in the future counts as the time of the submission.
+        let steps = [
+            (20, Applied),
+            (10, Rejected(Superseded)),
+            (Micros::MAX, Applied),
+            (START_TIME + 3, Applied),
+        ];
+        for (submitted_at, (created_at, expected)) in (START_TIME..).zip(steps) {
+            let (created_at, action) = (Some(created_at), action.clone());
+            let proposal =
+                ConsortiumProposal { created_at, action, nonce: 0, expires_at: Micros::MAX };
+            let admins = [0, 1, 2].map(|bank| ("admin", bank, 0));
+            let operation = fixture.approve_proposal(proposal.clone(), &admins);
+            assert_eq!(decode::<Operation>(&encode(&operation)).unwrap(), operation);
+            assert_eq!(
+                run_after_restore(&mut fixture, submitted_at, operation),
+                expected,
+                "{proposal:?}"
+            );
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The values that administrative operations overwrite.
+//!
+//! Requests and approved proposals may execute in any order while they are valid. The ledger
+//! rejects a write that is older than the setting's latest one, so no delay undoes a decision.
+
+use borsh::BorshSerialize;
+
+use crate::{
+    AccountId, BankAction, ConsortiumAction, Micros, Operation, PublicKey, ReplicaId, RequestId,
+};
+
+/// A bank's settings include the admin key, so that a thief's timestamps do not bind its successor.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+pub enum Setting {
+    Addresses { admin: PublicKey },
+    Freeze { admin: PublicKey, account: AccountId },
+    Terminal { admin: PublicKey, terminal: PublicKey },
+    DebitCap(ReplicaId),
+    ReferenceLimits(ReplicaId),
+    ReferenceShare(ReplicaId),
+    Suspension(ReplicaId),
+    ProtocolRules,
+    RulesVersion,
+    Replication,
+}
+
+impl Operation {
+    /// Returns the setting that this operation of request `id` writes, and when that was decided.
+    pub fn get_setting_write(&self, id: &RequestId) -> Option<(Setting, Micros)> {
+        match self {
+            Self::Bank(action) => Some((action.get_setting(id.terminal)?, id.created_at)),
+            Self::Consortium(request) => {
+                // Only the request's time is checked against ledger time.
+                let created_at = request.proposal.created_at.unwrap_or(Micros::MAX);
+                Some((request.proposal.action.get_setting()?, created_at.min(id.created_at)))
+            }
+            Self::Transfer { .. } | Self::ReferencedTransfer(_) | Self::Balance { .. } => None,
+        }
+    }
+}
+
+impl BankAction {
+    fn get_setting(&self, admin: PublicKey) -> Option<Setting> {
+        match *self {
+            Self::SetAddresses(_) => Some(Setting::Addresses { admin }),
+            Self::SetFrozen { account, .. } => Some(Setting::Freeze { admin, account }),
+            Self::Enrol(enrolment)
+            | Self::EnrolRestricted { enrolment, .. }
+            | Self::EnrolPartial { enrolment, .. } => {
+                Some(Setting::Terminal { admin, terminal: enrolment.terminal })
+            }
+            Self::RevokeTerminal { terminal } => Some(Setting::Terminal { admin, terminal }),
+            Self::OpenAccount { .. } | Self::EnrolTerminal { .. } => None,
+        }
+    }
+}
+
+impl ConsortiumAction {
+    fn get_setting(&self) -> Option<Setting> {
+        match *self {
+            Self::SetDebitCap { bank, .. } => Some(Setting::DebitCap(bank)),
+            Self::SetReferenceLimits { bank, .. } => Some(Setting::ReferenceLimits(bank)),
+            Self::SetReferenceShare { bank, .. } => Some(Setting::ReferenceShare(bank)),
+            Self::SetSuspended { bank, .. } => Some(Setting::Suspension(bank)),
+            Self::SetProtocolRules(_) => Some(Setting::ProtocolRules),
+            Self::ActivateRules { .. } => Some(Setting::RulesVersion),
+            Self::PinReplication(_) => Some(Setting::Replication),
+            // These add to a value, or name the one that they replace.
+            Self::Issue { .. }
+            | Self::Withdraw { .. }
+            | Self::CloseDay { .. }
+            | Self::ReplaceKeys(_) => None,
+        }
+    }
+}
