@@ -304,6 +304,23 @@ impl Terminal {
         self.read_page(python, PageScope::Bank(bank), start, row_limit, with_receipts)
     }
 
+    fn confirm_replacement(
+        &self,
+        python: Python<'_>,
+        replacement_json: &str,
+        timeout_s: f64,
+    ) -> PyResult<()> {
+        let replacement = serde_json::from_str(replacement_json).map_err(create_value_error)?;
+        let timeout = Duration::try_from_secs_f64(timeout_s).map_err(create_value_error)?;
+        let confirmation = self.client.confirm_replacement(&replacement);
+        (self
+            .runtime
+            .run_future(python, async { tokio::time::timeout(timeout, confirmation).await })?)
+        .map_err(|_| {
+            PyTimeoutError::new_err("the replacement is not confirmed; keep the old keys in use")
+        })
+    }
+
     fn refresh_keys(&self, python: Python<'_>) -> PyResult<u32> {
         let history = self.runtime.run_future(python, self.client.refresh_key_history())?;
         Ok(history.map_err(convert_read_error)?.get_change_count())

@@ -30,7 +30,11 @@ def test_a_client_submits_follows_and_stores_changes(network, tmp_path):
         for path in [key_path, new_key_path]
     ]
     proposal, *approvals = [path.read_text() for path in paths]
+    with pytest.raises(TimeoutError, match="keep the old keys"):
+        admin.confirm_replacement(proposal, timeout_s=0.5)
     assert admin.submit_request(admin.sign_proposal(proposal, approvals)).status == "settled"
+    admin.confirm_replacement(proposal, timeout_s=TEST_TIMEOUT_S)
+    assert network.cluster.key_change_count == 1
     wait_until(lambda: admin.refresh_keys() == 1)
 
     member = json.loads(network.genesis_path.read_text())["members"][3]

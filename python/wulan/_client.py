@@ -144,6 +144,16 @@ class Client:
         """Fetch the certified changes of the members' keys now, and return their total count."""
         return self._terminal.refresh_keys()
 
+    def confirm_replacement(self, proposal_json: str, *, timeout_s: float = 30.0) -> None:
+        """Wait until the keys of a submitted `replace-keys` proposal may be installed.
+
+        After a `TimeoutError`, keep the old keys in use and call this again.
+        """
+        action = json.loads(proposal_json.removeprefix("\ufeff"))["proposal"]["action"]
+        if "replace_keys" not in action:
+            raise ValueError("proposal_json is not a proposal to replace keys")
+        self._terminal.confirm_replacement(json.dumps(action["replace_keys"]), timeout_s)
+
     def read_net_positions(self, height: int | None = None) -> NetPositions:
         """Read the net positions after block `height` or the latest, unverified."""
         return parse_net_positions(self._terminal.read_net_positions(height))

@@ -15,7 +15,8 @@ use crate::files::{GenesisFile, read_key_file};
 use crate::members::{AddressArguments, wait_for_change, warn_of_shared_addresses};
 use crate::output::{Exit, Printer};
 use crate::proposals::{
-    ApproveArguments, ProposeCommand, SubmitArguments, run_approve, run_propose, run_submit,
+    ApproveArguments, ConfirmArguments, ProposeCommand, SubmitArguments, run_approve, run_confirm,
+    run_propose, run_submit,
 };
 use crate::tables::{ListArguments, run_list};
 use crate::terminal::{SubmissionArguments, Terminal, check_bank};
@@ -51,6 +52,8 @@ pub enum AdminCommand {
     Approve(ApproveArguments),
     /// Submit a proposal with its approvals
     Submit(SubmitArguments),
+    /// Wait until the keys of a submitted replace-keys proposal may be installed
+    Confirm(ConfirmArguments),
 }
 
 #[derive(Args)]
@@ -150,6 +153,7 @@ pub async fn run_admin(command: AdminCommand, printer: Printer) -> Result<Exit> 
         }
         AdminCommand::Propose(command) => return run_propose(command, printer),
         AdminCommand::Approve(arguments) => return run_approve(arguments, printer),
+        AdminCommand::Confirm(arguments) => return run_confirm(arguments, printer).await,
         AdminCommand::Submit(arguments) => return run_submit(arguments, printer).await,
     };
     let terminal = submission.terminal.create_terminal(None)?;
@@ -191,8 +195,7 @@ pub async fn submit_admin_operation(
     }
     let exit = submission.submit_operation(terminal, operation.clone(), &[], printer).await?;
     if exit == Exit::Success {
-        let file = submission.terminal.genesis.get_change_file();
-        return Ok(wait_for_change(terminal, &file, bank, &operation, printer).await);
+        return Ok(wait_for_change(terminal, &submission.terminal, bank, &operation, printer).await);
     }
     Ok(exit)
 }

@@ -1,12 +1,12 @@
 //! `members`, and the parts of `admin` that change a member's keys and addresses.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use serde_json::json;
-use wulan_client::ChangeFile;
 use wulan_node::ReplicaSecrets;
 use wulan_types::{
     Addresses, BankAction, Ed25519, Identity, KeyHistory, KeyReplacement, KeyRole, Micros,
@@ -18,9 +18,12 @@ use crate::output::{Exit, Printer, format_time, parse_time};
 use crate::setup::derive_listen_address;
 use crate::terminal::{Terminal, TerminalArguments};
 
-/// How long a command waits for the certificate of its change, and how often it asks.
+/// How long a command waits for its change without --timeout, and how often it asks.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const FETCH_ADVICE: &str = "`wulan members` fetches the proof of the change";
+const CONFIRMATION_ADVICE: &str =
+    "keep the old replica.key in use until `wulan admin confirm` succeeds for this proposal";
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("keys").required(true).multiple(true)))]
@@ -181,67 +184,73 @@ pub fn warn_of_shared_addresses(
     }
 }
 
-/// Returns whether `history` shows the effect of `operation`, which the admin key of `bank` signed.
-fn has_taken_effect(history: &KeyHistory, bank: ReplicaId, operation: &Operation) -> Option<bool> {
-    let get_identity = |bank| history.get_identities().get(usize::from(bank));
-    match operation {
-        Operation::Bank(action) => {
-            let BankAction::SetAddresses(addresses) = &**action else { return None };
-            Some(get_identity(bank)?.addresses == *addresses)
-        }
-        Operation::Consortium(request) => {
-            let replacement = request.get_key_replacement()?;
-            let identity = get_identity(replacement.bank)?;
-            Some(replacement.list_keys().all(|(_, new)| identity.has_key(&new.key)))
-        }
-        _ => None,
-    }
-}
-
-/// Waits for the certified change of an applied `operation`, if it has one, and stores it. The
-/// operation is final whatever happens here, so a failure is only a warning. The exception is a
-/// replica's keys, which a script must not install before the change is confirmed.
+/// Waits for the certified change of an applied `operation`, if it has one. The admin key of `bank`
+/// has signed it.
 pub async fn wait_for_change(
     terminal: &Terminal,
-    file: &ChangeFile,
+    arguments: &TerminalArguments,
     bank: ReplicaId,
     operation: &Operation,
     printer: Printer,
 ) -> Exit {
-    let check_effect = || has_taken_effect(&terminal.cluster.get_key_history(), bank, operation);
-    if check_effect().is_none() {
-        return Exit::Success;
+    match operation {
+        Operation::Bank(action) if let BankAction::SetAddresses(addresses) = &**action => {
+            let has_addresses = |history: Arc<KeyHistory>| {
+                history.get_identities()[usize::from(bank)].addresses == *addresses
+            };
+            let change = async {
+                while !terminal.client.refresh_key_history().await.is_ok_and(has_addresses) {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+            };
+            store_change(terminal, arguments, change, FETCH_ADVICE, printer).await;
+        }
+        Operation::Consortium(request) if let Some(replacement) = request.get_key_replacement() => {
+            // The operation is final, but a script must not install a replica's keys yet.
+            if !confirm_replacement(terminal, arguments, replacement, printer).await
+                && replacement.replica.is_some()
+            {
+                return Exit::Unknown;
+            }
+        }
+        _ => {}
     }
-    let replacement = match operation {
-        Operation::Consortium(request) => request.get_key_replacement(),
-        _ => None,
-    };
-    let replica_replacement = replacement.filter(|replacement| replacement.replica.is_some());
-    let fetch_change = async {
-        terminal.client.refresh_key_history().await?;
-        while check_effect() == Some(false) {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            terminal.client.refresh_key_history().await?;
-        }
-        file.store_history(&terminal.cluster.get_key_history())?;
-        if let Some(replacement) = replica_replacement {
-            terminal.client.confirm_key_change(replacement.bank).await;
-        }
-        Ok(())
-    };
-    let result = tokio::time::timeout(CHANGE_TIMEOUT, fetch_change).await;
-    let result = result.map_err(anyhow::Error::from).flatten();
-    printer.print_note(&match &result {
-        Ok(()) => format!("the change is in effect, and {} has its proof", file.0.display()),
-        Err(error) if replica_replacement.is_some() => format!(
-            "warning: {error:#}; keep the old replica.key in use until {} other members have the change in data/key-changes.json",
-            terminal.cluster.get_committee().get_weak_quorum()
-        ),
-        Err(error) => {
-            format!("warning: {error:#}; `wulan members` fetches the proof of the change")
-        }
+    Exit::Success
+}
+
+/// Returns whether `replacement` is confirmed within the timeout.
+pub async fn confirm_replacement(
+    terminal: &Terminal,
+    arguments: &TerminalArguments,
+    replacement: &KeyReplacement,
+    printer: Printer,
+) -> bool {
+    let advice = if replacement.replica.is_some() { CONFIRMATION_ADVICE } else { FETCH_ADVICE };
+    let change = terminal.client.confirm_replacement(replacement);
+    store_change(terminal, arguments, change, advice, printer).await
+}
+
+/// Stores the proof once `change` completes. After a timeout it prints `advice` and returns false.
+async fn store_change(
+    terminal: &Terminal,
+    arguments: &TerminalArguments,
+    change: impl Future<Output = ()>,
+    advice: &str,
+    printer: Printer,
+) -> bool {
+    let timeout = arguments.timeout.unwrap_or(CHANGE_TIMEOUT);
+    if tokio::time::timeout(timeout, change).await.is_err() {
+        printer.print_note(&format!(
+            "warning: the change is not confirmed after {timeout:?}; {advice}"
+        ));
+        return false;
+    }
+    let file = arguments.genesis.get_change_file();
+    printer.print_note(&match file.store_history(&terminal.cluster.get_key_history()) {
+        Ok(_) => format!("the change is in effect, and {} has its proof", file.0.display()),
+        Err(error) => format!("warning: the change is in effect, but {error:#}; {FETCH_ADVICE}"),
     });
-    if result.is_err() && replica_replacement.is_some() { Exit::Unknown } else { Exit::Success }
+    true
 }
 
 pub async fn run_members(arguments: TerminalArguments, printer: Printer) -> Result<Exit> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use serde::{Deserialize, Serialize};
 use wulan_node::get_unix_time;
@@ -16,10 +16,10 @@ use wulan_types::{
 
 use crate::admin::{find_admin_bank, resolve_admin_key, submit_admin_operation};
 use crate::files::{GenesisFile, read_json_file, read_key_file, write_json_file};
-use crate::members::{ReplacementArguments, check_replacement};
+use crate::members::{ReplacementArguments, check_replacement, confirm_replacement};
 use crate::output::{Exit, Printer, format_time};
 use crate::receipts::{RequestResult, Status, describe_consortium_action};
-use crate::terminal::{SubmissionArguments, check_bank};
+use crate::terminal::{SubmissionArguments, TerminalArguments, check_bank};
 use crate::transfer::parse_amount;
 
 const HOUR: Micros = 3_600 * SECOND;
@@ -168,6 +168,13 @@ pub struct SubmitArguments {
     approval_files: Vec<PathBuf>,
     #[command(flatten)]
     submission: SubmissionArguments,
+}
+
+#[derive(Args)]
+pub struct ConfirmArguments {
+    proposal_file: PathBuf,
+    #[command(flatten)]
+    terminal: TerminalArguments,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -334,4 +341,18 @@ pub async fn run_submit(arguments: SubmitArguments, printer: Printer) -> Result<
         printer,
     )
     .await
+}
+
+pub async fn run_confirm(arguments: ConfirmArguments, printer: Printer) -> Result<Exit> {
+    let (path, terminal) = (&arguments.proposal_file, arguments.terminal.create_terminal(None)?);
+    let file = ProposalFile::read_file(path, &terminal.genesis)?;
+    let ConsortiumAction::ReplaceKeys(replacement) = &file.proposal.action else {
+        bail!("{} is not a proposal to replace keys", path.display());
+    };
+    let is_confirmed =
+        confirm_replacement(&terminal, &arguments.terminal, replacement, printer).await;
+    let (text, exit) =
+        if is_confirmed { ("confirmed", Exit::Success) } else { ("not confirmed", Exit::Unknown) };
+    printer.print_result(&serde_json::json!({"is_confirmed": is_confirmed}), text);
+    Ok(exit)
 }

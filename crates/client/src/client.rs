@@ -338,7 +338,19 @@ impl Client {
         }
     }
 
-    /// Waits, without a timeout, until f + 1 members besides `bank` have the latest known key change.
+    /// Waits, without a timeout, for the change that applies `replacement`, and then like
+    /// [`Self::confirm_key_change`].
+    pub async fn confirm_replacement(&self, replacement: &wulan_types::KeyReplacement) {
+        while !self.0.cluster.get_key_history().has_replacement(replacement) {
+            tokio::time::sleep(CONFIRMATION_INTERVAL).await;
+            let known_count = self.0.cluster.get_change_count();
+            _ = self.send_query(QueryKind::KeyChanges { known_count }).await;
+        }
+        self.confirm_key_change(replacement.bank).await
+    }
+
+    /// Waits, without a timeout, until f + 1 members besides `bank` have certified the block of the
+    /// latest known key change.
     ///
     /// Only then may `bank` stop using replaced replica keys: members without the change refuse
     /// its new keys, and may need its old ones for a quorum.

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, BlockCertificate, BlockHeader, Committee, Digest, Genesis, Height, Identity, KeyRole,
-    PublicKey, ReplicaId, ReplicaSet, SignatureScheme, hash_value,
+    Block, BlockCertificate, BlockHeader, Committee, Digest, Genesis, Height, Identity,
+    KeyReplacement, KeyRole, PublicKey, ReplicaId, ReplicaSet, SignatureScheme, hash_value,
 };
 
 /// A list of changes in one message ends once it has this size.
@@ -129,6 +129,16 @@ impl KeyHistory {
         let index =
             self.changes.partition_point(|change| change.certificate.header.height < height);
         Some(&self.changes.get(index)?.certificate.header)
+    }
+
+    /// Returns whether a change has installed the keys of `replacement`.
+    pub fn has_replacement(&self, replacement: &KeyReplacement) -> bool {
+        replacement.list_keys().all(|(role, new)| {
+            let mut updates = self.changes.iter().flat_map(|certified| &certified.change.members);
+            updates.any(|MemberChange::Update { bank, identity, .. }| {
+                *bank == replacement.bank && identity.get_key(role) == new.key
+            })
+        })
     }
 
     /// Returns the member whose current key of `role` is `key`.

@@ -107,3 +107,53 @@ fn clients_and_the_audit_follow_replaced_replica_keys() {
     }
     assert_eq!(run_wulan(path, "audit", 0)["key_change_count"], 3);
 }
+
+#[test]
+fn a_replacement_is_confirmed_by_other_members_and_a_second_one_waits_for_its_replica() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_cluster(path);
+    let [submit_first, submit_second] = [3, 2].map(|bank| {
+        let keys = format!("--bank {bank} --new-replica-key new-{bank}.key");
+        run_wulan(path, &format!("admin propose replace-keys {keys} --output {bank}.json"), 0);
+        let approvals = [0, 1, 2].map(|approver| {
+            let (key, output) =
+                (format!("bank-{approver}/admin.key"), format!("{bank}-{approver}.json"));
+            run_wulan(path, &format!("admin approve {bank}.json --key {key} --output {output}"), 0);
+            output
+        });
+        format!("admin submit --key bank-0/admin.key {bank}.json {}", approvals.join(" "))
+    });
+    assert_eq!(run_wulan(path, "admin confirm 3.json --timeout 0.5", 5)["is_confirmed"], false);
+
+    // Terminals cannot reach banks 1 and 2, so only bank 0 confirms.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let members = run_wulan(path, "members", 0)["members"].take();
+    let set_client_addresses = |replacement: Option<&str>| {
+        for bank in [1, 2] {
+            let [peer, client] = ["peer_address", "client_address"]
+                .map(|name| members[bank]["identity"]["addresses"][name].as_str().unwrap());
+            let addresses =
+                format!("--peer-address {peer} --client-address {}", replacement.unwrap_or(client));
+            run_wulan(
+                path,
+                &format!("admin set-addresses --replica 0 --key bank-{bank}/admin.key {addresses}"),
+                0,
+            );
+        }
+    };
+    set_client_addresses(Some(&listener.local_addr().unwrap().to_string()));
+    run_wulan(path, &format!("{submit_first} --timeout 3"), 5);
+    set_client_addresses(None);
+    assert_eq!(run_wulan(path, "admin confirm 3.json", 0)["is_confirmed"], true);
+    assert_eq!(run_wulan(path, &submit_second, 3)["code"], "too_many_key_changes");
+    run_wulan(path, TRANSFER, 0);
+
+    testnet.kill_replica(3);
+    fs::rename(path.join("new-3.key"), path.join("bank-3/replica.key")).unwrap();
+    let _replica = ProcessGroup::spawn_command(
+        create_command(path, "start --home bank-3").stderr(Stdio::null()),
+    );
+    run_wulan(path, "status --home bank-3 --wait 60", 0);
+    run_wulan(path, &submit_second, 0);
+}
