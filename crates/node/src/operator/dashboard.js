@@ -12,6 +12,7 @@ const PROTOCOL_COLOURS = {
 };
 const HEALTH_CLASSES = {
   healthy: "good", starting: "warning", rejoining: "warning", catching_up: "warning", lagging: "warning",
+  repair_pending: "warning",
 };
 
 function fillElement(element, attributes, children) {

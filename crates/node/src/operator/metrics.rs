@@ -112,7 +112,7 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ("ledger_time_seconds", "Ledger time", convert_to_seconds(replica.ledger_time)),
         ("clock_jump_seconds", "Size of a pending clock jump", convert_to_seconds(jump_us)),
         ("stall_seconds", "Time without a block, unless idle", convert_to_seconds(status.stall_us)),
-        ("fault_margin", "f minus the members that are not healthy", replica.fault_margin as f64),
+        ("fault_margin", "How many more members may become faulty", replica.fault_margin as f64),
         ("pending_requests", "Requests that await a receipt", replica.pending_request_count as f64),
         ("connections", "Open connections of terminals", status.connection_count as f64),
         (
