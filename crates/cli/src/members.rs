@@ -206,10 +206,9 @@ pub async fn wait_for_change(
             store_change(terminal, arguments, change, FETCH_ADVICE, printer).await;
         }
         Operation::Consortium(request) if let Some(replacement) = request.get_key_replacement() => {
+            let is_confirmed = confirm_replacement(terminal, arguments, replacement, printer).await;
             // The operation is final, but a script must not install a replica's keys yet.
-            if !confirm_replacement(terminal, arguments, replacement, printer).await
-                && replacement.replica.is_some()
-            {
+            if !is_confirmed && replacement.replica.is_some() {
                 return Exit::Unknown;
             }
         }

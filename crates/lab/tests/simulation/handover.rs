@@ -6,7 +6,7 @@ use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::{
     ChangeKind, NEVER, Plan, PlannedChange, Traffic, Transit, run_scripted_plan,
 };
-use wulan_replica::PeerMessage;
+use wulan_replica::{PeerMessage, TransferResponse};
 use wulan_types::*;
 
 use crate::support::*;
@@ -14,6 +14,21 @@ use crate::support::*;
 const OUTGOING_MEMBER: ReplicaId = 1;
 const CRASH_TIME: Micros = 550 * MILLISECOND;
 const RESTART_INTERVAL: Range<Micros> = 560 * MILLISECOND..700 * MILLISECOND;
+
+fn create_handover_plan(replica_count: usize, protocol: ProtocolKind) -> Plan {
+    let mut plan =
+        create_plan(replica_count, Policy::FixedWith(protocol, Replication::Full), SECOND);
+    let (start, kind) = (300 * MILLISECOND, ChangeKind::Rotation);
+    plan.changes.push(PlannedChange { start, bank: OUTGOING_MEMBER, kind });
+    plan
+}
+
+fn find_change_header(plan: &Plan) -> BlockHeader {
+    let block = run_checked(plan).chain.into_iter().find(|block| {
+        block.decision.get_record().is_some_and(|record| record.input.key_change.is_some())
+    });
+    block.unwrap().header.clone()
+}
 
 struct MinorityRotation {
     plan: Plan,
@@ -25,19 +40,13 @@ struct MinorityRotation {
 
 impl MinorityRotation {
     /// `restart` tells what happens to the outgoing member's disk in `RESTART_INTERVAL`.
-    fn new(replica_count: usize, protocol: ProtocolKind, restart: FaultKind) -> Self {
-        let policy = Policy::FixedWith(protocol, Replication::Full);
-        let mut plan = create_plan(replica_count, policy, SECOND);
-        let (start, kind) = (300 * MILLISECOND, ChangeKind::Rotation);
-        plan.changes.push(PlannedChange { start, bank: OUTGOING_MEMBER, kind });
-        let change_block = run_checked(&plan).chain.into_iter().find(|block| {
-            block.decision.get_record().is_some_and(|record| record.input.key_change.is_some())
-        });
-        let faulty_members = Vec::from_iter((3..).take(get_fault_bound(replica_count)));
+    fn new(mut plan: Plan, restart: FaultKind) -> Self {
+        let header = find_change_header(&plan);
+        let faulty_members = Vec::from_iter((3..).take(get_fault_bound(plan.scenario.replicas)));
         let crash = create_fault(FaultKind::Crash, &faulty_members);
         add_disruption(&mut plan, CRASH_TIME..NEVER, crash);
         add_disruption(&mut plan, RESTART_INTERVAL, create_fault(restart, &[OUTGOING_MEMBER]));
-        Self { plan, faulty_members, header: change_block.unwrap().header.clone() }
+        Self { plan, faulty_members, header }
     }
 
     /// Lets only the minority commit the last `block_count` blocks before the change, and only the
@@ -91,21 +100,25 @@ impl MinorityRotation {
 #[test]
 fn confirmed_rotation_onto_an_empty_data_directory_does_not_halt_the_cluster() {
     for replica_count in [4, 31] {
-        MinorityRotation::new(replica_count, ProtocolKind::Pbft, FaultKind::Wipe).run_with_proof();
+        let plan = create_handover_plan(replica_count, ProtocolKind::Pbft);
+        MinorityRotation::new(plan, FaultKind::Wipe).run_with_proof();
     }
 }
 
 #[test]
 fn control_confirmed_rotation_with_the_data_directory_does_not_halt_the_cluster() {
     for replica_count in [4, 31] {
-        MinorityRotation::new(replica_count, ProtocolKind::Pbft, FaultKind::Crash).run_with_proof();
+        let plan = create_handover_plan(replica_count, ProtocolKind::Pbft);
+        MinorityRotation::new(plan, FaultKind::Crash).run_with_proof();
     }
 }
 
 /// Its signature would complete a proof of blocks that no other correct member can recover.
 #[test]
 fn outgoing_member_withholds_its_signature_until_a_correct_member_has_the_parent() {
-    let mut rotation = MinorityRotation::new(4, ProtocolKind::Pbft, FaultKind::Crash);
+    let mut plan = create_handover_plan(4, ProtocolKind::Pbft);
+    plan.parameters.epoch_duration_us = 2 * SECOND;
+    let mut rotation = MinorityRotation::new(plan, FaultKind::Crash);
     rotation.plan.disruptions.retain(|disruption| disruption.start != RESTART_INTERVAL.start);
     assert!(rotation.header.slot > 1, "the parent is in another epoch");
     let mut signers = ReplicaSet::default();
@@ -119,4 +132,38 @@ fn outgoing_member_withholds_its_signature_until_a_correct_member_has_the_parent
         }
     });
     assert_eq!(Vec::from_iter(signers.list_members()), rotation.faulty_members);
+}
+
+/// After its vote for the change's block, one replica gets no consensus message of that epoch, and no
+/// copy of that block.
+#[test]
+fn voter_recovers_the_last_cut_from_the_proof_under_every_protocol() {
+    for protocol in ProtocolKind::ALL {
+        let plan = create_handover_plan(4, protocol);
+        let (header, mut voter) = (find_change_header(&plan), None);
+        run_scripted(&plan, |transit| {
+            if let Some((vote, _)) = get_vote(&transit.message)
+                && (vote.epoch, vote.slot, vote.kind)
+                    == (header.epoch, header.slot, VoteKind::Prepare)
+                && transit.from != OUTGOING_MEMBER
+            {
+                voter.get_or_insert(transit.from);
+            }
+            match &mut transit.message {
+                _ if Some(transit.to) != voter => {}
+                PeerMessage::Consensus { epoch, .. } if *epoch == header.epoch => {
+                    transit.delay = None
+                }
+                PeerMessage::HandoverBlocks(_) => transit.delay = None,
+                PeerMessage::TransferResponse {
+                    response: TransferResponse::Metadata(blocks),
+                    ..
+                } if (transit.get_status)(transit.to).unwrap().executed_height < header.height => {
+                    blocks.retain(|block| block.certificate.header.height < header.height)
+                }
+                _ => {}
+            }
+        });
+        assert!(voter.is_some(), "{protocol}");
+    }
 }
