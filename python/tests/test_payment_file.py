@@ -3,6 +3,7 @@
 import csv
 import json
 import os
+import resource
 import shutil
 import signal
 import struct
@@ -31,6 +32,12 @@ def pay_file(network, path, expected_code, *options, key_path=None):
     process = subprocess.run(command, capture_output=True, text=True)
     assert process.returncode == expected_code, process.stdout + process.stderr
     return json.loads(process.stdout)
+
+
+def pay_new_list(network, path, expected_code, *options):
+    """Check that the rerun rule stops the file, and then declare it as a new list."""
+    list_id = pay_file(network, path, 1, *options)["list_id"]
+    return pay_file(network, path, expected_code, *options, "--new-list", list_id)
 
 
 def read_results(path):
@@ -85,21 +92,24 @@ def test_restoring_older_local_files_pays_nothing_again(network, path, tmp_path_
     shutil.copytree(backup_directory, path.parent, dirs_exist_ok=True)
     assert pay_file(network, path, 0, "--batch-id", "backup")["rows"]["settled_earlier"] == 2
     path.write_text(HEADER + "0-1,2-3,200,\n0-1,2-3,1,\n")
-    assert "line 2 may be an edit" in pay_file(network, path, 1, "--batch-id", "backup")["error"]
+    message = pay_file(network, path, 1, "--batch-id", "backup")["error"]
+    assert "line 2 (200 from" in message and "(settled: 100 from" in message
     assert network.read_credit("2-3") == 101
 
 
 def test_another_invoice_at_the_same_path_is_another_payment(network, path):
+    options = ["--ignore-column", "invoice", "--batch-id"]
     path.write_text("from,to,amount,invoice\n0-100,2-7,500,INV-1\n")
-    pay_file(network, path, 0, "--batch-id", "monday")
+    assert "--ignore-column" in pay_file(network, path, 1, "--batch-id", "monday")["error"]
+    pay_file(network, path, 0, *options, "monday")
     path.write_text("from,to,amount,invoice\n0-100,2-7,500,INV-2\n")
-    pay_file(network, path, 3, "--batch-id", "monday")
+    pay_new_list(network, path, 3, *options, "monday")
     assert list_results(path) == [("rejected", "batch_conflict")]
-    pay_file(network, path, 0, "--batch-id", "tuesday")
+    pay_new_list(network, path, 0, *options, "tuesday")
     assert network.read_credit("2-7") == 1_000
     for invoice in ["INV-1", "INV-2"]:
         path.write_text(REFERENCE_HEADER + f"0-100,2-8,500,{invoice}\n")
-        assert pay_file(network, path, 0)["rows"]["settled_earlier"] == 0
+        assert pay_new_list(network, path, 0)["rows"]["settled_earlier"] == 0
     assert network.read_credit("2-8") == 1_000
 
 
@@ -108,13 +118,13 @@ def test_a_dry_run_predicts_the_real_run(network, path):
     pay_file(network, path, 0)
     earlier_results = read_results(path)
     path.write_text(REFERENCE_HEADER + "0-2,1-2,1,D-1\n0-2,1-2,20,D-2\n0-2,1-2,100,D-3\n")
-    plan = pay_file(network, path, 3, "--dry-run")
+    plan = pay_new_list(network, path, 3, "--dry-run")
     assert [payment["action"] for payment in plan["payments"]] == ["skip", "reject", "pay"]
     assert (plan["total"], plan["pay"]) == ("121", {"count": 1, "total": "100"})
     assert "has 3 rows" in pay_file(network, path, 1, "--expected-count", "2")["error"]
     assert "total is 121" in pay_file(network, path, 1, "--expected-total", "120")["error"]
     assert (network.read_credit("1-2"), read_results(path)) == (11, earlier_results)
-    pay_file(network, path, 3, "--expected-count", "3", "--expected-total", "121")
+    pay_new_list(network, path, 3, "--expected-count", "3", "--expected-total", "121")
     assert [code for _, code in list_results(path)] == ["", "reference_conflict", ""]
     assert network.read_credit("1-2") == 111
 
@@ -162,6 +172,26 @@ def test_a_timeout_is_not_taken_for_unpaid(network, path, number, pause_s):
     assert network.read_credit(f"1-{number}") == 600
 
 
+def test_results_that_cannot_be_written_rule_out_exit_code_0(network, path):
+    path.write_text(REFERENCE_HEADER + "0-10,1-10,9,WRITE-1\n")
+    command = network.create_command("transfer", "--file", path)
+
+    def pay_with_file_size_limit(byte_count):
+        def set_limit():
+            signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (byte_count, byte_count))
+
+        process = subprocess.run(command, capture_output=True, text=True, preexec_fn=set_limit)
+        assert "cannot write" in process.stderr
+        return process.returncode, network.read_credit("1-10")
+
+    assert pay_with_file_size_limit(10) == (1, 0)
+    # The results fit this limit until they gain the request id.
+    assert pay_with_file_size_limit(310) == (7, 9)
+    assert list_results(path) == [("unknown", "")]
+    assert pay_file(network, path, 0)["rows"]["settled_earlier"] == 1
+
+
 def test_a_wrong_key_neither_hides_a_payment_nor_blocks_the_file(network, path):
     path.write_text(REFERENCE_HEADER + "0-8,1-8,9,KEY-1\n")
     key_path = path.with_name("unenrolled.key")
@@ -188,6 +218,7 @@ def test_a_rerun_after_the_reference_window_pays_nothing_again(path):
             assert "--allow-old-file" in pay_file(network, moved_path, 1, *options)["error"]
         # Results that no receipt confirms neither mark the row as paid nor let it be paid.
         results = read_results(path)
+        del results[0]["wulan_state"]  # Its checksum would reveal the edit first.
         with open(f"{moved_path}.results.csv", "w", newline="") as file:
             writer = csv.DictWriter(file, results[0])
             writer.writeheader()

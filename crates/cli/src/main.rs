@@ -12,7 +12,6 @@ mod queries;
 mod receipts;
 mod reference_search;
 mod setup;
-mod spreadsheet;
 mod statement;
 mod status;
 mod tables;

@@ -1,39 +1,22 @@
-//! `transfer --file`: pays a CSV whose rows each carry a reference, so that no rerun pays one twice.
-//! See `journal/payment-files.md`.
+//! `transfer --file`: the command line of [`wulan_payment_file`].
 
-mod amount;
-mod batch;
-mod journal;
-mod payer;
-mod plan;
 mod report;
-mod results;
-mod sheet;
-mod table;
-#[cfg(test)]
-mod tests;
 
-use std::collections::HashMap;
-use std::io::Read;
+use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use wulan_client::{Client, ClientError, ReferenceStatuses};
-use wulan_types::{Genesis, Reference, ReferenceStatus};
+use wulan_node::TerminationSignals;
+use wulan_payment_file::{
+    AmountFormat, BatchId, ClusterLedger, CsvOptions, ListId, ListOptions, PaymentList, Plan,
+    Progress, RerunOptions, Run, RunError, read_csv,
+};
 
-use self::amount::AmountFormat;
-use self::batch::BatchId;
-use self::journal::Journal;
-use self::payer::{Payer, StopReason};
-use self::results::{PreviousResults, RowResult, write_results};
-use self::table::{RowParser, Table};
 use crate::output::{Exit, Printer};
-use crate::terminal::TerminalArguments;
+use crate::terminal::{Terminal, TerminalArguments};
 
-const MAX_FILE_BYTES: u64 = 512 * 1024 * 1024;
 /// The threads that sign requests and verify receipts.
 const WORKER_COUNT: usize = 4;
 
@@ -56,9 +39,13 @@ pub struct FileArguments {
     /// Pay nothing unless the amounts have this sum, written in the file's format
     #[arg(long, value_name = "AMOUNT", conflicts_with = "from")]
     expected_total: Option<String>,
-    /// Pay every row whatever this column says, such as currency, status or value date; repeatable
+    /// Pay every row whatever this column says. Needed for each filled column that is not sent
     #[arg(long, value_name = "NAME", conflicts_with = "from")]
     ignore_column: Vec<String>,
+    /// Declare that the unpaid rows are new payments, although paid rows have left the file or
+    /// changed. ID is that of the file's content, which the stopped run prints
+    #[arg(long, value_name = "ID", conflicts_with = "from")]
+    new_list: Option<ListId>,
     /// Pay a file that is older than the reference window, after checking that it is unpaid
     #[arg(long, conflicts_with = "from")]
     allow_old_file: bool,
@@ -68,36 +55,59 @@ pub struct FileArguments {
 }
 
 impl FileArguments {
-    fn read_table(&self, path: &Path, bank_count: usize) -> Result<Table> {
-        let mut bytes = Vec::new();
-        std::fs::File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+    fn read_list(&self, path: &Path, bank_count: usize) -> Result<PaymentList> {
         ensure!(
-            bytes.len() as u64 <= MAX_FILE_BYTES,
-            "it exceeds {MAX_FILE_BYTES} bytes; split it"
+            path.metadata()?.is_file(),
+            "--file must be a regular file, because its results go beside it"
         );
-        let parser = RowParser {
-            amount_format: self.amount_format.unwrap_or_default(),
+        let amount_format = self.amount_format.unwrap_or_default();
+        let expected_total =
+            self.expected_total.as_ref().map(|text| amount_format.parse_amount(text));
+        let list_options = ListOptions {
             bank_count,
             batch_id: self.batch_id.clone(),
-            ignored_columns: self.ignore_column.clone(),
+            expected_count: self.expected_count,
+            expected_total: expected_total.transpose().context("--expected-total")?,
         };
-        let table = parser.parse_table(&bytes)?;
-        let row_count = table.rows.len();
-        if let Some(expected) = self.expected_count {
-            ensure!(
-                row_count == expected,
-                "it has {row_count} rows, --expected-count is {expected}"
-            );
+        let options = CsvOptions { amount_format, ignored_columns: self.ignore_column.clone() };
+        read_csv(File::open(path)?, &options, &list_options)
+    }
+
+    async fn pay_list(
+        &self,
+        ledger: ClusterLedger,
+        path: &Path,
+        list: PaymentList,
+        printer: Printer,
+    ) -> Result<Exit, RunError> {
+        let options = RerunOptions { new_list: self.new_list, allow_old_file: self.allow_old_file };
+        if self.dry_run {
+            let plan = Plan::reconcile_list(&ledger, path, list, options).await?;
+            return Ok(report::print_plan(&plan, printer));
         }
-        if let Some(text) = &self.expected_total {
-            let expected = parser.amount_format.parse_amount(text).context("--expected-total")?;
-            let total: u128 = table.rows.iter().map(|row| u128::from(row.payment.amount)).sum();
-            ensure!(
-                total == u128::from(expected),
-                "its total is {total} minor units, --expected-total is {expected}"
-            );
-        }
-        Ok(table)
+        let style = ProgressStyle::with_template("Paying {wide_bar} {human_pos}/{human_len} {eta}")
+            .context("invalid progress template")?;
+        let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+        let report_progress = |progress| match progress {
+            Progress::WaitingForLock => printer.print_note("waiting for another run of this file"),
+            Progress::WaitingForExpiry(delay) => bar.suspend(|| {
+                printer.print_note(&format!(
+                    "waiting {delay:.0?} for the requests of an earlier run to expire"
+                ));
+            }),
+            Progress::Paying { finished_count, row_count } => {
+                if bar.length() == Some(0) {
+                    bar.set_length(row_count as u64);
+                }
+                bar.set_position(finished_count as u64);
+            }
+        };
+        let run = Run::prepare_payments(ledger, path, list, options, &report_progress).await?;
+        let mut signals =
+            TerminationSignals::install_handlers().context("cannot install the signal handlers")?;
+        let report = run.pay_rows(signals.wait_for_signal(), &report_progress).await;
+        bar.finish_and_clear();
+        Ok(report::print_summary(&report, printer))
     }
 }
 
@@ -107,131 +117,13 @@ pub fn run_file_transfer(
     terminal_arguments: &TerminalArguments,
     printer: Printer,
 ) -> Result<Exit> {
-    let genesis = terminal_arguments.genesis.read_genesis()?;
-    let describe_failure = || format!("cannot pay {}", path.display());
-    let table = arguments.read_table(path, genesis.members.len()).with_context(describe_failure)?;
-    if !table.unsent_columns.is_empty() {
-        printer.print_note(&format!("columns that are not sent: {:?}", table.unsent_columns));
-    }
-    let client = terminal_arguments.create_terminal(Some(table.get_bank()))?.client;
-    let real_path = path.canonicalize().ok().filter(|path| path.is_file());
-    let real_path =
-        real_path.context("--file must be a regular file, because its results go beside it")?;
-    let results = vec![RowResult::default(); table.rows.len()];
-    let mut run = Run { client, path: real_path, table, results, printer };
+    let bank_count = terminal_arguments.genesis.read_genesis()?.members.len();
+    let context = format!("cannot pay {}", path.display());
+    let list = arguments.read_list(path, bank_count).context(context.clone())?;
+    let Terminal { client, cluster, .. } =
+        terminal_arguments.create_terminal(Some(list.get_bank()))?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(WORKER_COUNT).enable_all().build()?.block_on(async {
-        match run.mark_paid_rows(arguments, &genesis).await {
-            Ok(statuses) if arguments.dry_run => {
-                let get_status = |reference: &Reference| statuses[reference];
-                Ok(report::print_plan(&run.table.rows, &run.results, get_status, printer))
-            }
-            Ok(_) => run.pay_rows().await,
-            Err(error) => match error.downcast::<ClientError>() {
-                Ok(error) => Ok(report::print_query_failure(error, printer)),
-                Err(error) => Err(error.context(describe_failure())),
-            },
-        }
-    })
-}
-
-struct Run {
-    client: Client,
-    path: PathBuf,
-    table: Table,
-    /// One for each row.
-    results: Vec<RowResult>,
-    printer: Printer,
-}
-
-impl Run {
-    fn get_results_path(&self) -> PathBuf {
-        self.path.with_added_extension("results.csv")
-    }
-
-    /// Does all that a dry run shares with a real one. Returns the table's status of each reference.
-    async fn mark_paid_rows(
-        &mut self,
-        arguments: &FileArguments,
-        genesis: &Genesis,
-    ) -> Result<HashMap<Reference, ReferenceStatus>> {
-        let results_path = self.get_results_path();
-        let journal_path = self.path.with_added_extension("journal");
-        let describe_journal = || format!("cannot use {}", journal_path.display());
-        let previous = PreviousResults::read_file(&results_path).with_context(|| {
-            format!(
-                "cannot read the previous results; restore {} or move it away",
-                results_path.display()
-            )
-        })?;
-        let mut journal = Journal::open_file(&journal_path, genesis.compute_cluster_id())
-            .with_context(describe_journal)?;
-        ensure!(
-            journal.is_some() || !previous.lacks_references,
-            "{} shows a run of release 0.1.0, but {} is missing; restore it, or remove the results to pay every row anew",
-            results_path.display(),
-            journal_path.display()
-        );
-        let (rows, results) = (&mut self.table.rows, &mut self.results);
-        if let Some(journal) = &mut journal {
-            journal.resolve_attempts(&self.client).await?;
-            journal.mark_paid_rows(rows, results).with_context(describe_journal)?;
-        }
-        let ReferenceStatuses { window, statuses } =
-            plan::mark_paid_rows(&self.client, rows, &previous, results).await?;
-        let unpaid_rows = (rows.iter().zip(results.iter().zip(&statuses)))
-            .filter(|(_, (result, status))| {
-                result.is_unsent() && **status == ReferenceStatus::Unused
-            })
-            .map(|(row, _)| row);
-        if let Some(batch_id) = &arguments.batch_id {
-            batch_id.check_edits(rows, unpaid_rows.clone(), &previous)?;
-        }
-        if unpaid_rows.count() > 0 && !arguments.allow_old_file {
-            check_age(&self.path, window)?;
-        }
-        if let Some(journal) = journal.as_mut().filter(|_| !arguments.dry_run) {
-            journal.write_records().with_context(describe_journal)?;
-        }
-        let statuses = rows.iter().map(|row| row.reference.clone()).zip(statuses).collect();
-        plan::compare_unsent_cells(rows, results);
-        Ok(statuses)
-    }
-
-    /// Fails only if it has sent nothing.
-    async fn pay_rows(&mut self) -> Result<Exit> {
-        let style =
-            ProgressStyle::with_template("Paying {wide_bar} {human_pos}/{human_len} {eta}")?;
-        let progress = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
-        let mut payer = Payer::new(&self.client, &mut self.results, progress)?;
-        let (result, stop_reason) = (payer.pay_rows(&self.table.rows).await, payer.stop_reason);
-        drop(payer);
-        if let Err(error) = result {
-            self.printer.print_note(&format!("error: {error:#}"));
-        }
-        if stop_reason != Some(StopReason::Signal) {
-            plan::identify_repeats(&self.client, &self.table.rows, &mut self.results).await;
-            plan::compare_unsent_cells(&mut self.table.rows, &mut self.results);
-        }
-        let results_path = self.get_results_path();
-        if let Err(error) = write_results(&results_path, &self.table, &self.results) {
-            self.printer.print_note(&format!(
-                "warning: cannot write {}: {error:#}; a rerun writes it again",
-                results_path.display()
-            ));
-        }
-        Ok(report::print_summary(&self.results, &results_path, stop_reason, self.printer))
-    }
-}
-
-/// A file that was written within the window cannot have been paid before the window.
-fn check_age(path: &Path, window: Duration) -> Result<()> {
-    let age = path.metadata()?.modified()?.elapsed().unwrap_or_default();
-    ensure!(
-        age < window,
-        "it was last modified {:.1} days ago, and the ledger keeps a reference for {:.1} days, so rows that were paid then would be paid again; check them with `wulan statement` or `wulan find-payment`, then pass --allow-old-file",
-        age.as_secs_f64() / 86_400.0,
-        window.as_secs_f64() / 86_400.0
-    );
-    Ok(())
+    let runtime = builder.worker_threads(WORKER_COUNT).enable_all().build()?;
+    (runtime.block_on(arguments.pay_list(ClusterLedger { client, cluster }, path, list, printer)))
+        .or_else(|error| report::print_failure(error, context, printer))
 }

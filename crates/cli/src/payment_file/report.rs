@@ -1,68 +1,81 @@
 //! What a run and a dry run print.
 
-use std::path::Path;
+use std::io::{self, BufWriter, Write};
 
-use serde::Serialize;
-use wulan_client::ClientError;
-use wulan_types::{AccountId, Reference, ReferenceStatus, Rejection};
+use anyhow::Result;
+use serde::{Serialize, Serializer};
+use serde_json::json;
+use wulan_payment_file::{Action, Code, Payment, Plan, Report, Row, RowCounts, RunError};
+use wulan_types::{AccountId, Reference};
 
-use super::payer::StopReason;
-use super::results::{BATCH_CONFLICT, RowCounts, RowResult, RowStatus, format_code};
-use super::table::Row;
-use crate::output::{Exit, Printer, format_table};
+use crate::output::{Exit, Printer};
 use crate::receipts::RequestResult;
 
-const BATCH_CONFLICT_ADVICE: &str = "For each batch_conflict, a row with the same accounts, amount and remittance settled under this --batch-id, but its other cells differed. If it is a new payment, pay it in a new batch.\n";
-
-fn has_batch_conflict(results: &[RowResult]) -> bool {
-    results.iter().any(|result| result.code == BATCH_CONFLICT)
+fn get_conflict_advice(mut codes: impl Iterator<Item = Option<Code>>) -> &'static str {
+    if codes.any(|code| code == Some(Code::BatchConflict)) {
+        "For each batch_conflict, the same accounts, amount and remittance settled under this --batch-id, but for a different list. If the row is a new payment, pay it in a new batch.\n"
+    } else {
+        ""
+    }
 }
 
-/// Reports a run that could not find out which rows are paid.
-pub fn print_query_failure(error: ClientError, printer: Printer) -> Exit {
-    let advice = "This run sent nothing. Rows of earlier runs may be paid.";
-    RequestResult::from_error(None, error).print_with_advice(advice, printer)
+/// Reports a run that sent nothing. `context` starts an error's message.
+pub fn print_failure(error: RunError, context: String, printer: Printer) -> Result<Exit> {
+    match error {
+        RunError::Query(error) => {
+            let advice = "This run sent nothing. Rows of earlier runs may be paid.";
+            Ok(RequestResult::from_error(None, error).print_with_advice(advice, printer))
+        }
+        RunError::ListChanged { list_id, .. } if printer.is_json => {
+            let message = format!("{context}: {error}");
+            printer.print_note(&format!("error: {message}"));
+            let value =
+                json!({"status": "error", "error": message, "list_id": list_id.to_string()});
+            printer.print_result(&value, "");
+            Ok(Exit::Error)
+        }
+        error => Err(anyhow::Error::new(error).context(context)),
+    }
 }
 
-pub fn print_summary(
-    results: &[RowResult],
-    results_path: &Path,
-    stop_reason: Option<StopReason>,
-    printer: Printer,
-) -> Exit {
-    let counts = RowCounts::from_results(results);
-    let (status, exit) = counts.get_status();
+/// Returns the status and the exit code of the least certain row.
+fn get_status(counts: &RowCounts) -> (&'static str, Exit) {
+    if counts.refused > 0 && counts.unknown == 0 {
+        ("refused", Exit::Refused)
+    } else if counts.unknown + counts.not_sent > 0 {
+        ("unknown", Exit::Unknown)
+    } else if counts.rejected > 0 {
+        ("rejected", Exit::Rejected)
+    } else {
+        ("settled", Exit::Success)
+    }
+}
+
+pub fn print_summary(report: &Report, printer: Printer) -> Exit {
+    let counts = RowCounts::from_results(&report.results);
+    let (status, exit) = get_status(&counts);
     let RowCounts { settled, settled_earlier, rejected, refused, unknown, not_sent } = counts;
-    let results_path = results_path.display().to_string();
+    let results_path = report.results_path.display().to_string();
     let mut text = format!(
         "{} rows: {settled} settled ({settled_earlier} by an earlier run), {rejected} rejected, {refused} refused, {unknown} unknown, {not_sent} not sent\nResults: {results_path}\n",
-        results.len()
+        report.results.len()
     );
-    text += &match stop_reason {
-        Some(StopReason::Refused(reason)) => format!("Stopped: {reason}.\n"),
-        Some(StopReason::Timeout) => "Stopped: no receipt arrived before the timeout.\n".into(),
-        Some(StopReason::Signal) => "Stopped by a signal.\n".into(),
-        None => String::new(),
-    };
-    if has_batch_conflict(results) {
-        text += BATCH_CONFLICT_ADVICE;
+    if let Some(error) = &report.write_error {
+        printer.report_write_failure(error);
+        text += "The results are out of date. Run the same command again to write them.\n";
     }
+    if let Some(reason) = &report.stop_reason {
+        text += &format!("Stopped: {reason}.\n");
+    }
+    text += get_conflict_advice(report.results.iter().map(|result| result.code));
     text += match exit {
         Exit::Success => "",
         Exit::Rejected => "Rejected rows had no effect. A rerun tries them again.",
         _ => "A refused or unknown row may be paid. Run the same command again to continue.",
     };
-    let value = serde_json::json!({"status": status, "rows": counts, "results_file": results_path});
+    let value = json!({"status": status, "rows": counts, "results_file": results_path});
     printer.print_result(&value, &text);
     exit
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Action {
-    Pay,
-    Skip,
-    Reject,
 }
 
 #[derive(Serialize)]
@@ -74,39 +87,49 @@ struct PlannedPayment<'a> {
     remittance: &'a str,
     reference: &'a Reference,
     action: Action,
-    #[serde(skip_serializing_if = "String::is_empty")]
-    code: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<Code>,
 }
 
-impl<'a> PlannedPayment<'a> {
-    fn new(row: &'a Row, result: &RowResult, status: ReferenceStatus) -> Self {
-        let (action, code) = match (result.status, status) {
-            (RowStatus::Rejected, _) => (Action::Reject, result.code.clone()),
-            (RowStatus::Settled, _) | (_, ReferenceStatus::Settled(_)) => {
-                (Action::Skip, String::new())
-            }
-            (_, ReferenceStatus::Conflict(_)) => {
-                (Action::Reject, format_code(Rejection::ReferenceConflict))
-            }
-            (_, ReferenceStatus::Unused) => (Action::Pay, String::new()),
-        };
-        let Row { source, payment, reference, .. } = row;
-        let (from, to, amount) = (payment.from, payment.to, payment.amount);
-        let remittance = &payment.remittance;
-        Self { line: source.line, from, to, amount, remittance, reference, action, code }
-    }
+fn list_payments(plan: &Plan) -> impl Iterator<Item = PlannedPayment<'_>> + Clone {
+    plan.list_actions().map(|(row, action, code)| {
+        let &Row { line, ref reference, .. } = row;
+        let Payment { from, to, amount, ref remittance } = row.payment;
+        PlannedPayment { line, from, to, amount, remittance, reference, action, code }
+    })
+}
 
-    fn format_cells(&self) -> [String; 7] {
-        [
-            self.line.to_string(),
-            format!("{} {}", format_code(self.action), self.code),
-            self.from.to_string(),
-            self.to.to_string(),
-            self.amount.to_string(),
-            self.reference.to_string(),
-            self.remittance.escape_debug().to_string(),
-        ]
+fn serialize_payments<S: Serializer>(plan: &Plan, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(list_payments(plan))
+}
+
+/// Streams the rows, because `format_table` needs about 2 KB for each.
+fn write_payments(plan: &Plan) -> io::Result<()> {
+    let format_cells = |payment: PlannedPayment| {
+        let PlannedPayment { line, from, to, amount, remittance, reference, action, code } =
+            payment;
+        let action = match code {
+            Some(code) => format!("{action} {code}"),
+            None => action.to_string(),
+        };
+        let cells: [&dyn ToString; 7] =
+            [&line, &action, &from, &to, &amount, reference, &remittance.escape_debug()];
+        cells.map(ToString::to_string)
+    };
+    let headings = ["Line", "Action", "From", "To", "Minor units", "Reference", "Remittance"];
+    let rows =
+        [headings.map(String::from)].into_iter().chain(list_payments(plan).map(format_cells));
+    let widths = rows.clone().fold([0; 6], |widths, cells| {
+        std::array::from_fn(|index| cells[index].chars().count().max(widths[index]))
+    });
+    let mut output = BufWriter::new(io::stdout().lock());
+    for [cells @ .., remittance] in rows {
+        for (cell, width) in cells.iter().zip(widths) {
+            write!(output, " {cell:width$} ")?;
+        }
+        writeln!(output, " {remittance}")?;
     }
+    output.flush()
 }
 
 #[derive(Serialize)]
@@ -116,47 +139,40 @@ struct Subtotal {
 }
 
 #[derive(Serialize)]
-struct Plan<'a> {
-    payments: Vec<PlannedPayment<'a>>,
+struct PlanSummary<'a> {
+    #[serde(serialize_with = "serialize_payments")]
+    payments: &'a Plan,
+    list_id: String,
     total: String,
     pay: Subtotal,
     skip: Subtotal,
     reject: Subtotal,
 }
 
-/// Prints what a real run would do with each row. `get_status` reads the reference table.
-pub fn print_plan(
-    rows: &[Row],
-    results: &[RowResult],
-    get_status: impl Fn(&Reference) -> ReferenceStatus,
-    printer: Printer,
-) -> Exit {
-    let payments: Vec<_> = (rows.iter().zip(results))
-        .map(|(row, result)| PlannedPayment::new(row, result, get_status(&row.reference)))
-        .collect();
-    let sum_payments = |actions: &[Action]| {
-        let selected = payments.iter().filter(|payment| actions.contains(&payment.action));
+/// Prints what a real run would do with each row.
+pub fn print_plan(plan: &Plan, printer: Printer) -> Exit {
+    let [pay, skip, reject] = [Action::Pay, Action::Skip, Action::Reject].map(|action| {
+        let selected = list_payments(plan).filter(|payment| payment.action == action);
         let total: u128 = selected.clone().map(|payment| u128::from(payment.amount)).sum();
         Subtotal { count: selected.count(), total: total.to_string() }
-    };
-    let actions = [Action::Pay, Action::Skip, Action::Reject];
-    let [pay, skip, reject] = actions.map(|action| sum_payments(&[action]));
-    let plan = Plan { total: sum_payments(&actions).total, payments, pay, skip, reject };
-    let mut text = String::new();
-    if !printer.is_json {
-        let headings = ["Line", "Action", "From", "To", "Minor units", "Reference", "Remittance"];
-        text = format!(
-            "{}\n{} payments of {} minor units in total. A real run would pay {} of {} if the accounts allow it, skip {} that have settled, and reject {}. Nothing was sent.\n{}",
-            format_table(headings, plan.payments.iter().map(PlannedPayment::format_cells)),
-            rows.len(),
-            plan.total,
-            plan.pay.count,
-            plan.pay.total,
-            plan.skip.count,
-            plan.reject.count,
-            if has_batch_conflict(results) { BATCH_CONFLICT_ADVICE } else { "" }
+    });
+    let list = plan.get_list();
+    let (list_id, total) = (list.get_id().to_string(), list.compute_total().to_string());
+    let text = format!(
+        "{} payments of {total} minor units in total. A real run would pay {} of {} if the accounts allow it, skip {} that have settled, and reject {}. Nothing was sent.\n{}",
+        list.get_rows().len(),
+        pay.count,
+        pay.total,
+        skip.count,
+        reject.count,
+        get_conflict_advice(list_payments(plan).map(|payment| payment.code))
+    );
+    let exit = if reject.count > 0 { Exit::Rejected } else { Exit::Success };
+    if printer.is_json || printer.check_write(write_payments(plan)) {
+        printer.print_result(
+            &PlanSummary { payments: plan, list_id, total, pay, skip, reject },
+            &text,
         );
     }
-    printer.print_result(&plan, &text);
-    if plan.reject.count > 0 { Exit::Rejected } else { Exit::Success }
+    exit
 }

@@ -7,6 +7,9 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
+use wulan_payment_file::spreadsheet::{
+    BYTE_ORDER_MARK, DELIMITERS, decode_text_cell, encode_text_cell,
+};
 use wulan_types::{
     AccountId, EntryPosition, Genesis, Posting, Remittance, StatementCertificate, StatementSummary,
     decode, encode,
@@ -14,7 +17,6 @@ use wulan_types::{
 
 use super::check::{StatementCheck, describe_subject};
 use crate::output::parse_time;
-use crate::spreadsheet::{BYTE_ORDER_MARK, DELIMITERS, decode_text_cell, encode_text_cell};
 
 const HEADER: [&str; 16] = [
     "type",

@@ -6,13 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::NamedTempFile;
+use wulan_payment_file::spreadsheet::BYTE_ORDER_MARK;
 use wulan_types::{Genesis, Posting, StatementCertificate, StatementSummary};
 
 use super::check::{StatementCheck, Turnover};
 use super::csv_format::{CsvWriter, read_csv};
 use super::json_format::{JsonWriter, read_json};
 use crate::output::{Exit, Printer};
-use crate::spreadsheet::BYTE_ORDER_MARK;
 
 const BUFFER_BYTES: usize = 256 * 1024;
 

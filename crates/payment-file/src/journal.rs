@@ -1,8 +1,8 @@
 //! The journal that release 0.1.0 kept beside a payment file.
 //!
-//! Its requests have no reference, so the ledger would not recognise their rows. The first run of
-//! this release assigns each settled request to a row, and appends that row's reference. Each line
-//! is a checksum and a JSON record.
+//! Its requests have no reference, so the ledger would not recognise their rows. A run assigns each
+//! settled request to a row, and appends that row's reference. Each line is a checksum and a JSON
+//! record.
 
 use std::collections::HashMap;
 use std::fs::{File, TryLockError};
@@ -12,17 +12,18 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use wulan_client::{Client, ClientError};
+use wulan_client::ClientError;
 use wulan_types::{
-    Digest, EntryPosition, Outcome, QueryAnswer, QueryKind, Reference, Rejection, Request,
-    hash_bytes,
+    Digest, EntryPosition, Micros, Reference, Rejection, Request, RequestId, SECOND, hash_bytes,
 };
 
-use super::results::RowResult;
-use super::table::{Payment, Row};
-use crate::receipts::describe_operation;
+use crate::ledger::{Answer, Ledger};
+use crate::list::Payment;
+use crate::plan::get_modification_time;
 
 const CHECKSUM_BYTES: usize = 4;
+/// The coarsest resolution of a file system's modification times.
+const TIMESTAMP_RESOLUTION: Micros = 2 * SECOND;
 /// A replica queues few reads of its disk.
 const LOOKUP_CONCURRENCY: usize = 16;
 
@@ -37,12 +38,29 @@ enum FinalResult {
 }
 
 /// One signed request.
-struct Attempt {
-    payment: Payment,
-    request: Request,
-    result: Option<FinalResult>,
+pub struct Attempt {
+    pub payment: Payment,
+    pub request: Request,
     /// The reference of the row that the request paid.
-    reference: Option<Reference>,
+    pub reference: Option<Reference>,
+    result: Option<FinalResult>,
+}
+
+impl Attempt {
+    fn decode_request(bytes: Vec<u8>) -> Option<Self> {
+        let request = Request::decode(bytes.into()).ok()?;
+        let (from, to, amount) = request.operation.get_transfer()?;
+        let remittance = str::from_utf8(request.get_remittance()).ok()?.into();
+        let payment = Payment { from, to, amount, remittance };
+        Some(Self { payment, request, reference: None, result: None })
+    }
+
+    pub fn describe_settlement(&self) -> String {
+        let (Payment { from, to, amount, remittance }, id) = (&self.payment, self.request.id);
+        format!(
+            "request {id} of the journal (settled without a reference: {amount} from {from} to {to}, remittance {remittance:?})"
+        )
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +76,9 @@ enum Record {
 
 /// An open journal. Its lock keeps release 0.1.0 from paying the file meanwhile.
 pub struct Journal {
+    /// Whether the payment file was written after all requests had settled. It then continues
+    /// nothing, so equal rows are no evidence that it is the same list.
+    pub is_superseded: bool,
     file: File,
     /// The length of the complete lines. An incomplete last line was never synced, so its request
     /// was never sent.
@@ -76,23 +97,13 @@ fn parse_record(line: &[u8]) -> Option<Record> {
     (checksum == compute_checksum(json).as_bytes()).then(|| serde_json::from_slice(json).ok())?
 }
 
-/// Only looks `request` up, because its row may have left the file.
-async fn look_up_result(client: &Client, request: &Request) -> Result<FinalResult, ClientError> {
-    tokio::time::sleep(client.get_remaining_validity(request)).await;
-    Ok(match client.repeat_query(QueryKind::Lookup { id: request.id }).await? {
-        QueryAnswer::Receipt(receipt) if receipt.is_result_of(request) => {
-            match receipt.proof.entry.outcome {
-                Outcome::Rejected(reason) => FinalResult::Rejected(reason, receipt.get_position()),
-                _ => FinalResult::Settled(receipt.get_position()),
-            }
-        }
-        _ => FinalResult::NeverExecuted,
-    })
-}
-
 impl Journal {
     /// Returns `None` if `path` does not exist.
-    pub fn open_file(path: &Path, cluster_id: Digest) -> Result<Option<Self>> {
+    pub fn open_file(
+        path: &Path,
+        cluster_id: Digest,
+        input_modified_at: Micros,
+    ) -> Result<Option<Self>> {
         let file = match File::options().read(true).append(true).open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             result => result?,
@@ -102,8 +113,12 @@ impl Journal {
             result => result?,
         }
         let new_records = vec![Record::Upgraded];
-        let mut journal = Self { file, length: 0, attempts: Vec::new(), new_records };
+        let mut journal =
+            Self { is_superseded: false, file, length: 0, attempts: Vec::new(), new_records };
         journal.read_records(cluster_id)?;
+        journal.is_superseded = journal.list_settlements().count() == journal.attempts.len()
+            && input_modified_at
+                > get_modification_time(&journal.file.metadata()?)? + TIMESTAMP_RESOLUTION;
         Ok(Some(journal))
     }
 
@@ -127,10 +142,9 @@ impl Journal {
                     "it belongs to cluster {recorded}, but the genesis has digest {cluster_id}"
                 ),
                 Record::Signed(bytes) => {
-                    let request = Request::decode(bytes.into()).with_context(describe_damage)?;
-                    let payment = Payment::from_request(&request).with_context(describe_damage)?;
-                    indexes.insert(request.digest, self.attempts.len());
-                    self.attempts.push(Attempt { payment, request, result: None, reference: None });
+                    let attempt = Attempt::decode_request(bytes).with_context(describe_damage)?;
+                    indexes.insert(attempt.request.digest, self.attempts.len());
+                    self.attempts.push(attempt);
                 }
                 Record::Finished(digest, result) => {
                     let index: usize = find_index(digest)?;
@@ -145,61 +159,42 @@ impl Journal {
         Ok(())
     }
 
-    /// Finds the result of every request that has none.
-    pub async fn resolve_attempts(&mut self, client: &Client) -> Result<(), ClientError> {
+    /// Finds the result of every request that has none. It submits none, because its row may have
+    /// left the file.
+    pub async fn resolve_attempts(&mut self, ledger: &impl Ledger) -> Result<(), ClientError> {
         let unresolved = self.attempts.iter_mut().filter(|attempt| attempt.result.is_none());
         let mut lookups = stream::iter(unresolved)
-            .map(|attempt| async move { (look_up_result(client, &attempt.request).await, attempt) })
+            .map(|attempt| async move { (ledger.look_up_request(&attempt.request).await, attempt) })
             .buffer_unordered(LOOKUP_CONCURRENCY);
         while let Some((result, attempt)) = lookups.next().await {
-            let result = result?;
+            let result = match result? {
+                Answer::Settled { position, .. } => FinalResult::Settled(position),
+                Answer::Rejected { reason, position, .. } => {
+                    FinalResult::Rejected(reason, position)
+                }
+                _ => FinalResult::NeverExecuted,
+            };
             attempt.result = Some(result);
             self.new_records.push(Record::Finished(attempt.request.digest, result));
         }
         Ok(())
     }
 
-    /// Marks the rows that the journal's requests paid. Fails if it cannot tell which those are.
-    pub fn mark_paid_rows(&mut self, rows: &[Row], results: &mut [RowResult]) -> Result<()> {
-        let (mut assigned, mut unassigned) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
-        for attempt in self.attempts.iter().rev() {
-            let Some(FinalResult::Settled(position)) = attempt.result else { continue };
-            let settlement = (attempt, position);
-            match &attempt.reference {
-                Some(reference) => _ = assigned.insert(reference, settlement),
-                None => {
-                    unassigned.entry(attempt.payment.get_identity()).or_default().push(settlement);
-                }
+    /// Lists the settled requests in the order in which they were signed.
+    pub fn list_settlements(&self) -> impl Iterator<Item = (&Attempt, EntryPosition)> {
+        self.attempts.iter().filter_map(|attempt| match attempt.result {
+            Some(FinalResult::Settled(position)) => Some((attempt, position)),
+            _ => None,
+        })
+    }
+
+    /// Records the reference of the row that each request paid.
+    pub fn assign_references(&mut self, references: &HashMap<RequestId, &Reference>) {
+        for attempt in self.attempts.iter().filter(|attempt| attempt.reference.is_none()) {
+            if let Some(&reference) = references.get(&attempt.request.id) {
+                self.new_records.push(Record::Assigned(attempt.request.digest, reference.clone()));
             }
         }
-        for (row, result) in rows.iter().zip(results.iter_mut()) {
-            let identity = row.payment.get_identity();
-            let settlement = assigned.get(&row.reference).copied().or_else(|| {
-                let settlement = unassigned.get_mut(&identity)?.pop()?;
-                let digest = settlement.0.request.digest;
-                self.new_records.push(Record::Assigned(digest, row.reference.clone()));
-                Some(settlement)
-            });
-            let Some((attempt, position)) = settlement else { continue };
-            ensure!(
-                attempt.payment.get_identity() == identity,
-                "line {} has reference {:?}, which stands for a different payment: {}",
-                row.source.line,
-                row.reference.as_str(),
-                describe_attempt(attempt)
-            );
-            *result = RowResult::from_earlier_settlement(attempt.request.id, position);
-        }
-        if let Some((attempt, _)) =
-            unassigned.values().flatten().min_by_key(|(_, position)| position)
-            && results.iter().any(RowResult::is_unsent)
-        {
-            bail!(
-                "it holds a settled payment that is no longer in the file, so another row may be an edit of it: {}. Restore that row; or, if no row of the file is paid, move the journal and the results away",
-                describe_attempt(attempt)
-            );
-        }
-        Ok(())
     }
 
     /// Durably appends what this run has found out.
@@ -214,10 +209,4 @@ impl Journal {
         self.length += lines.len() as u64;
         Ok(self.file.sync_data()?)
     }
-}
-
-fn describe_attempt(attempt: &Attempt) -> String {
-    let Attempt { payment, request, .. } = attempt;
-    let operation = describe_operation(&request.operation);
-    format!("{operation}, remittance {:?}, request {}", payment.remittance, request.id)
 }

@@ -1,0 +1,179 @@
+//! What a run needs from the cluster.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use wulan_client::{
+    Client, ClientError, Cluster, ReferenceStatuses, Settlement, tag_idempotent_nonce,
+};
+use wulan_types::{
+    Digest, EntryPosition, Micros, Operation, Outcome, QueryAnswer, QueryKind, Receipt, Reference,
+    Refusal, Rejection, Request, RequestId,
+};
+
+use crate::list::{Payment, Row};
+
+/// The receipts in memory at a time.
+pub(crate) const RECEIPT_CHUNK_LENGTH: usize = 32 * 1024;
+
+/// A transfer that a verified receipt proves settled.
+#[derive(Debug, Clone)]
+pub struct SettledTransfer {
+    pub request_id: RequestId,
+    pub payment: Payment,
+    /// Release 0.1.0 paid without references.
+    pub reference: Option<Reference>,
+}
+
+impl SettledTransfer {
+    fn from_receipt(receipt: &Receipt) -> Option<Self> {
+        let entry = Some(&receipt.proof.entry).filter(|entry| entry.outcome == Outcome::Settled)?;
+        let (from, to, amount) = entry.operation.get_transfer()?;
+        let remittance = receipt.remittance.as_ref()?.get_text()?.into();
+        let payment = Payment { from, to, amount, remittance };
+        Some(Self {
+            request_id: entry.id,
+            payment,
+            reference: entry.operation.get_reference().cloned(),
+        })
+    }
+}
+
+/// What became of a request.
+#[derive(Debug, Clone, Copy)]
+pub enum Answer {
+    /// The transfer settled, through this request or an earlier one. `request_id` is that of the
+    /// settlement, which the receipt of a repeat lacks.
+    Settled {
+        position: EntryPosition,
+        request_id: Option<RequestId>,
+    },
+    Rejected {
+        reason: Rejection,
+        position: EntryPosition,
+        ledger_time: Micros,
+    },
+    /// It expired, or another request used its id. That says nothing about the row.
+    NeverExecuted,
+    Refused(Refusal),
+    Unknown,
+}
+
+impl Answer {
+    fn from_receipt(receipt: &Receipt) -> Self {
+        let (entry, position) = (&receipt.proof.entry, receipt.get_position());
+        let ledger_time = receipt.certificate.header.ledger_time;
+        match (entry.outcome, receipt.get_first_position()) {
+            _ if !entry.is_execution() => Self::NeverExecuted,
+            (Outcome::Rejected(reason), _) => Self::Rejected { reason, position, ledger_time },
+            (_, Some(position)) => Self::Settled { position, request_id: None },
+            (_, None) => Self::Settled { position, request_id: Some(entry.id) },
+        }
+    }
+}
+
+/// [`ClusterLedger`] implements it for a real cluster. Tests inject faults through it.
+pub trait Ledger: Clone + Send + Sync + 'static {
+    fn get_cluster_id(&self) -> Digest;
+
+    /// Returns the Unix time that a request gets if it is signed now.
+    fn get_time(&self) -> Micros;
+
+    /// Returns the last ledger time at which a request with `created_at` can execute.
+    fn get_expiry(&self, created_at: Micros) -> Micros;
+
+    /// Returns the unverified status of each row in the reference table.
+    fn read_statuses(
+        &self,
+        rows: &[Row],
+    ) -> impl Future<Output = Result<ReferenceStatuses, ClientError>> + Send;
+
+    /// Omits the `positions` for which no replica supplies the receipt of a settled transfer.
+    fn fetch_transfers(
+        &self,
+        positions: Vec<EntryPosition>,
+    ) -> impl Future<Output = Result<HashMap<EntryPosition, SettledTransfer>, ClientError>> + Send;
+
+    /// Signs and submits a request for `row`, with `tag` as the upper half of its nonce.
+    fn submit_row(
+        &self,
+        row: Row,
+        tag: u32,
+    ) -> impl Future<Output = Result<(RequestId, Answer), ClientError>> + Send;
+
+    /// Waits until `request` has expired, and returns its final answer. It does not submit it.
+    fn look_up_request(
+        &self,
+        request: &Request,
+    ) -> impl Future<Output = Result<Answer, ClientError>> + Send;
+}
+
+/// A client and the cluster that it was created with.
+#[derive(Clone)]
+pub struct ClusterLedger {
+    pub client: Client,
+    pub cluster: Arc<Cluster>,
+}
+
+pub(crate) fn convert_time(time: SystemTime) -> Micros {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as Micros
+}
+
+impl Ledger for ClusterLedger {
+    fn get_cluster_id(&self) -> Digest {
+        *self.cluster.get_id()
+    }
+
+    fn get_time(&self) -> Micros {
+        convert_time(SystemTime::now())
+    }
+
+    fn get_expiry(&self, created_at: Micros) -> Micros {
+        *self.cluster.get_genesis().parameters.get_validity_window(created_at).end()
+    }
+
+    fn read_statuses(
+        &self,
+        rows: &[Row],
+    ) -> impl Future<Output = Result<ReferenceStatuses, ClientError>> + Send {
+        self.client.read_reference_statuses(rows.iter().map(Row::create_transfer))
+    }
+
+    async fn fetch_transfers(
+        &self,
+        positions: Vec<EntryPosition>,
+    ) -> Result<HashMap<EntryPosition, SettledTransfer>, ClientError> {
+        let fetched = self.client.fetch_receipts(positions).await;
+        if let Some(error @ ClientError::Timeout) = fetched.error {
+            return Err(error);
+        }
+        let convert_receipt =
+            |(position, receipt)| Some((position, SettledTransfer::from_receipt(&receipt)?));
+        Ok(fetched.receipts.into_iter().filter_map(convert_receipt).collect())
+    }
+
+    async fn submit_row(&self, row: Row, tag: u32) -> Result<(RequestId, Answer), ClientError> {
+        let operation = Operation::ReferencedTransfer(Box::new(row.create_transfer()));
+        let remittance = row.payment.remittance.as_bytes();
+        let nonce = tag_idempotent_nonce(u64::from(tag) << u32::BITS);
+        let request = self.client.sign_request_with_nonce(nonce, operation, remittance)?;
+        let answer = match self.client.resolve_outcome(&request).await {
+            Settlement::Saved(receipt) => Answer::from_receipt(&receipt),
+            Settlement::NeverExecuted | Settlement::Inconclusive(_) => Answer::NeverExecuted,
+            Settlement::Refused(reason) => Answer::Refused(reason),
+            Settlement::Unknown => Answer::Unknown,
+        };
+        Ok((request.id, answer))
+    }
+
+    async fn look_up_request(&self, request: &Request) -> Result<Answer, ClientError> {
+        tokio::time::sleep(self.client.get_remaining_validity(request)).await;
+        Ok(match self.client.repeat_query(QueryKind::Lookup { id: request.id }).await? {
+            QueryAnswer::Receipt(receipt) if receipt.is_result_of(request) => {
+                Answer::from_receipt(&receipt)
+            }
+            _ => Answer::NeverExecuted,
+        })
+    }
+}

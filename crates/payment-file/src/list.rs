@@ -1,0 +1,261 @@
+//! The rows of a payment file, and the checks that apply in every file format.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use csv::StringRecord;
+use wulan_types::{
+    AccountId, Digest, MAX_REMITTANCE_BYTES, Reference, ReferencedTransfer, ReplicaId, hash_bytes,
+    hash_value,
+};
+
+use crate::batch::{BatchId, UnsentColumns};
+use crate::row_result::RowResult;
+use crate::sheet::normalize_name;
+use crate::spreadsheet::escape_cell;
+
+/// Returns the first 64 bits of `digest`. They detect accidental changes only.
+pub(crate) fn truncate_digest(digest: Digest) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
+}
+
+/// Hashes the escaped form, which is all that the results of format version 2 contain.
+pub(crate) fn hash_reference(reference: &str) -> u64 {
+    truncate_digest(hash_bytes("row-reference", escape_cell(reference).as_bytes()))
+}
+
+/// What a row pays.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Payment {
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: u64,
+    pub remittance: String,
+}
+
+impl Payment {
+    /// Returns what identifies a payment that has no reference. Saving a file again may add or
+    /// remove the quotes that keep white space, so the remittance is trimmed.
+    pub(crate) fn get_identity(&self) -> (AccountId, AccountId, u64, &str) {
+        (self.from, self.to, self.amount, self.remittance.trim())
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct Row {
+    pub line: u64,
+    pub payment: Payment,
+    pub reference: Reference,
+    /// Covers the payment, and either the reference or the batch id and the unsent cells.
+    pub(crate) content_hash: u64,
+}
+
+impl Row {
+    pub fn create_transfer(&self) -> ReferencedTransfer {
+        let Payment { from, to, amount, ref remittance } = self.payment;
+        ReferencedTransfer::new(from, to, amount, self.reference.clone(), remittance.as_bytes())
+    }
+}
+
+/// A hash of the content of all rows. It depends neither on their order nor on the file's format.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ListId(u64);
+
+impl fmt::Display for ListId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for ListId {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let id = u64::from_str_radix(text, 16).ok().map(Self);
+        id.context("expected the 16 hexadecimal digits that the stopped run printed")
+    }
+}
+
+/// The text of all cells, row by row, without an allocation for each.
+#[derive(Debug, Default)]
+struct CellArena {
+    text: String,
+    end_offsets: Vec<u32>,
+}
+
+/// At least one row. All are valid, have distinct references, and debit one bank.
+#[derive(Debug, Default)]
+pub struct PaymentList {
+    pub(crate) id: ListId,
+    pub(crate) batch_id: Option<BatchId>,
+    pub(crate) rows: Vec<Row>,
+    /// The index of the row with each [`hash_reference`], until reconciliation takes them.
+    pub(crate) row_indexes: HashMap<u64, usize>,
+    pub(crate) delimiter: u8,
+    pub(crate) header: StringRecord,
+    /// The normalized names of the columns that are sent.
+    pub(crate) sent_names: Vec<String>,
+    cells: CellArena,
+}
+
+impl PaymentList {
+    pub fn get_id(&self) -> ListId {
+        self.id
+    }
+
+    pub fn get_rows(&self) -> &[Row] {
+        &self.rows
+    }
+
+    pub fn get_bank(&self) -> ReplicaId {
+        self.rows[0].payment.from.bank
+    }
+
+    pub fn compute_total(&self) -> u128 {
+        self.rows.iter().map(|row| u128::from(row.payment.amount)).sum()
+    }
+
+    /// Returns the upper half of the nonce of `row`'s requests. A receipt then shows for which list
+    /// and row it paid, which a derived reference does not. A row keeps its tag while `result` is
+    /// pending, even if other rows change.
+    pub(crate) fn select_tag(&self, row: &Row, result: &RowResult) -> u32 {
+        let pending_tag = result.pending.map(|pending| pending.tag).filter(|&tag| tag != 0);
+        pending_tag.unwrap_or_else(|| {
+            truncate_digest(hash_value("row-tag", &(self.id.0, row.content_hash, &row.reference)))
+                as u32
+        })
+    }
+
+    pub(crate) fn list_cells(&self, row_index: usize) -> impl Iterator<Item = &str> {
+        let (CellArena { text, end_offsets }, width) = (&self.cells, self.header.len());
+        (row_index * width..(row_index + 1) * width).map(|index| {
+            let start = index.checked_sub(1).map_or(0, |previous| end_offsets[previous]);
+            &text[start as usize..end_offsets[index] as usize]
+        })
+    }
+}
+
+/// The requirements on a list.
+#[derive(Debug, Clone, Default)]
+pub struct ListOptions {
+    pub bank_count: usize,
+    /// Derives the references of a file that has none.
+    pub batch_id: Option<BatchId>,
+    pub expected_count: Option<usize>,
+    /// In minor units.
+    pub expected_total: Option<u64>,
+}
+
+/// Collects the rows that a reader finds.
+pub struct ListBuilder<'a> {
+    options: &'a ListOptions,
+    list: PaymentList,
+    unsent_columns: UnsentColumns,
+    occurrence_counts: HashMap<u64, u32>,
+}
+
+impl<'a> ListBuilder<'a> {
+    /// The results repeat `header` and each row's cells, separated by `delimiter`. `sent_columns`
+    /// are the indexes of the cells that make up the payment and its reference.
+    pub fn new(
+        options: &'a ListOptions,
+        header: &StringRecord,
+        sent_columns: &[usize],
+        delimiter: u8,
+    ) -> Self {
+        let list = PaymentList {
+            batch_id: options.batch_id.clone(),
+            delimiter,
+            header: header.clone(),
+            sent_names: sent_columns.iter().map(|&index| normalize_name(&header[index])).collect(),
+            ..PaymentList::default()
+        };
+        let unsent_columns = UnsentColumns::new(header.iter().enumerate(), &list.sent_names);
+        Self { options, list, unsent_columns, occurrence_counts: HashMap::new() }
+    }
+
+    /// Adds a row. It has a `reference` unless the options have a batch id.
+    pub fn add_row(
+        &mut self,
+        line: u64,
+        payment: Payment,
+        reference: Option<Reference>,
+        cells: &StringRecord,
+    ) -> Result<()> {
+        self.check_payment(&payment)?;
+        let list = &mut self.list;
+        assert_eq!(cells.len(), list.header.len(), "the cell counts of the row and the header");
+        let (content_hash, reference) = match (reference, &list.batch_id) {
+            (Some(reference), None) => {
+                let Payment { from, to, amount, remittance } = &payment;
+                let digest = hash_value("row-content", &(&reference, from, to, amount, remittance));
+                (truncate_digest(digest), reference)
+            }
+            (None, Some(batch_id)) => {
+                let reference = batch_id.derive_reference(&payment, &mut self.occurrence_counts);
+                (self.unsent_columns.hash_content(&reference, cells), reference.try_into()?)
+            }
+            _ => bail!("expected either a reference or a batch id"),
+        };
+        let row_count = list.rows.len();
+        let index =
+            *list.row_indexes.entry(hash_reference(reference.as_str())).or_insert(row_count);
+        if let Some(other) = list.rows.get(index) {
+            bail!("reference {:?} is also on line {}", reference.as_str(), other.line);
+        }
+        for cell in cells {
+            list.cells.text.push_str(cell);
+            list.cells.end_offsets.push(list.cells.text.len().try_into()?);
+        }
+        list.id.0 = list.id.0.wrapping_add(content_hash);
+        list.rows.push(Row { line, payment, reference, content_hash });
+        Ok(())
+    }
+
+    fn check_payment(&self, payment: &Payment) -> Result<()> {
+        let (Payment { from, to, amount, remittance }, options) = (payment, self.options);
+        for (name, account) in [("from", from), ("to", to)] {
+            ensure!(
+                usize::from(account.bank) < options.bank_count,
+                "{name} is {account}, expected a bank below {}",
+                options.bank_count
+            );
+        }
+        ensure!(*amount > 0, "amount is zero");
+        ensure!(from != to, "from and to are both {to}");
+        ensure!(
+            remittance.len() <= MAX_REMITTANCE_BYTES,
+            "remittance has {} bytes, the limit is {MAX_REMITTANCE_BYTES}",
+            remittance.len()
+        );
+        if let Some(first) = self.list.rows.first() {
+            ensure!(
+                from.bank == first.payment.from.bank,
+                "from is {from}, but line {} debits bank {}, and a key pays for one bank only",
+                first.line,
+                first.payment.from.bank
+            );
+        }
+        Ok(())
+    }
+
+    pub fn build_list(self) -> Result<PaymentList> {
+        let (row_count, total) = (self.list.rows.len(), self.list.compute_total());
+        ensure!(row_count > 0, "no payment follows the header");
+        if let Some(expected) = self.options.expected_count {
+            ensure!(
+                row_count == expected,
+                "it has {row_count} rows, --expected-count is {expected}"
+            );
+        }
+        if let Some(expected) = self.options.expected_total {
+            ensure!(
+                total == u128::from(expected),
+                "its total is {total} minor units, --expected-total is {expected}"
+            );
+        }
+        Ok(self.list)
+    }
+}

@@ -1,0 +1,253 @@
+//! Keeps a window of requests in flight.
+
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use tokio::task::{JoinError, JoinSet};
+use tokio::time::{Instant, timeout, timeout_at};
+use wulan_client::{ClientError, SETTLEMENT_WINDOW};
+use wulan_types::{EntryPosition, Refusal, RequestId};
+
+use crate::ledger::{Answer, Ledger, RECEIPT_CHUNK_LENGTH};
+use crate::list::PaymentList;
+use crate::row_result::{Code, PendingRequests, RowResult, RowStatus, get_tag};
+use crate::run::Progress;
+
+/// The window grows with each result, so that a stopped cluster leaves few rows unknown.
+const FIRST_WINDOW: usize = 512;
+/// How long an interrupt leaves for the results of requests in flight.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often one run signs a row.
+const MAX_ROUNDS: usize = 3;
+/// Covers the variation of the ledger time's lag behind this machine's clock.
+const EXPIRY_MARGIN: Duration = Duration::from_millis(500);
+
+/// Why a run sent no further requests.
+#[derive(Debug, thiserror::Error)]
+pub enum StopReason {
+    #[error("{0}")]
+    Refused(Refusal),
+    #[error("no receipt arrived before the timeout")]
+    Timeout,
+    #[error("the run was interrupted")]
+    Interrupted,
+    #[error("{MAX_ROUNDS} requests for a row gave no final result; check this machine's clock")]
+    RoundLimit,
+    #[error(transparent)]
+    Failed(ClientError),
+}
+
+struct Completion {
+    row_index: usize,
+    /// The row's requests before this one.
+    earlier_requests: Option<PendingRequests>,
+    answer: Result<(RequestId, Answer), ClientError>,
+}
+
+pub struct Payer<'a, L> {
+    ledger: &'a L,
+    list: &'a PaymentList,
+    results: &'a mut [RowResult],
+    /// It is not polled again once `stop_reason` is `Interrupted`.
+    interrupt: BoxFuture<'a, ()>,
+    report_progress: &'a (dyn Fn(Progress) + Sync),
+    stop_reason: Option<StopReason>,
+    tasks: JoinSet<Completion>,
+    window: usize,
+    row_count: usize,
+    finished_count: usize,
+    /// The time until the earlier requests of this round's rejected rows have expired.
+    retry_delay: Duration,
+    /// The rows that another request settled at a position whose receipt is not fetched yet.
+    repeats: Vec<(EntryPosition, usize)>,
+}
+
+impl<'a, L: Ledger> Payer<'a, L> {
+    pub fn new(
+        ledger: &'a L,
+        list: &'a PaymentList,
+        results: &'a mut [RowResult],
+        interrupt: BoxFuture<'a, ()>,
+        report_progress: &'a (dyn Fn(Progress) + Sync),
+    ) -> Self {
+        // The caller holds the lock, so the earlier runs have ended.
+        let now = ledger.get_time();
+        for pending in results.iter_mut().filter_map(|result| result.pending.as_mut()) {
+            pending.close_interval(now);
+        }
+        Self {
+            ledger,
+            list,
+            results,
+            interrupt,
+            report_progress,
+            stop_reason: None,
+            tasks: JoinSet::new(),
+            window: FIRST_WINDOW,
+            row_count: 0,
+            finished_count: 0,
+            retry_delay: Duration::ZERO,
+            repeats: Vec::new(),
+        }
+    }
+
+    pub async fn pay_rows(mut self, mut row_indexes: Vec<usize>) -> Option<StopReason> {
+        self.row_count = row_indexes.len();
+        for _ in 0..MAX_ROUNDS {
+            self.wait_for_expiry().await;
+            for &row_index in &row_indexes {
+                if !self.wait_for_window().await {
+                    break;
+                }
+                self.start_payment(row_index);
+            }
+            self.wait_for_results().await;
+            self.identify_repeats().await;
+            row_indexes.retain(|&index| !self.results[index].is_final());
+            if self.stop_reason.is_some() || row_indexes.is_empty() {
+                return self.stop_reason;
+            }
+        }
+        Some(StopReason::RoundLimit)
+    }
+
+    fn is_interrupted(&self) -> bool {
+        matches!(self.stop_reason, Some(StopReason::Interrupted))
+    }
+
+    fn start_payment(&mut self, row_index: usize) {
+        let (row, result) = (self.list.rows[row_index].clone(), &mut self.results[row_index]);
+        let (tag, earlier_requests) = (self.list.select_tag(&row, result), result.pending);
+        *result = result.add_request(tag, self.ledger.get_time());
+        let ledger = self.ledger.clone();
+        self.tasks.spawn(async move {
+            Completion { row_index, earlier_requests, answer: ledger.submit_row(row, tag).await }
+        });
+    }
+
+    async fn wait_for_expiry(&mut self) {
+        let delay = std::mem::take(&mut self.retry_delay);
+        if !delay.is_zero() {
+            (self.report_progress)(Progress::WaitingForExpiry(delay));
+            if timeout(delay, &mut self.interrupt).await.is_ok() {
+                self.stop_reason = Some(StopReason::Interrupted);
+            }
+        }
+    }
+
+    /// Returns true once another request fits the window, or false if the run has stopped.
+    async fn wait_for_window(&mut self) -> bool {
+        while let Some(completion) = self.tasks.try_join_next() {
+            self.record_completion(completion);
+        }
+        while self.stop_reason.is_none() {
+            let has_capacity = self.tasks.len() < self.window;
+            tokio::select! {
+                biased;
+                () = &mut self.interrupt => self.stop_reason = Some(StopReason::Interrupted),
+                () = std::future::ready(()), if has_capacity => return true,
+                Some(completion) = self.tasks.join_next() => self.record_completion(completion),
+            }
+        }
+        false
+    }
+
+    async fn wait_for_results(&mut self) {
+        while !self.tasks.is_empty() && !self.is_interrupted() {
+            tokio::select! {
+                biased;
+                () = &mut self.interrupt => self.stop_reason = Some(StopReason::Interrupted),
+                Some(completion) = self.tasks.join_next() => self.record_completion(completion),
+            }
+        }
+        let deadline = Instant::now() + DRAIN_TIMEOUT;
+        while let Ok(Some(completion)) = timeout_at(deadline, self.tasks.join_next()).await {
+            self.record_completion(completion);
+        }
+        self.tasks.shutdown().await;
+    }
+
+    fn record_completion(&mut self, completion: Result<Completion, JoinError>) {
+        let Completion { row_index, earlier_requests, answer } =
+            completion.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        self.window = (self.window + 1).min(SETTLEMENT_WINDOW);
+        let result = &mut self.results[row_index];
+        let (id, answer) = match answer {
+            Ok(answer) => answer,
+            Err(error) => {
+                *result = RowResult::from_pending(earlier_requests);
+                self.stop_reason.get_or_insert(StopReason::Failed(error));
+                return;
+            }
+        };
+        result.request_id = Some(id);
+        if let Some(pending) = &mut result.pending {
+            let earlier_time = earlier_requests.unwrap_or_default().last_created_at;
+            pending.close_interval(id.created_at.max(earlier_time));
+        }
+        let earlier_expiry =
+            earlier_requests.map(|pending| self.ledger.get_expiry(pending.last_created_at));
+        match answer {
+            Answer::Settled { position, request_id: None } => {
+                self.repeats.push((position, row_index))
+            }
+            Answer::Settled { position, request_id } => {
+                self.record_settlement(row_index, position, request_id);
+            }
+            Answer::Rejected { reason, position, ledger_time } => {
+                // An earlier request may still settle, unless it expired before this rejection.
+                if let Some(remaining) =
+                    earlier_expiry.and_then(|time| time.checked_sub(ledger_time))
+                {
+                    *result = RowResult::from_pending(earlier_requests);
+                    let delay = Duration::from_micros(remaining) + EXPIRY_MARGIN;
+                    self.retry_delay = self.retry_delay.max(delay);
+                } else {
+                    let (request_id, position) = (Some(id), Some(position));
+                    *result =
+                        RowResult { request_id, position, ..RowResult::from_rejection(reason) };
+                    self.finished_count += 1;
+                }
+            }
+            Answer::NeverExecuted => *result = RowResult::from_pending(earlier_requests),
+            Answer::Refused(reason) => {
+                (result.status, result.code) = (RowStatus::Refused, Some(Code::Refusal(reason)));
+                self.stop_reason.get_or_insert(StopReason::Refused(reason));
+            }
+            Answer::Unknown => _ = self.stop_reason.get_or_insert(StopReason::Timeout),
+        }
+        let (finished_count, row_count) = (self.finished_count, self.row_count);
+        (self.report_progress)(Progress::Paying { finished_count, row_count });
+    }
+
+    /// Without the settlement's `request_id`, a batch row stays unknown, because the settlement
+    /// may be that of a different list.
+    fn record_settlement(
+        &mut self,
+        row_index: usize,
+        position: EntryPosition,
+        request_id: Option<RequestId>,
+    ) {
+        let result = &mut self.results[row_index];
+        let own_id = result.request_id;
+        let expected_tag = self.list.batch_id.as_ref().and(own_id.as_ref()).map(get_tag);
+        if expected_tag.is_none() || request_id.is_some() {
+            *result = RowResult::from_earlier_settlement(request_id, position, expected_tag);
+            result.is_from_earlier_run = request_id != own_id;
+            self.finished_count += 1;
+        }
+    }
+
+    /// A repeat's own receipt has proven its settlement, so a failed fetch loses only the id.
+    async fn identify_repeats(&mut self) {
+        for chunk in std::mem::take(&mut self.repeats).chunks(RECEIPT_CHUNK_LENGTH) {
+            let positions = chunk.iter().map(|(position, _)| *position);
+            let positions = positions.filter(|_| !self.is_interrupted()).collect();
+            let transfers = self.ledger.fetch_transfers(positions).await.unwrap_or_default();
+            for &(position, row_index) in chunk {
+                let request_id = transfers.get(&position).map(|transfer| transfer.request_id);
+                self.record_settlement(row_index, position, request_id);
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Matches the rows of a list with the *records* of earlier runs: the rows of the results, and the
+//! requests of a journal, that are or may be paid.
+//!
+//! A record belongs to a row with the same reference and content. Any other record is *unmatched*:
+//! its row has left the file or changed.
+
+mod matcher;
+mod verification;
+
+use std::collections::HashMap;
+use std::fs::File;
+
+use anyhow::{Result, ensure};
+use csv::StringRecord;
+
+use self::matcher::Matcher;
+use crate::batch::parse_occurrence;
+use crate::journal::Journal;
+use crate::list::{PaymentList, hash_reference};
+use crate::results::{Record, ResultsReader, UNKNOWN_CONTENT};
+use crate::row_result::RowResult;
+
+/// Where a record is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    Results {
+        line: u64,
+    },
+    /// `index` counts the journal's settled requests.
+    Journal {
+        index: usize,
+    },
+    /// A settlement that holds the derived reference of a row, but paid for a different list.
+    Ledger {
+        row_index: usize,
+    },
+}
+
+/// What the results say about a settled request of the journal.
+enum JournalRow {
+    Absent,
+    /// They have a record of it.
+    Recorded,
+    /// They are of format version 1, and have the cells of its row.
+    Cells(StringRecord),
+}
+
+pub struct Reconciliation {
+    /// One for each row.
+    pub results: Vec<RowResult>,
+    pub unmatched: Vec<Source>,
+    /// The source of each row's record.
+    sources: Vec<Option<Source>>,
+    /// The rows that are identical to a removed one, if not all of those had settled. The user may
+    /// have deleted either a paid or an unpaid one, so no record belongs to them.
+    ambiguous_indexes: Vec<usize>,
+}
+
+impl Reconciliation {
+    /// Matches the records of `results_file` and `journal` with the rows. It may renumber the
+    /// derived references of rows that have the same payment.
+    pub fn match_records(
+        list: &mut PaymentList,
+        results_file: Option<&File>,
+        journal: Option<&Journal>,
+    ) -> Result<Self> {
+        let list_settlements = || journal.into_iter().flat_map(Journal::list_settlements);
+        let mut journal_rows: HashMap<_, _> = list_settlements()
+            .map(|(attempt, _)| (attempt.request.id, JournalRow::Absent))
+            .collect();
+        let mut matcher = Matcher::new(&list.rows, std::mem::take(&mut list.row_indexes));
+        let mut reader = results_file.map(|file| ResultsReader::new(file, list)).transpose()?;
+        if let Some(reader) = &mut reader {
+            let is_version_1 = reader.is_version_1();
+            ensure!(
+                journal.is_some() || !is_version_1,
+                "they have the columns of release 0.1.0, and its journal is missing"
+            );
+            while let Some(record) = reader.read_record()? {
+                if !is_version_1 {
+                    matcher.add_record(list, Source::Results { line: reader.row.line }, record);
+                }
+                if let Some(row) = record.result.request_id.and_then(|id| journal_rows.get_mut(&id))
+                {
+                    let cells = is_version_1.then(|| reader.row.cells.clone());
+                    *row = cells.map_or(JournalRow::Recorded, JournalRow::Cells);
+                }
+            }
+        }
+        let reference_column =
+            reader.as_ref().and_then(|reader| reader.find_input_column("reference"));
+        let is_superseded = journal.is_some_and(|journal| journal.is_superseded);
+        let batch_id = list.batch_id.as_ref().filter(|_| !is_superseded);
+        let mut occurrence_counts = HashMap::new();
+        for (index, (attempt, position)) in list_settlements().enumerate() {
+            let derived_reference =
+                batch_id.map(|id| id.derive_reference(&attempt.payment, &mut occurrence_counts));
+            let cells = match &journal_rows[&attempt.request.id] {
+                JournalRow::Recorded => continue,
+                JournalRow::Cells(cells) => Some(cells),
+                JournalRow::Absent => None,
+            };
+            // Release 0.1.0 sent no reference, but copied a reference column to its results.
+            let reference = (attempt.reference.as_ref().map(|reference| reference.as_str()))
+                .or(derived_reference.as_deref())
+                .or(cells.zip(reference_column).map(|(cells, column)| cells[column].trim()))
+                .unwrap_or_default();
+            let content_hash = match (&reader, cells, &derived_reference) {
+                (Some(reader), Some(cells), Some(_)) => {
+                    reader.unsent_columns.hash_content(reference, cells)
+                }
+                _ => UNKNOWN_CONTENT,
+            };
+            let record = Record {
+                reference_hash: hash_reference(reference),
+                content_hash,
+                occurrence: parse_occurrence(reference),
+                result: RowResult::from_earlier_settlement(
+                    Some(attempt.request.id),
+                    position,
+                    None,
+                ),
+            };
+            matcher.add_record(list, Source::Journal { index }, record);
+        }
+        matcher.finish_matching(list)
+    }
+}

@@ -1,0 +1,171 @@
+//! Pays the rows of a plan, and keeps the results file complete at every moment.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result};
+use tempfile::NamedTempFile;
+
+use crate::RunError;
+use crate::ledger::Ledger;
+use crate::list::PaymentList;
+use crate::payer::{Payer, StopReason};
+use crate::plan::{FilePaths, Plan, RerunOptions};
+use crate::reconciliation::Source;
+use crate::results::{ResultsReader, ResultsWriter};
+use crate::row_result::RowResult;
+
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What a run is doing.
+#[derive(Debug, Clone, Copy)]
+pub enum Progress {
+    /// Another run is paying the same file.
+    WaitingForLock,
+    /// A rejection is not final before the requests of an earlier run have expired.
+    WaitingForExpiry(Duration),
+    Paying {
+        finished_count: usize,
+        row_count: usize,
+    },
+}
+
+/// How a run ended.
+pub struct Report {
+    pub list: PaymentList,
+    /// One for each row.
+    pub results: Vec<RowResult>,
+    pub results_path: PathBuf,
+    pub stop_reason: Option<StopReason>,
+    /// Why the results file still lists the rows that this run was to send as `unknown`.
+    pub write_error: Option<Error>,
+}
+
+/// A plan whose results are synced. No other run of the file starts while it exists.
+pub struct Run<L> {
+    ledger: L,
+    plan: Plan,
+    _lock: File,
+}
+
+/// The lock has its own file, because editors replace the input, and runs the results.
+async fn acquire_lock(path: &Path, report_progress: &impl Fn(Progress)) -> Result<File> {
+    let file = File::options().create(true).append(true).open(path)?;
+    for attempt_index in 0u64.. {
+        match file.try_lock() {
+            Ok(()) => break,
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+            Err(_) if attempt_index == 0 => report_progress(Progress::WaitingForLock),
+            Err(_) => tokio::time::sleep(LOCK_POLL_INTERVAL).await,
+        }
+    }
+    Ok(file)
+}
+
+/// Atomically and durably replaces `path`.
+fn replace_file(path: &Path, write_content: impl FnOnce(&mut File) -> Result<()>) -> Result<()> {
+    let write_file = || -> Result<()> {
+        let directory = path.parent().unwrap_or(path);
+        let mut file = NamedTempFile::new_in(directory)?;
+        write_content(file.as_file_mut())?;
+        file.as_file().sync_data()?;
+        file.persist(path)?;
+        Ok(File::open(directory)?.sync_all()?)
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Returns `path` with the first unused number before its extension.
+fn find_archive_path(path: &Path) -> Result<PathBuf> {
+    let extension = path.extension().unwrap_or_default().display();
+    let mut paths =
+        (1..u32::MAX).map(|number| path.with_extension(format!("{number}.{extension}")));
+    paths.find(|path| !path.exists()).context("no archive number is unused")
+}
+
+impl<L: Ledger> Run<L> {
+    /// Reconciles `list`, which was read from `path`, and records its unpaid rows as `unknown`. It
+    /// sends no request.
+    pub async fn prepare_payments(
+        ledger: L,
+        path: &Path,
+        list: PaymentList,
+        options: RerunOptions,
+        report_progress: &impl Fn(Progress),
+    ) -> Result<Self, RunError> {
+        let lock_path = FilePaths::new(path)?.results.with_extension("lock");
+        let lock = (acquire_lock(&lock_path, report_progress).await)
+            .with_context(|| format!("cannot lock {}", lock_path.display()))?;
+        let plan = Plan::reconcile_list(&ledger, path, list, options).await?;
+        let mut run = Self { ledger, plan, _lock: lock };
+        run.record_plan()?;
+        Ok(run)
+    }
+
+    /// A crash between any two steps loses no record.
+    fn record_plan(&mut self) -> Result<()> {
+        let Plan { list, paths, results, journal, earlier_results, is_new_list, .. } =
+            &mut self.plan;
+        if let Some(journal) = journal {
+            let references = (list.rows.iter().zip(&*results))
+                .filter_map(|(row, result)| Some((result.request_id?, &row.reference)));
+            journal.assign_references(&references.collect());
+            (journal.write_records())
+                .with_context(|| format!("cannot write {}", paths.journal.display()))?;
+        }
+        if *is_new_list && earlier_results.take().is_some() {
+            replace_file(&find_archive_path(&paths.results)?, |archive| {
+                std::io::copy(&mut File::open(&paths.results)?, archive)?;
+                Ok(())
+            })?;
+        }
+        let (Plan { list, paths, results, journal, is_new_list, .. }, now) =
+            (&self.plan, self.ledger.get_time());
+        self.write_results(|index| match &results[index] {
+            result if result.is_final() => *result,
+            result => result.add_request(list.select_tag(&list.rows[index], result), now),
+        })?;
+        if *is_new_list && journal.is_some() {
+            fs::rename(&paths.journal, find_archive_path(&paths.journal)?)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the result of each row, and then the unmatched records of the earlier results.
+    fn write_results(&self, get_result: impl Fn(usize) -> RowResult) -> Result<()> {
+        let Plan { list, paths, unmatched, earlier_results, .. } = &self.plan;
+        let get_line = |source: &Source| match *source {
+            Source::Results { line } if earlier_results.is_some() => Some(line),
+            _ => None,
+        };
+        let lines: Vec<_> = unmatched.iter().filter_map(get_line).collect();
+        replace_file(&paths.results, |file| {
+            let mut writer = ResultsWriter::new(file, list, list.rows.len() + lines.len())?;
+            (0..list.rows.len())
+                .try_for_each(|index| writer.write_row(index, get_result(index)))?;
+            if let Some(earlier_results) = earlier_results.as_ref().filter(|_| !lines.is_empty()) {
+                writer.copy_records(ResultsReader::new(earlier_results, list)?, &lines)?;
+            }
+            writer.flush_output()
+        })
+    }
+
+    /// Pays the unpaid rows until `interrupt` completes, and writes their results.
+    pub async fn pay_rows(
+        mut self,
+        interrupt: impl Future<Output = ()> + Send,
+        report_progress: &(impl Fn(Progress) + Sync),
+    ) -> Report {
+        let (mut stop_reason, mut write_error) = (None, None);
+        let indexes: Vec<_> = self.plan.list_unpaid_indexes().collect();
+        if !indexes.is_empty() {
+            let (Plan { list, results, .. }, interrupt) = (&mut self.plan, Box::pin(interrupt));
+            let payer = Payer::new(&self.ledger, list, results, interrupt, report_progress);
+            stop_reason = payer.pay_rows(indexes).await;
+            write_error = self.write_results(|index| self.plan.results[index]).err();
+        }
+        let Plan { list, results, paths, .. } = self.plan;
+        Report { list, results, results_path: paths.results, stop_reason, write_error }
+    }
+}

@@ -1,0 +1,168 @@
+//! The rerun rule, and the results that it rests on.
+
+use std::fs;
+use std::future::{pending, ready};
+use std::time::Duration;
+
+use tokio::time::{advance, timeout};
+
+use crate::harness::{Harness, RESULTS_NAME, create_list_options, format_results};
+use crate::model_ledger::WINDOW;
+
+/// Creates a file with a row for each word of `rows`, which is an amount and a cell of `column`.
+fn create_text(column: &str, rows: &str) -> String {
+    let rows: String = rows.split(' ').map(|cells| format!("0-1,1-1,{cells}\n")).collect();
+    format!("from,to,amount,{column}\n{rows}")
+}
+
+fn create_referenced(rows: &str) -> String {
+    create_text("reference", rows)
+}
+
+fn create_batch(rows: &str) -> String {
+    create_text("invoice", rows)
+}
+
+#[tokio::test(start_paused = true)]
+async fn sorting_adding_and_correcting_unpaid_rows_needs_no_declaration() {
+    for (batch_id, column) in [(None, "reference"), (Some("may"), "invoice")] {
+        let harness = Harness::new(batch_id);
+        for (rows, expected) in [
+            ("5,a 5,=b 9000,c", "settled settled insufficient_funds"),
+            ("5,d 90,c 5,=b 5,a", "settled settled earlier earlier"),
+            ("5,d", "earlier"),
+            ("5,a 5,=b 5,d 90,c 5,e", "earlier earlier earlier earlier settled"),
+        ] {
+            assert_eq!(harness.pay_text(&create_text(column, rows)).await, expected);
+        }
+        assert_eq!(harness.compute_paid_total(), 110);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_changed_reference_or_batch_id_stops_the_run_and_names_both_rows() {
+    let mut harness = Harness::new(None);
+    assert_eq!(harness.pay_text(&create_referenced("7,000555")).await, "settled");
+    let expected = ["line 2 (7 from 0-1 to 1-1, reference \"555\")", "(settled: 7", "\"000555\""];
+    harness.expect_stop(&create_referenced("7,555"), &expected).await;
+    assert_eq!(harness.pay_text(&create_referenced("8,000555")).await, "reference_conflict");
+    harness.expect_stop(&create_referenced("8,000555 9,b"), &["line 3 (9", "(settled: 7"]).await;
+
+    harness = Harness::new(Some("may"));
+    assert_eq!(harness.pay_text(&create_batch("7,")).await, "settled");
+    harness.list_options = create_list_options(Some("May"));
+    harness.expect_stop(&create_batch("7,"), &[]).await;
+    harness.list_options = create_list_options(None);
+    harness.expect_stop(&create_referenced("7,a"), &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_results_keep_a_paid_row_that_left_the_file() {
+    let harness = Harness::new(None);
+    assert_eq!(harness.pay_text(&create_referenced("1,a 2,b")).await, "settled settled");
+    for _ in 0..2 {
+        assert_eq!(harness.pay_text("reference;amount;to;from\nb;2;1-1;0-1").await, "earlier");
+    }
+    assert!(harness.read_results().contains(r#""a";"1";"1-1";"0-1";"";"settled""#));
+    advance(2 * WINDOW).await;
+    harness.expect_stop(&create_referenced("1,A 2,b"), &["reference \"a\""]).await;
+    assert_eq!(harness.pay_text(&create_referenced("1,a 2,b")).await, "earlier earlier");
+    harness.ledger.0.lock().has_receipts = false;
+    assert!(harness.pay_text(&create_referenced("1,a 2,b")).await.contains("no replica supplies"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_declaration_holds_for_one_content_and_archives_the_results() {
+    let mut harness = Harness::new(None);
+    assert_eq!(harness.pay_text(&create_referenced("1,a 2,b")).await, "settled settled");
+    let first_results = harness.read_results();
+    harness.rerun_options.new_list =
+        Some(harness.expect_stop(&create_referenced("2,b 4,c"), &[]).await);
+    harness.expect_stop(&create_referenced("2,b 5,c"), &[]).await;
+    assert_eq!(harness.pay_text(&create_referenced("4,c 2,b")).await, "settled earlier");
+    harness.expect_stop(&create_referenced("2,b 4,C"), &[]).await;
+    assert_eq!(
+        harness.pay_text(&create_referenced("2,b 4,c 8,d")).await,
+        "earlier earlier settled"
+    );
+    let archive = fs::read_to_string(harness.get_path("payments.csv.results.1.csv")).unwrap();
+    assert_eq!(archive, first_results);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_without_results_must_be_the_list_that_was_paid() {
+    let mut harness = Harness::new(Some("may"));
+    assert_eq!(harness.pay_text(&create_batch("5,a 5,a 5,b")).await, "settled settled settled");
+    harness.remove_results();
+    for rows in ["5,a", "5,a 5,a 5,c", "5,a 5,a 5,b 6,"] {
+        harness.expect_stop(&create_batch(rows), &["a different list"]).await;
+    }
+    assert_eq!(harness.pay_text(&create_batch("5,b 5,a 5,a")).await, "earlier earlier earlier");
+    let text = create_batch("5,c 6,");
+    harness.rerun_options.new_list = Some(harness.expect_stop(&text, &[]).await);
+    assert_eq!(harness.pay_text(&text).await, "batch_conflict settled");
+    advance(2 * WINDOW).await;
+    assert_eq!(harness.pay_text(&text).await, "batch_conflict earlier");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_remaining_one_of_two_identical_rows_is_not_assumed_to_be_the_paid_one() {
+    let harness = Harness::new(Some("may"));
+    assert_eq!(harness.pay_text(&create_batch("5,")).await, "settled");
+    harness.ledger.0.lock().max_amount = 0;
+    assert_eq!(harness.pay_text(&create_batch("5, 5,")).await, "earlier insufficient_funds");
+    harness.expect_stop(&create_batch("5,"), &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_run_leaves_its_rows_unknown_until_their_requests_expire() {
+    let harness = Harness::new(None);
+    harness.write_file("payments.csv", create_referenced("9000,a"));
+    let run = harness.prepare_run().await.unwrap();
+    assert!(timeout(Duration::from_secs(9), harness.prepare_run()).await.is_err(), "no lock");
+    assert!(timeout(Duration::from_millis(1), run.pay_rows(pending(), &|_| {})).await.is_err());
+    harness.expect_stop(&create_referenced("9,b"), &["(unknown: 9000"]).await;
+    assert_eq!(harness.pay_text(&create_referenced("9000,a")).await, "insufficient_funds");
+    assert_eq!(harness.pay_text(&create_referenced("9,b")).await, "settled");
+    assert_eq!(harness.ledger.0.lock().delayed_requests.len(), 1);
+    harness.ledger.0.lock().max_amount = u64::MAX;
+    harness.ledger.0.lock().execute_delayed_requests();
+    assert_eq!(harness.compute_paid_total(), 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_was_never_sent_may_change() {
+    let harness = Harness::new(None);
+    harness.write_file("payments.csv", create_referenced("1,a"));
+    let report = harness.prepare_run().await.unwrap().pay_rows(ready(()), &|_| {}).await;
+    assert_eq!(format_results(&report), "not_sent");
+    assert_eq!(harness.pay_text(&create_referenced("1,b")).await, "settled");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unknown_row_is_not_sent_after_the_window_even_from_a_new_file() {
+    let mut harness = Harness::new(None);
+    let text = create_referenced("1,a");
+    harness.write_file("payments.csv", &text);
+    harness.prepare_run().await.unwrap();
+    advance(WINDOW).await;
+    assert!(harness.pay_text(&text).await.contains("--allow-old-file"));
+    harness.rerun_options.allow_old_file = true;
+    assert_eq!(harness.pay_text(&text).await, "settled");
+}
+
+#[tokio::test(start_paused = true)]
+async fn results_are_read_exactly_or_refused() {
+    let harness = Harness::new(None);
+    assert_eq!(harness.pay_text(&create_referenced("1,a 2,007")).await, "settled settled");
+    let results = harness.read_results();
+    let resaved = results.replace("\"007\"", "7").replace('"', "").replace(',', ";");
+    harness.write_file(RESULTS_NAME, resaved.replace('\n', "\r\n"));
+    harness.expect_stop(&create_referenced("1,a 2,7"), &[]).await;
+    let truncations = (0..results.len() - 1).map(|length| results.as_bytes()[..length].to_vec());
+    for damaged in truncations.chain([results.replacen("settled", "rejected", 1).into()]) {
+        harness.write_file(RESULTS_NAME, damaged);
+        let message = harness.pay_text(&create_referenced("1,A")).await;
+        assert!(message.contains("cannot use the earlier results"), "{message}");
+    }
+}
