@@ -372,7 +372,10 @@ impl Client {
         let committee = history.get_committee();
         let members = committee.get_ids().filter(|&member| member != bank);
         let confirmations: FuturesUnordered<_> = members.map(wait_for_member).collect();
-        confirmations.take(committee.get_weak_quorum()).count().await;
+        confirmations
+            .take(committee.get_threshold(wulan_types::Threshold::PeerProgress))
+            .count()
+            .await;
     }
 
     /// The query leaves before the caller's message, so a short-lived process gets its answer.

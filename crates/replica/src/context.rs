@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, Committee, Digest, Environment, Epoch, Generations, Genesis, KeyHistory,
-    Keyring, MILLISECOND, Micros, Recipients, Record, Refusal, ReplicaId, RulesVersion, SECOND,
-    ServerMessage,
+    Batch, BatchId, Committee, Digest, Environment, Epoch, Generations, Genesis, Height,
+    KeyHistory, Keyring, MILLISECOND, Micros, Recipients, Record, Refusal, ReplicaId, RulesVersion,
+    SECOND, ServerMessage, Threshold,
 };
 
 use crate::job::Task;
@@ -82,6 +82,17 @@ impl Context {
 
     pub fn create_epoch_keyring(&self, epoch: Epoch) -> Keyring {
         Keyring { committee: self.get_epoch_committee(epoch).clone(), ..self.keyring.clone() }
+    }
+
+    /// Returns whether a correct peer has certified a block above `height`.
+    pub fn is_cluster_above(&self, height: Height) -> bool {
+        (self.peers.claimed_heights.select_members(&self.generations, |&claim| claim > height))
+            .reaches_threshold(&self.generations, Threshold::PeerProgress)
+    }
+
+    /// Counts the key changes that this replica confirms to an operator: it can serve their blocks.
+    pub fn count_confirmed_changes(&self, certified_height: Height) -> u32 {
+        self.key_history.count_changes_below(certified_height + 1)
     }
 
     pub fn is_peer_live(&self, id: ReplicaId) -> bool {

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{BlockHeader, Cut, Height, IntervalLimit, Recipients, ReplicaId, ReplicaSet};
+use wulan_types::{BlockHeader, Cut, Height, IntervalLimit, Recipients, ReplicaId};
 
 use crate::PeerMessage;
 use crate::certifier::{Certifier, MAX_UNCERTIFIED_BLOCKS};
@@ -30,8 +30,8 @@ pub(crate) struct HandoverFetch {
     /// The fetched cuts. The heights are consecutive up to the next change.
     cuts: BTreeMap<Height, Arc<Cut>>,
     request_limit: IntervalLimit,
-    /// The height of the block that replaces this replica's keys, and the members that keep theirs.
-    pub retirement: Option<(Height, ReplicaSet)>,
+    /// The height of the block that replaces this replica's keys.
+    pub retirement_height: Option<Height>,
 }
 
 impl HandoverFetch {
@@ -45,14 +45,11 @@ impl HandoverFetch {
 
     /// Returns the highest block whose header this replica may sign.
     pub fn get_signing_limit(&self, context: &Context) -> Height {
-        let Some((height, remaining_members)) = self.retirement else { return Height::MAX };
-        let holders =
-            context.peers.select_peers(|peer| peer.progress.certified_height >= height - 1);
-        // Rules version 2 could replace all keys at once.
-        let required_count =
-            context.get_committee().get_weak_quorum().min(remaining_members.get_count());
-        let is_parent_safe = holders.intersect(remaining_members).get_count() >= required_count;
-        if is_parent_safe { Height::MAX } else { height - 1 }
+        match self.retirement_height {
+            // Execution has voided the claims of the other outgoing members.
+            Some(height @ 2..) if !context.is_cluster_above(height - 2) => height - 1,
+            _ => Height::MAX,
+        }
     }
 
     /// Drops the executed cuts. Returns the highest block up to the next change that is neither

@@ -4,7 +4,7 @@
 //! twice a minute.
 //! Nothing here affects agreement, and members' claims about themselves are taken on trust.
 
-use wulan_types::{Epoch, Height, Micros, ReplicaId, ReplicaSet, SECOND, Tip};
+use wulan_types::{Epoch, Height, Micros, ReplicaId, ReplicaSet, SECOND, Threshold, Tip};
 
 use crate::certifier::Certifier;
 use crate::chain::ChainState;
@@ -104,7 +104,7 @@ impl HealthMonitor {
         let committee = inputs.context.get_committee();
         let active_members = inputs.get_active_members(now);
         let has_quorum = active_members.contains(inputs.context.keyring.own_id)
-            && active_members.get_count() >= committee.get_quorum();
+            && active_members.get_count() >= committee.get_threshold(Threshold::Liveness);
         for (index, id) in committee.get_ids().enumerate() {
             let position = inputs.state.get_member(id).executed.position;
             let Progress { certified_height: height, is_idle, .. } = inputs.get_claim(id);
@@ -231,7 +231,7 @@ impl HealthMonitor {
         let is_block_overdue =
             now >= inputs.certifier.certified_at.max(self.idle_at) + STALL_TIMEOUT;
         let has_quorum = inputs.get_active_members(now).get_count()
-            >= inputs.context.get_committee().get_quorum();
+            >= inputs.context.get_committee().get_threshold(Threshold::Liveness);
         let key = inputs.context.keyring.signer.get_public_key();
         find_first_condition([
             (inputs.is_upgrading, Problem::Upgrading),

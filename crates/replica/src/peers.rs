@@ -1,6 +1,8 @@
 //! When each peer was last heard, and what it claims to hold.
 
-use wulan_types::{Epoch, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet};
+use wulan_types::{
+    Epoch, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet, Tally,
+};
 
 use crate::Progress;
 
@@ -33,13 +35,19 @@ pub(crate) struct Peer {
 
 pub(crate) struct Peers {
     peers: Vec<Peer>,
+    /// The `certified_height` of each latest claim.
+    pub claimed_heights: Tally<Height>,
     /// The lowest height that is not certified here, and since when a peer has claimed it.
     first_missing: Option<(Height, Micros)>,
 }
 
 impl Peers {
     pub fn new(replica_count: usize) -> Self {
-        Self { peers: vec![Peer::default(); replica_count], first_missing: None }
+        Self {
+            peers: vec![Peer::default(); replica_count],
+            claimed_heights: Tally::default(),
+            first_missing: None,
+        }
     }
 
     pub fn get_peer(&self, id: ReplicaId) -> &Peer {
@@ -96,13 +104,11 @@ impl Peers {
     /// Returns for how long a peer has claimed the block after `certified_height`.
     pub fn measure_lag(&mut self, now: Micros, certified_height: Height) -> Micros {
         self.first_missing.take_if(|(height, _)| *height <= certified_height);
-        if self.first_missing.is_none() && self.count_claims_above(certified_height) > 0 {
+        if self.first_missing.is_none()
+            && self.peers.iter().any(|peer| peer.progress.certified_height > certified_height)
+        {
             self.first_missing = Some((certified_height + 1, now));
         }
         self.first_missing.map_or(0, |(_, claimed_at)| now - claimed_at)
-    }
-
-    pub fn count_claims_above(&self, height: Height) -> usize {
-        self.peers.iter().filter(|peer| peer.progress.certified_height > height).count()
     }
 }

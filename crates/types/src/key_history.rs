@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Block, BlockCertificate, BlockHeader, Committee, Digest, Genesis, Height, Identity,
-    KeyReplacement, KeyRole, PublicKey, ReplicaId, ReplicaSet, SignatureScheme, hash_value,
+    KeyReplacement, KeyRole, PublicKey, ReplicaId, SignatureScheme, hash_value,
 };
 
 /// A list of changes in one message ends once it has this size.
@@ -41,14 +41,6 @@ pub struct KeyChange {
 }
 
 impl KeyChange {
-    /// Returns the members whose replicas get new keys.
-    pub fn get_replaced_replicas(&self) -> ReplicaSet {
-        let get_bank = |&MemberChange::Update { bank, lane_position, .. }: &MemberChange| {
-            (lane_position > 0).then_some(bank)
-        };
-        self.members.iter().filter_map(get_bank).collect()
-    }
-
     /// Returns the `decision_digest` of the block that has this change.
     pub fn compute_decision_digest(&self, record_digest: &Digest) -> Digest {
         hash_value("key-change", &(self, record_digest))
@@ -124,11 +116,14 @@ impl KeyHistory {
         self.changes.len() as u32
     }
 
+    /// Counts the changes in the blocks below `height`.
+    pub fn count_changes_below(&self, height: Height) -> u32 {
+        self.changes.partition_point(|change| change.certificate.header.height < height) as u32
+    }
+
     /// Returns the header of the first change at or above `height`.
     pub fn find_change_header(&self, height: Height) -> Option<&BlockHeader> {
-        let index =
-            self.changes.partition_point(|change| change.certificate.header.height < height);
-        Some(&self.changes.get(index)?.certificate.header)
+        Some(&self.changes.get(self.count_changes_below(height) as usize)?.certificate.header)
     }
 
     /// Returns whether a change has installed the keys of `replacement`.

@@ -127,10 +127,9 @@ impl Gateway {
                 .map(filter_lookup)
                 .or(Err(Refusal::NotAuthorized)),
             QueryKind::KeyChanges { known_count } => {
-                // An operator takes this answer as confirmation that the replica has the blocks.
+                let confirmed_count = context.count_confirmed_changes(inputs.certified_height);
                 let mut changes = context.key_history.list_changes_after(known_count);
-                changes
-                    .retain(|change| change.certificate.header.height <= inputs.certified_height);
+                changes.retain(|certified| certified.change.number <= confirmed_count);
                 return Ok(Plan::Answer(QueryAnswer::KeyChanges(changes)));
             }
             QueryKind::Receipts { ref positions } => plan_receipts(inputs, access, positions),

@@ -186,6 +186,8 @@ impl Replica {
             PeerMessage::Progress(progress) => {
                 let delay = 200 * MILLISECOND + 2 * context.environment.get_quorum_round_trip();
                 context.peers.record_progress(now, from, progress, delay);
+                let height = progress.certified_height;
+                context.peers.claimed_heights.set_statement(&context.generations, author, height);
                 self.offer_changes(from, progress.key_change_count);
             }
             // The handshake may need peers whose keys are new.
@@ -254,7 +256,7 @@ impl Replica {
                 self.transfer_server.handle_request(context, sources, from, id, request);
             }
             PeerMessage::TransferResponse { id, response } => {
-                self.handle_transfer_response(from, id, response)
+                self.handle_transfer_response(author, id, response)
             }
         }
     }
@@ -289,8 +291,8 @@ impl Replica {
         }
     }
 
-    fn handle_transfer_response(&mut self, from: ReplicaId, id: u64, response: TransferResponse) {
-        let context = &mut self.context;
+    fn handle_transfer_response(&mut self, author: Author, id: u64, response: TransferResponse) {
+        let (context, from) = (&mut self.context, author.member);
         if self.downloader.has_request(from, id) {
             self.downloader
                 .handle_response(context, from, id, response, |id| self.mempool.holds_batch(id));
@@ -303,7 +305,7 @@ impl Replica {
                 context,
                 &self.executor.state,
                 self.certifier.certified_at,
-                from,
+                author,
                 id,
                 response,
             );

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Block, CertifiedChange, Committee, Epoch, ReplicaId, ReplicaSet};
+use wulan_types::{Block, CertifiedChange, Committee, Epoch, ReplicaId};
 
 use super::PEER_DEMAND_INTERVAL;
 use crate::{Action, PeerMessage, Replica};
@@ -28,9 +28,7 @@ impl Replica {
         if had_current_key && !self.membership.has_current_key {
             self.membership.retired_voting_epochs =
                 Some(first_voting_epoch..block.header.epoch + 1);
-            let members = ReplicaSet::from_iter(self.context.get_committee().get_ids());
-            self.handover_fetch.retirement =
-                Some((block.header.height, members.subtract(change.get_replaced_replicas())));
+            self.handover_fetch.retirement_height = Some(block.header.height);
         }
     }
 

@@ -252,8 +252,7 @@ impl Replica {
         self.gateway.submit_deferred(&mut self.context, &mut self.mempool, &inputs);
         self.is_behind = self.context.get_unix_time().saturating_sub(state.ledger_time)
             > MAX_LEDGER_AGE + self.idle.get_idle_duration()
-            && self.context.peers.count_claims_above(self.certifier.certified_height + 1)
-                >= self.context.get_committee().get_weak_quorum();
+            && self.context.is_cluster_above(self.certifier.certified_height + 1);
         if self.is_behind || !self.epochs.is_voting() {
             return;
         }
@@ -379,7 +378,7 @@ impl Replica {
                 || if self.idle.is_idle() {
                     state.height > height
                         || self.mempool.get_own_tip().position > own_position
-                        || context.peers.count_claims_above(height) >= committee.get_weak_quorum()
+                        || context.is_cluster_above(height)
                 } else {
                     self.health.has_stalled_lane(&inputs, context.now)
                 },

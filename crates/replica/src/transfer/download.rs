@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, Committee, Height, MILLISECOND, Micros, ReplicaId, ReplicaSet,
+    Batch, BatchId, Committee, Height, MILLISECOND, Micros, ReplicaId, ReplicaSet, Threshold,
     compute_summary_digest,
 };
 
@@ -215,7 +215,7 @@ impl Downloader {
                 _ if self.needs_results() || !self.blocks.is_empty() => 0,
                 0 => 1,
                 1 => 2,
-                _ => context.get_committee().get_weak_quorum(),
+                _ => context.get_committee().get_threshold(Threshold::CorrectRecipient),
             };
         let count = match (is_long_due, pending.len() < max_pending_count) {
             (true, _) => MAX_ITEM_COUNT,

@@ -1,10 +1,11 @@
 //! Chooses a certified snapshot, and keeps its peers from deleting it until it is fetched.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use wulan_types::{
-    Digest, Height, MILLISECOND, Micros, ReplicaId, SECOND, Signable, SnapshotCertificate,
+    Author, Digest, Height, MILLISECOND, Micros, ReplicaId, SECOND, Signable, SnapshotCertificate,
+    Tally, Threshold,
 };
 
 use super::chunks::{ChunkDownload, Piece};
@@ -30,7 +31,7 @@ struct Fetch {
     /// `None` until a job has linked the chunks that the disk already holds.
     download: Option<ChunkDownload>,
     /// When each peer last showed that it holds the snapshot.
-    confirmed_at: BTreeMap<ReplicaId, Micros>,
+    confirmed_at: Tally<Micros>,
     /// The peers that refused their last piece. Their copy may be damaged.
     refusing_peers: BTreeSet<ReplicaId>,
     started_at: Micros,
@@ -54,10 +55,10 @@ impl Fetch {
 
     /// Returns whether a correct peer holds the snapshot. The fetch then ends, however long it takes.
     fn is_available(&self, context: &Context) -> bool {
-        let holders = self.confirmed_at.iter().filter(|&(peer, &time)| {
-            context.now < time + 2 * STALL_TIMEOUT && !self.refusing_peers.contains(peer)
-        });
-        holders.count() >= context.get_committee().get_weak_quorum()
+        let is_recent = |&time: &Micros| context.now < time + 2 * STALL_TIMEOUT;
+        let mut holders = self.confirmed_at.select_members(&context.generations, is_recent);
+        self.refusing_peers.iter().for_each(|&peer| _ = holders.remove_statement(peer));
+        holders.reaches_threshold(&context.generations, Threshold::PeerProgress)
     }
 }
 
@@ -69,7 +70,7 @@ pub(crate) struct SnapshotFetch {
     inquiries: Requests<()>,
     leases: Requests<Height>,
     /// The digest of each peer's latest offer with the signatures of retired keys.
-    retired_offers: BTreeMap<ReplicaId, Digest>,
+    retired_offers: Tally<Digest>,
     inquire_at: Micros,
     has_finished_fetch: bool,
 }
@@ -164,19 +165,19 @@ impl SnapshotFetch {
         context: &mut Context,
         state: &ChainState,
         certified_at: Micros,
-        from: ReplicaId,
+        author: Author,
         id: u64,
         response: TransferResponse,
     ) {
-        let now = context.now;
+        let (now, from) = (context.now, author.member);
         if let Some(piece) = self.requests.take_request(now, id) {
-            return self.handle_piece(context, from, piece, response);
+            return self.handle_piece(context, author, piece, response);
         }
         if let Some(height) = self.leases.take_request(now, id) {
             if let (Some(fetch), TransferResponse::SnapshotLease) =
                 (self.get_fetch_at(height), response)
             {
-                fetch.confirmed_at.insert(from, now);
+                fetch.confirmed_at.set_statement(&context.generations, author, now);
             }
             return;
         }
@@ -202,7 +203,7 @@ impl SnapshotFetch {
                         && age / 2 >= interval.max(1)
                         && !fetch.is_available(context)
                 };
-                if self.record_offer(context, from, &certificate)
+                if self.record_offer(context, author, &certificate)
                     && is_worthwhile
                     && self.fetch.as_ref().is_none_or(is_deleted)
                 {
@@ -218,23 +219,23 @@ impl SnapshotFetch {
     fn record_offer(
         &mut self,
         context: &Context,
-        peer: ReplicaId,
+        author: Author,
         certificate: &SnapshotCertificate,
     ) -> bool {
         if has_current_keys(context, certificate) {
             return true;
         }
-        let committee = context.get_committee();
-        let digest = certificate.manifest.compute_digest(&committee.cluster_id);
-        self.retired_offers.insert(peer, digest);
-        let offer_count = self.retired_offers.values().filter(|offer| **offer == digest).count();
-        offer_count >= committee.get_weak_quorum()
+        let generations = &context.generations;
+        let digest = certificate.manifest.compute_digest(&context.get_committee().cluster_id);
+        self.retired_offers.set_statement(generations, author, digest);
+        (self.retired_offers.select_members(generations, |offer| *offer == digest))
+            .reaches_threshold(generations, Threshold::PeerProgress)
     }
 
     fn handle_piece(
         &mut self,
         context: &mut Context,
-        peer: ReplicaId,
+        author @ Author { member: peer, .. }: Author,
         piece: Piece,
         response: TransferResponse,
     ) {
@@ -244,7 +245,7 @@ impl SnapshotFetch {
         let Some(download) = &mut fetch.download else { return };
         if download.handle_response(context, &mut self.requests, peer, piece, response) {
             fetch.refusing_peers.remove(&peer);
-            fetch.confirmed_at.insert(peer, context.now);
+            fetch.confirmed_at.set_statement(&context.generations, author, context.now);
             fetch.progressed_at = context.now;
         } else {
             fetch.refusing_peers.insert(peer);
@@ -259,7 +260,7 @@ impl SnapshotFetch {
             had_current_keys: has_current_keys(context, &certificate),
             certificate,
             download: None,
-            confirmed_at: BTreeMap::new(),
+            confirmed_at: Tally::default(),
             refusing_peers: BTreeSet::new(),
             started_at: context.now,
             progressed_at: context.now,
