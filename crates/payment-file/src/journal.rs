@@ -163,9 +163,10 @@ impl Journal {
     /// left the file.
     pub async fn resolve_attempts(&mut self, ledger: &impl Ledger) -> Result<(), ClientError> {
         let unresolved = self.attempts.iter_mut().filter(|attempt| attempt.result.is_none());
-        let mut lookups = stream::iter(unresolved)
+        let lookups: Vec<_> = unresolved
             .map(|attempt| async move { (ledger.look_up_request(&attempt.request).await, attempt) })
-            .buffer_unordered(LOOKUP_CONCURRENCY);
+            .collect();
+        let mut lookups = stream::iter(lookups).buffer_unordered(LOOKUP_CONCURRENCY);
         while let Some((result, attempt)) = lookups.next().await {
             let result = match result? {
                 Answer::Settled { position, .. } => FinalResult::Settled(position),

@@ -12,7 +12,7 @@ use wulan_types::{
 };
 
 use crate::batch::{BatchId, UnsentColumns};
-use crate::row_result::RowResult;
+use crate::row_result::{RowResult, UNKNOWN_TAG};
 use crate::sheet::normalize_name;
 use crate::spreadsheet::escape_cell;
 
@@ -121,7 +121,8 @@ impl PaymentList {
     /// and row it paid, which a derived reference does not. A row keeps its tag while `result` is
     /// pending, even if other rows change.
     pub(crate) fn select_tag(&self, row: &Row, result: &RowResult) -> u32 {
-        let pending_tag = result.pending.map(|pending| pending.tag).filter(|&tag| tag != 0);
+        let pending_tag =
+            result.pending.map(|pending| pending.tag).filter(|&tag| tag != UNKNOWN_TAG);
         pending_tag.unwrap_or_else(|| {
             truncate_digest(hash_value("row-tag", &(self.id.0, row.content_hash, &row.reference)))
                 as u32

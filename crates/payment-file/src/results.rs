@@ -12,7 +12,7 @@ use wulan_types::{EntryPosition, Micros};
 use crate::batch::{UnsentColumns, parse_occurrence};
 use crate::list::{PaymentList, hash_reference};
 use crate::plan::get_modification_time;
-use crate::row_result::{Code, PendingRequests, RowResult};
+use crate::row_result::{Code, PendingRequests, RowResult, UNKNOWN_TAG};
 use crate::sheet::{Sheet, SheetRow, find_columns};
 use crate::spreadsheet::{BYTE_ORDER_MARK, escape_cell};
 
@@ -141,7 +141,14 @@ impl<'a> ResultsReader<'a> {
                     Some(_) => self.unsent_columns.hash_content(reference, &self.row.cells),
                     None => UNKNOWN_CONTENT,
                 };
-                [hash_reference(reference), content_hash, 0, self.modified_at, Micros::MAX, 0]
+                [
+                    hash_reference(reference),
+                    content_hash,
+                    UNKNOWN_TAG.into(),
+                    self.modified_at,
+                    Micros::MAX,
+                    0,
+                ]
             };
         let pending = PendingRequests { tag: tag.try_into()?, first_created_at, last_created_at };
         let parse_settlement = || -> Result<_> {

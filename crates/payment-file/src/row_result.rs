@@ -42,10 +42,13 @@ impl fmt::Display for Code {
     }
 }
 
+/// Stands for the tag of requests that results of format version 2 record.
+pub(crate) const UNKNOWN_TAG: u32 = 0;
+
 /// The requests of a row that have no final result.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct PendingRequests {
-    /// The upper half of their nonces, or 0 if format version 2 recorded them.
+    /// The upper half of their nonces.
     pub tag: u32,
     /// Bounds of their creation times. The upper one is `Micros::MAX` while a run may sign more.
     pub first_created_at: Micros,

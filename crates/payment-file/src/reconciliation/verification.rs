@@ -10,7 +10,7 @@ use crate::RunError;
 use crate::journal::{Attempt, Journal};
 use crate::ledger::{Ledger, RECEIPT_CHUNK_LENGTH, SettledTransfer};
 use crate::list::PaymentList;
-use crate::row_result::{Code, RowResult, RowStatus};
+use crate::row_result::{Code, RowResult, RowStatus, UNKNOWN_TAG};
 
 impl Reconciliation {
     /// Checks every settlement that a record or the reference table's `statuses` claim.
@@ -80,7 +80,9 @@ impl Reconciliation {
                 self.detach_record(row_index);
             }
         } else if has_same_reference && is_same_transfer {
-            let expected_tag = list.batch_id.as_ref().map(|_| list.select_tag(row, result));
+            let has_tag = result.pending.is_none_or(|pending| pending.tag != UNKNOWN_TAG);
+            let expected_tag =
+                (has_tag && list.batch_id.is_some()).then(|| list.select_tag(row, result));
             let request_id = Some(transfer.request_id);
             *result = RowResult::from_earlier_settlement(request_id, position, expected_tag);
             if result.code == Some(Code::BatchConflict) {

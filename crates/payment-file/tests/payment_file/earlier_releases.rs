@@ -72,6 +72,8 @@ async fn version_2_results_protect_a_batch() {
     harness.expect_stop(&text.replace("=b", "d"), &[]).await;
     let corrected = text.replace("900000000", "9");
     assert_eq!(harness.pay_text(&corrected).await, "earlier earlier earlier settled");
+    harness.write_file(RESULTS_NAME, results.replace("settled", "unknown"));
+    assert_eq!(harness.pay_text(text).await, "earlier earlier earlier insufficient_funds");
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,6 +4,7 @@ use std::fs;
 use std::future::{pending, ready};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tokio::time::{advance, timeout};
 
 use crate::harness::{Harness, RESULTS_NAME, create_list_options, format_results};
@@ -134,7 +135,9 @@ async fn a_killed_run_leaves_its_rows_unknown_until_their_requests_expire() {
 async fn a_row_that_was_never_sent_may_change() {
     let harness = Harness::new(None);
     harness.write_file("payments.csv", create_referenced("1,a"));
-    let report = harness.prepare_run().await.unwrap().pay_rows(ready(()), &|_| {}).await;
+    // `boxed` requires futures that an SDK can send to another thread.
+    let run = harness.prepare_run().boxed().await.unwrap();
+    let report = run.pay_rows(ready(()), &|_| {}).boxed().await;
     assert_eq!(format_results(&report), "not_sent");
     assert_eq!(harness.pay_text(&create_referenced("1,b")).await, "settled");
 }
