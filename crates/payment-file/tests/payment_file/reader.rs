@@ -172,7 +172,7 @@ fn every_row_needs_its_own_valid_reference() {
     let table =
         parse_text("from,to,amount,Reference\n0-1,1-1,5,\" INV-1\"\n0-1,1-1,5,007").unwrap();
     assert_eq!(list_references(&table), ["INV-1", "007"]);
-    let long_row = format!(",reference\n0-1,1-1,5,{}", "é".repeat(36));
+    let long_row = format!(",reference\n0-1,1-1,5,{}", "é".repeat(37));
     for (text, expected) in [
         (
             ",invoice\n0-1,1-1,5,a",
@@ -183,7 +183,7 @@ fn every_row_needs_its_own_valid_reference() {
         (",reference\n0-1,1-1,5,1.23457E+15", "rounded"),
         (",reference\n0-1,1-1,5,e\u{301}", "NFC"),
         (",reference\n0-1,1-1,5,a\u{a0}b", "plain spaces"),
-        (&long_row, "36 characters"),
+        (&long_row, "37 characters"),
     ] {
         let message = format!("{:#}", parse_text(&format!("from,to,amount{text}")).unwrap_err());
         assert!(message.contains(expected), "{message}");
