@@ -139,7 +139,9 @@ fn outgoing_member_withholds_its_signature_until_a_correct_member_has_the_parent
 #[test]
 fn voter_recovers_the_last_cut_from_the_proof_under_every_protocol() {
     for protocol in ProtocolKind::ALL {
-        let plan = create_handover_plan(4, protocol);
+        let mut plan = create_handover_plan(4, protocol);
+        // A snapshot would skip the block.
+        plan.parameters.snapshot_interval_us = 3_600 * SECOND;
         let (header, mut voter) = (find_change_header(&plan), None);
         run_scripted(&plan, |transit| {
             if let Some((vote, _)) = get_vote(&transit.message)
