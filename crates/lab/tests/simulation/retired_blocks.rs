@@ -19,7 +19,6 @@ const ROTATING_MEMBER: ReplicaId = 1;
 const RETURNING_MEMBER: ReplicaId = 3;
 const OUTAGE: Range<Micros> = 200 * MILLISECOND..SECOND;
 
-//TEMP
 const FORGED_AMOUNT: u64 = 7_777;
 #[track_caller]
 fn assert_no_violation(outcome: &RunOutcome) {
@@ -43,7 +42,6 @@ fn create_forged_batch(transit: &Transit, parent: Tip) -> Arc<Batch> {
 fn list_byzantine_members(replica_count: usize) -> Vec<ReplicaId> {
     [0].into_iter().chain(4..).take(get_fault_bound(replica_count)).collect()
 }
-//ENDTEMP
 
 /// `ROTATING_MEMBER` replaces its keys while `RETURNING_MEMBER` is down.
 fn create_outage_plan(replica_count: usize, protocol: ProtocolKind) -> Plan {
