@@ -40,6 +40,13 @@ tags idempotent operations. The other 32 bits suffice: a collision also needs th
 | Sign again after proof of expiry | A caller that stored the first bytes would later see `never_executed`, and pay again. |
 | Sign again before the first send, if neither the id nor the bytes were ever read | Chosen. A fork also copies a request, so it pins all of them. |
 
+One run each, with a list of 1,000,000 transfers, a development build, four local replicas and a load average of 50 to 70 on 32 cores:
+
+| Requests | Signing | `submit_requests` | Settled |
+|---|---|---|---|
+| Renewed | 18 s | 72 s | 1,000,000 |
+| Pinned by reading each id, which is the former behaviour | 14 s | 153 s | 781,606 |
+
 ## Enrolments without a time
 
 Rules version 1 recorded no enrolment time, and version 2 took such a terminal as the oldest, so `--keep-terminals-before` kept a

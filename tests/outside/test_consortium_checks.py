@@ -61,7 +61,6 @@ def test_rejects_entry_of_a_retired_admin_key(tampered: TamperedRun) -> None:
     ("rejection", "outcome"),
     [
         ("insufficient_approvals", APPLIED),
-        ("close_too_early", APPLIED),
         ("already_applied", APPLIED),
         ("amount_limit_exceeded", SETTLED),
     ],
@@ -76,8 +75,15 @@ def test_rejects_effect_of_a_request_that_must_be_rejected(
     tampered.append_receipt(replace(row.entry, outcome=outcome), header)
     assert rejection.upper() in tampered.find_violations("linearizability")
     assert ("closes day 3 again" in tampered.find_violations("days")) == (
-        rejection in ("close_too_early", "already_applied")
+        rejection == "already_applied"
     )
+
+
+def test_rejects_close_before_its_earliest_time(tampered: TamperedRun) -> None:
+    proposal = tampered.find_row("close_too_early").entry.operation
+    operation = replace(proposal, action=CloseDay(4, tampered.last_header.ledger_time + 1))
+    tampered.append_receipt(tampered.append_request(operation, APPLIED))
+    assert "CLOSE_TOO_EARLY" in tampered.find_violations("linearizability")
 
 
 @pytest.mark.parametrize(

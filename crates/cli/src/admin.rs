@@ -7,8 +7,8 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use wulan_client::Cluster;
 use wulan_types::{
-    AccountId, BankAction, Ed25519, Enrolment, Genesis, KeyRole, Operation, PermissionUpdate,
-    PublicKey, ReplicaId, SignatureScheme,
+    AccountId, BankAction, Ed25519, Enrolment, Genesis, KeyRole, MemberChange, Operation,
+    PermissionUpdate, PublicKey, ReplicaId, SignatureScheme,
 };
 
 use crate::files::{GenesisFile, read_key_file};
@@ -215,4 +215,13 @@ pub fn find_admin_bank(cluster: &Cluster, key: PublicKey) -> Result<ReplicaId> {
             cluster.get_genesis().name
         )
     })
+}
+
+/// Returns the bank whose admin key `key` has been at any time.
+pub fn find_former_admin_bank(cluster: &Cluster, key: PublicKey) -> Option<ReplicaId> {
+    let history = cluster.get_key_history();
+    let first_keys = (0..).zip(cluster.get_genesis().members.iter().map(|member| member.admin_key));
+    let later_keys = (history.get_changes().iter().flat_map(|certified| &certified.change.members))
+        .map(|MemberChange::Update { bank, identity, .. }| (*bank, identity.admin_key));
+    first_keys.chain(later_keys).find_map(|(bank, admin_key)| (admin_key == key).then_some(bank))
 }

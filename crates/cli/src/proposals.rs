@@ -1,6 +1,6 @@
 //! Consortium actions: a proposal file, approvals that banks sign offline, and their submission.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
@@ -14,7 +14,9 @@ use wulan_types::{
     get_quorum,
 };
 
-use crate::admin::{find_admin_bank, resolve_admin_key, submit_admin_operation};
+use crate::admin::{
+    find_admin_bank, find_former_admin_bank, resolve_admin_key, submit_admin_operation,
+};
 use crate::files::{GenesisFile, read_json_file, read_key_file, write_json_file};
 use crate::members::{ReplacementArguments, check_replacement, confirm_replacement};
 use crate::output::{Exit, Printer, format_time};
@@ -312,10 +314,19 @@ pub async fn run_submit(arguments: SubmitArguments, printer: Printer) -> Result<
     let genesis = &terminal.genesis;
     let file = ProposalFile::read_file(&arguments.proposal_file, genesis)?;
     let digest = file.compute_digest();
-    let mut approvals = BTreeMap::new();
+    let (mut approvals, mut banks) = (BTreeMap::new(), BTreeSet::new());
     for path in &arguments.approval_files {
         let approval @ Approval { key, signature } = read_json_file(path, "an approval")?;
-        let bank = resolve_admin_key(&terminal, key).await.ok();
+        let mut bank = resolve_admin_key(&terminal, key).await.ok();
+        // The proposal may have taken effect before the key was replaced. Only the ledger knows.
+        if bank.is_none() {
+            bank = find_former_admin_bank(&terminal.cluster, key).inspect(|bank| {
+                printer.print_note(&format!(
+                    "warning: bank {bank} has replaced the key that signed {}",
+                    path.display()
+                ));
+            });
+        }
         let Some(bank) =
             bank.filter(|_| Ed25519.verify_all(&[SignatureCheck { key, digest, signature }]))
         else {
@@ -324,13 +335,14 @@ pub async fn run_submit(arguments: SubmitArguments, printer: Printer) -> Result<
                 RequestResult::new(Status::Invalid, None, message).print_with_advice("", printer)
             );
         };
-        approvals.insert(bank, approval);
+        approvals.insert(key, approval);
+        banks.insert(bank);
     }
     let quorum = get_quorum(genesis.members.len());
     ensure!(
-        approvals.len() >= quorum,
+        banks.len() >= quorum,
         "the approvals come from {} distinct banks, expected at least {quorum}",
-        approvals.len()
+        banks.len()
     );
     let request =
         ConsortiumRequest { proposal: file.proposal, approvals: approvals.into_values().collect() };

@@ -61,8 +61,9 @@ impl State {
             }
             BankAction::EnrolPartial { enrolment, update } => find_permissions(enrolment)
                 .is_some_and(|current| update.apply_to(current) == current),
-            // The first never takes effect, and no rule rejects a repeat of the second.
-            BankAction::EnrolTerminal { .. } | BankAction::RevokeTerminal { .. } => false,
+            BankAction::RevokeTerminal { terminal } => (self.find_authority(&terminal))
+                .is_some_and(|authority| (authority.bank, authority.role) == (bank, Role::Revoked)),
+            BankAction::EnrolTerminal { .. } => false,
         }
     }
 

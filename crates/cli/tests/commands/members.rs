@@ -55,6 +55,26 @@ fn a_stolen_admin_key_is_replaced_while_its_bank_is_suspended() {
 }
 
 #[test]
+fn a_repeated_submission_succeeds_after_an_approver_has_replaced_its_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let _testnet = Testnet::start_cluster(path);
+    let action = "replace-keys --bank 3 --new-admin-key new.key --keep-all-terminals";
+    let [replacement, suspension] =
+        [("a", action), ("b", "suspend --bank 0")].map(|(name, action)| {
+            run_wulan(path, &format!("admin propose {action} --output {name}"), 0);
+            for bank in 1..4 {
+                let options = format!("--key bank-{bank}/admin.key --output {name}{bank}");
+                run_wulan(path, &format!("admin approve {name} {options}"), 0);
+            }
+            format!("admin submit {name} {name}1 {name}2 {name}3 --key bank-0/admin.key")
+        });
+    assert!(run_wulan(path, &replacement, 0)["is_repeat"].is_null());
+    assert_eq!(run_wulan(path, &replacement, 0)["is_repeat"], true);
+    assert_eq!(run_wulan(path, &suspension, 3)["code"], "insufficient_approvals");
+}
+
+#[test]
 fn clients_and_the_audit_follow_replaced_replica_keys() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();

@@ -89,6 +89,9 @@ impl AuthorityModel {
                 (enrolment, self.merge_update(&enrolment.terminal, update))
             }
             BankAction::SetAddresses(ref new) => return self.members.has_addresses(bank, new),
+            BankAction::RevokeTerminal { terminal } => {
+                return self.keys.get(&terminal) == Some(&(bank, Role::Revoked));
+            }
             _ => return false,
         };
         enrolment.bank == bank

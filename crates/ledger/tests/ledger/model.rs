@@ -173,6 +173,9 @@ impl Model {
                 BankAction::EnrolPartial { update, .. } => {
                     current.is_some_and(|current| update.apply_to(current) == current)
                 }
+                BankAction::RevokeTerminal { terminal } => {
+                    self.owners.get(&terminal) == Some(&bank) && self.revoked.contains(&terminal)
+                }
                 _ => current == Some(Permissions::UNRESTRICTED),
             },
             Operation::Consortium(request) => match request.proposal.action {

@@ -124,3 +124,14 @@ fn second_enrolment_keeps_the_limits_that_it_omits() {
         assert_eq!((limits.first_account, limits.last_account, limits.max_amount), expected);
     }
 }
+
+#[test]
+fn revocation_that_executes_after_its_repeat_is_not_rejected() {
+    let mut fixture = Fixture::new();
+    let revocation =
+        Operation::Bank(BankAction::RevokeTerminal { terminal: fixture.get_key(TERMINAL) }.into());
+    let requests =
+        [1, 0].map(|offset| fixture.sign_request(ADMIN, START_TIME + offset, revocation.clone()));
+    let entries = fixture.commit_requests(&requests).entries;
+    assert_eq!([entries[0].outcome, entries[1].outcome], [Applied, AlreadyApplied]);
+}
