@@ -1,4 +1,4 @@
-"""Kill four replicas of release 0.1.0 under load, and upgrade or save what they stored.
+"""Kill four replicas of an earlier release under load, and upgrade or save what they stored.
 
 With --new, the script upgrades the cluster with real processes and checks the result.
 With --sample, it writes the archive that crates/cli/tests/upgrade reads.
@@ -32,6 +32,9 @@ class Cluster:
         self.binary = binary.resolve()
         self.directory = directory
         self.cleanup = cleanup
+        # Releases 0.1.0 and 0.2.0 print the same version number.
+        usage = subprocess.check_output([self.binary, "admin", "--help"], text=True)
+        self.is_version_1 = "request-enrolment" not in usage
 
     def run_command(self, arguments: str, expected_code: int | None = 0) -> Any:
         command = [str(self.binary), *arguments.split(), "--json"]
@@ -50,11 +53,14 @@ class Cluster:
         self.cleanup.callback(kill_processes, process)
         return process
 
-    def start_replicas(self) -> list[subprocess.Popen[bytes]]:
-        replicas = [self.start_process(f"start --home {bank}", bank) for bank in BANKS]
-        for bank, replica in zip(BANKS, replicas, strict=True):
+    def get_status(self, bank: str) -> Any:
+        return self.run_command(f"status --home {bank} --wait 60")
+
+    def start_replicas(self, banks: list[str] = BANKS) -> list[subprocess.Popen[bytes]]:
+        replicas = [self.start_process(f"start --home {bank}", bank) for bank in banks]
+        for bank, replica in zip(banks, replicas, strict=True):
             try:
-                self.run_command(f"status --home {bank} --wait 60")
+                self.get_status(bank)
             except RuntimeError as error:
                 log = (self.directory / f"{bank}.txt").read_text()[-LOG_TAIL_CHARACTERS:]
                 raise RuntimeError(f"{bank} has exit code {replica.poll()}: {log}") from error
@@ -100,10 +106,11 @@ def create_homes(cluster: Cluster) -> None:
         addresses = f"--peer-address {allocate_address()} --client-address {allocate_address()}"
         cluster.run_command(f"keygen --home {bank} --name {bank} {addresses}")
     members = " ".join(f"{bank}/member.json" for bank in BANKS)
-    cluster.run_command(f"genesis --name sample {members}")
+    policy = "learned" if cluster.is_version_1 else "fixed:leaderless:partial"
+    cluster.run_command(f"genesis --name sample --policy {policy} {members}")
     genesis_path = cluster.directory / "genesis.json"
     genesis = json.loads(genesis_path.read_text())
-    genesis["parameters"].update(snapshot_interval_us=600_000, epoch_duration_us=200_000)
+    genesis["parameters"].update(snapshot_interval_us=2_000_000, epoch_duration_us=200_000)
     for member in genesis["members"]:
         member["accounts"] = [{"first_number": 0, "count": ACCOUNT_COUNT, "balance": BALANCE}]
     genesis_path.write_text(json.dumps(genesis))
@@ -122,7 +129,11 @@ def run_every_operation(cluster: Cluster) -> None:
     admin_key = "bank-0/admin.key"
     for name in ("terminal", "revoked"):
         (public_key,) = cluster.run_command(f"keygen --terminal {name}.key").values()
-        cluster.send_request(f"admin enrol {public_key}", admin_key)
+        enrolment = public_key
+        if not cluster.is_version_1:
+            request = cluster.send_request("admin request-enrolment --bank 0", f"{name}.key")
+            enrolment = f"{request['enrolment']} --max-amount {BALANCE}"
+        cluster.send_request(f"admin enrol {enrolment}", admin_key)
     cluster.send_request(f"admin revoke {public_key}", admin_key)
     cluster.send_request("admin open-account 0-100", admin_key)
     cluster.send_request("admin freeze 0-9", admin_key)
@@ -136,61 +147,90 @@ def run_every_operation(cluster: Cluster) -> None:
     cluster.send_request("balance 0-100", "terminal.key")
 
 
-def kill_under_load(cluster: Cluster, row_count: int) -> None:
-    """Bank 3 stops early. Bank 0 stops last, so its log may end above the others."""
+def replace_replica_keys(cluster: Cluster, bank: int) -> None:
+    cluster.apply_proposal("keys", f"replace-keys --bank {bank} --new-replica-key new.key")
+    (cluster.directory / "new.key").replace(cluster.directory / BANKS[bank] / "replica.key")
+
+
+def create_history(cluster: Cluster) -> list[subprocess.Popen[bytes]]:
+    """Bank 3 stops early. One key change precedes the latest snapshot, and one follows it."""
     replicas = cluster.start_replicas()
     kill_processes(replicas[3])
     run_every_operation(cluster)
+    if not cluster.is_version_1:
+        payment = "transfer --from 0-1 --to 0-2 --amount 7 --remittance rent --reference rent"
+        cluster.send_request(payment, "terminal.key")
+        cluster.apply_proposal("day", "close-day --day 1")
+        cluster.apply_proposal("limits", "reference-limits --bank 1 --capacity 9 --window-hours 9")
+        replace_replica_keys(cluster, 2)
+        kill_processes(replicas[2])
+        (replicas[2],) = cluster.start_replicas([BANKS[2]])
     archives = [cluster.directory / bank / "archive" for bank in BANKS[1:3]]
     wait_until(lambda: all(any(archive.rglob("*.archive")) for archive in archives))
+    height = cluster.get_status(BANKS[0])["certified_height"]
+    wait_until(lambda: cluster.get_status(BANKS[0])["snapshot_height"] > height)
+    if not cluster.is_version_1:
+        replace_replica_keys(cluster, 3)
+    return replicas
+
+
+def kill_under_load(
+    cluster: Cluster, replicas: list[subprocess.Popen[bytes]], amounts: range
+) -> None:
+    """Pays each of `amounts` once. Bank 0 stops last, so its log may end above the others."""
     rows = [
-        (f"0-{random.randrange(9)}", f"{random.randint(1, 3)}-{random.randrange(9)}", index + 1)
-        for index in range(row_count)
+        (f"0-{random.randrange(9)}", f"{random.randint(1, 3)}-{random.randrange(9)}", amount)
+        for amount in amounts
     ]
-    with (cluster.directory / "payments.csv").open("w") as file:
+    name = f"payments.{amounts.start}.csv"
+    with (cluster.directory / name).open("w") as file:
         csv.writer(file).writerows([("from", "to", "amount"), *rows])
-    arguments = "transfer --file payments.csv --genesis genesis.json --key terminal.key"
+    arguments = f"transfer --file {name} --genesis genesis.json --key terminal.key"
+    if not cluster.is_version_1:
+        arguments += f" --batch-id {amounts.start}"
     payer = cluster.start_process(arguments, "payer")
-    journal = cluster.directory / "payments.csv.journal"
-    wait_until(journal.exists)
-    time.sleep(random.uniform(0.01, 0.04))
-    kill_processes(replicas[1], replicas[2])
+    while payer.poll() is None and not cluster.get_status(BANKS[0])["pending_request_count"]:
+        pass
+    time.sleep(random.uniform(0, 0.03))
+    kill_processes(*replicas[1:])
     kill_processes(replicas[0], payer)
 
 
-def check_payment_file(cluster: Cluster) -> None:
-    """Continues the killed run. Its rows have the amounts 1, 2, 3 and so on, and no remittance."""
-    result = cluster.send_request("transfer --file payments.csv --batch-id upgrade", "terminal.key")
-    amounts, page = [], {"next": "0:0", "is_complete": False}
+def check_payment_file(cluster: Cluster, amounts: range) -> None:
+    """Continues the killed run. The rows of all runs have distinct amounts and no remittance."""
+    arguments = f"transfer --file payments.{amounts.start}.csv --batch-id {amounts.start}"
+    result = cluster.send_request(arguments, "terminal.key")
+    paid_amounts, page = [], {"next": "0:0", "is_complete": False}
     while not page["is_complete"]:
         page = cluster.send_request(f"feed 0 --start {page['next']}", "terminal.key")
         for row in page["rows"]:
             if row["remittance"] == "" and "consortium" not in row["entry"]["operation"]:
                 (transfer,) = row["entry"]["operation"].values()
-                amounts.append(int(transfer["amount"]))
-    if sorted(amounts) != list(range(1, result["rows"]["settled"] + 1)):
-        raise RuntimeError(f"the feed lists the amounts {sorted(amounts)}, expected each row once")
+                paid_amounts.append(int(transfer["amount"]))
+    if sorted(paid_amounts) != list(range(1, amounts.stop)):
+        raise RuntimeError(f"the feed lists the amounts {sorted(paid_amounts)}, expected each once")
     print("the payment file paid each row once:", result["rows"])
 
 
-def check_upgrade(old: Cluster, new: Cluster) -> None:
+def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
     started_at = time.monotonic()
     replicas = new.start_replicas()
     print(f"all four replicas are ready after {time.monotonic() - started_at:.1f} s")
     new.run_command("verify-receipt receipt.json --genesis genesis.json")
-    check_payment_file(new)
+    check_payment_file(new, amounts)
     new.send_request("transfer --from 0-100 --to 2-2 --amount 4000", "terminal.key")
     new.send_request("transfer --from 0-100 --to 2-2 --amount 1", "terminal.key", 3)
     audits = [f"audit --home {bank}" for bank in BANKS]
     wait_until(lambda: all(new.run_command(audit, None)["status"] == "passed" for audit in audits))
     print(new.run_command("audit --home bank-1")["message"])
     kill_processes(*replicas)
-    print("release 0.1.0:", old.run_command("start --home bank-0", 1))
+    print("the earlier release:", old.run_command("start --home bank-0", 1))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old", type=Path, help="the binary of release 0.1.0")
+    parser.add_argument("old", type=Path, help="the binary of release 0.1.0 or 0.2.0")
+    parser.add_argument("--via", type=Path, help="the binary of 0.2.0, to run between the two")
     parser.add_argument("--new", type=Path, help="the binary to upgrade to")
     parser.add_argument("--sample", type=Path, help="the .tar.xz file to write")
     parser.add_argument("--row-count", type=int, default=600)
@@ -199,14 +239,21 @@ def main() -> None:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         old = Cluster(arguments.old, directory, cleanup)
         create_homes(old)
-        kill_under_load(old, arguments.row_count)
+        amounts = range(1, arguments.row_count + 1)
+        kill_under_load(old, create_history(old), amounts)
+        if arguments.via:
+            old = Cluster(arguments.via, directory, cleanup)
+            replicas = old.start_replicas()
+            check_payment_file(old, amounts)
+            amounts = range(amounts.stop, amounts.stop + arguments.row_count)
+            kill_under_load(old, replicas, amounts)
         if arguments.sample:
             excluded = [f"--exclude={pattern}" for pattern in ("*.txt", "payments.*", "recycled/*")]
             owner = ["--owner=0", "--group=0", "--numeric-owner"]
             command = ["tar", "-cJf", arguments.sample, *excluded, *owner, "-C", directory, "."]
             subprocess.run(command, check=True)
         if arguments.new:
-            check_upgrade(old, Cluster(arguments.new, directory, cleanup))
+            check_upgrade(old, Cluster(arguments.new, directory, cleanup), amounts)
 
 
 if __name__ == "__main__":
