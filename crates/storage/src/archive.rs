@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
-use wulan_types::{Batch, BatchId, Block, BlockCertificate, Height};
+use wulan_types::{Batch, BatchId, Block, BlockCertificate, Height, Payload};
 
 use crate::archive_file::{ArchiveFile, list_archived_buckets, write_archive_file};
 use crate::catalog::{Coverage, count_heights};
@@ -22,10 +22,12 @@ use crate::full_block::FullBlock;
 use crate::history::History;
 use crate::layout::{BucketId, get_bucket, get_bucket_heights};
 use crate::manifest::ManifestFile;
+use crate::payload_files::PayloadFiles;
 
 /// Adding to a bucket rewrites its file, so fetched blocks wait in memory up to these limits.
 const MAX_FETCHED_BYTES: u64 = 128 << 20;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+const GAP_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct State {
@@ -36,6 +38,8 @@ struct State {
     fetched_at: Option<Instant>,
     /// The buckets whose last update failed.
     failed_buckets: BTreeSet<BucketId>,
+    /// `None` while the archive has no gap.
+    warned_at: Option<Instant>,
 }
 
 impl State {
@@ -54,6 +58,7 @@ pub(crate) struct Archive {
     start_height: Height,
     history: Arc<History>,
     manifest: Arc<ManifestFile>,
+    payloads: Arc<PayloadFiles>,
     state: Mutex<State>,
     /// The file of the last read. Peers and the scrub read consecutive heights.
     cached_file: Mutex<Option<Arc<ArchiveFile>>>,
@@ -67,12 +72,14 @@ impl Archive {
         start_height: Height,
         history: Arc<History>,
         manifest: Arc<ManifestFile>,
+        payloads: Arc<PayloadFiles>,
     ) -> Self {
         Self {
             directory,
             start_height: start_height.max(1),
             history,
             manifest,
+            payloads,
             state: Mutex::default(),
             cached_file: Mutex::default(),
             update_lock: Mutex::default(),
@@ -108,6 +115,22 @@ impl Archive {
 
     pub fn count_missing_heights(&self, coverage: &Coverage) -> u64 {
         count_heights(&self.list_gaps(&self.state.lock(), coverage))
+    }
+
+    fn log_gaps(&self, coverage: &Coverage) {
+        let state = &mut *self.state.lock();
+        let (gaps, directory) = (self.list_gaps(state, coverage), self.directory.display());
+        let Some(first_gap) = gaps.first() else {
+            if state.warned_at.take().is_some() {
+                tracing::info!(%directory, "the archive is complete again");
+            }
+            return;
+        };
+        if state.warned_at.is_none_or(|time| time.elapsed() >= GAP_WARNING_INTERVAL) {
+            state.warned_at = Some(Instant::now());
+            let block_count = count_heights(&gaps);
+            tracing::warn!(%directory, ?first_gap, block_count, "the archive lacks pruned blocks");
+        }
     }
 
     pub fn has_failed_update(&self) -> bool {
@@ -190,6 +213,7 @@ impl Archive {
     pub fn run_step(&self, is_copying: bool) -> io::Result<bool> {
         self.list_files()?;
         let coverage = self.history.get_coverage();
+        self.log_gaps(&coverage);
         let mut damaged_heights = coverage.damaged.iter().cloned().flatten();
         if let Some(block) = damaged_heights.find_map(|height| self.read_full_block(height)) {
             return self.history.fill_block(block).map(|()| true);
@@ -226,8 +250,8 @@ impl Archive {
             .or(state.failed_buckets.first().copied())
     }
 
-    /// Succeeds if the archive has a valid copy of each stored block of `heights`, and of each
-    /// damaged block, whose remains may lie in any file that pruning deletes.
+    /// Succeeds if the archive has a valid copy of each stored block of `heights` with its payloads, and
+    /// of each damaged block, whose remains may lie in any file that pruning deletes.
     pub fn prepare_pruning(&self, heights: std::ops::Range<Height>) -> io::Result<()> {
         self.list_files()?;
         let coverage = self.history.get_coverage();
@@ -286,9 +310,11 @@ impl Archive {
         for height in get_bucket_heights(bucket) {
             let is_trusted = self.state.lock().is_archived(height)
                 && !verified_heights.as_ref().is_some_and(|heights| heights.contains(&height));
-            if file.as_ref().is_some_and(|file| file.has_height(height))
-                && (is_trusted || read_archived(height).is_some())
-            {
+            if is_trusted {
+                valid_heights
+                    .extend(file.iter().filter(|file| file.has_height(height)).map(|_| height));
+            } else if let Some(archived) = read_archived(height) {
+                self.copy_full_forms(&archived)?;
                 valid_heights.insert(height);
             }
         }
@@ -326,6 +352,29 @@ impl Archive {
         get_bucket_heights(bucket).find(is_omitted).map_or(Ok(()), |height| {
             Err(io::Error::other(format!("cannot read the block at height {height}")))
         })
+    }
+
+    /// Archives the full forms that the log holds of the compact batches of `archived`. The copies
+    /// differ if the block was archived from an earlier data directory, or before a repair.
+    fn copy_full_forms(&self, archived: &FullBlock) -> io::Result<()> {
+        let (height, mut payloads) = (archived.get_height(), Vec::new());
+        for batch in archived.batches.iter().filter(|batch| !batch.is_full()) {
+            match self.history.read_batch(height, &batch.id) {
+                Some(stored) if stored.is_full() && !self.payloads.has_full_form(height, batch) => {
+                    payloads.push((height, Payload::Batch(stored)))
+                }
+                None if self.history.get_coverage().contains_height(height) => {
+                    return Err(io::Error::other(format!(
+                        "cannot read a batch at height {height}"
+                    )));
+                }
+                _ => {}
+            }
+        }
+        if payloads.is_empty() {
+            return Ok(());
+        }
+        self.payloads.archive_payloads(get_bucket(height), &payloads)
     }
 
     /// Fails if `file` and the data directory hold different blocks at one height.

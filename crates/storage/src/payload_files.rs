@@ -165,6 +165,16 @@ impl PayloadFiles {
         Ok(group.end_offset - start_offset)
     }
 
+    /// Durably adds `payloads` to the archive's file of `bucket`.
+    pub fn archive_payloads(
+        &self,
+        bucket: BucketId,
+        payloads: &[(Height, Payload)],
+    ) -> io::Result<()> {
+        let _guard = self.write_lock.lock();
+        self.append_to_archive(bucket, payloads)
+    }
+
     fn append_to_archive(
         &self,
         bucket: BucketId,

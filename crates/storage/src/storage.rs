@@ -110,16 +110,17 @@ impl Storage {
         let (chunks, log_queue) =
             (Arc::new(ChunkStore::new(layout.clone())), Arc::<LogQueue>::default());
         let checkpoints = CheckpointFiles::new(&layout.root);
+        let payloads =
+            Arc::new(PayloadFiles::new(layout.clone(), config.archive_directory.clone()));
         let archive = config.archive_directory.clone().map(|directory| {
             Arc::new(Archive::new(
                 directory,
                 config.archive_start_height,
                 history.clone(),
                 manifest.clone(),
+                payloads.clone(),
             ))
         });
-        let payloads =
-            Arc::new(PayloadFiles::new(layout.clone(), config.archive_directory.clone()));
         let snapshots = Arc::new(Snapshots::new(CommittedParts {
             layout: layout.clone(),
             manifest: manifest.clone(),

@@ -150,6 +150,25 @@ fn payloads_move_to_the_archive_and_can_be_added_there() {
 }
 
 #[test]
+fn pruning_keeps_the_full_forms_of_blocks_that_were_archived_in_compact_form() {
+    let (archive, chain) = (tempdir().unwrap(), Chain::create_partial(400));
+    let [lost_directory, directory] = [(); 2].map(|()| tempdir().unwrap());
+    let config = create_archiving_config(archive.path());
+    let mut harness = Harness::open(lost_directory.path(), &config);
+    append_blocks(&mut harness, &chain, 1..=800);
+    assert!(wait_for_pruning(&harness) > 256);
+    drop(harness);
+
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_blocks(&chain, 1..=20);
+    append_blocks(&mut harness, &chain, 21..=800);
+    assert!(wait_for_pruning(&harness) > 256);
+    harness.assert_stored(&chain, 1..=20);
+    let blocks = HistoryReader::open(directory.path(), Some(archive.path())).unwrap();
+    assert!(blocks.take(20).all(|stored| stored.unwrap().compact_batches.is_empty()));
+}
+
+#[test]
 fn pruning_stops_at_its_limit_also_after_a_restart() {
     let (directory, chain) = (tempdir().unwrap(), Chain::create_partial(400));
     let mut harness = Harness::open(directory.path(), &create_config(64 * 1024));
