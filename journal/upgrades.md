@@ -21,6 +21,8 @@ which version wrote it.
 
 ## Agreeing on the last block
 
+Release 0.3.0 [replaced this rule](upgrade-boundary.md), and the recorded results above.
+
 Of 13 samples of four replicas killed under load, 6 had a log with uncertified blocks, and in one a single replica had
 logged two more blocks, with 225 payments.
 

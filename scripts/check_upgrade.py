@@ -1,4 +1,4 @@
-"""Kill four replicas of an earlier release under load, and upgrade or save what they stored.
+"""Kill the replicas of an earlier release under load, and upgrade or save what they stored.
 
 With --new, the script upgrades the cluster with real processes and checks the result.
 With --sample, it writes the archive that crates/cli/tests/upgrade reads.
@@ -17,7 +17,9 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-BANKS = [f"bank-{index}" for index in range(4)]
+# With one of six stopped, partial replication still leaves one running member a compact form.
+BANKS = [f"bank-{index}" for index in range(6)]
+QUORUM = 4
 ACCOUNT_COUNT = 10
 BALANCE = 1_000_000
 LOG_TAIL_CHARACTERS = 1_000
@@ -69,10 +71,10 @@ class Cluster:
     def apply_proposal(self, name: str, arguments: str) -> None:
         genesis = "--genesis genesis.json"
         self.run_command(f"admin propose {arguments} --output {name}.json {genesis}")
-        for bank in BANKS[:3]:
+        for bank in BANKS[:QUORUM]:
             output = f"--output {bank}/{name}.json"
             self.send_request(f"admin approve {name}.json {output}", f"{bank}/admin.key")
-        approvals = " ".join(f"{bank}/{name}.json" for bank in BANKS[:3])
+        approvals = " ".join(f"{bank}/{name}.json" for bank in BANKS[:QUORUM])
         self.send_request(f"admin submit {name}.json {approvals}", "bank-0/admin.key")
         for path in self.directory.rglob(f"{name}.json"):
             path.unlink()
@@ -215,7 +217,7 @@ def check_payment_file(cluster: Cluster, amounts: range) -> None:
 def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
     started_at = time.monotonic()
     replicas = new.start_replicas()
-    print(f"all four replicas are ready after {time.monotonic() - started_at:.1f} s")
+    print(f"all replicas are ready after {time.monotonic() - started_at:.1f} s")
     new.run_command("verify-receipt receipt.json --genesis genesis.json")
     check_payment_file(new, amounts)
     new.send_request("transfer --from 0-100 --to 2-2 --amount 4000", "terminal.key")

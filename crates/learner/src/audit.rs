@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    BlockHeader, Committee, DecisionRecord, Epoch, Genesis, Height, ProtocolKind, ReplicaId,
-    Signable, Signed,
+    BlockDecision, BlockHeader, Committee, DecisionRecord, Epoch, Genesis, Height, ProtocolKind,
+    ReplicaId, Signable, Signed,
 };
 
 use crate::{Learner, describe_reasons};
@@ -36,7 +36,21 @@ pub struct AuditError {
 }
 
 /// Checks that the reports of one decision are validly signed, by members in ascending order.
-pub fn verify_reports<T: Signable>(
+pub fn verify_decision_inputs(
+    committee: &Committee,
+    decision: &BlockDecision,
+) -> Result<(), AuditFinding> {
+    match decision {
+        BlockDecision::Version1(record) => verify_reports(committee, &record.input.reports),
+        BlockDecision::Version2(record) => verify_reports(committee, &record.input.reports),
+        BlockDecision::Present(record) => verify_reports(committee, &record.input.reports),
+        BlockDecision::Version1Absent | BlockDecision::Version2Absent | BlockDecision::Absent => {
+            Ok(())
+        }
+    }
+}
+
+fn verify_reports<T: Signable>(
     committee: &Committee,
     reports: &[Signed<T>],
 ) -> Result<(), AuditFinding> {
@@ -99,7 +113,7 @@ impl Auditor {
         if header.epoch != self.epoch {
             return Err(AuditFinding::UnexpectedEpoch { expected: self.epoch });
         }
-        if header.protocol != self.protocol.get_header_protocol() {
+        if header.protocol != self.protocol {
             let (actual, expected) = (header.protocol, self.protocol);
             return Err(AuditFinding::WrongProtocol { actual, expected });
         }

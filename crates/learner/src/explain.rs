@@ -1,8 +1,9 @@
 //! Presents one decision to an operator.
 
 use wulan_types::{
-    CandidateScore, Decision, DecisionInput, DecisionRecord, EpochConfiguration, Genesis,
-    LeaderFailure, Micros, Reason, ReplicaId, Report, SECOND, Signed, version_1,
+    BlockDecision, CandidateScore, Decision, DecisionInput, DecisionRecord, EpochConfiguration,
+    Genesis, LeaderFailure, Micros, Reason, ReplicaId, Report, SECOND, Signed, version_1,
+    version_2,
 };
 
 use crate::Learner;
@@ -28,62 +29,70 @@ pub fn explain_decision(record: &DecisionRecord) -> String {
     describe_record(record, &describe_reasons(&record.decision.reasons))
 }
 
-/// Like [`explain_decision`]. The fields that version 1 lacks take their values from `genesis`.
-pub fn explain_version_1_decision(genesis: &Genesis, record: &version_1::DecisionRecord) -> String {
-    let version_1::DecisionRecord { input, decision } = record.clone();
-    let old = decision.configuration;
-    let configuration = EpochConfiguration {
-        epoch: old.epoch,
-        rules_version: 1,
-        protocol: old.protocol,
-        leader_order: old.leader_order,
-        trusted_count: old.trusted_count,
-        max_duration_us: old.max_duration_us,
-        block_interval_us: old.block_interval_us,
-        batch_interval_us: old.batch_interval_us,
-        tip_mode: old.tip_mode,
-        fast_path_wait_us: old.fast_path_wait_us,
-        view_timeout_us: old.view_timeout_us,
-        delayed_lanes: old.delayed_lanes,
-        ..Learner::new(genesis).get_configuration().clone()
+/// Like [`explain_decision`], for a block of any rules version. The fields that a legacy version
+/// lacks take their values from `genesis`.
+pub fn explain_block_decision(genesis: &Genesis, decision: &BlockDecision) -> Option<String> {
+    match decision {
+        BlockDecision::Version1(record) => {
+            Some(describe_record(&convert_version_1(genesis, record), &record.decision.reason))
+        }
+        BlockDecision::Version2(record) => {
+            Some(explain_decision(&convert_version_2(genesis, record)))
+        }
+        _ => decision.get_record().map(explain_decision),
+    }
+}
+
+macro_rules! copy_fields {
+    ($source:expr => $target:expr, $($field:ident),+) => {
+        $($target.$field.clone_from(&$source.$field);)+
     };
-    let input = DecisionInput {
-        epoch: input.epoch,
-        reports: input.reports.into_iter().map(convert_report).collect(),
-        duration_us: input.duration_us,
-        request_count: input.request_count,
-        lane_batch_counts: input.lane_batch_counts,
-        proposal_counts: input.proposal_counts,
-        alarms: input.alarms,
-        barred_leaders: input.barred_leaders,
-        protocol_rules: input.protocol_rules,
-        ..DecisionInput::default()
-    };
-    let scores = decision.scores.iter().map(|score| {
+}
+
+/// Creates a record with the fields that both legacy versions have and [`describe_record`] shows.
+macro_rules! convert_common_fields {
+    ($genesis:expr, $old:expr) => {{
+        let mut configuration = Learner::new($genesis).get_configuration().clone();
+        copy_fields!($old.decision.configuration => configuration,
+            epoch, protocol, leader_order, trusted_count, max_duration_us, block_interval_us,
+            batch_interval_us, tip_mode, fast_path_wait_us, view_timeout_us, delayed_lanes);
+        let mut input = DecisionInput::default();
+        copy_fields!($old.input => input,
+            epoch, duration_us, request_count, lane_batch_counts, proposal_counts, alarms,
+            barred_leaders, protocol_rules);
+        for signed in &$old.input.reports {
+            let mut value = Report::default();
+            copy_fields!(signed.value => value,
+                epoch, round_trip_us, loss_ppm, lane_delay_us, median_latency_us, tail_latency_us,
+                offered_per_s, cpu_permille);
+            input.reports.push(Signed { value, signer: signed.signer, signature: signed.signature });
+        }
+        let (reasons, scores) = Default::default();
+        DecisionRecord { input, decision: Decision { configuration, conditions: None, reasons, scores } }
+    }};
+}
+
+fn convert_version_1(genesis: &Genesis, old: &version_1::DecisionRecord) -> DecisionRecord {
+    let mut record = convert_common_fields!(genesis, old);
+    record.decision.configuration.rules_version = 1;
+    record.decision.scores.extend(old.decision.scores.iter().map(|score| {
         let version_1::CandidateScore { protocol, tip_mode, waits_for_fast_path, .. } = *score;
         let arm = Arm { tip_mode, waits_for_fast_path, ..Arm::from_protocol(protocol) };
         arm.create_score(score.leader, score.predicted_us, score.score_us)
-    });
-    let converted =
-        Decision { configuration, conditions: None, reasons: Vec::new(), scores: scores.collect() };
-    describe_record(&DecisionRecord { input, decision: converted }, &decision.reason)
+    }));
+    record
 }
 
-/// Keeps the fields that [`describe_reports`] shows.
-fn convert_report(signed: Signed<version_1::Report>) -> Signed<Report> {
-    let Signed { value: report, signer, signature } = signed;
-    let value = Report {
-        epoch: report.epoch,
-        round_trip_us: report.round_trip_us,
-        loss_ppm: report.loss_ppm,
-        lane_delay_us: report.lane_delay_us,
-        median_latency_us: report.median_latency_us,
-        tail_latency_us: report.tail_latency_us,
-        offered_per_s: report.offered_per_s,
-        cpu_permille: report.cpu_permille,
-        ..Report::default()
-    };
-    Signed { value, signer, signature }
+fn convert_version_2(genesis: &Genesis, old: &version_2::DecisionRecord) -> DecisionRecord {
+    let mut record = convert_common_fields!(genesis, old);
+    copy_fields!(old.decision.configuration => record.decision.configuration,
+        rules_version, replication, full_load_limit, active_lanes);
+    copy_fields!(old.decision => record.decision, reasons, scores);
+    copy_fields!(old.input => record.input, pinned_replication);
+    for (old_report, report) in old.input.reports.iter().zip(&mut record.input.reports) {
+        copy_fields!(old_report.value => report.value, egress_permille, egress_queue_us);
+    }
+    record
 }
 
 fn describe_record(record: &DecisionRecord, reason: &str) -> String {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     BlockHeader, Decision, DecisionInput, Digest, EpochConfiguration, Genesis,
     LATEST_RULES_VERSION, ProtocolRules, Reason, ReplicaId, Replication, Report, Signable, Tip,
-    get_fault_bound, version_1,
+    UPGRADE_EPOCH_GAP, get_fault_bound,
 };
 
 use crate::arm::Arm;
@@ -77,23 +77,29 @@ impl Learner {
         }
     }
 
-    /// Creates the state for the first epoch after the last version 1 block, which has `header`.
-    pub fn create_after_version_1(
+    /// Creates the state for the first epoch after the last legacy block, which has `header`. An
+    /// audit lacks the ledger, so of `protocol_rules` only the resulting protocol enters the state,
+    /// and replication is full in case the consortium has pinned that.
+    pub fn create_after_upgrade(
         genesis: &Genesis,
         header: Option<&BlockHeader>,
         protocol_rules: &ProtocolRules,
     ) -> Self {
         let mut learner = Self::new(genesis);
-        let input = DecisionInput { protocol_rules: protocol_rules.clone(), ..Default::default() };
+        let input = DecisionInput {
+            protocol_rules: protocol_rules.clone(),
+            pinned_replication: Some(Replication::Full),
+            ..Default::default()
+        };
         let cluster_id = learner.cluster_id;
         let EpochConfiguration { leader_order, trusted_count, .. } = learner.configuration;
         learner.configuration = learner.tuning.create_configuration(
-            header.map_or(0, |header| header.epoch) + version_1::EPOCH_GAP,
+            header.map_or(0, |header| header.epoch) + UPGRADE_EPOCH_GAP,
             learner.policy.get_initial_arm().apply_rules(&input),
             leader_order,
             trusted_count,
         );
-        learner.configuration.version_1_tip = Some(Tip {
+        learner.configuration.legacy_tip = Some(Tip {
             position: header.map_or(0, |header| header.height),
             digest: header.map_or(cluster_id, |header| header.compute_digest(&cluster_id)),
         });
@@ -178,7 +184,7 @@ impl Learner {
         let choice = self.policy.choose_action(&situation);
         reasons.extend(choice.list_reasons(&situation));
         let (leader_order, trusted_count) = ranking.sample_leader_order(next_leader, &mut random);
-        let EpochConfiguration { rules_version, version_1_tip, .. } = self.configuration;
+        let EpochConfiguration { rules_version, legacy_tip, .. } = self.configuration;
         self.configuration = self.tuning.create_configuration(
             input.epoch.saturating_add(1),
             choice.arm.apply_rules(input),
@@ -192,7 +198,7 @@ impl Learner {
             self.configuration.full_load_limit = (choice.arm.replication == Replication::Full)
                 .then(|| self.capacity.get_limit(choice.arm));
         }
-        self.configuration.version_1_tip = version_1_tip;
+        self.configuration.legacy_tip = legacy_tip;
         self.configuration.rules_version = rules_version.max(input.rules_version);
         if input.rules_version > rules_version {
             reasons.push(Reason::RulesActivated(input.rules_version));

@@ -23,8 +23,8 @@ mod standings;
 mod statistics;
 mod tuning;
 
-pub use audit::{AuditError, AuditFinding, Auditor, verify_reports};
-pub use explain::{describe_arm, describe_reasons, explain_decision, explain_version_1_decision};
+pub use audit::{AuditError, AuditFinding, Auditor, verify_decision_inputs};
+pub use explain::{describe_arm, describe_reasons, explain_block_decision, explain_decision};
 pub use learner::Learner;
 pub use links::get_dispute_limit;
 pub use model::predict_latency;

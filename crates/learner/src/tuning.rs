@@ -147,7 +147,7 @@ impl Tuning {
         EpochConfiguration {
             epoch,
             rules_version: BASE_RULES_VERSION,
-            version_1_tip: None,
+            legacy_tip: None,
             protocol: arm.protocol,
             leader_order,
             trusted_count,

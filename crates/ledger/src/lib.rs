@@ -10,6 +10,7 @@ mod committed;
 mod duplicates;
 mod hash_index;
 mod ledger;
+mod legacy;
 mod members;
 mod operations;
 mod paged_array;
@@ -18,7 +19,6 @@ mod registry;
 mod repeats;
 mod snapshot;
 mod state;
-mod version_1;
 
 pub use checkpoint::{BalanceCheckpoint, CheckpointKey};
 pub use committed::CommittedView;

@@ -120,6 +120,10 @@ impl State {
         require_condition(amount <= max_amount, Rejection::AmountLimitExceeded)?;
         require_condition(from != to, Rejection::SameAccount)?;
         let debited = self.get_account(from)?;
+        if self.rules_version == 1 {
+            self.get_account(to)?;
+            require_condition(!self.accounts.is_frozen(to), Rejection::AccountFrozen)?;
+        }
         require_condition(!self.accounts.is_frozen(from), Rejection::AccountFrozen)?;
         let debited_balance =
             debited.balance.checked_sub(amount).ok_or(Rejection::InsufficientFunds)?;
@@ -187,6 +191,10 @@ impl State {
                 Undo::Frozen(self.accounts.frozen.set_value(pack_account(account), is_frozen))
             }
             BankAction::SetAddresses(ref addresses) => return self.set_addresses(bank, addresses),
+            BankAction::EnrolTerminal { terminal } if self.rules_version == 1 => {
+                self.admit_terminal(bank, terminal, false)?;
+                Undo::Key(self.keys.set_value(terminal, Authority::new(bank, Role::Terminal)))
+            }
             BankAction::EnrolTerminal { .. } => return Err(Rejection::ProofRequired),
             BankAction::Enrol(enrolment) => self.enrol_terminal(bank, enrolment, None)?,
             BankAction::EnrolRestricted { enrolment, permissions } => {
@@ -219,8 +227,22 @@ impl State {
     ) -> Result<Undo, Rejection> {
         let (is_explicit, permissions) = (permissions.is_some(), permissions.unwrap_or_default());
         require_condition(named_bank == bank, Rejection::NotAuthorized)?;
-        let is_valid = !terminal.is_weak() && permissions.first_account <= permissions.last_account;
+        let is_valid = permissions.first_account <= permissions.last_account;
         require_condition(is_valid, Rejection::InvalidArgument)?;
+        self.admit_terminal(bank, terminal, is_explicit)?;
+        self.record_enrolment_time(terminal);
+        let authority = Authority { permissions, ..Authority::new(bank, Role::Terminal) };
+        Ok(Undo::Key(self.keys.set_value(terminal, authority)))
+    }
+
+    /// Checks that `bank` may take the key, and counts it if it is new.
+    fn admit_terminal(
+        &mut self,
+        bank: ReplicaId,
+        terminal: PublicKey,
+        is_explicit: bool,
+    ) -> Result<(), Rejection> {
+        require_condition(!terminal.is_weak(), Rejection::InvalidArgument)?;
         match self.find_authority(&terminal) {
             Some(Authority { bank: owner, role, .. }) => require_condition(
                 owner == bank && (role == Role::Revoked || (role == Role::Terminal && is_explicit)),
@@ -231,9 +253,7 @@ impl State {
                 increment_count(&mut totals.enrolled_key_count, MAX_ENROLLED_KEYS)?;
             }
         }
-        self.record_enrolment_time(terminal);
-        let authority = Authority { permissions, ..Authority::new(bank, Role::Terminal) };
-        Ok(Undo::Key(self.keys.set_value(terminal, authority)))
+        Ok(())
     }
 
     pub fn find_authority(&self, key: &PublicKey) -> Option<Authority> {

@@ -57,7 +57,6 @@ pub enum Transport {
     Tcp,
     /// Control messages as in `Quic`, batches and bulk data as in `Tcp`. It is off because batches
     /// get no parity. Use it where packets are costly and loss is rare.
-    #[serde(alias = "mixed")]
     QuicAndTcp,
 }
 

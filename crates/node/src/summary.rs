@@ -62,7 +62,7 @@ fn describe_problem(problem: Problem, status: &NodeStatus) -> String {
     let replica = &status.replica;
     match problem {
         Problem::Upgrading => format!(
-            "it upgrades from rules version 1: {}",
+            "it upgrades from an earlier release: {}",
             replica.upgrade_progress.as_deref().unwrap_or_default()
         ),
         Problem::RetiredKey => {

@@ -53,26 +53,6 @@ impl SwitchLog {
         }
     }
 
-    /// Returns the protocol of the epoch of `block`. Its header names `leaderless` as `zyzzyva`.
-    fn find_epoch_protocol(&self, block: &Block) -> ProtocolKind {
-        let header = &block.header;
-        let decided =
-            self.newest_decision.as_ref().map(|previous| &previous.decision.configuration);
-        let switch = self.switches.iter().rfind(|switch| switch.epoch <= header.epoch);
-        match (decided, switch) {
-            (Some(configuration), _) if configuration.epoch == header.epoch => {
-                configuration.protocol
-            }
-            (_, Some(switch))
-                if switch.protocol != header.protocol
-                    && switch.protocol.get_header_protocol() == header.protocol =>
-            {
-                switch.protocol
-            }
-            _ => block.get_ordering_protocol(),
-        }
-    }
-
     /// Adds a row if the decision for the epoch of `header` was skipped, as a snapshot does.
     pub fn record_gap(&mut self, header: &BlockHeader) {
         if header.epoch <= self.decided_epoch {
@@ -92,7 +72,7 @@ impl SwitchLog {
     /// Records the decision of `block`, and returns whether it changes the protocol.
     pub fn record_decision(&mut self, block: &Block, decision: &Decision) -> bool {
         let (header, configuration) = (&block.header, &decision.configuration);
-        let has_new_protocol = configuration.protocol != self.find_epoch_protocol(block);
+        let has_new_protocol = configuration.protocol != header.protocol;
         let reason = wulan_learner::describe_reasons(&decision.reasons);
         let described = DescribedDecision { decision: decision.clone(), reason: reason.clone() };
         // After a restart or a fetched snapshot, the previous tip mode is unknown.

@@ -23,8 +23,8 @@ pub struct ReplicaConfig {
     /// How long after the last load or change of membership heartbeats and epochs nearly stop.
     /// It exceeds the snapshot interval, so that a restart has little to replay.
     pub idle_timeout_us: Micros,
-    /// Members whose logs the upgrade from rules version 1 does not wait for. It is empty because
-    /// each one counts as a fault. Set it when the upgrade asks for it. See `journal/upgrades.md`.
+    /// Members whose logs the upgrade from an earlier release does not wait for. It is empty because
+    /// each one counts as a fault. Set it when the upgrade asks for it. See `journal/upgrade-boundary.md`.
     pub upgrade_absent_members: BTreeSet<ReplicaId>,
     /// Also supports the version after the latest, which only doubles the length of epochs, so that
     /// a test cluster can rehearse an activation. It is off because a later release gives that

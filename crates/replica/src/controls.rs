@@ -46,6 +46,7 @@ impl ChainState {
             Control::Report(_)
             | Control::CustodyAck(_)
             | Control::Version1Report(_)
+            | Control::Version2Report(_)
             | Control::TerminalTime(_)
             | Control::ClockReadings(_) => {}
             &Control::DecisionRequest { epoch } => {

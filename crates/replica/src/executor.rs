@@ -152,7 +152,7 @@ impl Executor {
             height: state.height,
             epoch: state.configuration.epoch,
             slot: state.slot,
-            protocol: state.configuration.protocol.get_header_protocol(),
+            protocol: state.configuration.protocol,
             parent: state.header_digest,
             cut_digest: cut.compute_digest(),
             ledger_time: state.ledger_time,

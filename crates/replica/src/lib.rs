@@ -50,6 +50,7 @@ pub use ledger_time::PendingJump;
 pub use message::*;
 pub use replica::Replica;
 pub use replica::recovery::Recovery;
+pub use snapshot_chunks::decode_snapshot_learner;
 pub use status::{MemberHealth, Problem};
 pub use status::{MemberStatus, ReplicaStatus, Standing};
 pub use wulan_mempool::AdmissionState;

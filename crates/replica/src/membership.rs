@@ -24,8 +24,8 @@ pub(crate) struct Membership {
     nonce: Digest,
     /// The peers that have answered, until the handshake ends.
     answered_peers: Option<BTreeSet<ReplicaId>>,
-    /// How many of them know the cluster to have begun under rules version 1.
-    pub version_1_answer_count: usize,
+    /// How many of them know the cluster to have begun under legacy rules.
+    pub legacy_answer_count: usize,
     is_rejoining: bool,
     /// Whether the executed state has this replica's signing key.
     pub has_current_key: bool,
@@ -44,7 +44,7 @@ impl Membership {
         Self {
             nonce,
             answered_peers: Some(BTreeSet::new()),
-            version_1_answer_count: 0,
+            legacy_answer_count: 0,
             is_rejoining: false,
             has_current_key: true,
             retired_voting_epochs: None,
@@ -57,6 +57,10 @@ impl Membership {
 
     pub fn is_starting(&self) -> bool {
         self.answered_peers.is_some()
+    }
+
+    pub fn is_rejoining(&self) -> bool {
+        self.is_rejoining
     }
 
     /// Returns whether the replica may sign batches.
@@ -115,7 +119,7 @@ impl Membership {
         if !answered_peers.insert(from) {
             return false;
         }
-        self.version_1_answer_count += usize::from(answer.has_version_1_history);
+        self.legacy_answer_count += usize::from(answer.has_legacy_history);
         let (committee, own_id) = (context.get_committee(), context.keyring.own_id);
         let is_complete =
             answered_peers.len() >= committee.get_size() - committee.get_fault_bound() - 1;

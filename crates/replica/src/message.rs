@@ -44,7 +44,7 @@ pub enum PeerMessage {
         id: u64,
         response: TransferResponse,
     },
-    Upgrade(UpgradeStatus),
+    Upgrade(UpgradeMessage),
     ClockReading(Signed<wulan_types::ClockReading>),
     /// Answers a `Progress` message with a lower `key_change_count`.
     KeyChanges(Vec<wulan_types::CertifiedChange>),
@@ -91,6 +91,7 @@ impl PeerMessage {
                 Priority::Control
             }
             Self::TransferRequest { request: TransferRequest::Payloads(_), .. }
+            | Self::Upgrade(UpgradeMessage::Block(_) | UpgradeMessage::Batch(_))
             | Self::TransferResponse { .. } => Priority::Bulk,
             _ => Priority::Control,
         }
@@ -127,33 +128,41 @@ pub struct HandshakeAnswer {
     pub batch: Option<Signed<BatchHeader>>,
     pub vote: Option<Signed<Vote>>,
     pub key_change_count: u32,
-    pub has_version_1_history: bool,
+    pub has_legacy_history: bool,
 }
 
-/// How far the sender is in the upgrade from rules version 1.
+/// A message of the upgrade from an earlier release.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum UpgradeMessage {
+    Status(Box<UpgradeStatus>),
+    /// Asks for a block without a certificate. A member that lacks it does not answer.
+    BlockRequest(Tip),
+    /// Its certificate has no signatures.
+    Block(Box<BlockMetadata>),
+    /// Asks for the full forms of batches that no certified block has executed.
+    BatchRequest(Vec<BatchId>),
+    Batch(Arc<Batch>),
+}
+
+/// How far the sender is in the agreement on the last legacy block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum UpgradeStatus {
-    /// `log` is `None` if the disk is empty or damaged. `proposal` names the last version 1 block.
-    Proposing { log: Option<Box<Version1Log>>, proposal: Option<Tip> },
-    /// The receiver is asked to sign `uncertified`, which ends at `boundary`.
-    Accepted { boundary: Tip, uncertified: Vec<BlockHeader> },
+    Voting {
+        /// The latest block that the sender knows to be committed.
+        log_end: Tip,
+        /// False if the log may lack blocks that the sender has signed.
+        is_log_intact: bool,
+        ballot: Option<Ballot>,
+    },
+    Accepted(Tip),
 }
 
-impl UpgradeStatus {
-    pub(crate) fn count_headers(&self) -> usize {
-        match self {
-            Self::Proposing { log, .. } => log.as_ref().map_or(0, |log| log.uncertified.len()),
-            Self::Accepted { uncertified, .. } => uncertified.len(),
-        }
-    }
-}
-
-/// The end of a log of rules version 1.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct Version1Log {
-    /// The latest certificate, and the headers of all later blocks.
-    pub certificate: Option<BlockCertificate>,
-    pub uncertified: Vec<BlockHeader>,
+/// The sender's votes in its latest round and in the one before.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ballot {
+    pub round: u32,
+    pub vote: Tip,
+    pub previous_vote: Tip,
 }
 
 /// A request for stored data. It gets exactly one response.

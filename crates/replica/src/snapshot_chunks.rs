@@ -51,6 +51,35 @@ pub(crate) enum LoadError {
     Unsupported(RulesVersion),
 }
 
+fn decode_state(
+    genesis: &Genesis,
+    certificate: &SnapshotCertificate,
+    mut chunk: &[u8],
+    supported_version: RulesVersion,
+) -> Result<ChainState, LoadError> {
+    let header = &certificate.block.header;
+    let state = match <(Height, RulesVersion)>::deserialize(&mut chunk) {
+        Ok((VERSION_MARKER, version)) if version > supported_version => {
+            return Err(LoadError::Unsupported(version));
+        }
+        Ok((VERSION_MARKER, 2)) => ChainState::decode_version_2(genesis, header, chunk),
+        Ok((VERSION_MARKER, _)) => decode(chunk).ok(),
+        _ => Some(ChainState::create_legacy(genesis, Some(header))),
+    };
+    state.ok_or(LoadError::Damaged)
+}
+
+/// Returns the learner in `chunk`, the first of a snapshot, if this program has its rules.
+pub fn decode_snapshot_learner(
+    genesis: &Genesis,
+    certificate: &SnapshotCertificate,
+    chunk: &[u8],
+) -> Option<wulan_learner::Learner> {
+    let state =
+        decode_state(genesis, certificate, chunk, wulan_types::LATEST_RULES_VERSION).ok()?;
+    (!state.is_legacy()).then_some(state.learner)
+}
+
 /// Restores the state that `certificate` describes, unless it is newer than `supported_version`
 /// or has more than `known_change_count` key changes.
 pub(crate) fn load_snapshot(
@@ -70,14 +99,7 @@ pub(crate) fn load_snapshot(
         chunk.filter(|chunk| chunk.digest == *digest).inspect(|_| valid_count += 1)
     });
     let state_chunk = chunks.next().ok_or(LoadError::Damaged)?;
-    let mut state_bytes = &state_chunk.bytes[..];
-    let state: ChainState = match <(Height, RulesVersion)>::deserialize(&mut state_bytes) {
-        Ok((VERSION_MARKER, version)) if version > supported_version => {
-            return Err(LoadError::Unsupported(version));
-        }
-        Ok((VERSION_MARKER, _)) => decode(state_bytes).map_err(|_| LoadError::Damaged)?,
-        _ => ChainState::create_version_1(genesis, Some(&certificate.block.header)),
-    };
+    let state = decode_state(genesis, certificate, &state_chunk.bytes, supported_version)?;
     if state.key_change_count > known_change_count {
         return Err(LoadError::Damaged);
     }

@@ -79,7 +79,7 @@ pub struct ReplicaStatus {
     pub rules_version: RulesVersion,
     /// An approved version that is not active yet.
     pub pending_rules_version: Option<RulesVersion>,
-    /// What the upgrade from rules version 1 waits for.
+    /// What the upgrade from an earlier release waits for.
     pub upgrade_progress: Option<String>,
     pub executed_height: Height,
     pub certified_height: Height,
@@ -133,7 +133,7 @@ pub enum MemberHealth {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Problem {
-    /// The state is still of rules version 1.
+    /// The state is still that of an earlier release.
     Upgrading,
     /// A change has replaced the keys of this replica.
     RetiredKey,

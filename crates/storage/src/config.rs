@@ -16,8 +16,10 @@ pub struct StorageConfig {
     /// Prunes the oldest history beyond this size, but never what follows the latest snapshot.
     /// It bounds disk use and lets the log reuse its segments, which makes syncs faster
     /// (`journal/storage-write-path.md`). It is off because deleting history is the operator's choice.
+    /// Set it if the disk cannot hold the whole history.
     pub retention_bytes: Option<u64>,
-    /// An existing directory that receives each block before it is pruned. Set it if audits must reach past the retention.
+    /// An existing directory that receives each block before it is pruned (`journal/archive-and-scrub.md`).
+    /// It is off because it needs a volume of its own. Set it if audits must reach past the retention.
     pub archive_directory: Option<PathBuf>,
     /// Lower heights are not expected in the archive, so they are neither reported nor fetched.
     pub archive_start_height: Height,

@@ -63,7 +63,9 @@ pub(crate) fn open_for_writing(path: &Path) -> io::Result<File> {
 
 /// Creates an empty file in an existing directory, to be renamed to `path` by [`commit_file`].
 pub(crate) fn create_temporary_file(path: &Path) -> io::Result<(File, PathBuf)> {
-    let temporary_path = path.with_extension("tmp");
+    // Different threads write the files of one bucket, which differ only in their extensions.
+    let extension = path.extension().unwrap_or_default().display();
+    let temporary_path = path.with_extension(format!("{extension}tmp"));
     Ok((open_private_file(&temporary_path, true)?, temporary_path))
 }
 

@@ -38,6 +38,7 @@ pub(crate) enum FrameKind {
     Version1Tip,
     PackedBlock,
     Payload,
+    Upgrade,
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -15,6 +15,7 @@ use wulan_types::{
 use crate::StorageError;
 use crate::archive_file::{ArchiveFile, list_archived_buckets};
 use crate::catalog::Slot;
+use crate::chain_states::read_chain_state;
 use crate::chunks::ChunkStore;
 use crate::error::{PathContext, create_data_error};
 use crate::frame::FrameKind;
@@ -188,6 +189,20 @@ impl HistoryReader {
             Err(_) if !self.list_snapshots()?.contains(snapshot) => Ok(None),
             result => Ok(Some(result?)),
         }
+    }
+
+    /// Returns the unverified certificate and first chunk of the snapshot at `height`, if they are stored.
+    pub fn read_chain_state(
+        &self,
+        height: Height,
+    ) -> Result<Option<(SnapshotCertificate, Vec<u8>)>, StorageError> {
+        let mut snapshots = self.manifest.snapshots.iter().map(|snapshot| &snapshot.certificate);
+        if let Some(snapshot) = snapshots.find(|snapshot| snapshot.manifest.height == height)
+            && let Some(chunk) = self.read_chunk(snapshot, 0)?
+        {
+            return Ok(Some((snapshot.clone(), chunk.into())));
+        }
+        Ok(read_chain_state(&self.layout, height)?)
     }
 
     /// Reads the data directory's copy of a block, without the full form of any batch.

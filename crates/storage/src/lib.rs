@@ -9,6 +9,7 @@ mod archive_file;
 mod background;
 mod block_reader;
 mod catalog;
+mod chain_states;
 mod checkpoints;
 mod chunks;
 mod config;
@@ -48,4 +49,4 @@ pub use reference_search::ReferenceSearch;
 pub use storage::{HistoryHealth, Storage, StorageStatistics};
 
 /// The version of the disk format that this program writes. It also reads the earlier ones.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;

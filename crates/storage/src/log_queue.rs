@@ -68,7 +68,10 @@ fn estimate_bytes(records: &[Record]) -> u64 {
         Record::Batch(batch) => batch.get_bytes().len(),
         Record::Block(block) => size_of_val(&block.entries[..]),
         Record::Consensus { payload, .. } => payload.len(),
-        Record::Certificate(_) | Record::Standing { .. } | Record::Version1Tip(_) => 0,
+        Record::Certificate(_)
+        | Record::Standing { .. }
+        | Record::Version1Tip(_)
+        | Record::Upgrade(..) => 0,
     };
     records.iter().map(|record| (size_of::<Record>() + estimate_record(record)) as u64).sum()
 }

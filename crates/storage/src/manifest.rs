@@ -69,12 +69,17 @@ fn parse_copy(copy: &[u8]) -> Option<(u32, &[u8])> {
 
 impl Manifest {
     pub fn load_file(root: &Path) -> Result<Self, StorageError> {
+        Self::load_with_version(root).map(|(manifest, _)| manifest)
+    }
+
+    fn load_with_version(root: &Path) -> Result<(Self, u32), StorageError> {
         let path = get_manifest_path(root);
         let bytes = allow_missing(std::fs::read(&path)).with_path(&path)?.unwrap_or_default();
         let (first, second) = bytes.split_at(bytes.len() / 2);
         match parse_copy(first).or_else(|| parse_copy(second)) {
-            Some((1..=FORMAT_VERSION, body)) => {
-                Ok(Self::deserialize_reader(&mut body.chain(io::repeat(0))).with_path(&path)?)
+            Some((version @ 1..=FORMAT_VERSION, body)) => {
+                let manifest = Self::deserialize_reader(&mut body.chain(io::repeat(0)));
+                Ok((manifest.with_path(&path)?, version))
             }
             Some((found, _)) => Err(StorageError::UnsupportedVersion { path, found }),
             None => Err(StorageError::InvalidManifest(path)),
@@ -125,23 +130,22 @@ impl ManifestFile {
     pub fn open(root: &Path, cluster_id: Digest, owner: ReplicaId) -> Result<Self, StorageError> {
         let path = get_manifest_path(root);
         let is_new = !path.try_exists().with_path(&path)? && !root.join("log").exists();
-        let mut manifest = if is_new {
+        let (mut manifest, version) = if is_new {
             let secret = Digest(rand::random());
-            Manifest { cluster_id, secret, oldest_height: 1, ..Manifest::default() }
+            (Manifest { cluster_id, secret, oldest_height: 1, ..Manifest::default() }, 0)
         } else {
-            Manifest::load_file(root)?
+            Manifest::load_with_version(root)?
         };
         if manifest.cluster_id != cluster_id {
             let found = manifest.cluster_id;
             return Err(StorageError::WrongCluster { path, found, expected: cluster_id });
         }
-        match manifest.owner.replace(owner) {
-            // This also raises the format version, so that 0.1.0 refuses a log that it would misread.
-            None => manifest.save_file(root)?,
-            Some(found) if found != owner => {
-                return Err(StorageError::WrongMember { path, found, expected: owner });
-            }
-            Some(_) => {}
+        if let Some(found) = manifest.owner.replace(owner).filter(|&found| found != owner) {
+            return Err(StorageError::WrongMember { path, found, expected: owner });
+        }
+        // An earlier release must refuse a log that it would misread.
+        if version < FORMAT_VERSION {
+            manifest.save_file(root)?;
         }
         Ok(Self { root: root.into(), manifest: Mutex::new(manifest) })
     }

@@ -49,6 +49,7 @@ pub(crate) fn encode_record(
         }
         Record::Standing { is_rejoining } => (FrameKind::Standing, encode(is_rejoining).into()),
         Record::Version1Tip(tip) => (FrameKind::Version1Tip, encode(tip).into()),
+        Record::Upgrade(step, tip) => (FrameKind::Upgrade, encode(&(step, tip)).into()),
     }
 }
 
@@ -66,6 +67,10 @@ pub(crate) fn decode_record(kind: FrameKind, payload: &[u8]) -> io::Result<Optio
         }
         FrameKind::Standing => Record::Standing { is_rejoining: borsh::from_slice(payload)? },
         FrameKind::Version1Tip => Record::Version1Tip(borsh::from_slice(payload)?),
+        FrameKind::Upgrade => {
+            let (step, tip) = borsh::from_slice(payload)?;
+            Record::Upgrade(step, tip)
+        }
         FrameKind::SyncPoint
         | FrameKind::Seal
         | FrameKind::Chunk

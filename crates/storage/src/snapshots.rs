@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use wulan_types::{Height, ReplicaId, SnapshotCertificate, SnapshotLeases, SnapshotManifest};
 
 use crate::catalog::{Catalog, CertifiedHeight, clip_ranges};
+use crate::chain_states::write_chain_state;
 use crate::chunks::ChunkStore;
 use crate::key_index::KeyIndex;
 use crate::layout::{Layout, SegmentId};
@@ -90,6 +91,12 @@ impl Snapshots {
             return Ok(());
         }
         chunks.sync_snapshot(&certificate.manifest)?;
+        if usage.has_retention()
+            && !usage.is_disk_full()
+            && let Err(error) = write_chain_state(&self.parts.layout, chunks, certificate)
+        {
+            tracing::warn!(height, %error, "cannot keep the chain state for audits");
+        }
         let record_snapshot = |manifest: &mut Manifest| {
             let replay_segment = self.advance_replay_segment(&certificate.manifest)?;
             catalog.publish_heights([CertifiedHeight { height, stored: None }]);

@@ -78,8 +78,10 @@ impl Tracker {
                 self.epoch_segments.entry(*epoch).or_insert(segment);
             }
             Record::Standing { is_rejoining } => self.is_rejoining = Some(*is_rejoining),
-            // The record stays until a snapshot covers the first version 2 block.
-            Record::Version1Tip(tip) => self.pin_height(tip.position + 1, segment),
+            // The record stays until a snapshot covers the block after `tip`.
+            Record::Version1Tip(tip) | Record::Upgrade(_, tip) => {
+                self.pin_height(tip.position + 1, segment)
+            }
         }
         None
     }

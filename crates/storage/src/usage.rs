@@ -39,6 +39,10 @@ impl DiskUsage {
         self.get_settled_bytes() + self.live_bytes.load(Relaxed)
     }
 
+    pub fn has_retention(&self) -> bool {
+        self.config.retention_bytes.is_some()
+    }
+
     pub fn exceeds_retention(&self) -> bool {
         self.config.retention_bytes.is_some_and(|limit| self.get_stored_bytes() > limit)
     }

@@ -18,7 +18,7 @@ pub struct BlockHeader {
     pub height: Height,
     pub epoch: Epoch,
     pub slot: Slot,
-    /// The [`ProtocolKind::get_header_protocol`] of the epoch's protocol.
+    /// The epoch's protocol. Rules version 2 wrote `zyzzyva` for `leaderless`.
     pub protocol: ProtocolKind,
     /// The digest of the previous header, or the cluster id at height 1.
     pub parent: Digest,
@@ -75,7 +75,11 @@ pub fn compute_summary_digest(batches: &[BatchId], net_positions: &[i128]) -> Di
 impl Block {
     /// Returns the protocol that created the cut. After a fall-back from `leaderless` it is `zyzzyva`.
     pub fn get_ordering_protocol(&self) -> ProtocolKind {
-        if self.cut.proposer == NO_LEADER { ProtocolKind::Leaderless } else { self.header.protocol }
+        match self.header.protocol {
+            _ if self.cut.proposer == NO_LEADER => ProtocolKind::Leaderless,
+            ProtocolKind::Leaderless => ProtocolKind::Zyzzyva,
+            protocol => protocol,
+        }
     }
 
     /// Returns whether every field matches the header.

@@ -30,14 +30,16 @@ pub enum Control {
     CustodyAccusation {
         holder: ReplicaId,
     },
-    /// Counts only in its signer's lane.
-    Report(Signed<Report>),
+    /// Batches of rules version 2 contain it. It has no effect.
+    Version2Report(Signed<crate::version_2::Report>),
     /// Advances ledger time past lanes that are idle. The signers are in ascending order.
     ClockReadings(Vec<Signed<ClockReading>>),
     /// The lane's owner has reported a change of conditions in `epoch`, and asks for its decision.
     DecisionRequest {
         epoch: Epoch,
     },
+    /// Counts only in its signer's lane.
+    Report(Signed<Report>),
 }
 
 /// An idle member's clock. It counts like the timestamp of a batch of its lane.

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Epoch, Leadership, Micros, ProtocolKind, ProtocolRules, Reason, ReplicaId, Replication,
-    Report, RulesVersion, Signed, Tip, TipMode, hash_value, version_1,
+    Digest, Epoch, KeyChange, Leadership, Micros, ProtocolKind, ProtocolRules, Reason, ReplicaId,
+    Replication, Report, RulesVersion, Signed, Tip, TipMode, hash_value, version_1, version_2,
 };
 
 /// Everything that replicas must agree on to run one epoch.
@@ -13,9 +13,9 @@ use crate::{
 pub struct EpochConfiguration {
     pub epoch: Epoch,
     pub rules_version: RulesVersion,
-    /// The height and header digest of the last version 1 block, if the cluster has one. Replicas
+    /// The height and header digest of the last legacy block, if the cluster has one. Replicas
     /// that disagree on it reject each other's votes.
-    pub version_1_tip: Option<Tip>,
+    pub legacy_tip: Option<Tip>,
     pub protocol: ProtocolKind,
     /// A permutation of all members. View v is led by entry v mod n. Collectors and active
     /// voters are taken from the front. Remote and then suspected members are at the back.
@@ -124,7 +124,7 @@ pub struct DecisionInput {
     pub rules_version: RulesVersion,
     /// The keys and addresses that differ in the next epoch. The block then ends this epoch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub key_change: Option<crate::KeyChange>,
+    pub key_change: Option<KeyChange>,
 }
 
 /// The learner's estimate for one configuration.
@@ -179,47 +179,63 @@ pub struct DecisionRecord {
 impl DecisionRecord {
     /// Returns the digest that the block header carries.
     pub fn compute_digest(&self) -> Digest {
-        let digest = self.hash_contents();
-        (self.input.key_change.as_ref())
-            .map_or(digest, |change| change.compute_decision_digest(&digest))
+        bind_key_change(self.hash_contents(), self.input.key_change.as_ref())
     }
 
-    pub(crate) fn hash_contents(&self) -> Digest {
-        hash_value("versioned decision", self)
+    fn hash_contents(&self) -> Digest {
+        hash_value("decision 3", self)
     }
 }
 
-/// A block's decision, if it has one. Version 1 stored an `Option` here, whose tags are those of
-/// the first two variants.
+fn bind_key_change(record_digest: Digest, change: Option<&KeyChange>) -> Digest {
+    change.map_or(record_digest, |change| change.compute_decision_digest(&record_digest))
+}
+
+/// A block's decision, if it has one. The variant tells which rules version wrote the block, but no
+/// certificate covers the difference between the absent ones.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(untagged)]
 pub enum BlockDecision {
     Version1Absent,
     Version1(Box<version_1::DecisionRecord>),
+    Version2Absent,
+    Version2(Box<version_2::DecisionRecord>),
     #[default]
     Absent,
     Present(Box<DecisionRecord>),
 }
 
 impl BlockDecision {
-    /// Returns the record, unless it is absent or of version 1.
+    /// Returns the record, unless it is absent or of a legacy version.
     pub fn get_record(&self) -> Option<&DecisionRecord> {
         if let Self::Present(record) = self { Some(record) } else { None }
     }
 
-    /// Returns the value of the header's `decision_digest`.
-    pub fn compute_digest(&self) -> Option<Digest> {
+    /// Returns the keys and addresses that differ in the next epoch.
+    pub fn get_key_change(&self) -> Option<&KeyChange> {
         match self {
-            Self::Version1Absent | Self::Absent => None,
-            Self::Version1(record) => Some(record.compute_digest()),
-            Self::Present(record) => Some(record.compute_digest()),
+            Self::Version2(record) => record.input.key_change.as_ref(),
+            _ => self.get_record()?.input.key_change.as_ref(),
         }
     }
 
-    /// Returns whether the block is of rules version 1. No certificate covers the difference
-    /// between the two absent variants.
-    pub fn is_version_1(&self) -> bool {
-        matches!(self, Self::Version1Absent | Self::Version1(_))
+    pub(crate) fn hash_contents(&self) -> Option<Digest> {
+        match self {
+            Self::Version1Absent | Self::Version2Absent | Self::Absent => None,
+            Self::Version1(record) => Some(record.hash_contents()),
+            Self::Version2(record) => Some(record.hash_contents()),
+            Self::Present(record) => Some(record.hash_contents()),
+        }
+    }
+
+    /// Returns the value of the header's `decision_digest`.
+    pub fn compute_digest(&self) -> Option<Digest> {
+        Some(bind_key_change(self.hash_contents()?, self.get_key_change()))
+    }
+
+    /// Returns whether the block is of rules version 1 or 2.
+    pub fn is_legacy(&self) -> bool {
+        !matches!(self, Self::Absent | Self::Present(_))
     }
 }
 

@@ -59,10 +59,9 @@ pub struct CertifiedChange {
 impl CertifiedChange {
     /// Returns the change of `block`, if it has one.
     pub fn from_block(block: &Block, certificate: &BlockCertificate) -> Option<Self> {
-        let record = block.decision.get_record()?;
         Some(Self {
-            change: record.input.key_change.clone()?,
-            record_digest: record.hash_contents(),
+            change: block.decision.get_key_change()?.clone(),
+            record_digest: block.decision.hash_contents()?,
             certificate: certificate.clone(),
         })
     }

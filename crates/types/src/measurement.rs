@@ -42,7 +42,7 @@ pub struct Report {
 }
 
 impl Signable for Report {
-    const DOMAIN: &'static str = "versioned report";
+    const DOMAIN: &'static str = "report 3";
 }
 
 /// The state of the link to one peer.

@@ -58,20 +58,6 @@ impl ProtocolKind {
         Self::Leaderless,
     ];
 
-    /// Returns what block headers name. Terminals decode them, and those of release 0.1.0 reject
-    /// any protocol that was added since.
-    pub fn get_header_protocol(self) -> Self {
-        match self {
-            Self::Pbft
-            | Self::Zyzzyva
-            | Self::Sbft
-            | Self::CheapBft
-            | Self::Prime
-            | Self::HotStuff2 => self,
-            Self::Leaderless => Self::Zyzzyva,
-        }
-    }
-
     /// Returns who proposes the cuts.
     pub fn get_leadership(self) -> Leadership {
         match self {

@@ -28,8 +28,22 @@ pub enum Record {
     Consensus { epoch: Epoch, payload: Vec<u8> },
     /// Whether this disk is known to lack statements that the replica has signed.
     Standing { is_rejoining: bool },
-    /// The last block of rules version 1, which the replica has accepted. Higher ones are void.
+    /// The last block of rules version 1, which release 0.2.0 has accepted. Higher ones are void.
     Version1Tip(Tip),
+    /// A step in the agreement on the last legacy block.
+    Upgrade(UpgradeStep, Tip),
+}
+
+/// What a replica does with a candidate for the last legacy block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum UpgradeStep {
+    /// The legacy blocks that follow in the log come from peers, and may never have been committed.
+    Copy,
+    Vote {
+        round: u32,
+    },
+    /// All blocks but the candidate and its ancestors are void.
+    Accept,
 }
 
 impl Record {
@@ -45,7 +59,7 @@ impl Record {
             Self::Certificate(certificate) => certificate.header.height > snapshot.height,
             Self::Consensus { epoch, .. } => *epoch >= snapshot.next_epoch,
             Self::Standing { .. } => true,
-            Self::Version1Tip(tip) => tip.position >= snapshot.height,
+            Self::Version1Tip(tip) | Self::Upgrade(_, tip) => tip.position >= snapshot.height,
         }
     }
 }

@@ -25,6 +25,8 @@ pub enum Threshold {
     Idleness,
     /// Recipients of a request: one of them is correct.
     CorrectRecipient,
+    /// Votes for the last legacy block, or its acceptances: a correct member has sent one.
+    UpgradeBoundary,
 
     /// Acks: f + 1 correct members store the batch, so that no leader may omit it.
     BatchAvailability,
@@ -63,6 +65,7 @@ impl Threshold {
             | Self::Refusal
             | Self::CustodyFailure
             | Self::Idleness
+            | Self::UpgradeBoundary
             | Self::CorrectRecipient => get_fault_bound(replica_count) + 1,
             Self::BatchAvailability
             | Self::Lock

@@ -8,9 +8,6 @@ use crate::{
     TipMode, hash_value,
 };
 
-/// The release that executes version 1 blocks and replays their decisions.
-pub const RELEASE: &str = "0.1.0";
-
 /// The first version 2 epoch exceeds the epoch of the last version 1 block by this much. A replica
 /// ran at most 512 blocks ahead of its certificates, so no version 1 vote has such an epoch.
 pub const EPOCH_GAP: Epoch = 1_000;
@@ -115,8 +112,7 @@ pub struct DecisionRecord {
 }
 
 impl DecisionRecord {
-    /// Returns the digest that the block header carries.
-    pub fn compute_digest(&self) -> Digest {
+    pub(crate) fn hash_contents(&self) -> Digest {
         hash_value("decision", self)
     }
 }

@@ -1,93 +1,123 @@
-//! Replays the protocol decisions of verified blocks, as far as this program has their rules.
+//! Verifies the signed inputs of every decision, and replays those whose learner state is known.
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
-use wulan_learner::{Auditor, Learner, verify_reports};
+use anyhow::{Result, anyhow, ensure};
+use serde::Serialize;
+use wulan_learner::{Auditor, Learner, verify_decision_inputs};
 use wulan_types::{
     Block, BlockDecision, BlockHeader, Committee, Genesis, LATEST_RULES_VERSION, ProtocolRules,
-    RulesVersion, version_1,
+    RulesVersion, UPGRADE_EPOCH_GAP,
 };
+
+#[derive(Default, Clone, Copy, Serialize)]
+pub struct DecisionTotals {
+    /// The replayed decisions.
+    pub decision_count: u64,
+    pub version_1_decision_count: u64,
+    pub version_2_decision_count: u64,
+    /// Other decisions of which only the signed inputs are verified.
+    pub unreplayed_decision_count: u64,
+}
 
 pub struct DecisionAudit {
     genesis: Genesis,
-    committee: Arc<Committee>,
-    /// `None` between the first version 1 decision and the end of version 1.
+    /// `None` under legacy or unsupported rules, and from a gap to the next stored learner state.
     auditor: Option<Auditor>,
     previous_header: Option<BlockHeader>,
-    /// Whether a block is known to be of version 2 or later.
-    is_after_version_1: bool,
-    version_1_decision_count: u64,
-    unsupported_version: Option<RulesVersion>,
+    /// The headers from height 1 on, until a decision shows their rules version.
+    first_headers: Option<Vec<BlockHeader>>,
+    /// Whether a block is known to follow the last legacy one.
+    is_after_upgrade: bool,
+    pub totals: DecisionTotals,
+    /// The activated version at which the replay ended.
+    pub unsupported_version: Option<RulesVersion>,
 }
 
 impl DecisionAudit {
-    pub fn new(genesis: &Genesis, committee: Arc<Committee>) -> Self {
+    pub fn new(genesis: &Genesis) -> Self {
         Self {
-            auditor: Some(Auditor::new(genesis, committee.clone())),
             genesis: genesis.clone(),
-            committee,
+            auditor: None,
             previous_header: None,
-            is_after_version_1: false,
-            version_1_decision_count: 0,
+            first_headers: Some(Vec::new()),
+            is_after_upgrade: false,
+            totals: DecisionTotals::default(),
             unsupported_version: None,
         }
     }
 
-    /// Receives each block once, from height 1 to the first gap.
-    pub fn check_block(&mut self, block: &Block) -> Result<()> {
-        let (header, height) = (&block.header, block.header.height);
-        let previous_header = self.previous_header.replace(header.clone());
-        let previous_epoch = previous_header.as_ref().map_or(0, |header| header.epoch);
-        if !self.is_after_version_1 && header.epoch == previous_epoch + version_1::EPOCH_GAP {
-            // The consortium's limits chose this protocol, and only the ledger knows them.
-            let rules = ProtocolRules { pinned: Some(header.protocol), barred: Vec::new() };
-            let learner =
-                Learner::create_after_version_1(&self.genesis, previous_header.as_ref(), &rules);
-            self.auditor = Some(Auditor::resume_from(learner, self.committee.clone()));
-            self.is_after_version_1 = true;
+    /// Receives each stored block once, by height. `read_learner` returns the certified state after
+    /// `block`, if that is stored.
+    pub fn check_block(
+        &mut self,
+        committee: &Arc<Committee>,
+        block: &Block,
+        read_learner: impl FnOnce(&Genesis) -> Result<Option<Learner>>,
+    ) -> Result<()> {
+        let (header, height, record) =
+            (&block.header, block.header.height, block.decision.get_record());
+        let signers = committee.get_at_epoch(header.epoch);
+        self.select_auditor(signers, block)?;
+        let is_legacy = header.decision_digest.is_some() && record.is_none();
+        ensure!(!(is_legacy && self.is_after_upgrade), "block {height} returns to legacy rules");
+        self.is_after_upgrade |= record.is_some();
+        match &mut self.auditor {
+            Some(auditor) => auditor.check_block(header, record)?,
+            None => verify_decision_inputs(signers, &block.decision)
+                .map_err(|finding| anyhow!("height {height}: {finding}"))?,
         }
-        if let BlockDecision::Version1(record) = &block.decision {
-            ensure!(!self.is_after_version_1, "block {height} returns to rules version 1");
-            verify_reports(&self.committee, &record.input.reports)
-                .map_err(|finding| anyhow::anyhow!("height {height}: {finding}"))?;
-            self.auditor = None;
-            self.version_1_decision_count += 1;
+        let totals = &mut self.totals;
+        match block.decision {
+            BlockDecision::Version1(_) => totals.version_1_decision_count += 1,
+            BlockDecision::Version2(_) => totals.version_2_decision_count += 1,
+            BlockDecision::Present(_) if self.auditor.is_some() => totals.decision_count += 1,
+            BlockDecision::Present(_) => totals.unreplayed_decision_count += 1,
+            BlockDecision::Version1Absent
+            | BlockDecision::Version2Absent
+            | BlockDecision::Absent => {}
         }
-        let record = block.decision.get_record();
-        let Some(auditor) = &mut self.auditor else {
-            ensure!(record.is_none(), "block {height} has a version 2 decision before the upgrade");
-            return Ok(());
-        };
-        if self.unsupported_version.is_none() {
-            auditor.check_block(header, record)?;
-            self.is_after_version_1 |= record.is_some();
-            self.unsupported_version = (record
-                .map(|record| record.decision.configuration.rules_version))
-            .filter(|&version| version > LATEST_RULES_VERSION);
+        let next_version = record.map(|record| record.decision.configuration.rules_version);
+        if next_version > Some(LATEST_RULES_VERSION) {
+            (self.auditor, self.unsupported_version) = (None, next_version);
+        }
+        if self.auditor.is_none() && header.ends_epoch {
+            let signers = committee.get_at_epoch(header.epoch + 1).clone();
+            self.auditor =
+                read_learner(&self.genesis)?.map(|learner| Auditor::resume_from(learner, signers));
         }
         Ok(())
     }
 
-    /// Returns how many decisions have been replayed.
-    pub fn get_decision_count(&self) -> u64 {
-        self.auditor.as_ref().map_or(0, Auditor::get_decision_count)
-    }
-
-    /// Returns how many decisions have had only their signed inputs verified.
-    pub fn get_version_1_decision_count(&self) -> u64 {
-        self.version_1_decision_count
-    }
-
-    /// Returns the activated version at which the replay ended.
-    pub fn get_unsupported_version(&self) -> Option<RulesVersion> {
-        self.unsupported_version
+    /// Ends the replay at a gap. Starts it at the upgrade, or at a first decision of the current rules.
+    fn select_auditor(&mut self, signers: &Arc<Committee>, block: &Block) -> Result<()> {
+        let header = &block.header;
+        let previous = self.previous_header.replace(header.clone());
+        let (height, epoch) = previous.as_ref().map_or((0, 0), |own| (own.height, own.epoch));
+        if header.height != height + 1 {
+            (self.auditor, self.first_headers) = (None, None);
+        } else if !self.is_after_upgrade && header.epoch == epoch + UPGRADE_EPOCH_GAP {
+            // The consortium's limits chose this protocol, and only the ledger knows them.
+            let rules = ProtocolRules { pinned: Some(header.protocol), barred: Vec::new() };
+            let learner = Learner::create_after_upgrade(&self.genesis, previous.as_ref(), &rules);
+            self.auditor = Some(Auditor::resume_from(learner, signers.clone()));
+            (self.is_after_upgrade, self.first_headers) = (true, None);
+        } else if header.decision_digest.is_none() {
+            self.first_headers.iter_mut().for_each(|headers| headers.push(header.clone()));
+        } else if let Some(headers) = self.first_headers.take()
+            && !block.decision.is_legacy()
+        {
+            let auditor = self.auditor.insert(Auditor::new(&self.genesis, signers.clone()));
+            headers.iter().try_for_each(|header| auditor.check_block(header, None))?;
+        }
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use wulan_types::testing::TestCluster;
+    use wulan_types::{Signed, version_1, version_2};
 
     use super::*;
 
@@ -96,19 +126,20 @@ mod tests {
     }
 
     #[test]
-    fn version_1_decision_needs_validly_signed_reports() {
+    fn legacy_decisions_need_validly_signed_reports() {
         let cluster = TestCluster::new(4);
-        let mut block: Block = decode_zeros();
-        let mut record: version_1::DecisionRecord = decode_zeros();
-        record
-            .input
-            .reports
-            .push(cluster.create_keyring(2).sign_value(version_1::Report::default()));
+        let keyring = cluster.create_keyring(2);
         for (signer, is_valid) in [(2, true), (1, false)] {
-            record.input.reports[0].signer = signer;
-            block.decision = BlockDecision::Version1(Box::new(record.clone()));
-            let mut audit = DecisionAudit::new(&cluster.genesis, cluster.committee.clone());
-            assert_eq!(audit.check_block(&block).is_ok(), is_valid);
+            let mut first: Box<version_1::DecisionRecord> = decode_zeros();
+            first.input.reports.push(Signed { signer, ..keyring.sign_value(Default::default()) });
+            let mut second: Box<version_2::DecisionRecord> = decode_zeros();
+            second.input.reports.push(Signed { signer, ..keyring.sign_value(Default::default()) });
+            for decision in [BlockDecision::Version1(first), BlockDecision::Version2(second)] {
+                let block = Block { decision, ..decode_zeros() };
+                let mut audit = DecisionAudit::new(&cluster.genesis);
+                let result = audit.check_block(&cluster.committee, &block, |_| Ok(None));
+                assert_eq!(result.is_ok(), is_valid);
+            }
         }
     }
 }

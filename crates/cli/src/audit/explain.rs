@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use wulan_learner::{describe_reasons, explain_decision, explain_version_1_decision};
-use wulan_types::{BlockDecision, Epoch, version_1};
+use wulan_learner::{describe_reasons, explain_block_decision};
+use wulan_types::{BlockDecision, Epoch, UPGRADE_EPOCH_GAP, version_1};
 
 use super::{AuditArguments, verify_block};
 use crate::output::{Exit, Printer};
@@ -31,9 +31,10 @@ pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit
     {
         reader.seek_height(first.block.header.height.saturating_sub(1).max(1));
         let parent_epoch = reader.next().transpose()?.map(|parent| parent.block.header.epoch);
-        if parent_epoch.is_some_and(|parent_epoch| parent_epoch + version_1::EPOCH_GAP == epoch) {
+        let gap = parent_epoch.and_then(|parent_epoch| epoch.checked_sub(parent_epoch));
+        if matches!(gap, Some(version_1::EPOCH_GAP | UPGRADE_EPOCH_GAP)) {
             bail!(
-                "epoch {epoch} has no decision: it is the first after the upgrade from rules version 1"
+                "epoch {epoch} has no decision: it is the first after the upgrade from an earlier release"
             );
         }
     }
@@ -50,16 +51,15 @@ pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit
         return Ok(Exit::Invalid);
     }
     let mut result = serde_json::to_value(&stored.block.decision)?;
-    let explanation = match &stored.block.decision {
-        BlockDecision::Version1(record) => explain_version_1_decision(&genesis, record),
-        BlockDecision::Present(record) => {
-            result["decision"]["reason"] = describe_reasons(&record.decision.reasons).into();
-            explain_decision(record)
-        }
-        BlockDecision::Version1Absent | BlockDecision::Absent => {
-            bail!("the block holds no decision")
-        }
+    let reasons = match &stored.block.decision {
+        BlockDecision::Version2(record) => Some(&record.decision.reasons),
+        decision => decision.get_record().map(|record| &record.decision.reasons),
     };
+    if let Some(reasons) = reasons {
+        result["decision"]["reason"] = describe_reasons(reasons).into();
+    }
+    let explanation = explain_block_decision(&genesis, &stored.block.decision)
+        .context("the block holds no decision")?;
     let text = format!(
         "{explanation}\nRecorded in block {}, whose certificate is verified.",
         stored.block.header.height

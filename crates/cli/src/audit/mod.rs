@@ -11,14 +11,16 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
+use wulan_learner::Learner;
 use wulan_node::Home;
+use wulan_replica::decode_snapshot_learner;
 use wulan_storage::{HistoryReader, StoredBlock};
 use wulan_types::{
     CertifiedChange, Committee, Digest, Genesis, Height, KeyHistory, Signable, SnapshotCertificate,
     hash_chunk,
 };
 
-use self::decisions::DecisionAudit;
+use self::decisions::{DecisionAudit, DecisionTotals};
 pub use self::explain::{ExplainArguments, run_explain};
 use self::payloads::PayloadTotals;
 use crate::HomeArguments;
@@ -71,6 +73,22 @@ fn verify_block(committee: &Committee, stored: &StoredBlock) -> Result<()> {
     Ok(())
 }
 
+/// Returns the learner of the certified snapshot at `height`, if its first chunk is stored.
+fn read_learner(
+    genesis: &Genesis,
+    committee: &Committee,
+    reader: &HistoryReader,
+    height: Height,
+) -> Result<Option<Learner>> {
+    let Some((snapshot, chunk)) = reader.read_chain_state(height)? else { return Ok(None) };
+    ensure!(
+        snapshot.verify_signatures(committee)
+            && snapshot.manifest.chunk_digests.first() == Some(&hash_chunk(&chunk)),
+        "the chain state at height {height} lacks a valid certificate"
+    );
+    Ok(decode_snapshot_learner(genesis, &snapshot, &chunk))
+}
+
 #[derive(Default, Serialize)]
 struct AuditTotals {
     block_count: u64,
@@ -78,10 +96,9 @@ struct AuditTotals {
     batch_count: u64,
     snapshot_count: u64,
     key_change_count: u32,
-    decision_count: u64,
-    version_1_decision_count: u64,
+    #[serde(flatten)]
+    decisions: DecisionTotals,
     last_height: Height,
-    /// Decisions after this height cannot be replayed.
     first_missing_height: Option<Height>,
     missing_heights: Vec<RangeInclusive<Height>>,
     #[serde(flatten)]
@@ -106,8 +123,12 @@ impl AuditTotals {
             self.batch_count,
             self.last_height,
             self.snapshot_count,
-            self.decision_count
+            self.decisions.decision_count
         );
+        let unreplayed_count = self.decisions.unreplayed_decision_count;
+        if unreplayed_count > 0 {
+            text += &format!(", and verified only the signed inputs of {unreplayed_count}");
+        }
         if self.key_change_count > 0 {
             text +=
                 &format!("\n  followed  {} changes of keys or addresses", self.key_change_count);
@@ -194,16 +215,16 @@ impl Audit {
             "block {height} does not follow its parent"
         );
         totals.skip_to(height);
-        if totals.first_missing_height.is_none() {
-            self.decisions.check_block(&stored.block)?;
-        }
+        let committee = self.history.get_committee();
+        self.decisions.check_block(committee, &stored.block, |genesis| {
+            read_learner(genesis, committee, reader, height)
+        })?;
         self.last_digest = digest;
         totals.block_count += 1;
         totals.payloads.add_block(reader, stored);
         totals.entry_count += u64::from(header.entry_count);
         totals.batch_count += stored.block.batches.len() as u64;
-        totals.decision_count = self.decisions.get_decision_count();
-        totals.version_1_decision_count = self.decisions.get_version_1_decision_count();
+        totals.decisions = self.decisions.totals;
         totals.last_height = height;
         Ok(())
     }
@@ -218,23 +239,24 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
         totals: &'a AuditTotals,
     }
     let (genesis, history, reader) = arguments.open_history()?;
-    let committee = history.get_committee().get_at_epoch(0);
     let mut audit = Audit {
-        decisions: DecisionAudit::new(&genesis, committee.clone()),
-        last_digest: committee.cluster_id,
+        decisions: DecisionAudit::new(&genesis),
+        last_digest: history.get_committee().cluster_id,
         totals: AuditTotals::default(),
         history,
     };
     let result = audit.check_history(reader);
     let totals = &audit.totals;
+    let legacy_count =
+        totals.decisions.version_1_decision_count + totals.decisions.version_2_decision_count;
     let (status, exit, message) = match (result, totals.first_missing_height) {
         (Err(error), _) => ("invalid", Exit::Invalid, format!("{error:#}")),
         (Ok(()), Some(height)) => (
             "incomplete",
             Exit::Unknown,
-            format!("block {height} is pruned, damaged or not yet stored, so later decisions were not replayed"),
+            format!("block {height} is pruned, damaged or not yet stored, so the replay of decisions resumed only at the next stored chain state"),
         ),
-        (Ok(()), None) if let Some(version) = audit.decisions.get_unsupported_version() => (
+        (Ok(()), None) if let Some(version) = audit.decisions.unsupported_version => (
             "incomplete",
             Exit::Unknown,
             format!("the decisions under rules version {version} were not replayed; they need a newer release"),
@@ -244,13 +266,11 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
             Exit::Unknown,
             format!("{} batches name this replica as a holder, but their full form is damaged or not yet stored", totals.payloads.missing_batch_count),
         ),
-        (Ok(()), None) if totals.version_1_decision_count > 0 => (
+        (Ok(()), None) if legacy_count > 0 => (
             "passed",
             Exit::Success,
             format!(
-                "the stored data matches its certificates, and every decision since the upgrade follows from its signed inputs; the {} decisions of rules version 1 have validly signed inputs, and wulan {} replays them on a copy of the data from before the upgrade",
-                totals.version_1_decision_count,
-                wulan_types::version_1::RELEASE
+                "the stored data matches its certificates, and every decision since the upgrade follows from its signed inputs; the {legacy_count} decisions of rules versions 1 and 2 have validly signed inputs, and the release that made them replays them on a copy of the data from before the upgrade"
             ),
         ),
         (Ok(()), None) => (

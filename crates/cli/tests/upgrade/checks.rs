@@ -7,12 +7,15 @@ use std::sync::Arc;
 use serde_json::Value;
 use wulan_types::*;
 
-use crate::cluster::{BANKS, Cluster};
+use crate::cluster::Cluster;
 
 const GENESIS_BALANCE: u64 = 1_000_000;
 /// Opened, funded and debited before the kill, which left it this balance.
 pub const OPENED_ACCOUNT: AccountId = AccountId { bank: 0, number: 100 };
 pub const OPENED_BALANCE: u64 = 4_000;
+/// Settled in the version 2 sample, with `rent` as its reference and its remittance.
+pub const RENT_TRANSFER: (AccountId, AccountId, u64) =
+    (AccountId { bank: 0, number: 1 }, AccountId { bank: 0, number: 2 }, 7);
 
 /// Returns the exit code and the result of a command that reads the home directory of `bank`.
 pub fn run_wulan(cluster: &Cluster, bank: ReplicaId, arguments: &str) -> (i32, Value) {
@@ -27,23 +30,42 @@ pub fn run_wulan(cluster: &Cluster, bank: ReplicaId, arguments: &str) -> (i32, V
     (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
 }
 
-/// Returns the requests in the batches that bank 0 logged after its snapshot. Some were executed,
+/// Returns the transfers in the batches that were logged after the snapshot. Some were executed,
 /// some are in blocks that only bank 0 logged, and some were pending.
 pub fn read_logged_requests(cluster: &Cluster) -> Vec<Request> {
     let mut requests = BTreeMap::new();
-    let mut collect_requests = |record| {
+    for record in
+        cluster.sample.list_banks_except(3).into_iter().flat_map(|bank| cluster.read_records(bank))
+    {
         if let Record::Batch(batch) = record {
             requests.extend(batch.list_full_requests().map(|request| (request.digest, request)));
         }
-    };
-    cluster.open_disk(0).replay_records(&mut collect_requests).unwrap();
-    requests.into_values().collect()
+    }
+    requests.into_values().filter(|request| request.operation.get_transfer().is_some()).collect()
+}
+
+/// Returns all blocks of bank 0, with or without a certificate.
+pub fn read_logged_blocks(cluster: &Cluster) -> Vec<Arc<Block>> {
+    let mut blocks = cluster.read_history(0);
+    for record in cluster.read_records(0) {
+        match record {
+            Record::Block(block) if block.header.height > blocks.len() as Height => {
+                blocks.push(block)
+            }
+            _ => {}
+        }
+    }
+    blocks
+}
+
+pub fn read_terminal_key(cluster: &Cluster) -> Arc<dyn Signer> {
+    let seed = std::fs::read_to_string(cluster.get_path().join("terminal.key")).unwrap();
+    Ed25519.create_signer(&seed.trim().parse::<Digest>().unwrap().0)
 }
 
 /// Signs a request byte by byte, as the wire format of release 0.1.0 describes it.
-fn sign_request(cluster: &Cluster, index: usize, operation: &[u8]) -> Request {
-    let seed = std::fs::read_to_string(cluster.get_path().join("terminal.key")).unwrap();
-    let signer = Ed25519.create_signer(&seed.trim().parse::<Digest>().unwrap().0);
+pub fn sign_request(cluster: &Cluster, index: usize, operation: &[u8]) -> Request {
+    let signer = read_terminal_key(cluster);
     let body = [
         &[1][..],
         &cluster.open_home(0).genesis.compute_cluster_id().0,
@@ -67,8 +89,12 @@ pub fn check_payments(cluster: &mut Cluster, bank: ReplicaId, logged_requests: &
     assert!(receipts.iter().all(|receipt| receipt.proof.entry.outcome == Outcome::Settled));
     let mut balances: BTreeMap<_, _> =
         (0..10).map(|number| (AccountId { bank: 0, number }, GENESIS_BALANCE)).collect();
-    for (from, _, amount) in logged_requests.iter().filter_map(|own| own.operation.get_transfer()) {
+    let mut transfers: Vec<_> =
+        logged_requests.iter().filter_map(|own| own.operation.get_transfer()).collect();
+    transfers.extend((cluster.sample.version == 2).then_some(RENT_TRANSFER));
+    for (from, to, amount) in transfers {
         *balances.get_mut(&from).unwrap() -= amount;
+        balances.entry(to).and_modify(|balance| *balance += amount);
     }
     balances.insert(OPENED_ACCOUNT, OPENED_BALANCE - 1);
 
@@ -95,28 +121,43 @@ pub fn execute_operations(
     receipts.iter().map(|receipt| receipt.proof.entry.outcome).collect()
 }
 
-/// Waits until all four replicas hold the whole history, which must extend `old_history` and leave
-/// version 1 after `boundary_height`.
-pub fn check_history(cluster: &mut Cluster, old_history: &[Arc<Block>], boundary_height: Height) {
-    cluster.run_until_ready(&BANKS);
-    let heights = BANKS.map(|bank| cluster.get_status(bank).unwrap().certified_height);
-    assert!(heights.iter().all(|&height| height > boundary_height), "ready at {heights:?}");
+/// Waits until all replicas hold the whole history, whose legacy blocks must be `old_blocks`.
+pub fn check_history(cluster: &mut Cluster, old_blocks: &[Arc<Block>]) {
+    let banks = cluster.sample.banks;
+    cluster.run_until_ready(banks);
+    let list_statuses = |cluster: &Cluster| {
+        Vec::from_iter(banks.iter().map(|&bank| cluster.get_status(bank).unwrap()))
+    };
+    let heights: Vec<_> =
+        list_statuses(cluster).iter().map(|status| status.certified_height).collect();
+    assert!(
+        heights.iter().all(|&height| height > old_blocks.len() as Height),
+        "ready at {heights:?}"
+    );
     let height = heights.into_iter().max().unwrap();
     cluster
-        .run_until(|cluster| BANKS.iter().all(|&bank| cluster.holds_history_up_to(bank, height)));
-    for status in BANKS.map(|bank| cluster.get_status(bank).unwrap()) {
+        .run_until(|cluster| banks.iter().all(|&bank| cluster.holds_history_up_to(bank, height)));
+    cluster.run_until(|cluster| {
+        let statuses = list_statuses(cluster);
+        statuses
+            .iter()
+            .all(|own| own.replicated_height >= height && own.payload_backlog_blocks == 0)
+    });
+    for status in list_statuses(cluster) {
         assert_eq!((status.rules_version, status.protocol), (3, ProtocolKind::Pbft));
         assert!(status.members.iter().all(|member| member.offence_count == 0));
     }
     cluster.stop_replicas();
     let history = cluster.read_history(0);
-    assert_eq!(history[..old_history.len()], *old_history);
-    let last_old_block = history.iter().rfind(|block| block.decision.is_version_1());
-    assert_eq!(last_old_block.unwrap().header.height, boundary_height);
+    assert_eq!(history.iter().filter(|block| block.decision.is_legacy()).count(), old_blocks.len());
+    assert_eq!(history[..old_blocks.len()], *old_blocks);
+    assert!(
+        history[old_blocks.len()..].iter().all(|block| block.decision.get_key_change().is_none())
+    );
     let mut executed_ids = BTreeSet::new();
     let mut entries = history.iter().flat_map(|block| &block.entries);
     assert!(entries.all(|entry| executed_ids.insert(entry.id)));
-    for bank in BANKS {
+    for &bank in banks {
         assert_eq!(cluster.read_history(bank)[..height as usize], history[..height as usize]);
         let (code, audit) = run_wulan(cluster, bank, "audit");
         assert_eq!(code, 0, "bank {bank}: {audit}");

@@ -14,7 +14,8 @@ use wulan_replica::{Action, Core, Event, Recovery, Replica, ReplicaStatus, Setup
 use wulan_storage::{HistoryReader, Log, Storage};
 use wulan_types::*;
 
-pub const BANKS: [ReplicaId; 4] = [0, 1, 2, 3];
+use crate::Sample;
+
 const STEP: Micros = 5 * MILLISECOND;
 const RETRY_INTERVAL: Micros = 10 * STEP;
 const TIMEOUT: Micros = 20 * SECOND;
@@ -30,6 +31,9 @@ struct Process {
 }
 
 pub struct Cluster {
+    pub sample: Sample,
+    /// Has all key changes of the sample.
+    pub committee: Arc<Committee>,
     directory: TempDir,
     processes: BTreeMap<ReplicaId, Process>,
     now: Micros,
@@ -42,12 +46,19 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn extract_sample() -> Self {
+    pub fn extract_sample(sample: Sample) -> Self {
         let directory = tempdir().unwrap();
-        let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/version-1.tar.xz");
-        let status = Command::new("tar").args(["-xJf", sample]).current_dir(&directory).status();
+        let path = format!(
+            "{}/tests/upgrade/version-{}.tar.xz",
+            env!("CARGO_MANIFEST_DIR"),
+            sample.version
+        );
+        let status = Command::new("tar").args(["-xJf", &path]).current_dir(&directory).status();
         assert!(status.unwrap().success());
+        let key_history = Home::open(&directory.path().join("bank-0")).unwrap().key_history;
         let mut cluster = Self {
+            sample,
+            committee: key_history.get_committee().clone(),
             directory,
             processes: BTreeMap::new(),
             now: 0,
@@ -96,6 +107,43 @@ impl Cluster {
         blocks
     }
 
+    /// Returns the records after the snapshot.
+    pub fn read_records(&self, bank: ReplicaId) -> Vec<Record> {
+        let mut records = Vec::new();
+        self.open_disk(bank).replay_records(&mut |record| records.push(record)).unwrap();
+        records
+    }
+
+    pub fn append_records(&self, bank: ReplicaId, records: Vec<Record>) {
+        let (mut disk, record_count) = (self.open_disk(bank), records.len() as u64);
+        disk.replay_records(&mut drop).unwrap();
+        let (sender, synced_counts) = channel();
+        let log = disk.start_log(Box::new(move |count| _ = sender.send(count.unwrap()))).unwrap();
+        log.append(records);
+        while synced_counts.recv().unwrap() < record_count {}
+    }
+
+    /// Starts or restarts every replica, and waits until they are ready.
+    #[track_caller]
+    pub fn start_all(&mut self) {
+        self.start_replicas(self.sample.banks);
+        self.run_until_ready(self.sample.banks);
+    }
+
+    /// Checks that after 5 s the upgrade of each of `banks` waits with the message `expected`.
+    #[track_caller]
+    pub fn assert_stalled(&mut self, banks: &[ReplicaId], expected: &str) {
+        let deadline = self.now + 5 * SECOND;
+        self.run_until(|cluster| cluster.now >= deadline);
+        for &bank in banks {
+            let progress = self.get_status(bank).unwrap().upgrade_progress.unwrap_or_default();
+            assert!(
+                progress.contains(expected),
+                "bank {bank}: {progress:?}, expected {expected:?}"
+            );
+        }
+    }
+
     pub fn start_replicas(&mut self, banks: &[ReplicaId]) {
         for &bank in banks {
             self.processes.remove(&bank);
@@ -107,7 +155,7 @@ impl Cluster {
             let setup = Setup {
                 genesis: home.genesis,
                 keyring: keyring.clone(),
-                key_changes: Vec::new(),
+                key_changes: home.key_history.get_changes().into(),
                 config,
                 nonce,
             };
@@ -129,7 +177,7 @@ impl Cluster {
                 synced_count: 0,
             };
             self.processes.insert(bank, process);
-            for peer in BANKS {
+            for &peer in self.sample.banks {
                 self.pass_event(peer, Event::Connected(bank));
             }
         }
@@ -164,7 +212,11 @@ impl Cluster {
     pub fn run_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
         let deadline = self.now + TIMEOUT;
         while !condition(self) {
-            assert!(self.now < deadline, "timeout: {:#?}", BANKS.map(|bank| self.get_status(bank)));
+            assert!(
+                self.now < deadline,
+                "timeout: {:#?}",
+                Vec::from_iter(self.sample.banks.iter().map(|&bank| self.get_status(bank)))
+            );
             self.run_step();
         }
     }
@@ -191,8 +243,7 @@ impl Cluster {
             }
             cluster.receipts.len() == requests.len()
         });
-        let committee = &self.processes[&bank].keyring.committee;
-        assert!(self.receipts.values().all(|receipt| receipt.verify_proof(committee)));
+        assert!(self.receipts.values().all(|receipt| receipt.verify_proof(&self.committee)));
         requests.iter().map(|request| self.receipts[&request.digest].clone()).collect()
     }
 
@@ -240,11 +291,11 @@ impl Cluster {
             loss_ppm: 0,
         };
         let environment = Environment {
-            links: BANKS.map(measure_link).into(),
+            links: self.sample.banks.iter().copied().map(measure_link).collect(),
             clock_offset_us: self.clock_offset_us as i64,
             ..Environment::default()
         };
-        for bank in BANKS {
+        for &bank in self.sample.banks {
             self.pass_event(bank, Event::Environment(environment.clone()));
             let Some(process) = self.processes.get_mut(&bank) else { continue };
             for action in process.replica.poll(self.now) {
@@ -264,10 +315,11 @@ impl Cluster {
         let Some(process) = self.processes.get_mut(&bank) else { return };
         match action {
             Action::Send { to, message } => {
+                let key_generation = self.committee.get_key_generation(bank);
                 for peer in to.list_ids(&process.keyring) {
                     self.pass_event(
                         peer,
-                        Event::Peer { from: bank, key_generation: 0, message: message.clone() },
+                        Event::Peer { from: bank, key_generation, message: message.clone() },
                     );
                 }
             }
@@ -306,8 +358,12 @@ impl Cluster {
                 let result = job.run(&*process.storage).unwrap();
                 self.pass_event(bank, Event::JobFinished(result));
             }
-            Action::SetAdmission(_) => {}
-            Action::SetCommittee(_) | Action::SetKeyHistory(_) => panic!("no key changes"),
+            Action::SetAdmission(_) | Action::SetCommittee(_) => {}
+            Action::SetKeyHistory(history) => {
+                Home::get_public_change_file(&self.get_home_path(bank))
+                    .store_history(&history)
+                    .unwrap();
+            }
             Action::Stop(reason) => panic!("replica {bank} stopped: {reason}"),
         }
     }

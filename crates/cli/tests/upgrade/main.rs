@@ -1,55 +1,105 @@
-//! Upgrades what four replicas of release 0.1.0 stored before they were killed under load.
+//! Upgrades what the replicas of each earlier release stored before they were killed under load.
 //!
-//! `scripts/check_upgrade.py --sample` wrote `version-1.tar.xz`, which must not change.
-//!
-//! | Bank | Snapshot | Certified | Logged | History |
-//! |---|---|---|---|---|
-//! | 0 | 257 | 261 | 263 | complete |
-//! | 1 and 2 | 257 | 261 | 261 | pruned and archived |
-//! | 3 | none | 6 | 6 | complete |
+//! `scripts/check_upgrade.py --sample` wrote the samples, which must not change. In both, bank 0 has
+//! logged blocks with payments that no other bank has, banks 1 and 2 prune and archive their history,
+//! and bank 3 stopped before the first snapshot. The version 2 sample also has partial batches,
+//! references, a closed day, and a change of replica keys on each side of its snapshot.
 #![allow(clippy::unwrap_used)]
+
+/// Declares a test for each sample and each of the functions.
+macro_rules! test_each_sample {
+    ($($name:ident,)+) => {
+        mod version_1 {
+            $(#[test] fn $name() { super::$name(crate::VERSION_1) })+
+        }
+        mod version_2 {
+            $(#[test] fn $name() { super::$name(crate::VERSION_2) })+
+        }
+    };
+}
 
 mod checks;
 mod cluster;
+mod invented_blocks;
 
 use wulan_ledger::Ledger;
 use wulan_types::*;
 
 use crate::checks::*;
-use crate::cluster::{BANKS, Cluster};
+use crate::cluster::Cluster;
 
-const SNAPSHOT_HEIGHT: Height = 257;
-const CERTIFIED_HEIGHT: Height = 261;
-const LOGGED_HEIGHT: Height = 263;
+#[derive(Clone, Copy)]
+pub struct Sample {
+    version: RulesVersion,
+    banks: &'static [ReplicaId],
+    snapshot_height: Height,
+    certified_height: Height,
+    /// The last block of bank 0.
+    logged_height: Height,
+}
 
-#[test]
-fn stored_history_and_receipts_are_readable_before_the_upgrade() {
-    let cluster = Cluster::extract_sample();
+impl Sample {
+    fn list_banks_except(&self, excluded: ReplicaId) -> Vec<ReplicaId> {
+        self.banks.iter().copied().filter(|&bank| bank != excluded).collect()
+    }
+}
+
+const VERSION_1: Sample = Sample {
+    version: 1,
+    banks: &[0, 1, 2, 3],
+    snapshot_height: 257,
+    certified_height: 261,
+    logged_height: 263,
+};
+const VERSION_2: Sample = Sample {
+    version: 2,
+    banks: &[0, 1, 2, 3, 4, 5],
+    snapshot_height: 330,
+    certified_height: 340,
+    logged_height: 341,
+};
+
+test_each_sample!(
+    stored_history_and_receipts_are_readable_before_the_upgrade,
+    the_old_blocks_yield_the_ledger_of_the_stored_snapshot,
+    a_block_with_a_receipt_is_kept_although_its_other_signer_denies_it,
+    the_upgrade_waits_for_a_member_until_it_is_declared_absent,
+    a_member_that_returns_after_a_new_snapshot_catches_up,
+    different_proposals_converge_in_a_later_round,
+    empty_disk_fetches_the_legacy_state_and_history,
+    the_upgrade_waits_while_more_than_f_logs_are_lost,
+    disk_that_is_lost_after_the_upgrade_rejoins,
+    requests_execute_after_an_upgrade_that_took_an_hour,
+    crashes_during_the_upgrade_change_nothing,
+    a_statement_covers_the_history_on_both_sides_of_the_upgrade,
+);
+
+fn stored_history_and_receipts_are_readable_before_the_upgrade(sample: Sample) {
+    let cluster = Cluster::extract_sample(sample);
     assert_eq!(run_wulan(&cluster, 0, "verify-receipt receipt.json").0, 0);
     let (code, audit) = run_wulan(&cluster, 1, "audit");
-    assert_eq!((code, &audit["block_count"]), (0, &CERTIFIED_HEIGHT.into()), "{audit}");
+    assert_eq!((code, &audit["block_count"]), (0, &sample.certified_height.into()), "{audit}");
     let decisions =
         cluster.read_history(0).into_iter().filter_map(|block| block.header.decision_digest);
-    assert_eq!(audit["version_1_decision_count"], decisions.count());
-    assert!(audit["message"].as_str().unwrap().contains("wulan 0.1.0 replays them"));
+    assert_eq!(audit[format!("version_{}_decision_count", sample.version)], decisions.count());
+    assert!(audit["message"].as_str().unwrap().contains("the release that made them replays them"));
     let (code, explanation) = run_wulan(&cluster, 1, "explain 1");
     assert_eq!((code, &explanation["input"]["epoch"]), (0, &0.into()), "{explanation}");
     assert!(explanation["decision"]["reason"].is_string());
 }
 
-/// The history has every kind of operation.
-#[test]
-fn recorded_results_yield_the_ledger_of_the_stored_snapshot() {
-    let cluster = Cluster::extract_sample();
+/// The history has transfers, reads, rejections, and actions of a bank and of the consortium.
+fn the_old_blocks_yield_the_ledger_of_the_stored_snapshot(sample: Sample) {
+    let cluster = Cluster::extract_sample(sample);
     let (genesis, disk) = (cluster.open_home(0).genesis, cluster.open_disk(0));
     let manifest = disk.get_snapshot().unwrap().manifest;
-    assert_eq!(manifest.height, SNAPSHOT_HEIGHT);
+    assert_eq!(manifest.height, sample.snapshot_height);
     let chunks = (1..manifest.chunk_digests.len() as u32)
-        .map(|index| Chunk::new(disk.get_store().read_chunk(SNAPSHOT_HEIGHT, index).unwrap()));
+        .map(|index| Chunk::new(disk.get_store().read_chunk(manifest.height, index).unwrap()));
     let restored = Ledger::restore(&genesis, chunks).unwrap();
     let mut applied = Ledger::from_genesis(&genesis);
-    for block in &cluster.read_history(0)[..SNAPSHOT_HEIGHT as usize] {
-        applied.apply_version_1_block(block);
+    for block in &cluster.read_history(0)[..manifest.height as usize] {
+        assert!(applied.apply_legacy_block(block));
     }
     let [restored, applied] = [restored, applied].map(|ledger| {
         ledger.create_snapshot().encode_chunks().map(|chunk| chunk.digest).collect::<Vec<_>>()
@@ -57,159 +107,167 @@ fn recorded_results_yield_the_ledger_of_the_stored_snapshot() {
     assert_eq!(applied, restored);
 }
 
-#[test]
-fn blocks_that_only_one_member_logged_are_void_and_their_requests_settle_once() {
-    let mut cluster = Cluster::extract_sample();
-    let (old_history, requests) = (cluster.read_history(0), read_logged_requests(&cluster));
-    cluster.start_replicas(&BANKS);
-    cluster.run_until_ready(&BANKS);
-    // No version 2 snapshot exists yet, so this replays the log across the boundary.
-    cluster.start_replicas(&BANKS);
-    cluster.run_until_ready(&BANKS);
+/// Bank 1 has signed the receipt with bank 0, and then reports a log without the block.
+fn a_block_with_a_receipt_is_kept_although_its_other_signer_denies_it(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
+    let (old_blocks, requests) = (read_logged_blocks(&cluster), read_logged_requests(&cluster));
+    assert_eq!(old_blocks.len() as Height, sample.logged_height);
+    let block = old_blocks[sample.certified_height as usize].clone();
+    let sign_header = |bank| {
+        (bank, cluster.open_home(bank).create_keyring().sign_value(block.header.clone()).signature)
+    };
+    let certificate = BlockCertificate {
+        header: block.header.clone(),
+        signatures: [0, 1].map(sign_header).into(),
+    };
+    let receipt = CertifiedBlock::new(block, certificate).create_receipt(0).unwrap();
+    assert!(receipt.verify_proof(&cluster.committee));
+    cluster.start_all();
+    // No new snapshot exists yet, so this replays the log across the boundary.
+    cluster.start_all();
+    let request = requests.iter().find(|request| request.id == receipt.proof.entry.id).unwrap();
+    let repeat = cluster.submit_requests(2, std::slice::from_ref(request)).remove(0);
+    assert_eq!(
+        (repeat.proof, repeat.certificate.header),
+        (receipt.proof, receipt.certificate.header)
+    );
     check_payments(&mut cluster, 3, &requests);
-    check_history(&mut cluster, &old_history, CERTIFIED_HEIGHT);
+    check_history(&mut cluster, &old_blocks);
 
-    let first_epoch = old_history.last().unwrap().header.epoch + version_1::EPOCH_GAP;
+    let first_epoch = old_blocks.last().unwrap().header.epoch + UPGRADE_EPOCH_GAP;
     let (_, result) = run_wulan(&cluster, 0, &format!("explain {first_epoch}"));
     assert!(result["error"].as_str().unwrap().contains("first after the upgrade"), "{result}");
     let (_, result) = run_wulan(&cluster, 0, &format!("explain {}", first_epoch + 1));
-    assert_eq!(result["decision"]["configuration"]["version_1_tip"]["position"], CERTIFIED_HEIGHT);
+    assert_eq!(result["decision"]["configuration"]["legacy_tip"]["position"], sample.logged_height);
     assert!(result["decision"]["reason"].is_string());
+    let (_, audit) = run_wulan(&cluster, 0, "audit");
+    assert!(audit["decision_count"] != 0 && audit["unreplayed_decision_count"] == 0, "{audit}");
+    let manifest = std::fs::read(cluster.open_home(0).data_directory.join("manifest")).unwrap();
+    assert_eq!(manifest[8..12], wulan_storage::FORMAT_VERSION.to_le_bytes());
 }
 
-#[test]
-fn member_that_returns_with_a_longer_log_follows_the_others() {
-    let mut cluster = Cluster::extract_sample();
+/// Bank 0 could be the only correct signer of a receipt, for all that the others know.
+fn the_upgrade_waits_for_a_member_until_it_is_declared_absent(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
     let (old_history, requests) = (cluster.read_history(0), read_logged_requests(&cluster));
-    cluster.start_replicas(&[1, 2, 3]);
-    cluster.run_until_ready(&[1, 2, 3]);
+    let others = sample.list_banks_except(0);
+    cluster.start_replicas(&others);
+    cluster.assert_stalled(&others, "set upgrade_absent_members = [0]");
+    cluster.absent_members = vec![0];
+    cluster.start_replicas(&others);
+    cluster.run_until_ready(&others);
     check_payments(&mut cluster, 1, &requests);
+    // Its last blocks are void.
+    cluster.absent_members.clear();
     cluster.start_replicas(&[0]);
-    check_history(&mut cluster, &old_history, CERTIFIED_HEIGHT);
+    check_history(&mut cluster, &old_history);
 }
 
-/// Bank 3 may have signed blocks 262 and 263 with bank 0, for all that the others know.
-#[test]
-fn blocks_that_an_absent_member_may_have_signed_are_kept() {
-    let mut cluster = Cluster::extract_sample();
-    let (old_history, requests) = (cluster.read_history(0), read_logged_requests(&cluster));
-    cluster.start_replicas(&[0, 1, 2]);
-    let deadline = cluster.get_unix_time() + 10 * SECOND;
-    cluster.run_until(|cluster| cluster.get_unix_time() >= deadline);
-    for bank in [0, 1, 2] {
-        let progress = cluster.get_status(bank).unwrap().upgrade_progress.unwrap();
-        assert!(progress.contains("set upgrade_absent_members = [3]"), "{progress}");
-    }
+fn a_member_that_returns_after_a_new_snapshot_catches_up(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
+    let (old_blocks, requests) = (read_logged_blocks(&cluster), read_logged_requests(&cluster));
     cluster.absent_members = vec![3];
-    cluster.start_replicas(&[0, 1, 2]);
-    cluster.run_until_ready(&[0, 1, 2]);
+    cluster.start_replicas(&sample.list_banks_except(3));
+    cluster.run_until_ready(&sample.list_banks_except(3));
     check_payments(&mut cluster, 2, &requests);
-    cluster.run_until(|cluster| cluster.get_status(0).unwrap().snapshot_height > LOGGED_HEIGHT);
+    cluster
+        .run_until(|cluster| cluster.get_status(0).unwrap().snapshot_height > sample.logged_height);
     cluster.absent_members.clear();
     cluster.start_replicas(&[3]);
-    check_history(&mut cluster, &old_history, LOGGED_HEIGHT);
+    check_history(&mut cluster, &old_blocks);
 }
 
-#[test]
-fn different_settings_stall_the_upgrade_until_they_are_corrected() {
-    let mut cluster = Cluster::extract_sample();
-    let old_history = cluster.read_history(0);
-    cluster.start_replicas(&[2, 3]);
-    cluster.absent_members = vec![3];
-    cluster.start_replicas(&[0, 1]);
-    let deadline = cluster.get_unix_time() + 10 * SECOND;
-    cluster.run_until(|cluster| cluster.get_unix_time() >= deadline);
-    for bank in BANKS {
-        let progress = cluster.get_status(bank).unwrap().upgrade_progress.unwrap();
-        assert!(progress.contains("{0: 263, 1: 263, 2: 261, 3: 261}"), "{progress}");
-    }
-    cluster.absent_members.clear();
+/// Bank 1 ignores the log of bank 0, so its first vote is for an earlier block.
+fn different_proposals_converge_in_a_later_round(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
+    let old_blocks = read_logged_blocks(&cluster);
+    cluster.start_replicas(&sample.list_banks_except(1));
+    cluster.absent_members = vec![0];
     cluster.start_replicas(&[1]);
-    check_history(&mut cluster, &old_history, CERTIFIED_HEIGHT);
+    cluster.run_until(|cluster| cluster.get_status(1).unwrap().upgrade_progress.is_none());
+    cluster.stop_replicas();
+    let votes = cluster.read_records(1).into_iter().filter_map(|record| match record {
+        Record::Upgrade(UpgradeStep::Vote { .. }, tip) => Some(tip.position),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(votes), [sample.certified_height, sample.logged_height]);
+    cluster.absent_members.clear();
+    cluster.start_all();
+    check_history(&mut cluster, &old_blocks);
 }
 
-#[test]
-fn empty_disk_fetches_the_version_1_state_and_history() {
-    let mut cluster = Cluster::extract_sample();
-    let (old_history, requests) = (cluster.read_history(0), read_logged_requests(&cluster));
+fn empty_disk_fetches_the_legacy_state_and_history(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
+    let (old_blocks, requests) = (read_logged_blocks(&cluster), read_logged_requests(&cluster));
     cluster.wipe_disk(3);
-    cluster.absent_members = vec![3];
-    cluster.start_replicas(&BANKS);
-    cluster.run_until_ready(&BANKS);
+    cluster.start_all();
     check_payments(&mut cluster, 3, &requests);
-    check_history(&mut cluster, &old_history, LOGGED_HEIGHT);
+    check_history(&mut cluster, &old_blocks);
 }
 
-#[test]
-fn disk_that_is_lost_after_the_upgrade_rejoins() {
-    let mut cluster = Cluster::extract_sample();
-    let old_history = cluster.read_history(0);
-    cluster.start_replicas(&BANKS);
-    cluster.run_until_ready(&BANKS);
+fn the_upgrade_waits_while_more_than_f_logs_are_lost(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
+    [0, 1].into_iter().for_each(|bank| cluster.wipe_disk(bank));
+    cluster.start_replicas(sample.banks);
+    cluster.assert_stalled(sample.banks, "members [0, 1] have no intact log");
+}
+
+fn disk_that_is_lost_after_the_upgrade_rejoins(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
+    let old_blocks = read_logged_blocks(&cluster);
+    cluster.start_all();
     let get_lane_incarnation = |cluster: &Cluster| {
         get_incarnation(cluster.get_status(0).unwrap().members[3].lane_position)
     };
     let incarnation = get_lane_incarnation(&cluster);
     cluster.wipe_disk(3);
     cluster.start_replicas(&[3]);
-    cluster.run_until_ready(&BANKS);
+    cluster.run_until_ready(sample.banks);
     assert_eq!(get_lane_incarnation(&cluster), incarnation + 1);
-    check_history(&mut cluster, &old_history, CERTIFIED_HEIGHT);
+    check_history(&mut cluster, &old_blocks);
 }
 
-#[test]
-fn requests_execute_after_an_upgrade_that_took_an_hour() {
-    let mut cluster = Cluster::extract_sample();
+fn requests_execute_after_an_upgrade_that_took_an_hour(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
     cluster.clock_offset_us += 3_600 * SECOND;
-    cluster.start_replicas(&BANKS);
-    cluster.run_until_ready(&BANKS);
+    cluster.start_all();
     let read = [vec![1], encode_account(OPENED_ACCOUNT)].concat();
     assert_eq!(execute_operations(&mut cluster, 0, &[read]), [Outcome::Balance(OPENED_BALANCE)]);
 }
 
-#[test]
-#[should_panic(expected = "upgrade_absent_members is {4}, expected at most 1 indexes below 4")]
-fn unknown_absent_member_stops_the_replica() {
-    let mut cluster = Cluster::extract_sample();
-    cluster.absent_members = vec![4];
-    cluster.start_replicas(&BANKS);
-    cluster.run_until_ready(&BANKS);
-}
-
 /// The first crash comes before any record is appended, and each later one a record later.
-#[test]
-fn crashes_during_the_upgrade_change_nothing() {
-    let mut cluster = Cluster::extract_sample();
-    let (old_history, requests) = (cluster.read_history(0), read_logged_requests(&cluster));
-    cluster.absent_members = vec![3];
-    for record_limit in 0..8 {
+fn crashes_during_the_upgrade_change_nothing(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
+    let (old_blocks, requests) = (read_logged_blocks(&cluster), read_logged_requests(&cluster));
+    for record_limit in 0..24 {
         cluster.record_limit = record_limit;
-        cluster.start_replicas(&BANKS);
-        cluster.run_until(|cluster| BANKS.iter().any(|&bank| cluster.get_status(bank).is_none()));
+        cluster.start_replicas(sample.banks);
+        cluster.run_until(|cluster| {
+            sample.banks.iter().any(|&bank| cluster.get_status(bank).is_none())
+        });
     }
     cluster.record_limit = u64::MAX;
-    cluster.start_replicas(&BANKS);
-    cluster.run_until_ready(&BANKS);
+    cluster.start_all();
     check_payments(&mut cluster, 1, &requests);
-    check_history(&mut cluster, &old_history, LOGGED_HEIGHT);
+    check_history(&mut cluster, &old_blocks);
 }
 
-/// Bank 1 reads its archive and starts from a version 1 snapshot. Bank 3 has fetched the blocks.
-#[test]
-fn a_statement_covers_the_history_on_both_sides_of_the_upgrade() {
-    let mut cluster = Cluster::extract_sample();
+/// Bank 1 reads its archive and starts from a legacy snapshot. Bank 3 has fetched the blocks.
+fn a_statement_covers_the_history_on_both_sides_of_the_upgrade(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
     let requests = read_logged_requests(&cluster);
-    cluster.start_replicas(&BANKS);
-    cluster.run_until_ready(&BANKS);
+    cluster.start_all();
     check_payments(&mut cluster, 0, &requests);
-    cluster.run_until(|cluster| cluster.holds_history_up_to(3, CERTIFIED_HEIGHT));
+    cluster.run_until(|cluster| cluster.holds_history_up_to(3, sample.certified_height));
     let until = cluster.get_unix_time();
     let before = jiff::Timestamp::from_microsecond(until as i64).unwrap();
     for (scope, name) in [(PageScope::Account(OPENED_ACCOUNT), "0-100"), (PageScope::Bank(0), "0")]
     {
         let summaries =
             [1, 3].map(|bank| cluster.read_summary(bank, scope, Period::Time { from: 0, until }));
-        assert!(summaries[0].closing_height > CERTIFIED_HEIGHT && summaries[0].row_count >= 3);
+        assert!(
+            summaries[0].closing_height > sample.certified_height && summaries[0].row_count >= 3
+        );
         assert_eq!(summaries[0], summaries[1]);
         cluster.stop_replicas();
         let rebuild =
@@ -221,7 +279,49 @@ fn a_statement_covers_the_history_on_both_sides_of_the_upgrade() {
             "{}",
             rebuilt["error"]
         );
-        cluster.start_replicas(&BANKS);
-        cluster.run_until_ready(&BANKS);
+        cluster.start_all();
+    }
+}
+
+#[test]
+#[should_panic(expected = "upgrade_absent_members is {4}, expected at most 1 indexes below 4")]
+fn unknown_absent_member_stops_the_replica() {
+    let mut cluster = Cluster::extract_sample(VERSION_1);
+    cluster.absent_members = vec![4];
+    cluster.start_all();
+}
+
+#[test]
+fn the_version_2_sample_has_compact_batches_key_changes_and_leaderless_blocks() {
+    let cluster = Cluster::extract_sample(VERSION_2);
+    let mut records = VERSION_2.banks.iter().flat_map(|&bank| cluster.read_records(bank));
+    assert!(records.any(|record| matches!(record, Record::Batch(batch) if !batch.is_full())));
+    let history = cluster.read_history(0);
+    let changes = history.iter().filter(|block| block.decision.get_key_change().is_some());
+    assert!(changes.map(|block| block.header.height > VERSION_2.snapshot_height).eq([false, true]));
+    assert!(history.iter().any(|block| {
+        (block.header.protocol, block.get_ordering_protocol())
+            == (ProtocolKind::Zyzzyva, ProtocolKind::Leaderless)
+    }));
+}
+
+/// One reference is in the snapshot, and one in the block that only bank 0 has logged.
+#[test]
+fn references_of_version_2_stay_taken() {
+    let mut cluster = Cluster::extract_sample(VERSION_2);
+    let (from, to, amount) = RENT_TRANSFER;
+    let rent = Operation::create_transfer(from, to, amount, "rent".parse().ok(), b"rent");
+    let last = read_logged_blocks(&cluster).last().unwrap().entries[0].operation.clone();
+    cluster.start_all();
+    let (signer, time) = (read_terminal_key(&cluster), cluster.get_unix_time());
+    let requests = [(0, rent, "rent"), (1, last, "")].map(|(index, operation, remittance)| {
+        let cluster_id = &cluster.committee.cluster_id;
+        Request::sign(&*signer, cluster_id, time + index, operation, remittance.as_bytes()).unwrap()
+    });
+    for receipt in cluster.submit_requests(3, &requests) {
+        assert!(
+            matches!(receipt.proof.entry.outcome, Outcome::AlreadySettled { .. }),
+            "{receipt:?}"
+        );
     }
 }

@@ -112,7 +112,7 @@ impl ChainChecker {
         let decided_protocol = self.decisions.get(&header.epoch).map(|decision| decision.0);
         let first_protocol = self.witness.epochs.get(&header.epoch).map(|epoch| epoch.protocol);
         if let Some(expected) = decided_protocol.or(first_protocol)
-            && expected.get_header_protocol() != header.protocol
+            && expected != header.protocol
         {
             let problem = format!("has protocol {}, expected {expected}", header.protocol);
             self.add_violation(ViolationKind::WrongProtocol, header.height, &problem);

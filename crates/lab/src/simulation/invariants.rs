@@ -175,10 +175,7 @@ impl Invariants {
             return Err(format!("executed a block of the undecided epoch {}", header.epoch));
         };
         let EpochConfiguration { protocol, block_count, overlap, .. } = *configuration;
-        require!(
-            header.protocol == protocol.get_header_protocol(),
-            "executed {header:?}, expected protocol {protocol}"
-        );
+        require!(header.protocol == protocol, "executed {header:?}, expected protocol {protocol}");
         let mut must_end = self.decision_slot.is_some() && block.cut.closes_epoch;
         if let Some(record) = block.decision.get_record() {
             let earlier = self.decision_slot.replace(header.slot);

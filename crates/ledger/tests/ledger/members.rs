@@ -66,18 +66,8 @@ fn terminal_without_a_recorded_enrolment_time_counts_as_enrolled_after_any_time(
         let mut fixture = Fixture::new();
         let terminal = fixture.get_key(("terminal", VICTIM, 10));
         let operation = Operation::Bank(BankAction::EnrolTerminal { terminal }.into());
-        let request = fixture.sign_request(("admin", VICTIM, 0), START_TIME, operation);
-        let entries = vec![Entry::new(&request, Applied)];
-        let header = BlockHeader { ledger_time: START_TIME, ..testing::create_header(1, &entries) };
-        fixture.ledger.apply_version_1_block(&Block {
-            header,
-            entries,
-            cut: Default::default(),
-            batches: Vec::new(),
-            net_positions: Vec::new(),
-            decision: Default::default(),
-        });
-        fixture.height = 1;
+        fixture.ledger.set_rules_version(1);
+        assert_eq!(fixture.run_operation(("admin", VICTIM, 0), operation), Applied);
         fixture.ledger.set_rules_version(rules_version);
 
         let mut replacement = fixture.cluster.create_key_replacement(VICTIM, 1);

@@ -520,7 +520,7 @@ fn convert_to_progress(executed: &[Tip]) -> Vec<LaneProgress> {
 pub fn create_configuration(replica_count: usize) -> EpochConfiguration {
     EpochConfiguration {
         rules_version: wulan_types::BASE_RULES_VERSION,
-        version_1_tip: None,
+        legacy_tip: None,
         epoch: 0,
         protocol: ProtocolKind::Pbft,
         leader_order: (0..replica_count as ReplicaId).collect(),

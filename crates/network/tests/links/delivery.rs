@@ -161,7 +161,7 @@ fn small_socket_buffers_are_reported_and_lose_no_message() {
 
 #[test]
 fn the_released_transport_names_are_accepted() {
-    for (name, expected) in [("udp", Transport::Udp), ("mixed", Transport::QuicAndTcp)] {
+    for (name, expected) in [("udp", Transport::Udp), ("quic_and_tcp", Transport::QuicAndTcp)] {
         let options: NetworkOptions = toml::from_str(&format!("transport = '{name}'")).unwrap();
         assert_eq!(options.transport, expected);
     }

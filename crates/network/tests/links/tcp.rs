@@ -1,4 +1,4 @@
-//! The `tcp` and `mixed` transports keep the promises of the default one.
+//! The `tcp` and `quic_and_tcp` transports keep the promises of the default one.
 
 use wulan_network::{NetworkOptions, Transport};
 

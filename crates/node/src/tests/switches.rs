@@ -16,7 +16,7 @@ fn record_epoch(log: &mut SwitchLog, epoch: Epoch, [protocol, next]: [ProtocolKi
     };
     let mut block: Block =
         borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
-    (block.header.epoch, block.header.protocol) = (epoch, protocol.get_header_protocol());
+    (block.header.epoch, block.header.protocol) = (epoch, protocol);
     log.record_gap(&block.header);
     log.record_decision(
         &block,

@@ -166,6 +166,13 @@ impl Custody {
         self.absent_heights.insert(heights);
     }
 
+    /// Follows the upgrade, which has reset every ack in `state`. The own one had `acked_height`, so
+    /// the replica acknowledges those blocks again without reading them.
+    pub fn resume_after_upgrade(&mut self, state: &CustodyState, acked_height: Height) {
+        self.unchecked_heights.iter_mut().for_each(|(_, height)| *height = 0);
+        self.add_filled_heights(state, acked_height + 1..=Height::MAX);
+    }
+
     /// Queues blocks that have been stored without being executed.
     pub fn add_filled_heights(&mut self, state: &CustodyState, heights: RangeInclusive<Height>) {
         self.absent_heights.remove(heights.clone());

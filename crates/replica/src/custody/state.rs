@@ -101,6 +101,14 @@ impl CustodyState {
         Self { holders: vec![Holder::default(); replica_count], ..Self::default() }
     }
 
+    /// Creates a state without acks, given the first and the last block with a partial batch, or zeros.
+    pub fn create_unacknowledged(
+        replica_count: usize,
+        [first_height, last_height]: [Height; 2],
+    ) -> Self {
+        Self { first_height, last_height, ..Self::new(replica_count) }
+    }
+
     /// Returns the heights that span all partially replicated batches.
     pub fn get_partial_heights(&self) -> Option<RangeInclusive<Height>> {
         (self.last_height > 0).then_some(self.first_height..=self.last_height)

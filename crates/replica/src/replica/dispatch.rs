@@ -165,8 +165,8 @@ impl Replica {
                     batch: self.mempool.get_latest_header(from),
                     vote: self.epochs.get_latest_vote(from),
                     key_change_count: context.key_history.get_change_count(),
-                    has_version_1_history: self.upgrade.is_some()
-                        || self.executor.state.configuration.version_1_tip.is_some(),
+                    has_legacy_history: self.upgrade.is_some()
+                        || self.executor.state.configuration.legacy_tip.is_some(),
                 };
                 context.send_to_peer(from, PeerMessage::HandshakeAnswer(Box::new(answer)));
             }
@@ -177,8 +177,8 @@ impl Replica {
                 let state = &self.executor.state;
                 if self.membership.handle_answer(context, &self.epochs, state, from, &answer) {
                     let weak_quorum = context.get_committee().get_weak_quorum();
-                    if self.membership.version_1_answer_count >= weak_quorum {
-                        self.begin_upgrade();
+                    if self.membership.legacy_answer_count >= weak_quorum {
+                        self.begin_upgrade(true);
                     }
                     self.resume_after_start();
                 }
@@ -194,7 +194,7 @@ impl Replica {
             PeerMessage::KeyChanges(changes) => self.handle_key_changes(from, &changes),
             // Nothing may reach the disk before the handshake has judged it.
             _ if self.membership.is_starting() => {}
-            PeerMessage::Upgrade(status) => self.handle_upgrade_status(from, &status),
+            PeerMessage::Upgrade(message) => self.handle_upgrade_message(author, message),
             PeerMessage::HeaderSignature(signature) => match &mut self.upgrade {
                 Some(upgrade) => upgrade.add_signature(from, signature),
                 None => self.certifier.add_signature(from, signature),

@@ -72,7 +72,7 @@ pub struct Replica {
     history_fill: HistoryFill,
     custody: Custody,
     transfer_server: TransferServer,
-    /// Present while the state is of rules version 1.
+    /// Present while the state is of a legacy rules version.
     upgrade: Option<Upgrade>,
     advertisement_limit: IntervalLimit,
     /// Own batches that are not certified yet.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Block, Micros, Record, SnapshotCertificate, Store};
+use wulan_types::{Batch, Block, Micros, Record, SnapshotCertificate, Store};
 
 use crate::executor::Executor;
 use crate::snapshot_chunks::{LoadError, load_snapshot};
@@ -13,6 +13,8 @@ pub struct Recovery {
     replica: Replica,
     /// Whether the snapshot is unreadable, or a logged block cannot be executed again.
     is_damaged: bool,
+    /// The batches before block 1, which may turn out to be a legacy block.
+    first_batches: Vec<Arc<Batch>>,
 }
 
 impl Recovery {
@@ -39,11 +41,11 @@ impl Recovery {
         let mut replica = Replica::new(setup, executor);
         if let Some(LoadError::Unsupported(version)) = error {
             replica.context.require_rules_version(version);
-        } else if replica.executor.state.is_version_1() {
-            replica.resume_upgrade(snapshot.as_ref().map(|own| own.block.clone()));
+        } else if replica.executor.state.is_legacy() {
+            replica.resume_upgrade(snapshot.as_ref().map(|own| own.block.header.clone()));
         }
         replica.snapshots.committed = snapshot.filter(|_| !is_damaged).map(Arc::new);
-        Self { replica, is_damaged }
+        Self { replica, is_damaged, first_batches: Vec::new() }
     }
 
     /// Applies the next record of the log. Records that the state already covers are ignored.
@@ -53,31 +55,43 @@ impl Recovery {
     /// If execution yields another header than the log holds, which means that it is not deterministic.
     pub fn replay_record(&mut self, record: Record) {
         let replica = &mut self.replica;
+        if matches!(&record, Record::Block(block) if block.decision.is_legacy())
+            || matches!(record, Record::Upgrade(..))
+        {
+            replica.begin_upgrade(false);
+        }
+        if let Some(upgrade) = &mut replica.upgrade {
+            self.first_batches.drain(..).for_each(|batch| upgrade.restore_batch(batch));
+        }
         match record {
+            // After a gap, the batches of all later blocks would pile up in memory.
+            Record::Batch(_) if self.is_damaged => {}
+            Record::Batch(batch) if let Some(upgrade) = &mut replica.upgrade => {
+                upgrade.restore_batch(batch)
+            }
             Record::Batch(batch) => {
-                let member = replica.executor.state.members.get(usize::from(batch.id.lane));
-                // After a gap, the batches of all later blocks would pile up in memory.
-                if !self.is_damaged
-                    && replica.upgrade.is_none()
-                    && member.is_some_and(|member| batch.id.position > member.executed.position)
-                {
+                let state = &replica.executor.state;
+                self.first_batches.extend((state.height == 0).then(|| batch.clone()));
+                let member = state.members.get(usize::from(batch.id.lane));
+                if member.is_some_and(|member| batch.id.position > member.executed.position) {
                     replica.mempool.restore_batch(batch);
                 }
             }
             Record::Block(block)
                 if block.header.height > replica.executor.state.height && !self.is_damaged =>
             {
-                self.is_damaged = if block.decision.is_version_1() {
-                    !replica.restore_version_1_block(block)
+                self.is_damaged = if block.decision.is_legacy() {
+                    !replica.restore_legacy_block(block)
                 } else {
                     self.replay_block(&block).is_none()
                 };
             }
             Record::Block(_) => {}
             Record::Certificate(certificate) if replica.upgrade.is_some() => {
-                replica.apply_version_1_block(certificate)
+                replica.apply_legacy_block(&certificate)
             }
-            Record::Version1Tip(boundary) => replica.restore_boundary(boundary),
+            Record::Version1Tip(tip) => replica.restore_version_1_tip(tip),
+            Record::Upgrade(step, tip) => replica.restore_upgrade_step(step, tip),
             Record::Certificate(certificate) => {
                 replica.certifier.add_certificate(&mut replica.context, certificate);
                 replica.certify_blocks(true);

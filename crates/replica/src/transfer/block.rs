@@ -98,12 +98,16 @@ pub(crate) fn store_blocks(
     Ok(result)
 }
 
-/// Rebuilds a block's entries from its batches and its metadata's results, and verifies them.
 pub(crate) fn rebuild_block(
     downloaded: DownloadedBlock,
 ) -> Option<(Block, BlockCertificate, Vec<Arc<Batch>>)> {
     let batches: Vec<_> = downloaded.list_batches().cloned().collect();
-    let metadata = downloaded.metadata;
+    let certificate = downloaded.metadata.certificate.clone();
+    Some((rebuild_entries(downloaded.metadata, &batches)?, certificate, batches))
+}
+
+/// Rebuilds a block's entries from its batches and its metadata's results, and verifies them.
+pub(crate) fn rebuild_entries(metadata: BlockMetadata, batches: &[Arc<Batch>]) -> Option<Block> {
     let results = metadata.results?;
     // The entries are a subsequence of the requests.
     let mut requests = batches.iter().flat_map(|batch| &batch.requests);
@@ -112,12 +116,12 @@ pub(crate) fn rebuild_block(
         Some(Entry::new(request, outcome))
     });
     let block = Block {
-        header: metadata.certificate.header.clone(),
+        header: metadata.certificate.header,
         cut: metadata.cut,
         batches: metadata.batches,
         entries: entries.collect(),
         net_positions: metadata.net_positions,
         decision: results.decision,
     };
-    block.verify_contents().then_some((block, metadata.certificate, batches))
+    block.verify_contents().then_some(block)
 }

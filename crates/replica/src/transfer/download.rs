@@ -47,7 +47,7 @@ enum Tag {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Execution,
-    /// Blocks of rules version 1, which are applied by their recorded results.
+    /// Legacy blocks, which the current rules cannot derive from their cuts.
     Upgrade,
     /// Blocks below the executed state. The highest comes first, with its results, in the background.
     History,

@@ -20,7 +20,7 @@ const SKIPPED_REQUEST_BYTES: usize = 8;
 /// A piece costs at least this fraction of its chunk, all of which is read to verify the checksum.
 const CHUNK_READ_DIVISOR: usize = 4;
 
-pub(super) fn create_metadata(
+pub(crate) fn create_metadata(
     block: &Block,
     certificate: BlockCertificate,
     with_results: bool,

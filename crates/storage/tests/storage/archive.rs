@@ -90,6 +90,14 @@ fn a_damaged_block_stops_pruning_across_restarts_until_it_is_repaired() {
 fn heights_that_an_outage_skipped_are_reported_and_fetched_into_the_archive() {
     let (directory, archive, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(200));
     let config = create_archiving_config(archive.path());
+    // The archiver's thread logs only to the global subscriber, which no other test sets.
+    let log_file = tempfile::NamedTempFile::new().unwrap();
+    tracing_subscriber::fmt().with_ansi(false).with_writer(log_file.reopen().unwrap()).init();
+    let is_logged = |text: &str| {
+        let log = fs::read_to_string(&log_file).unwrap();
+        log.lines()
+            .any(|line| line.contains(text) && line.contains(archive.path().to_str().unwrap()))
+    };
     let mut harness = Harness::open(directory.path(), &config);
     append_with_snapshots(&mut harness, &chain, 1..=100);
     harness.commit_snapshot(600);
@@ -108,12 +116,14 @@ fn heights_that_an_outage_skipped_are_reported_and_fetched_into_the_archive() {
     let harness = Harness::open(directory.path(), &config);
     wait_until(|| harness.store.find_missing_heights(Height::MAX) == Some(101..=600));
     assert_eq!(harness.store.find_missing_heights(300), Some(101..=300));
+    wait_until(|| is_logged("first_gap=101..=600 block_count=500"));
     for height in (101..=600).rev() {
         assert!(harness.store.read_block(height + 1).is_some(), "the child of block {height}");
         harness.fill_blocks(&chain, height..=height);
     }
     assert_eq!(harness.store.find_missing_heights(Height::MAX), None);
     wait_until(|| get_health(&harness).unarchived_height_count == 0);
+    wait_until(|| is_logged("the archive is complete again"));
     assert_eq!(read_heights(directory.path(), Some(archive.path())), Vec::from_iter(1..=1100));
     // Peers fill their own gaps with these reads.
     harness.assert_stored(&chain, 1..=1100);

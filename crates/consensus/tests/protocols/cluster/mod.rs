@@ -94,7 +94,7 @@ pub struct Cluster {
 pub fn create_configuration(protocol: ProtocolKind, replica_count: usize) -> EpochConfiguration {
     EpochConfiguration {
         rules_version: wulan_types::BASE_RULES_VERSION,
-        version_1_tip: None,
+        legacy_tip: None,
         epoch: 3,
         protocol,
         leader_order: (0..replica_count as ReplicaId).collect(),

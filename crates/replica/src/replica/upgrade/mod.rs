@@ -1,95 +1,165 @@
-//! The step from rules version 1 to version 2, which `docs/upgrades.md` describes.
+//! The step from the legacy rules versions 1 and 2, which `docs/upgrades.md` describes.
 //!
-//! While its state is of version 1, a replica orders nothing and serves no terminal. It agrees with
-//! its peers on the last version 1 block, certifies or fetches the blocks up to it, and applies
-//! their recorded results. The logged blocks above it, and all votes and pending batches, are void.
+//! While its state is of a legacy version, a replica orders nothing and serves no terminal. It agrees
+//! with its peers on the boundary, certifies or fetches the blocks up to it, and executes their
+//! entries. All old votes and pending batches are void.
 
 mod agreement;
-mod boundary;
 mod state;
+mod tail;
+mod validation;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_types::{
-    Block, BlockCertificate, BlockDecision, BlockHeader, Height, IntervalLimit, MILLISECOND,
-    Micros, Recipients, Record, ReplicaId, SECOND, Tip,
+    Author, Batch, Block, BlockCertificate, BlockHeader, CertifiedChange, IntervalLimit,
+    MILLISECOND, Micros, Recipients, Record, ReplicaId, SECOND, Tip, UPGRADE_EPOCH_GAP,
+    UpgradeStep,
 };
 
-use crate::certifier::{Certifier, SignatureCollector};
+use self::agreement::{Agreement, Obstacle, Step};
+use self::tail::{Tail, append_block, compute_tip, mark_as_legacy};
+use self::validation::validate_chain;
+use crate::certifier::Certifier;
 use crate::chain::ChainState;
 use crate::context::Context;
+use crate::executor::Executor;
 use crate::health::HealthMonitor;
+use crate::job::Task;
 use crate::replica::pipeline::{BLOCKS_PER_POLL, MAX_UNSYNCED_RECORDS};
 use crate::transfer::{Downloader, Purpose, rebuild_block};
-use crate::{HeightSignature, PeerMessage, Replica, UpgradeStatus, Version1Log};
-use agreement::{Agreement, compute_tip};
+use crate::{HeightSignature, PeerMessage, Replica, UpgradeMessage, UpgradeStatus};
 
-const STATUS_INTERVAL: Micros = 200 * MILLISECOND;
+const STATUS_INTERVAL: Micros = 100 * MILLISECOND;
+/// An invalid block is checked again, because the own clock may have been behind.
+const VALIDATION_INTERVAL: Micros = SECOND;
 const WARNING_INTERVAL: Micros = 5 * SECOND;
-/// Version 1 paused its execution at this many uncertified blocks. A restart could add as many.
-const MAX_UNCERTIFIED_COUNT: usize = 512;
 
+#[derive(Default)]
 pub(crate) struct Upgrade {
-    /// The certificate of the latest applied block.
-    certificate: Option<BlockCertificate>,
-    /// The logged blocks above it.
-    uncertified_blocks: BTreeMap<Height, (Arc<Block>, SignatureCollector)>,
+    /// The header of the latest applied block.
+    header: Option<BlockHeader>,
+    tail: Tail,
+    /// Whether the disk held no legacy state at the start.
+    was_disk_empty: bool,
+    /// Whether the replay has passed the records of the earlier release.
+    has_logged_step: bool,
     agreement: Agreement,
-    /// The accepted boundary, and the record count at which it is durable.
-    boundary: Option<(Tip, u64)>,
+    boundary: Option<Tip>,
+    /// The record count at which the own vote and `boundary` are durable.
+    record_count: u64,
+    obstacle: Option<Obstacle>,
     status_limit: IntervalLimit,
+    validation_limit: IntervalLimit,
     warning_limit: IntervalLimit,
 }
 
 impl Upgrade {
-    /// `certificate` belongs to the block that the ledger has reached.
-    pub fn new(certificate: Option<BlockCertificate>) -> Self {
-        Self {
-            certificate,
-            uncertified_blocks: BTreeMap::new(),
-            agreement: Agreement::default(),
-            boundary: None,
-            status_limit: IntervalLimit::default(),
-            warning_limit: IntervalLimit::default(),
-        }
-    }
-
-    fn get_height(&self) -> Height {
-        self.certificate.as_ref().map_or(0, |certificate| certificate.header.height)
-    }
-
     /// Tells the operator what the upgrade waits for.
-    pub fn describe_progress(&self, context: &Context) -> String {
-        match self.boundary {
-            Some((boundary, _)) => format!(
-                "fetching the version 1 blocks from height {} to {}",
-                self.get_height() + 1,
-                boundary.position
-            ),
-            None => (self.agreement)
-                .describe_obstacle(context.get_committee(), &context.config.upgrade_absent_members),
+    pub fn describe_progress(&self) -> String {
+        let round = self.agreement.get_next_round();
+        match (self.boundary, &self.obstacle) {
+            (Some(boundary), _) => {
+                format!("fetching the blocks up to height {}", boundary.position)
+            }
+            (None, Some(obstacle)) if round <= 1 => obstacle.to_string(),
+            (None, Some(obstacle)) => format!("in round {round}, {obstacle}"),
+            (None, None) if round == 0 => "waiting for a quorum of members to start".into(),
+            (None, None) => format!("voting on the last block, in round {round}"),
         }
     }
 
-    /// `is_log_intact` is false if the log may lack blocks that this replica has signed.
-    fn create_status(&self, context: &Context, is_log_intact: bool) -> UpgradeStatus {
-        let headers = self.uncertified_blocks.values().map(|(block, _)| block.header.clone());
-        let uncertified = headers.collect();
-        if let Some((boundary, _)) = self.boundary {
-            return UpgradeStatus::Accepted { boundary, uncertified };
+    pub fn add_signature(&mut self, signer: ReplicaId, signature: HeightSignature) {
+        self.tail.add_signature(signer, signature);
+    }
+
+    pub fn restore_batch(&mut self, batch: Arc<Batch>) {
+        self.tail.add_batch(batch);
+    }
+
+    fn apply_step(&mut self, step: UpgradeStep, tip: Tip) {
+        self.has_logged_step = true;
+        match step {
+            UpgradeStep::Copy => {}
+            UpgradeStep::Vote { round } => self.agreement.set_vote(round, tip),
+            UpgradeStep::Accept => self.boundary = Some(tip),
         }
-        let is_empty = self.certificate.is_none() && self.uncertified_blocks.is_empty();
-        let log = Version1Log { certificate: self.certificate.clone(), uncertified };
+    }
+
+    /// Votes or accepts if a round is complete.
+    fn advance_agreement(
+        &mut self,
+        context: &mut Context,
+        executor: &mut Executor,
+    ) -> Result<(), Obstacle> {
+        let (member_count, base) = (context.get_committee().get_size(), executor.state.get_tip());
         let absent_members = &context.config.upgrade_absent_members;
-        UpgradeStatus::Proposing {
-            log: (is_log_intact && !is_empty).then(|| Box::new(log)),
-            proposal: self.agreement.compute_proposal(context.get_committee(), absent_members),
+        let vote = UpgradeStep::Vote { round: self.agreement.get_next_round() };
+        let (step, tip) =
+            match self.agreement.select_step(&context.generations, member_count, absent_members)? {
+                Step::Accept(boundary) => {
+                    tracing::info!(height = boundary.position, "agreed on the last legacy block");
+                    (UpgradeStep::Accept, boundary)
+                }
+                Step::Vote(tip) => (vote, tip),
+                Step::Propose(log_ends) => {
+                    let proposal = self.compute_proposal(context, executor, &log_ends)?;
+                    self.tail.append_chain(context, base, proposal);
+                    (vote, proposal)
+                }
+            };
+        self.record_count = context.append_record(Record::Upgrade(step, tip));
+        self.apply_step(step, tip);
+        Ok(())
+    }
+
+    /// Returns the highest of `log_ends` and the applied block, if it is valid and extends the others.
+    fn compute_proposal(
+        &mut self,
+        context: &mut Context,
+        executor: &mut Executor,
+        log_ends: &BTreeMap<ReplicaId, Tip>,
+    ) -> Result<Tip, Obstacle> {
+        let base = executor.state.get_tip();
+        let list_longer_logs = || log_ends.iter().filter(|(_, tip)| tip.position > base.position);
+        let Some((&member, &proposal)) = list_longer_logs().max_by_key(|&(_, tip)| tip) else {
+            return Ok(base);
+        };
+        self.tail.send_requests(context, base, proposal);
+        let (chain, parent) = self.tail.list_chain(base, proposal);
+        let pending = Obstacle::MissingBlocks { member, height: proposal.position };
+        if parent.position > base.position {
+            return Err(pending);
+        }
+        if parent != base {
+            let (height, fault) = (base.position + 1, "its parent is not the certified block");
+            return Err(Obstacle::InvalidBlock { member, height, fault });
+        }
+        let (tips, blocks): (Vec<_>, Vec<_>) = chain.into_iter().rev().unzip();
+        if blocks.iter().any(|own| !own.is_committed) {
+            if !self.validation_limit.try_pass(context.now, VALIDATION_INTERVAL) {
+                return Err(self.obstacle.take().unwrap_or(pending));
+            }
+            validate_chain(context, executor, self.header.as_ref(), &blocks)
+                .map_err(|(height, fault)| Obstacle::InvalidBlock { member, height, fault })?;
+        }
+        match list_longer_logs().find(|(_, tip)| !tips.contains(tip)) {
+            Some((&other, tip)) => Err(Obstacle::ConflictingLogs {
+                members: [member.min(other), member.max(other)],
+                height: tip.position,
+            }),
+            None => Ok(proposal),
         }
     }
 
-    /// Sends the own status when it is due, and accepts the boundary once it is agreed.
-    fn advance_agreement(&mut self, context: &mut Context, is_log_intact: bool) {
+    /// Takes the next step, and sends the own status, signatures and requests, if they are due.
+    fn exchange_status(
+        &mut self,
+        context: &mut Context,
+        executor: &mut Executor,
+        is_rejoining: bool,
+    ) {
         if !self.status_limit.try_pass(context.now, STATUS_INTERVAL) {
             return;
         }
@@ -103,72 +173,25 @@ impl Upgrade {
                 "upgrade_absent_members is {absent_members:?}, expected at most {fault_bound} indexes below {member_count}"
             ));
         }
-        let (status, own_id) = (self.create_status(context, is_log_intact), context.keyring.own_id);
-        self.handle_status(context, own_id, &status);
-        let record_count = self.boundary.map_or(0, |(_, record_count)| record_count);
-        context.send_after_sync(record_count, Recipients::AllPeers, PeerMessage::Upgrade(status));
-        if self.warning_limit.try_pass(context.now, WARNING_INTERVAL) {
-            tracing::info!("upgrading from rules version 1: {}", self.describe_progress(context));
-        }
-    }
-
-    fn handle_status(&mut self, context: &mut Context, member: ReplicaId, status: &UpgradeStatus) {
         if self.boundary.is_none() {
-            self.agreement.record_status(context.get_committee(), member, status);
-            if let Some(boundary) = self.agreement.find_agreed_boundary(context.get_committee()) {
-                self.accept_boundary(context, boundary);
-            }
+            self.obstacle = self.advance_agreement(context, executor).err();
         }
-        if let UpgradeStatus::Accepted { uncertified, .. } = status {
-            self.sign_ancestors(context, member, uncertified);
+        let base = executor.state.get_tip();
+        let log_end = self.tail.find_last_committed().unwrap_or(base);
+        let is_log_intact = !is_rejoining && !self.was_disk_empty;
+        let mut status =
+            UpgradeStatus::Voting { log_end, is_log_intact, ballot: self.agreement.ballot };
+        if let Some(boundary) = self.boundary {
+            self.tail.send_requests(context, base, boundary);
+            status = UpgradeStatus::Accepted(boundary);
         }
-    }
-
-    fn accept_boundary(&mut self, context: &mut Context, boundary: Tip) {
-        let height = self.get_height();
-        if height > boundary.position {
-            return context.stop_replica(format!(
-                "the other members ended rules version 1 at height {}, but this log holds the certified block {height}; keep the data directory, and see docs/upgrades.md",
-                boundary.position
-            ));
-        }
-        tracing::info!(height = boundary.position, "agreed on the last version 1 block");
-        self.set_boundary(boundary, context.append_record(Record::Version1Tip(boundary)));
-    }
-
-    fn set_boundary(&mut self, boundary: Tip, record_count: u64) {
-        self.boundary = Some((boundary, record_count));
-        self.uncertified_blocks.retain(|&height, _| height <= boundary.position);
-    }
-
-    /// Signs for `holder` those `headers` that form a chain down from the boundary. A correct
-    /// replica has logged them, although with absent members there may be no f + 1 that have.
-    fn sign_ancestors(
-        &mut self,
-        context: &mut Context,
-        holder: ReplicaId,
-        headers: &[BlockHeader],
-    ) {
-        let Some((Tip { mut digest, .. }, record_count)) = self.boundary else { return };
-        for header in headers.iter().rev() {
-            if compute_tip(context.get_committee(), header).digest != digest {
-                return;
-            }
-            let signature = context.keyring.signer.sign_digest(&digest);
-            let signature = HeightSignature { height: header.height, digest, signature };
-            if holder == context.keyring.own_id {
-                self.add_signature(holder, signature);
-            } else {
-                let message = PeerMessage::HeaderSignature(signature);
-                context.send_after_sync(record_count, Recipients::One(holder), message);
-            }
-            digest = header.parent;
-        }
-    }
-
-    pub fn add_signature(&mut self, signer: ReplicaId, signature: HeightSignature) {
-        if let Some((_, collector)) = self.uncertified_blocks.get_mut(&signature.height) {
-            collector.add_signature(signer, signature);
+        self.tail.sign_chain(context, base, self.boundary.unwrap_or(log_end), self.record_count);
+        let author = context.generations.get_author(context.keyring.own_id);
+        self.agreement.record_status(&context.generations, author, status);
+        let message = PeerMessage::Upgrade(UpgradeMessage::Status(Box::new(status)));
+        context.send_after_sync(self.record_count, Recipients::AllPeers, message);
+        if self.warning_limit.try_pass(context.now, WARNING_INTERVAL) {
+            tracing::info!("upgrading from an earlier release: {}", self.describe_progress());
         }
     }
 
@@ -178,119 +201,132 @@ impl Upgrade {
         context: &mut Context,
         downloader: &mut Downloader,
     ) -> Option<BlockCertificate> {
-        let height = self.get_height() + 1;
-        if let Some((block, collector)) = self.uncertified_blocks.get_mut(&height) {
-            let committee = context.get_committee();
-            let digest = compute_tip(committee, &block.header).digest;
-            if let Some(signatures) = collector.create_set(committee, digest) {
-                return Some(BlockCertificate { header: block.header.clone(), signatures });
-            }
+        let (height, epoch) =
+            self.header.as_ref().map_or((1, 0), |own| (own.height + 1, own.epoch));
+        if let Some(certificate) = self.tail.certify_block(context, height) {
+            return Some(certificate);
         }
-        downloader.get_block_mut(height).filter(|block| block.is_complete())?;
+        downloader.get_block_mut(height).filter(|block| {
+            // Peers that have finished the upgrade serve blocks of the current rules too.
+            block.is_complete()
+                && block.metadata.certificate.header.epoch < epoch + UPGRADE_EPOCH_GAP
+        })?;
         let downloaded = downloader.take_block(height)?;
         let source = downloaded.source;
-        let Some((mut block, certificate, batches)) = rebuild_block(downloaded) else {
+        let Some((block, certificate, batches)) = rebuild_block(downloaded) else {
             downloader.penalize_peer(context, source);
             return None;
         };
-        // Replay depends on this variant, which no certificate covers.
-        if block.decision == BlockDecision::Absent {
-            block.decision = BlockDecision::Version1Absent;
-        }
-        let block = Arc::new(block);
-        for record in batches.into_iter().map(Record::Batch).chain([Record::Block(block.clone())]) {
-            context.append_record(record);
-        }
-        self.uncertified_blocks.insert(height, (block, SignatureCollector::default()));
+        let block = mark_as_legacy(block);
+        append_block(context, &block, &batches);
+        batches.into_iter().for_each(|batch| self.tail.add_batch(batch));
+        self.tail.restore_block(compute_tip(context.get_committee(), &block.header), block, true);
         Some(certificate)
     }
 }
 
 impl Replica {
-    /// Marks an empty state as one of version 1.
-    pub(crate) fn begin_upgrade(&mut self) {
+    /// Marks an empty state as a legacy one.
+    pub(crate) fn begin_upgrade(&mut self, was_disk_empty: bool) {
         if self.upgrade.is_none() && self.executor.state.height == 0 {
-            self.executor.state = ChainState::create_version_1(&self.context.genesis, None);
+            self.executor.state = ChainState::create_legacy(&self.context.genesis, None);
             self.reset_mempool();
-            self.resume_upgrade(None);
+            self.resume_upgrade(None).was_disk_empty = was_disk_empty;
         }
     }
 
-    /// Continues from a version 1 state, whose last block has `certificate`.
-    pub(super) fn resume_upgrade(&mut self, certificate: Option<BlockCertificate>) {
-        self.upgrade = Some(Upgrade::new(certificate));
+    /// Continues from a legacy state, whose last block has `header`.
+    pub(super) fn resume_upgrade(&mut self, header: Option<BlockHeader>) -> &mut Upgrade {
         self.downloader = Downloader::new(Purpose::Upgrade);
+        self.upgrade.insert(Upgrade { header, ..Upgrade::default() })
     }
 
-    /// Takes a logged version 1 block. Returns false if its parent is missing from the log.
-    pub(crate) fn restore_version_1_block(&mut self, block: Arc<Block>) -> bool {
-        self.begin_upgrade();
-        let Some(upgrade) = &mut self.upgrade else { return true };
-        let height = block.header.height;
-        let has_parent = height == upgrade.get_height() + 1
-            || upgrade.uncertified_blocks.contains_key(&(height - 1));
-        if has_parent {
-            upgrade.uncertified_blocks.insert(height, (block, SignatureCollector::default()));
-        }
-        has_parent
+    /// Takes a logged legacy block. Returns false if its parent or a batch is missing from the log.
+    pub(super) fn restore_legacy_block(&mut self, block: Arc<Block>) -> bool {
+        let Some(Upgrade { tail, has_logged_step, .. }) = &mut self.upgrade else { return true };
+        let tip = compute_tip(self.context.get_committee(), &block.header);
+        let parent = Tip { position: tip.position - 1, digest: block.header.parent };
+        (parent == self.executor.state.get_tip() || tail.has_block(&parent))
+            && tail.restore_block(tip, block, !*has_logged_step)
     }
 
-    pub(crate) fn restore_boundary(&mut self, boundary: Tip) {
-        self.begin_upgrade();
+    pub(super) fn restore_version_1_tip(&mut self, tip: Tip) {
         if let Some(upgrade) = &mut self.upgrade {
-            upgrade.set_boundary(boundary, 0);
+            upgrade.tail.remove_blocks_above(tip.position);
+        }
+    }
+
+    pub(super) fn restore_upgrade_step(&mut self, step: UpgradeStep, tip: Tip) {
+        if let Some(upgrade) = &mut self.upgrade {
+            upgrade.apply_step(step, tip);
             self.try_finish_upgrade();
         }
     }
 
     /// Applies the next block if `certificate`, which is verified, belongs to it.
-    pub(crate) fn apply_version_1_block(&mut self, certificate: BlockCertificate) {
-        let height = certificate.header.height;
-        let Some(upgrade) = self.upgrade.as_mut().filter(|own| own.get_height() + 1 == height)
-        else {
+    pub(super) fn apply_legacy_block(&mut self, certificate: &BlockCertificate) {
+        let (context, Executor { ledger, state, .. }) = (&mut self.context, &mut self.executor);
+        let tip = compute_tip(context.get_committee(), &certificate.header);
+        let height = tip.position;
+        let Some(upgrade) = self.upgrade.as_mut().filter(|_| height == state.height + 1) else {
             return;
         };
-        let Some((block, _)) = upgrade.uncertified_blocks.remove(&height) else { return };
-        assert_eq!(
-            block.header, certificate.header,
-            "the logged header differs from the certified header"
+        let Some(taken) = upgrade.tail.take_block(tip) else { return };
+        assert!(
+            ledger.apply_legacy_block(&taken.block),
+            "legacy block {height} contradicts the ledger"
         );
-        self.executor.ledger.apply_version_1_block(&block);
-        self.executor.state.set_header(&self.context.get_committee().cluster_id, &block.header);
-        self.certifier = Certifier::new(height, self.context.now);
+        state.apply_legacy_block(&context.get_committee().cluster_id, &taken.block, &taken.batches);
+        upgrade.header = Some(certificate.header.clone());
+        if let Some(checkpoint) = ledger.take_checkpoint() {
+            context.run_task(Task::WriteCheckpoint(checkpoint));
+        }
+        self.certifier = Certifier::new(height, context.now);
         while self.downloader.take_block_up_to(height).is_some() {}
-        upgrade.certificate = Some(certificate);
+        if let Some(change) = CertifiedChange::from_block(&taken.block, certificate) {
+            self.add_certified_changes(&[change]);
+            self.follow_executed_keys();
+        }
         self.try_finish_upgrade();
     }
 
-    /// Follows an installed snapshot of either version, whose last block has `certificate`.
+    /// Follows an installed snapshot of any version, whose last block has `certificate`.
     pub(crate) fn skip_upgrade_to(&mut self, certificate: &BlockCertificate) {
-        let Some(upgrade) = &mut self.upgrade else { return };
-        if self.executor.state.is_version_1() {
-            let height = certificate.header.height;
-            upgrade.uncertified_blocks.retain(|&own_height, _| own_height > height);
-            upgrade.certificate = Some(certificate.clone());
-            self.try_finish_upgrade();
-        } else {
-            self.end_upgrade();
+        let header = Some(certificate.header.clone());
+        match (&mut self.upgrade, self.executor.state.is_legacy()) {
+            (Some(upgrade), true) => {
+                upgrade.tail.retain_descendants(self.executor.state.get_tip());
+                upgrade.header = header;
+                self.try_finish_upgrade();
+            }
+            (Some(_), false) => self.end_upgrade(),
+            // Too few of the peers that answered the handshake had a log.
+            (None, true) => self.resume_upgrade(header).was_disk_empty = true,
+            (None, false) => {}
         }
     }
 
-    /// Enters the first version 2 epoch if the ledger has reached the boundary.
+    /// Enters the first epoch of the current rules if the ledger has reached the boundary.
     fn try_finish_upgrade(&mut self) {
-        let Some(Upgrade { boundary: Some((boundary, _)), certificate, .. }) = &self.upgrade else {
-            return;
-        };
-        let state = &self.executor.state;
-        if *boundary != (Tip { position: state.height, digest: state.header_digest }) {
+        let Some(Upgrade { boundary: Some(boundary), header, .. }) = &self.upgrade else { return };
+        let (context, Executor { ledger, state, .. }) = (&mut self.context, &mut self.executor);
+        if state.height < boundary.position {
             return;
         }
-        self.executor.state = ChainState::create_after_version_1(
-            &self.context.genesis,
-            certificate.as_ref().map(|certificate| &certificate.header),
-            self.executor.ledger.get_protocol_rules(),
+        if state.get_tip() != *boundary {
+            return context.stop_replica(format!(
+                "the other members upgraded after height {}, but this log holds another certified block at height {}; keep the data directory, and see docs/upgrades.md",
+                boundary.position, state.height
+            ));
+        }
+        let acked_height = state.custody.get_ack(context.keyring.own_id).named_height;
+        *state = state.create_after_upgrade(
+            &context.genesis,
+            header.as_ref(),
+            ledger.get_protocol_rules(),
         );
-        self.epochs.skip_to_boundary(self.context.now, &self.executor.state);
+        self.custody.resume_after_upgrade(&state.custody, acked_height);
+        self.epochs.skip_to_boundary(context.now, state);
         self.end_upgrade();
     }
 
@@ -300,8 +336,9 @@ impl Replica {
         // The restart of the lanes is no sign that they advance.
         self.health = HealthMonitor::new(self.executor.state.members.len());
         self.reset_mempool();
+        self.advance_lanes();
         if !self.membership.is_starting() {
-            tracing::info!(height = self.executor.state.height, "upgraded from rules version 1");
+            tracing::info!(height = self.executor.state.height, "upgraded from an earlier release");
             self.resume_after_start();
         }
     }
@@ -309,14 +346,14 @@ impl Replica {
     /// Does one iteration's work in place of the pipeline.
     pub(crate) fn advance_upgrade(&mut self) {
         let (context, Some(upgrade)) = (&mut self.context, &mut self.upgrade) else { return };
-        upgrade.advance_agreement(context, self.membership.is_admitted());
-        let Some((boundary, _)) = upgrade.boundary else { return };
-        let height = upgrade.get_height();
+        upgrade.exchange_status(context, &mut self.executor, self.membership.is_rejoining());
+        let height = self.executor.state.height;
         self.snapshot_fetch.advance_fetch(context, height, true);
         if !self.snapshot_fetch.is_progressing(context.now) {
-            let heights = height + 1..=boundary.position;
+            let heights = height + 1..=upgrade.boundary.map_or(u64::MAX, |tip| tip.position);
             self.downloader.send_requests(context, heights, |peer| peer.progress.certified_height);
         }
+        self.try_finish_upgrade();
         let mut block_count = 0;
         while block_count < BLOCKS_PER_POLL
             && self.context.get_unsynced_count() < MAX_UNSYNCED_RECORDS
@@ -325,29 +362,44 @@ impl Replica {
                 upgrade.certify_next_block(&mut self.context, &mut self.downloader)
         {
             block_count += 1;
-            self.context.append_record(Record::Certificate(certificate.clone()));
-            self.apply_version_1_block(certificate);
+            self.apply_legacy_block(&certificate);
+            self.context.append_record(Record::Certificate(certificate));
         }
         self.set_backlog(block_count == BLOCKS_PER_POLL);
-        self.try_finish_upgrade();
     }
 
-    /// A replica that has finished its upgrade tells the boundary to one that has not.
-    pub(crate) fn handle_upgrade_status(&mut self, from: ReplicaId, status: &UpgradeStatus) {
-        let context = &mut self.context;
-        let limit = &mut context.peers.get_peer_mut(from).upgrade_limit;
-        if status.count_headers() > MAX_UNCERTIFIED_COUNT
-            || !limit.try_pass(context.now, STATUS_INTERVAL / 2)
-        {
+    pub(crate) fn handle_upgrade_message(&mut self, author: Author, message: UpgradeMessage) {
+        let (context, from) = (&mut self.context, author.member);
+        let mut is_response_due = || {
+            context
+                .peers
+                .get_peer_mut(from)
+                .upgrade_limit
+                .try_pass(context.now, STATUS_INTERVAL / 2)
+        };
+        let Some(Upgrade { agreement, tail, .. }) = &mut self.upgrade else {
+            if let Some(boundary) = self.executor.state.configuration.legacy_tip
+                && let UpgradeMessage::Status(status) = message
+                && matches!(*status, UpgradeStatus::Voting { .. })
+                && is_response_due()
+            {
+                let status = UpgradeMessage::Status(UpgradeStatus::Accepted(boundary).into());
+                context.send_to_peer(from, PeerMessage::Upgrade(status));
+            }
             return;
-        }
-        if let Some(upgrade) = &mut self.upgrade {
-            upgrade.handle_status(context, from, status);
-        } else if let Some(boundary) = self.executor.state.configuration.version_1_tip
-            && matches!(status, UpgradeStatus::Proposing { .. })
-        {
-            let status = UpgradeStatus::Accepted { boundary, uncertified: Vec::new() };
-            context.send_to_peer(from, PeerMessage::Upgrade(status));
+        };
+        match message {
+            UpgradeMessage::Status(status) => {
+                agreement.record_status(&context.generations, author, *status)
+            }
+            UpgradeMessage::BlockRequest(_) | UpgradeMessage::BatchRequest(_)
+                if !is_response_due() => {}
+            UpgradeMessage::BlockRequest(tip) => tail.serve_block(context, from, &tip),
+            UpgradeMessage::BatchRequest(ids) => tail.serve_batches(context, from, &ids),
+            UpgradeMessage::Block(metadata) => {
+                tail.handle_metadata(context.get_committee(), from, *metadata)
+            }
+            UpgradeMessage::Batch(batch) => tail.handle_batch(batch),
         }
     }
 }

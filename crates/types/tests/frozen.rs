@@ -1,0 +1,56 @@
+//! The types that stored blocks and batches of rules versions 1 and 2 share with later versions.
+//! An enum may gain variants at its end, and nothing else may change. `wire_format.rs` covers requests.
+
+use std::fmt::Debug;
+use std::io::{Read, repeat};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wulan_types::*;
+
+fn decode_tag_and_zeros<T: BorshDeserialize>(tag: u8) -> T {
+    T::deserialize_reader(&mut [tag].chain(repeat(0))).expect("the tag and zeros are a valid value")
+}
+
+/// `expected` has the name and the shortest encoded length of each variant, by tag.
+#[track_caller]
+fn assert_variants<T: BorshDeserialize + BorshSerialize + Debug>(expected: &str) {
+    let describe_variant = |(tag, _)| {
+        let value = decode_tag_and_zeros::<T>(tag);
+        let name: String =
+            format!("{value:?}").chars().take_while(char::is_ascii_alphanumeric).collect();
+        format!("{name}:{}", encode(&value).len())
+    };
+    let variants: Vec<_> = (0..).zip(expected.split_whitespace()).map(describe_variant).collect();
+    assert_eq!(variants, Vec::from_iter(expected.split_whitespace()));
+}
+
+#[test]
+fn shared_enums_keep_their_variants() {
+    assert_variants::<Control>(
+        "Version1Report:127 Complaint:11 Evidence:294 Rejoin:107 TerminalTime:9 SupportedRules:3
+        CustodyAck:33 CustodyAccusation:3 Version2Report:137 ClockReadings:5 DecisionRequest:9",
+    );
+    assert_variants::<Evidence>("Version1Batches:293 Votes:311 Batches:311");
+    assert_variants::<Reason>(
+        "LeaderFailed:4 LeaderReplaced:3 LeaderAddsDelay:13 FasterLeader:11 LaneLate:11
+        RoundsStalled:9 ReplicationChanged:18 ReplicationPinned:2 ProtocolExcluded:2
+        NoReportQuorum:1 FixedPolicy:1 Rotation:1 ForestLacksSample:23 ForestPredicts:23
+        CandidateWins:47 CurrentWins:23 BestRemaining:23 TrialStarts:45 TrialAwaitsReports:1
+        TrialMeasured:45 RulesActivated:3",
+    );
+    assert_variants::<LeaderFailure>("SlowForMajority:1 Equivocation:1 ViewChange:1");
+    assert_variants::<Alarm>("SlowLeader:3 Equivocation:3");
+    assert_variants::<VoteKind>("Proposal:1 Prepare:1 Commit:1");
+    assert_variants::<Replication>("Full:1 Partial:1");
+    assert_variants::<BatchForm>("Compact:1 Full:1");
+    assert_variants::<MemberChange>("Update:115");
+}
+
+#[test]
+fn shared_structs_keep_their_lengths() {
+    assert_variants::<BlockHeader>("BlockHeader:167");
+    assert_variants::<Cut>("Cut:7");
+    assert_variants::<KeyChange>("KeyChange:12");
+    assert_variants::<ClockReading>("ClockReading:16");
+    assert_variants::<PartialReplication>("PartialReplication:52");
+}
