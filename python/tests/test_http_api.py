@@ -3,6 +3,7 @@
 import datetime
 import http.client
 import json
+import os
 import re
 import signal
 import ssl
@@ -208,5 +209,5 @@ def test_the_api_serves_tls(tmp_path):
         assert is_certificate_served()
         write_certificate(tmp_path / "bank-0")
         assert not is_certificate_served()
-        network.send_signal(signal.SIGHUP, 0)
+        os.kill(network.process_ids[0], signal.SIGHUP)
         wait_until(is_certificate_served)
