@@ -336,7 +336,9 @@ impl Mempool {
         mut deliveries: Vec<(ReplicaId, DeliveryTag)>,
     ) {
         let lane_status = self.get_lane_status();
-        let incarnation = self.get_own_lane().get_incarnation();
+        // Peers that have yet to execute a key's retirement may need its acks to get there.
+        let is_retired = self.context.keyring.has_retired_key();
+        let incarnation = self.get_own_lane().get_incarnation().saturating_sub(is_retired.into());
         while !acks.is_empty() || !deliveries.is_empty() {
             let (chunk, rest) = acks.split_at(acks.len().min(MAX_ACKS_PER_LANE * self.lanes.len()));
             acks = rest;

@@ -232,10 +232,9 @@ impl HealthMonitor {
             now >= inputs.certifier.certified_at.max(self.idle_at) + STALL_TIMEOUT;
         let has_quorum = inputs.get_active_members(now).get_count()
             >= inputs.context.get_committee().get_threshold(Threshold::Liveness);
-        let key = inputs.context.keyring.signer.get_public_key();
         find_first_condition([
             (inputs.is_upgrading, Problem::Upgrading),
-            (inputs.context.get_committee().is_retired_key(own_id, &key), Problem::RetiredKey),
+            (inputs.context.keyring.has_retired_key(), Problem::RetiredKey),
             (!inputs.context.keyring.has_current_key(), Problem::UnknownKey),
             // No start, rejoin or catch-up ends during a stall, so they must not hide it.
             (is_block_overdue && !has_quorum && state.ledger_time > 0, Problem::Stalled),

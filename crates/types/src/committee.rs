@@ -315,6 +315,11 @@ impl Keyring {
         self.committee.keys.get(usize::from(self.own_id)) == Some(&self.signer.get_public_key())
     }
 
+    /// Returns whether a change has replaced the key of `signer`.
+    pub fn has_retired_key(&self) -> bool {
+        self.committee.is_retired_key(self.own_id, &self.signer.get_public_key())
+    }
+
     /// Verifies that `signer` made the signature, whether or not the committee knows its key.
     pub fn verify_own<T: Signable>(&self, signed: &Signed<T>) -> bool {
         let (key, signature) = (self.signer.get_public_key(), signed.signature);

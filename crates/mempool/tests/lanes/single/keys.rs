@@ -4,12 +4,12 @@ use wulan_types::{BlockHeader, KeyChange, Keyring, MemberChange, ProtocolKind};
 
 use super::*;
 
-/// Executes a replacement of lane 1's key, which restarts the lane at `start`.
-fn replace_key(fixture: &mut Fixture, start: Tip) -> Keyring {
-    let (signer, digest) = (fixture.keys.create_signer("signing", 1, 1), Digest::default());
-    let mut identity = fixture.keys.genesis.list_identities().remove(1);
+/// Executes a replacement of the key of `bank`, which restarts the lane at `start`.
+fn replace_key(fixture: &mut Fixture, bank: ReplicaId, start: Tip) -> Keyring {
+    let (signer, digest) = (fixture.keys.create_signer("signing", bank, 1), Digest::default());
+    let mut identity = fixture.keys.genesis.list_identities().remove(bank.into());
     identity.signing_key = signer.get_public_key();
-    let members = vec![MemberChange::Update { bank: 1, identity, lane_position: start.position }];
+    let members = vec![MemberChange::Update { bank, identity, lane_position: start.position }];
     let header = BlockHeader {
         height: 1,
         epoch: 0,
@@ -26,8 +26,8 @@ fn replace_key(fixture: &mut Fixture, start: Tip) -> Keyring {
     };
     let change = KeyChange { number: 1, closed_day_count: 0, members };
     fixture.mempool.set_committee(fixture.keys.committee.create_successor(&header, &change).into());
-    fixture.advance_lane(1, start, false);
-    Keyring { signer, ..fixture.keys.create_keyring(1) }
+    fixture.advance_lane(bank.into(), start, false);
+    Keyring { signer, ..fixture.keys.create_keyring(bank) }
 }
 
 #[test]
@@ -41,7 +41,7 @@ fn retired_key_cannot_occupy_the_first_position_of_the_new_key() {
             assert!(!fixture.can_vote(&create_cut(forged.id)));
             assert_eq!(fixture.store_batch(&forged).acked, []);
         }
-        let keyring = replace_key(&mut fixture, start);
+        let keyring = replace_key(&mut fixture, 1, start);
         let forged = fixture.create_batch(1, start);
         let outputs = fixture.store_batch(&forged);
         assert_eq!((outputs.persisted, outputs.acked), (vec![], vec![]));
@@ -50,4 +50,18 @@ fn retired_key_cannot_occupy_the_first_position_of_the_new_key() {
         let genuine = Arc::new(Batch::sign(&keyring, start, 0, Vec::new(), requests));
         assert_eq!(fixture.store_batch(&genuine).acked, [genuine.id]);
     }
+}
+
+#[test]
+fn retired_key_acks_in_its_own_incarnation() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let batch = fixture.create_batch(1, Tip::default());
+    fixture.store_batch(&batch);
+    replace_key(&mut fixture, 0, Tip { position: 1 << SEQUENCE_BITS, ..Tip::default() });
+    fixture.mempool.handle_connected(fixture.now, 2);
+    let incarnation = fixture.mempool.take_outputs().into_iter().find_map(|output| match output {
+        Output::Send { message: Message::Acks { incarnation, .. }, .. } => Some(incarnation),
+        _ => None,
+    });
+    assert_eq!(incarnation, Some(0));
 }
