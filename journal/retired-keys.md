@@ -27,12 +27,19 @@ The handover assumed that a correct signer of the change serves its blocks. That
 
 | Option | Verdict |
 |---|---|
-| Confirm only when f + 1 others have the block | Needed, but alone the ledger stalls while the operator waits for a confirmation that cannot come. |
+| Confirm only when f + 1 others have the block | The ledger stalls while the operator waits for a confirmation that cannot come. |
 | Let the retired transport key serve blocks | A member would have two links, one of them perhaps a thief's. |
 | The outgoing member never signs the change | Sound and simplest. But if it alone commits with f members that then crash, and is wiped too early, nothing proves the commit. |
 | It signs once f + 1 remaining members have the parent, and voters recover the cut by its digest | Chosen. A committed cut has a quorum of voters, so a correct remaining one holds it. |
 
-A confirmation is the `key_changes` answer, which now omits changes above the certified height. Released clients thereby get the stronger meaning too.
+So the proof itself now shows that the blocks can be recovered. Two halts followed the first version:
+
+- **Confirming by the certified height as well seemed a free precaution.** In 2 of 5,000 seeds with four members, one was down, and two got the proof and
+  restarted. Their handshake needed the new keys, and the operator waited for their blocks. A confirmation is again the proof alone, and a replica
+  now gives it during its start too.
+- **The outgoing member acked in its next incarnation**, once it had executed the change, and peers count only the one that they know. With f members
+  down, no batch was certified, so they took the epoch for idle and changed no view. That halted 1 of 1,500 plans with partitions, crashes and power
+  losses at the boundary. A retired key now keeps its incarnation.
 
 The ledger limits replacements that await their first batch to f. It ignores members that are down, rejoining or punished: otherwise a faulty member could
 block the replacement of another's stolen keys.

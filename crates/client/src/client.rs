@@ -349,8 +349,7 @@ impl Client {
         self.confirm_key_change(replacement.bank).await
     }
 
-    /// Waits, without a timeout, until f + 1 members besides `bank` have certified the block of the
-    /// latest known key change.
+    /// Waits, without a timeout, until f + 1 members besides `bank` have the latest known key change.
     ///
     /// Only then may `bank` stop using replaced replica keys: members without the change refuse
     /// its new keys, and may need its old ones for a quorum.

@@ -90,11 +90,6 @@ impl Context {
             .reaches_threshold(&self.generations, Threshold::PeerProgress)
     }
 
-    /// Counts the key changes that this replica confirms to an operator: it can serve their blocks.
-    pub fn count_confirmed_changes(&self, certified_height: Height) -> u32 {
-        self.key_history.count_changes_below(certified_height + 1)
-    }
-
     pub fn is_peer_live(&self, id: ReplicaId) -> bool {
         self.now < self.peers.get_peer(id).heard_at + SECOND
     }

@@ -84,7 +84,7 @@ pub struct ReplicaStatus {
     pub executed_height: Height,
     pub certified_height: Height,
     pub snapshot_height: Height,
-    /// The changes of keys and addresses up to `certified_height`.
+    /// The changes of keys and addresses whose proofs it holds and serves.
     pub confirmed_change_count: u32,
     /// Up to this height, f + 3 members have acknowledged a synced copy of each payload.
     pub replicated_height: Height,

@@ -115,14 +115,11 @@ impl KeyHistory {
         self.changes.len() as u32
     }
 
-    /// Counts the changes in the blocks below `height`.
-    pub fn count_changes_below(&self, height: Height) -> u32 {
-        self.changes.partition_point(|change| change.certificate.header.height < height) as u32
-    }
-
     /// Returns the header of the first change at or above `height`.
     pub fn find_change_header(&self, height: Height) -> Option<&BlockHeader> {
-        Some(&self.changes.get(self.count_changes_below(height) as usize)?.certificate.header)
+        let index =
+            self.changes.partition_point(|change| change.certificate.header.height < height);
+        Some(&self.changes.get(index)?.certificate.header)
     }
 
     /// Returns whether a change has installed the keys of `replacement`.

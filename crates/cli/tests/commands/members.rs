@@ -169,11 +169,19 @@ fn a_replacement_is_confirmed_by_other_members_and_a_second_one_waits_for_its_re
     assert_eq!(run_wulan(path, &submit_second, 3)["code"], "too_many_key_changes");
     run_wulan(path, TRANSFER, 0);
 
+    // With bank 0 down, the restarted replicas cannot finish their start without the new keys.
+    wait_for_replicas(path, 0..3);
+    (0..3).for_each(|bank| testnet.kill_replica(bank));
+    let start_replica = |bank| {
+        let mut command = create_command(path, &format!("start --home bank-{bank}"));
+        ProcessGroup::spawn_command(command.stderr(Stdio::null()))
+    };
+    let _restarted_replicas = [1, 2].map(start_replica);
+    run_wulan(path, "admin confirm 3.json --timeout 60", 0);
+
     testnet.kill_replica(3);
     fs::rename(path.join("new-3.key"), path.join("bank-3/replica.key")).unwrap();
-    let _replica = ProcessGroup::spawn_command(
-        create_command(path, "start --home bank-3").stderr(Stdio::null()),
-    );
+    let _replica = start_replica(3);
     run_wulan(path, "status --home bank-3 --wait 60", 0);
     run_wulan(path, &submit_second, 0);
 }

@@ -169,3 +169,13 @@ fn voter_recovers_the_last_cut_from_the_proof_under_every_protocol() {
         assert!(voter.is_some(), "{protocol}");
     }
 }
+
+/// Their handshake needs the new keys, and their logs alone hold the cut.
+#[test]
+fn rotation_completes_after_a_power_loss_of_the_members_that_have_only_the_proof() {
+    let plan = create_handover_plan(4, ProtocolKind::Pbft);
+    let mut rotation = MinorityRotation::new(plan, FaultKind::Wipe);
+    let power_loss = wulan_lab::simulation::DisruptionKind::PowerLoss { replicas: vec![0, 2] };
+    add_disruption(&mut rotation.plan, CRASH_TIME..RESTART_INTERVAL.start, power_loss);
+    rotation.run_with_proof();
+}

@@ -90,7 +90,9 @@ impl Gateway {
         connection: ConnectionId,
         query: &Query,
     ) -> Result<Plan, Refusal> {
-        if inputs.service_level == ServiceLevel::Unavailable {
+        // A start may wait for a member's new keys, and that member's operator for this answer.
+        let is_confirmation = matches!(query.kind, QueryKind::KeyChanges { .. });
+        if inputs.service_level == ServiceLevel::Unavailable && !is_confirmation {
             return Err(Refusal::NotReady);
         }
         let access = inputs.ledger.get_access(&query.terminal).ok_or(Refusal::UnknownTerminal)?;
@@ -127,9 +129,7 @@ impl Gateway {
                 .map(filter_lookup)
                 .or(Err(Refusal::NotAuthorized)),
             QueryKind::KeyChanges { known_count } => {
-                let confirmed_count = context.count_confirmed_changes(inputs.certified_height);
-                let mut changes = context.key_history.list_changes_after(known_count);
-                changes.retain(|certified| certified.change.number <= confirmed_count);
+                let changes = context.key_history.list_changes_after(known_count);
                 return Ok(Plan::Answer(QueryAnswer::KeyChanges(changes)));
             }
             QueryKind::Receipts { ref positions } => plan_receipts(inputs, access, positions),

@@ -111,8 +111,7 @@ impl Replica {
             executed_height: state.height,
             certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),
-            confirmed_change_count: context
-                .count_confirmed_changes(self.certifier.certified_height),
+            confirmed_change_count: context.key_history.get_change_count(),
             replicated_height: state.custody.get_replicated_height(self.certifier.certified_height),
             payload_backlog_blocks: self.custody.count_backlog(),
             replaced_holders: state.custody.get_replacements().get_members(Height::MAX),
