@@ -205,3 +205,21 @@ fn commit_certificate_of_retired_keys_commits_nothing() {
     });
     assert!(forgery_count > 0);
 }
+
+#[test]
+fn header_chain_reaches_below_the_blocks_that_peers_hold_in_memory() {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 16 * SECOND);
+    plan.parameters.snapshot_interval_us = 3_600 * SECOND;
+    let (start, kind) = (14 * SECOND, ChangeKind::Rotation);
+    plan.changes.push(PlannedChange { start, bank: ROTATING_MEMBER, kind });
+    add_disruption(&mut plan, 1..15 * SECOND, create_fault(FaultKind::Crash, &[RETURNING_MEMBER]));
+    let mut heights = std::collections::BTreeSet::new();
+    run_scripted(&plan, |transit| {
+        if let PeerMessage::TransferResponse { response, .. } = &transit.message
+            && let TransferResponse::Headers(headers) = response
+        {
+            heights.extend(headers.iter().map(|header| header.height));
+        }
+    });
+    assert!(heights.len() > 1_200, "{} headers", heights.len());
+}
