@@ -60,7 +60,7 @@ pub enum ProposeCommand {
     ReferenceLimits {
         #[arg(long, value_name = "INDEX")]
         bank: ReplicaId,
-        /// The most references at a time; each takes about 75 bytes of every replica's memory
+        /// The most references at a time; each takes about 6 bytes of every replica's memory, and 52 of its disk
         #[arg(long, value_name = "COUNT")]
         capacity: u32,
         /// How long a settled payment keeps its reference

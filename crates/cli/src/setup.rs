@@ -176,7 +176,7 @@ pub fn run_genesis(arguments: GenesisArguments, printer: Printer) -> Result<Exit
     }
     // Every bank gets the same digest, whatever the order of its arguments.
     members.sort_by(|left, right| left.name.cmp(&right.name));
-    let parameters = Parameters { policy: arguments.policy, ..Parameters::default() };
+    let parameters = Parameters::new(arguments.policy, members.len());
     let genesis = Genesis { name: arguments.name, parameters, members };
     genesis.validate_contents()?;
     write_json_file(&arguments.output, &genesis)?;

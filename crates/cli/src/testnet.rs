@@ -133,7 +133,7 @@ fn create_cluster(
         };
         homes.push((home_directory, secrets, config));
     }
-    let parameters = Parameters { policy, ..Parameters::default() };
+    let parameters = Parameters::new(policy, members.len());
     let genesis = Genesis { name: "testnet".into(), parameters, members };
     for (home_directory, secrets, config) in &homes {
         create_home(home_directory, &genesis, secrets, config)?;

@@ -2,14 +2,17 @@
 //!
 //! `cargo run --release -p wulan-ledger --example ledger_benchmark -- [ACCOUNT_COUNT [REFERENCE_COUNT]]`
 //!
-//! With `REFERENCE_COUNT`, the tables start with that many, and every tenth transfer adds one.
+//! With `REFERENCE_COUNT`, the tables start with that many, and every transfer adds one. The
+//! reference pages are then discarded, so a block that needs a read is skipped, and so is the restore.
 
 use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use wulan_ledger::Ledger;
 use wulan_types::testing::{HashScheme, TestCluster, create_member};
-use wulan_types::{AccountId, Genesis, MILLISECOND, Operation, Parameters, Request, SECOND};
+use wulan_types::{
+    AccountId, Chunk, Genesis, MILLISECOND, Operation, Parameters, Policy, Request, SECOND,
+};
 
 const BANK_COUNT: u16 = 31;
 const TERMINALS_PER_BANK: u32 = 1_290;
@@ -25,13 +28,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             create_member(&HashScheme, bank, TERMINALS_PER_BANK, accounts_per_bank, 1 << 30)
         })
         .collect();
-    let genesis = Genesis { name: "benchmark".into(), parameters: Parameters::default(), members };
+    let mut parameters = Parameters::new(Policy::DEFAULT, BANK_COUNT.into());
+    parameters.synthetic_reference_count = reference_count;
+    let genesis = Genesis { name: "benchmark".into(), parameters, members };
     let cluster = TestCluster::from_genesis(genesis, std::sync::Arc::new(HashScheme));
     let mut ledger = Ledger::from_genesis(&cluster.genesis);
-    ledger.add_synthetic_references(reference_count);
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let mut block_times = Vec::new();
     let mut snapshot = ledger.create_snapshot();
+    ledger.evict_references(snapshot.prepare_evictions());
     let mut longest_snapshot_time = Duration::ZERO;
     for height in 1..=BLOCK_COUNT {
         let ledger_time = 100 * SECOND + height * 10 * MILLISECOND;
@@ -43,7 +48,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             });
             let terminal = random.random_range(0..TERMINALS_PER_BANK);
             let signer = cluster.create_signer("terminal", from.bank, terminal);
-            let has_reference = reference_count > 0 && index % 10 == 0;
+            let has_reference = reference_count > 0;
             let reference =
                 has_reference.then(|| format!("{height}-{index}").parse()).transpose()?;
             let operation = Operation::create_transfer(from, to, 1, reference, &[]);
@@ -57,7 +62,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             )?);
         }
         let started_at = Instant::now();
-        std::hint::black_box(ledger.execute_block(height, ledger_time, requests.iter()));
+        if ledger.execute_block(height, ledger_time, requests.iter()).is_err() {
+            println!("block {height} needs a read");
+        }
         ledger.commit_block();
         block_times.push(started_at.elapsed());
         if height % 1_500 == 0 {
@@ -65,6 +72,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let next_snapshot = ledger.create_snapshot();
             longest_snapshot_time = longest_snapshot_time.max(started_at.elapsed());
             snapshot = next_snapshot;
+            ledger.evict_references(snapshot.prepare_evictions());
         }
     }
     block_times.sort();
@@ -72,8 +80,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [median, p99, max] =
         [500, 990, 1000].map(|rank| block_times[(block_times.len() - 1) * rank / 1000]);
     println!("request: mean {mean:?}; block: median {median:?}, p99 {p99:?}, max {max:?}");
+    if reference_count > 0 {
+        return Ok(());
+    }
     let started_at = Instant::now();
-    let chunks: Vec<_> = snapshot.encode_chunks().collect();
+    let chunks: Vec<_> = (snapshot.encode_chunks())
+        .filter_map(|chunk| Some(Chunk { bytes: chunk.bytes?, digest: chunk.digest }))
+        .collect();
     let (encode_time, byte_count) =
         (started_at.elapsed(), chunks.iter().map(|chunk| chunk.bytes.len()).sum::<usize>());
     let started_at = Instant::now();

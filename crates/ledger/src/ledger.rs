@@ -5,19 +5,21 @@ use std::collections::VecDeque;
 
 use wulan_types::{
     Access, AccountId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height, Micros,
-    Outcome, Parameters, ProtocolRules, PublicKey, Reference, ReferenceStatus, ReferenceUsage,
-    ReferencedTransfer, Refusal, Rejection, ReplicaId, RequestId, RulesVersion,
+    Outcome, Parameters, ProtocolRules, PublicKey, Reference, ReferenceUsage, Refusal, Rejection,
+    ReplicaId, RequestId, RulesVersion,
 };
 
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
-use crate::references::PaymentDigests;
+use crate::references::{
+    ReferenceEviction, ReferenceExtents, ReferenceLookup, ReferenceReads, compute_key,
+};
 use crate::state::{Authority, Role, State, Totals, Undo};
 use crate::{BalanceCheckpoint, CommittedView};
 
 /// Few enough requests that their state stays in the first-level cache.
 const PREFETCH_LENGTH: usize = 64;
-/// Bounds the work of one commit when many references expire at once.
-const MIN_PRUNED_REFERENCES: usize = 1_024;
+/// The most extents that stay loaded after a block, which is 3.4 MB.
+const MAX_CACHED_EXTENTS: usize = 1_024;
 
 /// The result of one block.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -69,17 +71,26 @@ pub struct Ledger {
     pub(crate) state: State,
     pub(crate) duplicates: DuplicateTable,
     uncommitted_blocks: VecDeque<UncommittedBlock>,
+    evictions: Vec<ReferenceEviction>,
     checkpoint: Option<Box<BalanceCheckpoint>>,
 }
 
 impl Ledger {
     /// Creates the ledger before block 1 of a validated genesis.
     pub fn from_genesis(genesis: &Genesis) -> Self {
+        let mut ledger = Self::create_without_references(genesis);
+        let count = genesis.parameters.synthetic_reference_count / genesis.members.len() as u32;
+        ledger.state.references.iter_mut().for_each(|table| table.add_synthetic_references(count));
+        ledger
+    }
+
+    pub(crate) fn create_without_references(genesis: &Genesis) -> Self {
         Self {
             parameters: genesis.parameters.clone(),
             state: State::from_genesis(genesis),
             duplicates: DuplicateTable::default(),
             uncommitted_blocks: VecDeque::new(),
+            evictions: Vec::new(),
             checkpoint: None,
         }
     }
@@ -95,12 +106,15 @@ impl Ledger {
     }
 
     /// Executes verified requests as an uncommitted block, above all earlier heights.
+    ///
+    /// If an outcome depends on references that are only on disk, it changes nothing and returns
+    /// the reads. The caller passes their result to [`Self::add_extents`], and calls again.
     pub fn execute_block<'a, R: Borrow<CompactRequest> + 'a>(
         &mut self,
         height: Height,
         ledger_time: Micros,
         requests: impl Iterator<Item = &'a R>,
-    ) -> BlockExecution {
+    ) -> Result<BlockExecution, ReferenceReads> {
         let previous_totals = self.state.totals.clone();
         let ledger_time = ledger_time.max(previous_totals.ledger_time);
         self.state.totals.ledger_time = ledger_time;
@@ -124,6 +138,14 @@ impl Ledger {
                 Err(refusal) => refusals.push((request.digest, refusal)),
             }
         }
+        if !self.state.missing_reads.is_empty() {
+            let undo_log = std::mem::take(&mut self.state.undo_log);
+            self.revert_block(height, undo_log, previous_totals);
+            return Err(std::mem::take(&mut self.state.missing_reads));
+        }
+        if self.state.loaded_extents.count_extents() > MAX_CACHED_EXTENTS {
+            self.state.loaded_extents = ReferenceExtents::default();
+        }
         let net_positions = self.state.totals.banks.iter().map(|bank| bank.net_position).collect();
         let checkpoint = self.state.is_day_end(height).then(|| {
             self.state.reset_net_positions();
@@ -138,7 +160,7 @@ impl Ledger {
             checkpoint,
         });
         let totals = &self.state.totals;
-        BlockExecution {
+        Ok(BlockExecution {
             entries,
             refusals,
             net_positions,
@@ -147,7 +169,7 @@ impl Ledger {
             pinned_replication: totals.pinned_replication,
             members: totals.members.clone(),
             closed_day_count: self.count_closed_days(),
-        }
+        })
     }
 
     /// Reads what `requests` will need in short independent loops, so that cache misses overlap.
@@ -220,11 +242,21 @@ impl Ledger {
             self.checkpoint = block.checkpoint.or(self.checkpoint.take());
             let horizon = self.compute_horizon(block.ledger_time);
             self.duplicates.prune_executions(horizon, block.entry_count);
-            let mut record_limit = MIN_PRUNED_REFERENCES + 2 * block.entry_count;
-            for table in &mut self.state.references {
-                record_limit -= table.prune_records(block.ledger_time, record_limit);
+            // One bank for each block bounds the work of a commit.
+            if let Some(eviction) = self.evictions.pop() {
+                self.state.references[eviction.bank].apply_eviction(eviction);
             }
         }
+    }
+
+    /// Frees, during the next commits, the pages of a snapshot whose chunks are all written.
+    pub fn evict_references(&mut self, evictions: Vec<ReferenceEviction>) {
+        self.evictions = evictions;
+    }
+
+    /// Supplies the reads that [`Self::execute_block`] has asked for.
+    pub fn add_extents(&mut self, extents: ReferenceExtents) {
+        self.state.loaded_extents.add_extents(extents);
     }
 
     /// Returns the balances at the latest committed close of a day, once.
@@ -235,10 +267,14 @@ impl Ledger {
     /// Undoes all uncommitted blocks.
     pub fn roll_back(&mut self) {
         while let Some(block) = self.uncommitted_blocks.pop_back() {
-            self.duplicates.remove_executions_from(block.height);
-            self.state.revert_changes(block.undo_log);
-            self.state.totals = block.previous_totals;
+            self.revert_block(block.height, block.undo_log, block.previous_totals);
         }
+    }
+
+    fn revert_block(&mut self, height: Height, undo_log: Vec<Undo>, previous_totals: Totals) {
+        self.duplicates.remove_executions_from(height);
+        self.state.revert_changes(undo_log);
+        self.state.totals = previous_totals;
     }
 
     /// Classifies a request before it is ordered. The caller checks `TooEarly` by its own clock.
@@ -257,23 +293,15 @@ impl Ledger {
         (id.created_at >= self.get_horizon()).then_some(execution.height)
     }
 
-    /// Returns the position of the settled transfer that holds `reference` in `bank`.
-    pub fn find_reference(&self, bank: ReplicaId, reference: &Reference) -> Option<EntryPosition> {
-        let table = self.state.references.get(usize::from(bank))?;
-        table.find_position(reference, self.state.totals.ledger_time)
+    /// Starts the lookup of `reference` in the table of the member `bank`.
+    pub fn look_up_reference(&self, bank: ReplicaId, reference: &Reference) -> ReferenceLookup {
+        let table = &self.state.references[usize::from(bank)];
+        table.look_up_key(compute_key(reference), self.state.totals.ledger_time)
     }
 
     /// Returns the limits and the occupancy of the reference table of the member `bank`.
     pub fn get_reference_usage(&self, bank: ReplicaId) -> ReferenceUsage {
         self.state.references[usize::from(bank)].get_usage(self.state.totals.ledger_time)
-    }
-
-    /// Compares `transfer` with the settled transfer that holds its reference.
-    pub fn get_reference_status(&self, transfer: &ReferencedTransfer) -> ReferenceStatus {
-        let table = self.state.references.get(usize::from(transfer.from.bank));
-        table.map_or(ReferenceStatus::Unused, |table| {
-            table.get_status(PaymentDigests::new(transfer), self.state.totals.ledger_time)
-        })
     }
 
     /// Returns the oldest creation time that the duplicate table covers.

@@ -20,8 +20,9 @@ impl Ledger {
             })
             .collect();
         let previous_version = std::mem::replace(&mut self.state.rules_version, version);
-        let execution =
-            self.execute_block(block.header.height, block.header.ledger_time, requests.iter());
+        let execution = self
+            .execute_block(block.header.height, block.header.ledger_time, requests.iter())
+            .expect("a legacy state has all references in memory");
         self.state.rules_version = previous_version;
         (execution.entries == block.entries && execution.net_positions == block.net_positions)
             .then_some(execution)

@@ -25,5 +25,8 @@ pub use committed::CommittedView;
 pub use ledger::{Admission, BlockExecution, Ledger};
 pub use members::{MAX_ADDRESS_CHANGES, MemberRecord};
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
-pub use references::REFERENCE_PAGE_LENGTH;
-pub use snapshot::LedgerSnapshot;
+pub use references::{
+    REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, ReferenceEviction, ReferenceExtents,
+    ReferenceLookup, ReferenceReads, StoredReferences,
+};
+pub use snapshot::{LedgerSnapshot, SnapshotChunk};

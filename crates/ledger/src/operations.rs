@@ -155,20 +155,14 @@ impl State {
         max_amount: u64,
         position: EntryPosition,
     ) -> Result<Outcome, Rejection> {
-        let (bank, ledger_time) = (transfer.from.bank, self.totals.ledger_time);
-        let (table, payment) = (&self.references[usize::from(bank)], PaymentDigests::new(transfer));
-        match table.get_status(payment, ledger_time) {
+        let (bank, payment) = (transfer.from.bank, PaymentDigests::new(transfer));
+        match self.get_reference_status(bank, payment)? {
             ReferenceStatus::Settled(EntryPosition { height, index }) => {
                 Ok(Outcome::AlreadySettled { height, index })
             }
             ReferenceStatus::Conflict(_) => Err(Rejection::ReferenceConflict),
             ReferenceStatus::Unused => {
-                let key_count =
-                    self.key_usages.get_element(key_row as usize).count_references(ledger_time);
-                require_condition(
-                    table.has_capacity(key_count, ledger_time),
-                    Rejection::ReferenceTableFull,
-                )?;
+                self.require_reference_capacity(bank, key_row)?;
                 self.apply_transfer(transfer.from, transfer.to, transfer.amount, max_amount)?;
                 self.insert_reference(bank, key_row, payment, position);
                 Ok(Outcome::Settled)

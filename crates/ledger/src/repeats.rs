@@ -11,16 +11,18 @@ use crate::state::{Role, State};
 
 impl State {
     /// Returns the outcome that replaces the rejection of `operation`, which a key of `bank` signed.
-    pub fn find_repeat_outcome(&self, bank: ReplicaId, operation: &Operation) -> Option<Outcome> {
+    pub fn find_repeat_outcome(
+        &mut self,
+        bank: ReplicaId,
+        operation: &Operation,
+    ) -> Option<Outcome> {
         if self.rules_version < 3 {
             return None;
         }
         let is_applied = match operation {
             // Another bank's key must not learn what this bank has paid.
             Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => {
-                let table = &self.references[usize::from(bank)];
-                let status =
-                    table.get_status(PaymentDigests::new(transfer), self.totals.ledger_time);
+                let status = self.get_reference_status(bank, PaymentDigests::new(transfer)).ok()?;
                 let ReferenceStatus::Settled(EntryPosition { height, index }) = status else {
                     return None;
                 };

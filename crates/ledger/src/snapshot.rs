@@ -2,6 +2,7 @@
 //! Each later chunk is a sequence of whole [`Item`]s, and the last item is `End`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use wulan_types::{
     Chunk, DEFAULT_REFERENCE_SHARE_PERCENT, Day, DecodeError, Digest, Genesis, Height,
     MAX_CHUNK_BYTES, Micros, Permissions, PublicKey, ReferenceLimits, ReplicaId, RulesVersion,
@@ -12,8 +13,10 @@ use crate::Ledger;
 use crate::accounts::AccountKey;
 use crate::duplicates::{Execution, ExecutionLog};
 use crate::paged_array::PagedArray;
-use crate::references::log::REFERENCE_PAGE_TAG;
-use crate::references::{KeyUsage, Page, ReferenceLog, ReferenceTable};
+use crate::references::log::{Page, REFERENCE_PAGE_TAG};
+use crate::references::{
+    KeyUsage, ReferenceEviction, ReferenceTable, StoredReferences, TableSnapshot,
+};
 use crate::registry::Rows;
 use crate::state::{Authority, Totals};
 
@@ -47,6 +50,19 @@ enum Item {
     SettingTime(Digest, Micros),
 }
 
+/// One chunk of a snapshot that is being written.
+pub struct SnapshotChunk {
+    pub digest: Digest,
+    /// `None` for a full reference page that only an earlier snapshot holds.
+    pub bytes: Option<Bytes>,
+}
+
+impl From<Chunk> for SnapshotChunk {
+    fn from(Chunk { bytes, digest }: Chunk) -> Self {
+        Self { digest, bytes: Some(bytes) }
+    }
+}
+
 /// The ledger at one height. It shares unchanged pages with the live ledger.
 pub struct LedgerSnapshot {
     totals: Totals,
@@ -60,17 +76,20 @@ pub struct LedgerSnapshot {
     closed_days: Rows<Day, Height>,
     balance_offsets: PagedArray<u64>,
     executions: ExecutionLog,
-    references: Vec<(ReferenceLimits, ReferenceLog)>,
-    share_percents: Vec<u8>,
+    references: Vec<TableSnapshot>,
     key_usages: PagedArray<KeyUsage>,
 }
 
 impl LedgerSnapshot {
     /// Encodes lazily. The bytes depend only on the committed blocks.
-    pub fn encode_chunks(&self) -> impl Iterator<Item = Chunk> {
-        (self.references.iter())
-            .flat_map(|(_, log)| log.encode_chunks(self.totals.ledger_time))
-            .chain(self.encode_items().map(Chunk::new))
+    pub fn encode_chunks(&self) -> impl Iterator<Item = SnapshotChunk> {
+        (self.references.iter().flat_map(TableSnapshot::encode_chunks))
+            .chain(self.encode_items().map(|bytes| Chunk::new(bytes).into()))
+    }
+
+    /// Adds the new full reference pages to copies of the filters, for [`Ledger::evict_references`].
+    pub fn prepare_evictions(&self) -> Vec<ReferenceEviction> {
+        self.references.iter().filter_map(TableSnapshot::prepare_eviction).collect()
     }
 
     fn encode_items(&self) -> impl Iterator<Item = Vec<u8>> {
@@ -104,7 +123,8 @@ impl LedgerSnapshot {
             Permissions::UNRESTRICTED => Item::Key(key, authority),
             permissions => Item::RestrictedKey(key, authority, permissions),
         });
-        let shares = (0..).zip(&self.share_percents).filter_map(|(bank, &percent)| {
+        let shares = (0..).zip(&self.references).filter_map(|(bank, table)| {
+            let percent = table.share_percent;
             (percent != DEFAULT_REFERENCE_SHARE_PERCENT)
                 .then_some(Item::ReferenceShare(bank, percent))
         });
@@ -128,7 +148,9 @@ impl LedgerSnapshot {
             .chain(balances)
             .chain(executions)
             .chain(
-                (0..).zip(&self.references).map(|(bank, row)| Item::ReferenceLimits(bank, row.0)),
+                (0..)
+                    .zip(&self.references)
+                    .map(|(bank, table)| Item::ReferenceLimits(bank, table.limits)),
             )
             .chain(shares)
             .chain(key_usages)
@@ -154,26 +176,53 @@ impl Ledger {
             closed_days: state.closed_days.share_rows(),
             balance_offsets: state.accounts.balance_offsets.clone(),
             executions: self.duplicates.share_log(),
-            share_percents: state.references.iter().map(|table| table.share_percent).collect(),
             key_usages: state.key_usages.clone(),
-            references: state
-                .references
-                .iter()
-                .map(|table| (table.limits, table.share_log()))
+            references: (state.references.iter())
+                .map(|table| table.create_snapshot(state.totals.ledger_time))
                 .collect(),
         }
     }
 
+    /// Returns what [`Self::restore_stored`] can reuse for a later snapshot.
+    pub fn share_stored_references(&self) -> StoredReferences {
+        StoredReferences(self.state.references.iter().map(|table| table.stored.clone()).collect())
+    }
+
     /// Rebuilds a ledger from the chunks of a certified snapshot. It reads no chunk after the last.
+    /// All references are in memory, so no block needs a read before the first eviction.
     pub fn restore(
         genesis: &Genesis,
         chunks: impl Iterator<Item = Chunk>,
     ) -> Result<Self, DecodeError> {
-        let mut ledger = Self::from_genesis(genesis);
+        Self::restore_chunks(Self::create_without_references(genesis), chunks, false)
+    }
+
+    /// Like [`Self::restore`], but the full reference pages stay on disk. `chunks` omits those
+    /// that [`StoredReferences::retain_pages`] has returned for `known`.
+    pub fn restore_stored(
+        genesis: &Genesis,
+        known: StoredReferences,
+        chunks: impl Iterator<Item = Chunk>,
+    ) -> Result<Self, DecodeError> {
+        let mut ledger = Self::create_without_references(genesis);
+        ledger
+            .state
+            .references
+            .iter_mut()
+            .zip(known.0)
+            .for_each(|(table, pages)| table.stored = pages);
+        Self::restore_chunks(ledger, chunks, true)
+    }
+
+    fn restore_chunks(
+        mut ledger: Self,
+        chunks: impl Iterator<Item = Chunk>,
+        is_stored: bool,
+    ) -> Result<Self, DecodeError> {
         for chunk in chunks {
             if chunk.bytes.starts_with(&[REFERENCE_PAGE_TAG]) {
                 let (bank, page) = Page::decode_chunk(&chunk)?;
-                ledger.get_reference_table(bank)?.restore_page(page)?;
+                ledger.get_reference_table(bank)?.restore_page(page, is_stored)?;
                 continue;
             }
             let mut rest = &chunk.bytes[..];
@@ -182,7 +231,7 @@ impl Ledger {
                 let is_last = matches!(item, Item::End(_));
                 ledger.restore_item(item)?;
                 if is_last {
-                    ledger.state.references.iter_mut().for_each(ReferenceTable::rebuild_index);
+                    ledger.state.references.iter_mut().for_each(ReferenceTable::finish_restore);
                     ledger.state.derive_base_balances();
                     ledger.record_key_usages();
                     return Ok(ledger);

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Access, Day, Digest, EntryPosition, Genesis, Height, Micros, Permissions, ProtocolRules,
-    PublicKey, ReferenceLimits, ReplicaId, RulesVersion,
+    Access, Day, Digest, Genesis, Height, Micros, Permissions, ProtocolRules, PublicKey,
+    ReferenceLimits, ReplicaId, RulesVersion,
 };
 
 use crate::accounts::{Account, Accounts};
 use crate::members::MemberRecord;
 use crate::paged_array::PagedArray;
-use crate::references::{KeyUsage, PaymentDigests, ReferenceTable};
+use crate::references::{KeyUsage, ReferenceExtents, ReferenceReads, ReferenceTable};
 use crate::registry::{Change, Registry};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -114,6 +114,9 @@ pub(crate) struct State {
     pub key_usages: PagedArray<KeyUsage>,
     /// One table for each bank.
     pub references: Vec<ReferenceTable>,
+    pub loaded_extents: ReferenceExtents,
+    /// What the executing block needs and `loaded_extents` lacks.
+    pub missing_reads: ReferenceReads,
     /// The rules version of the block that is executing.
     pub rules_version: RulesVersion,
     /// The changes of the block that is executing.
@@ -156,6 +159,8 @@ impl State {
                 .map(|bank| ReferenceTable::new(bank, genesis.get_reference_limits()))
                 .collect(),
             rules_version: wulan_types::BASE_RULES_VERSION,
+            loaded_extents: ReferenceExtents::default(),
+            missing_reads: ReferenceReads::default(),
             undo_log: Vec::new(),
         };
         state.derive_base_balances();
@@ -184,27 +189,6 @@ impl State {
     pub fn set_balance(&mut self, account: Account, balance: u64) {
         self.undo_log.push(Undo::Balance(account));
         self.accounts.set_balance(account, balance);
-    }
-
-    /// Rules version 2 has no shares, so its references count towards no key.
-    pub fn insert_reference(
-        &mut self,
-        bank: ReplicaId,
-        key_row: u32,
-        payment: PaymentDigests,
-        position: EntryPosition,
-    ) {
-        let (table, ledger_time) =
-            (&mut self.references[usize::from(bank)], self.totals.ledger_time);
-        let expires_at = table.insert_payment(payment, position, ledger_time);
-        self.undo_log.push(Undo::Reference(bank));
-        if self.rules_version >= 3 {
-            let mut usage = self.key_usages.get_element(key_row as usize);
-            self.undo_log.push(Undo::KeyUsage(key_row, usage));
-            usage.add_reference(ledger_time, expires_at, table.limits.window_us);
-            table.record_key_usage(usage, ledger_time);
-            self.key_usages.set_element(key_row as usize, usage);
-        }
     }
 
     pub fn revert_changes(&mut self, undo_log: Vec<Undo>) {

@@ -53,7 +53,7 @@ impl Chain {
             .collect();
         let tips = batches.iter().map(|batch| batch.id.get_tip()).collect();
         let cut = Arc::new(Cut { proposer: self.get_leader(), tips, closes_epoch });
-        self.executor.execute_tentatively(&self.cluster.committee, cut.clone(), batches);
+        self.executor.execute_tentatively(&self.cluster.committee, cut.clone(), batches).unwrap();
         cut
     }
 
@@ -265,11 +265,10 @@ fn one_clock_cannot_move_ledger_time() {
         let tip = chain.executor.get_tentative_tips()[0];
         let batch =
             Batch::sign(&chain.cluster.create_keyring(0), tip, timestamp, Vec::new(), Vec::new());
-        chain.executor.execute_tentatively(
-            &chain.cluster.committee,
-            Arc::default(),
-            vec![Arc::new(batch)],
-        );
+        chain
+            .executor
+            .execute_tentatively(&chain.cluster.committee, Arc::default(), vec![Arc::new(batch)])
+            .unwrap();
         assert_eq!(chain.commit_block().header.ledger_time, START_TIME);
     }
 }

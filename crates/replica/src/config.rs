@@ -1,4 +1,4 @@
-//! Local settings. None that a real cluster uses affects agreement.
+//! Local settings. None affects agreement.
 
 use std::collections::BTreeSet;
 
@@ -30,10 +30,6 @@ pub struct ReplicaConfig {
     /// a test cluster can rehearse an activation. It is off because a later release gives that
     /// number other rules. See `journal/upgrades.md`.
     pub rehearses_next_rules: bool,
-    /// Starts the ledger with this many made-up references, so that the lab can measure a large
-    /// table (`journal/payment-references.md`). It is 0 because it changes the replicated state: set
-    /// it only in a test cluster, and alike on every replica.
-    pub synthetic_reference_count: u32,
     pub mempool: MempoolConfig,
 }
 
@@ -55,7 +51,6 @@ impl Default for ReplicaConfig {
             idle_timeout_us: 20 * SECOND,
             upgrade_absent_members: BTreeSet::new(),
             rehearses_next_rules: false,
-            synthetic_reference_count: 0,
             mempool: MempoolConfig::default(),
         }
     }

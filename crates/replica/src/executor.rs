@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use wulan_ledger::{BlockExecution, Ledger};
+use wulan_ledger::{BlockExecution, Ledger, ReferenceReads};
 use wulan_types::{
     Batch, Block, BlockHeader, Committee, Cut, DecisionRecord, Digest, Genesis, MerkleTree,
     Parameters, Refusal, Signable, Slot, Tip, compute_summary_digest,
@@ -97,12 +97,13 @@ impl Executor {
     }
 
     /// Runs the requests of `batches`, which `cut` adds to [`Self::get_tentative_tips`].
+    /// After an error, nothing has changed.
     pub fn execute_tentatively(
         &mut self,
         committee: &Committee,
         cut: Arc<Cut>,
         batches: Vec<Arc<Batch>>,
-    ) {
+    ) -> Result<(), ReferenceReads> {
         let mut frontier = match self.tentative_blocks.back() {
             Some(block) => block.frontier.clone(),
             None => Frontier {
@@ -118,9 +119,10 @@ impl Executor {
         let requests = batches.iter().filter(|_| is_time_known).flat_map(|batch| &batch.requests);
         self.ledger.set_rules_version(self.state.configuration.rules_version);
         self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips));
-        let execution = self.ledger.execute_block(height, frontier.time.ledger_time, requests);
+        let execution = self.ledger.execute_block(height, frontier.time.ledger_time, requests)?;
         let tree = MerkleTree::new(&execution.entries);
         self.tentative_blocks.push_back(TentativeBlock { cut, batches, frontier, execution, tree });
+        Ok(())
     }
 
     /// Makes the oldest tentative block final.

@@ -5,7 +5,9 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use wulan_ledger::BalanceCheckpoint;
+use wulan_ledger::{
+    BalanceCheckpoint, ReferenceEviction, ReferenceExtents, ReferenceReads, StoredReferences,
+};
 use wulan_types::{
     Chunk, Digest, Genesis, Height, Keyring, ReplicaId, RulesVersion, ServerMessage,
     SnapshotCertificate, SnapshotManifest, Store,
@@ -35,6 +37,8 @@ pub(crate) enum Task {
         request: TransferRequest,
         recent_blocks: RecentBlocks,
     },
+    /// With the executed height.
+    ReadReferences(Height, ReferenceReads),
     WriteCheckpoint(Box<BalanceCheckpoint>),
     WriteSnapshot(Box<SnapshotDraft>),
     CommitSnapshot(Arc<SnapshotCertificate>),
@@ -45,8 +49,8 @@ pub(crate) enum Task {
         digest: Digest,
         chunk: Vec<u8>,
     },
-    /// The last field is the count of known key changes.
-    InstallSnapshot(Arc<SnapshotCertificate>, Arc<Genesis>, RulesVersion, u32),
+    /// The `u32` is the count of known key changes.
+    InstallSnapshot(Arc<SnapshotCertificate>, Arc<Genesis>, RulesVersion, u32, StoredReferences),
     LinkChunks(Arc<SnapshotCertificate>),
     /// Holds the heights to skip.
     FindMissingHeights(Option<RangeInclusive<Height>>),
@@ -58,7 +62,8 @@ pub(crate) enum TaskResult {
     Read { connection: ConnectionId, message: ServerMessage },
     Served { peer: ReplicaId, id: u64, response: TransferResponse, byte_count: usize },
     CheckpointWritten,
-    SnapshotWritten(SnapshotManifest),
+    ReferencesRead(Height, Option<ReferenceExtents>),
+    SnapshotWritten(SnapshotManifest, Vec<ReferenceEviction>),
     SnapshotCommitted(Arc<SnapshotCertificate>),
     ChunkStored { peer: ReplicaId, height: Height, index: u32, is_valid: bool },
     SnapshotInstalled(Arc<SnapshotCertificate>, Result<Box<Executor>, LoadError>),
@@ -106,7 +111,14 @@ impl Job {
                 store.write_checkpoint(checkpoint.height, &mut checkpoint.iterate_pages());
                 TaskResult::CheckpointWritten
             }
-            Task::WriteSnapshot(draft) => TaskResult::SnapshotWritten(draft.write_chunks(store)?),
+            Task::ReadReferences(height, reads) => TaskResult::ReferencesRead(
+                height,
+                reads.load_extents(|ranges| store.read_chunk_ranges(ranges)),
+            ),
+            Task::WriteSnapshot(draft) => TaskResult::SnapshotWritten(
+                draft.write_chunks(store)?,
+                draft.ledger.prepare_evictions(),
+            ),
             Task::CommitSnapshot(certificate) => {
                 store.commit_snapshot(&certificate)?;
                 TaskResult::SnapshotCommitted(certificate)
@@ -119,10 +131,16 @@ impl Job {
                 }
                 TaskResult::ChunkStored { peer, height, index, is_valid }
             }
-            Task::InstallSnapshot(certificate, genesis, supported_version, change_count) => {
-                let executor =
-                    load_snapshot(store, &genesis, &certificate, supported_version, change_count)
-                        .map(Box::new);
+            Task::InstallSnapshot(certificate, genesis, supported_version, change_count, known) => {
+                let executor = load_snapshot(
+                    store,
+                    &genesis,
+                    &certificate,
+                    supported_version,
+                    change_count,
+                    known,
+                )
+                .map(Box::new);
                 if executor.is_ok() {
                     store.commit_snapshot(&certificate)?;
                 }

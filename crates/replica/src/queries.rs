@@ -1,6 +1,7 @@
 //! Reads of history for terminals.
 
 mod receipts;
+pub(crate) mod references;
 pub(crate) mod statements;
 
 use std::ops::RangeInclusive;
@@ -12,8 +13,15 @@ use wulan_types::{
 };
 
 pub(crate) use self::receipts::IncompleteReceipts;
+use self::references::ReferenceRead;
 use self::statements::SummaryRead;
 use crate::ConnectionId;
+
+/// How a query gets its answer.
+pub(crate) enum Plan {
+    Answer(QueryAnswer),
+    Read(ReadKind),
+}
 
 /// An authorised read that needs the disk.
 pub(crate) struct Read {
@@ -53,6 +61,7 @@ pub(crate) enum ReadKind {
     },
     ClosedDay(Height),
     Summary(SummaryRead),
+    References(Box<ReferenceRead>),
 }
 
 pub(crate) fn create_receipt_answer(block: &CertifiedBlock, index: u32) -> Option<QueryAnswer> {
@@ -153,6 +162,11 @@ impl Read {
                 .map(|closed_day| create_answer(QueryAnswer::ClosedDay(closed_day.into()))),
             ReadKind::Summary(read) => Some(match read.read_summary(store, keyring) {
                 Ok(answer) => create_answer(answer),
+                Err(reason) => ServerMessage::Refusal { digest, reason },
+            }),
+            ReadKind::References(read) => Some(match read.read_references(store) {
+                Ok(Plan::Answer(answer)) => create_answer(answer),
+                Ok(Plan::Read(kind)) => return Self { kind, ..self }.run_read(store, keyring),
                 Err(reason) => ServerMessage::Refusal { digest, reason },
             }),
             ReadKind::Receipts { access, positions } => {

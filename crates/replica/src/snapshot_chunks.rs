@@ -4,19 +4,22 @@ use std::collections::BTreeSet;
 use std::io;
 
 use borsh::BorshDeserialize;
-use wulan_ledger::{Ledger, LedgerSnapshot};
+use wulan_ledger::{Ledger, LedgerSnapshot, REFERENCE_PAGE_BYTES, SnapshotChunk, StoredReferences};
 use wulan_types::{
-    Chunk, Genesis, Height, RulesVersion, SnapshotCertificate, SnapshotManifest, Store, decode,
-    encode,
+    Chunk, Digest, Genesis, Height, RulesVersion, SnapshotCertificate, SnapshotManifest, Store,
+    decode, encode,
 };
 
 use crate::chain::ChainState;
 use crate::executor::Executor;
 
 /// The chunks that are read at once when a snapshot is loaded.
-const READ_GROUP_LENGTH: u32 = 64;
+const READ_GROUP_LENGTH: usize = 64;
 /// Precedes the rules version in chunk 0. Under version 1 the chunk began with its height.
 const VERSION_MARKER: Height = 0;
+
+pub(crate) const DAMAGED_PAGE_MESSAGE: &str = "a page of payment references in the snapshot is \
+    unreadable; the next start fetches it from peers";
 
 /// A copy of the state at an epoch boundary.
 pub(crate) struct SnapshotDraft {
@@ -25,15 +28,20 @@ pub(crate) struct SnapshotDraft {
 }
 
 impl SnapshotDraft {
-    pub fn write_chunks(self, store: &dyn Store) -> io::Result<SnapshotManifest> {
+    pub fn write_chunks(&self, store: &dyn Store) -> io::Result<SnapshotManifest> {
         let state = &self.state;
         let state_chunk = encode(&(VERSION_MARKER, state.configuration.rules_version, state));
         let mut chunk_digests = Vec::new();
-        for (index, chunk) in
-            (0..).zip(std::iter::once(Chunk::new(state_chunk)).chain(self.ledger.encode_chunks()))
-        {
+        let chunks =
+            std::iter::once(Chunk::new(state_chunk).into()).chain(self.ledger.encode_chunks());
+        for (index, SnapshotChunk { digest, bytes }) in (0..).zip(chunks) {
+            chunk_digests.push(digest);
+            let chunk = match bytes {
+                Some(bytes) => Chunk { bytes, digest },
+                None if store.link_chunk(state.height, index, &digest) => continue,
+                None => read_page(store, digest)?,
+            };
             store.write_chunk(state.height, index, &chunk)?;
-            chunk_digests.push(chunk.digest);
         }
         Ok(SnapshotManifest {
             height: state.height,
@@ -43,6 +51,13 @@ impl SnapshotDraft {
             chunk_digests,
         })
     }
+}
+
+/// Copies a reference page that cannot be linked.
+fn read_page(store: &dyn Store, digest: Digest) -> io::Result<Chunk> {
+    let bytes = store.read_chunk_ranges(&[(digest, 0..REFERENCE_PAGE_BYTES)]).pop().flatten();
+    (bytes.map(Chunk::new).filter(|chunk| chunk.digest == digest))
+        .ok_or_else(|| io::Error::other(DAMAGED_PAGE_MESSAGE))
 }
 
 pub(crate) enum LoadError {
@@ -81,21 +96,27 @@ pub fn decode_snapshot_learner(
 }
 
 /// Restores the state that `certificate` describes, unless it is newer than `supported_version`
-/// or has more than `known_change_count` key changes.
+/// or has more than `known_change_count` key changes. It skips the pages in `known_references`,
+/// which are of a lower height.
 pub(crate) fn load_snapshot(
     store: &dyn Store,
     genesis: &Genesis,
     certificate: &SnapshotCertificate,
     supported_version: RulesVersion,
     known_change_count: u32,
+    mut known_references: StoredReferences,
 ) -> Result<Executor, LoadError> {
     let manifest = &certificate.manifest;
     let mut valid_count = 0;
-    let chunk_count = manifest.chunk_digests.len() as u32;
-    let stored_chunks = (0..chunk_count).step_by(READ_GROUP_LENGTH as usize).flat_map(|start| {
-        store.read_chunks(manifest.height, start..chunk_count.min(start + READ_GROUP_LENGTH))
-    });
-    let mut chunks = stored_chunks.zip(&manifest.chunk_digests).map_while(|(chunk, digest)| {
+    let known_digests = known_references.retain_pages(&manifest.chunk_digests);
+    let (indexes, digests): (Vec<u32>, Vec<&Digest>) = (0..)
+        .zip(&manifest.chunk_digests)
+        .filter(|(_, digest)| !known_digests.contains(digest))
+        .unzip();
+    let stored_chunks = indexes
+        .chunks(READ_GROUP_LENGTH)
+        .flat_map(|group| store.read_chunks(manifest.height, group));
+    let mut chunks = stored_chunks.zip(digests).map_while(|(chunk, digest)| {
         chunk.filter(|chunk| chunk.digest == *digest).inspect(|_| valid_count += 1)
     });
     let state_chunk = chunks.next().ok_or(LoadError::Damaged)?;
@@ -103,8 +124,14 @@ pub(crate) fn load_snapshot(
     if state.key_change_count > known_change_count {
         return Err(LoadError::Damaged);
     }
-    let ledger = Ledger::restore(genesis, chunks).map_err(|_| LoadError::Damaged)?;
-    let is_complete = valid_count == manifest.chunk_digests.len();
+    // The upgrade executes the blocks of earlier releases without jobs.
+    let ledger = if state.is_legacy() {
+        Ledger::restore(genesis, chunks)
+    } else {
+        Ledger::restore_stored(genesis, known_references, chunks)
+    };
+    let ledger = ledger.map_err(|_| LoadError::Damaged)?;
+    let is_complete = valid_count == indexes.len();
     is_complete.then(|| Executor::new(ledger, state)).ok_or(LoadError::Damaged)
 }
 

@@ -3,19 +3,19 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io;
-use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::thread;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use wulan_types::{Chunk, Digest, Height, SnapshotManifest};
+use wulan_types::{Chunk, ChunkRange, Digest, Height, SnapshotManifest};
 
 use crate::error::PathContext;
 use crate::files::{
     allow_missing, create_parents, list_numbered_entries, open_for_writing, sync_parent, sync_path,
 };
-use crate::frame::{FrameGroup, FrameKind, Marker, read_frame, read_header};
+use crate::frame::{FrameGroup, FrameKind, HEADER_BYTES, Marker, read_frame, read_header};
 use crate::layout::Layout;
 
 /// A shared chunk is never written again, so it is read back once in this many snapshots.
@@ -53,16 +53,18 @@ impl ChunkIndex {
     }
 }
 
-/// Returns `read` of each index, in order.
-pub(crate) fn read_in_parallel<T: Send>(
-    indexes: Range<u32>,
-    read: impl Fn(u32) -> T + Sync,
+/// Returns `read` of each input, in order.
+pub(crate) fn read_in_parallel<I: Sync, T: Send>(
+    inputs: &[I],
+    read: impl Fn(&I) -> T + Sync,
 ) -> Vec<T> {
+    if let [input] = inputs {
+        return vec![read(input)];
+    }
     let thread_count = thread::available_parallelism().map_or(1, usize::from).min(MAX_READER_COUNT);
-    let indexes: Vec<_> = indexes.collect();
     thread::scope(|scope| {
-        let readers: Vec<_> = (indexes.chunks(indexes.len().div_ceil(thread_count).max(1)))
-            .map(|part| scope.spawn(|| part.iter().map(|&index| read(index)).collect::<Vec<_>>()))
+        let readers: Vec<_> = (inputs.chunks(inputs.len().div_ceil(thread_count).max(1)))
+            .map(|part| scope.spawn(|| part.iter().map(&read).collect::<Vec<_>>()))
             .collect();
         readers.into_iter().flat_map(|reader| reader.join().expect("a reader panicked")).collect()
     })
@@ -147,12 +149,24 @@ impl ChunkStore {
             .inspect_err(|_| self.chunk_index.lock().remove_chunk(height, index))
     }
 
+    pub fn read_range(&self, (digest, range): &ChunkRange) -> io::Result<Bytes> {
+        let location = self.chunk_index.lock().find_chunk(digest);
+        let (height, index) = location
+            .ok_or_else(|| io::Error::other(format!("no snapshot has an intact chunk {digest}")))?;
+        let (path, mut bytes) = (self.get_chunk_path(height, index), vec![0; range.len()]);
+        File::open(&path)
+            .and_then(|file| file.read_exact_at(&mut bytes, (HEADER_BYTES + range.start) as u64))
+            .with_path(&path)?;
+        Ok(bytes.into())
+    }
+
     /// Checks the chunks of a committed snapshot. The valid ones can be linked even if one is not.
     pub fn index_chunks(&self, manifest: &SnapshotManifest) -> io::Result<()> {
-        let (height, digests) = (manifest.height, &manifest.chunk_digests);
-        let results = read_in_parallel(0..digests.len() as u32, |index| {
+        let (height, digests) =
+            (manifest.height, Vec::from_iter((0..).zip(&manifest.chunk_digests)));
+        let results = read_in_parallel(&digests, |&(index, digest)| {
             self.read_chunk(height, index)?;
-            self.chunk_index.lock().insert_chunk(height, index, digests[index as usize]);
+            self.chunk_index.lock().insert_chunk(height, index, *digest);
             Ok(())
         });
         results.into_iter().collect()

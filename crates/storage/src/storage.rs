@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, BlockInventory, CheckpointPage, Chunk, Digest,
-    EntryPosition, Height, Micros, Page, PageScope, Payload, ReplicaId, Request, RequestId,
+    Batch, BatchId, Block, BlockCertificate, BlockInventory, CheckpointPage, Chunk, ChunkRange,
+    Digest, EntryPosition, Height, Micros, Page, PageScope, Payload, ReplicaId, Request, RequestId,
     RequestSearch, SnapshotCertificate, Store,
 };
 
@@ -335,12 +335,19 @@ impl Store for Storage {
         self.chunks.link_chunk(height, index, digest)
     }
 
-    fn read_chunks(&self, height: Height, indexes: Range<u32>) -> Vec<Option<Chunk>> {
-        read_in_parallel(indexes, |index| self.read_chunk(height, index).map(Chunk::new))
+    fn read_chunks(&self, height: Height, indexes: &[u32]) -> Vec<Option<Chunk>> {
+        read_in_parallel(indexes, |&index| self.read_chunk(height, index).map(Chunk::new))
     }
 
     fn read_chunk(&self, height: Height, index: u32) -> Option<Bytes> {
         self.chunks.read_chunk(height, index).ok()
+    }
+
+    fn read_chunk_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>> {
+        read_in_parallel(ranges, |range| {
+            let result = self.chunks.read_range(range);
+            result.inspect_err(|error| tracing::warn!(%error, "cannot read a snapshot chunk")).ok()
+        })
     }
 
     fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool {

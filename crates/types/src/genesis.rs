@@ -18,6 +18,10 @@ pub const MIN_REPLICAS: usize = 4;
 /// The most members.
 pub const MAX_REPLICAS: usize = 128;
 
+/// The reference capacity of all banks together in a new genesis, and in one that names no limits.
+const NEW_REFERENCE_CAPACITY: u32 = 1_000_000_000;
+const IMPLICIT_REFERENCE_CAPACITY: u32 = 64_000_000;
+
 /// How the next epoch's configuration is chosen.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -160,6 +164,16 @@ pub struct Parameters {
     #[borsh(skip)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub references: Option<ReferenceLimits>,
+    /// Starts the ledger with this many references that match no payment, so that the lab can measure
+    /// a large table (`journal/reference-store.md`). It is 0 because no reference then expires: set it
+    /// only in a test cluster. Only if it is not 0 does the cluster id cover it.
+    #[borsh(skip)]
+    #[serde(skip_serializing_if = "is_zero")]
+    pub synthetic_reference_count: u32,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 impl Default for Parameters {
@@ -173,11 +187,19 @@ impl Default for Parameters {
             snapshot_interval_us: 15 * SECOND,
             lane_closure_us: 30 * SECOND,
             references: None,
+            synthetic_reference_count: 0,
         }
     }
 }
 
 impl Parameters {
+    /// Returns the parameters of a new cluster. They name the reference limits, because a genesis
+    /// without any keeps the smaller ones of earlier releases.
+    pub fn new(policy: Policy, member_count: usize) -> Self {
+        let references = ReferenceLimits::divide_capacity(NEW_REFERENCE_CAPACITY, member_count);
+        Self { policy, references: Some(references), ..Self::default() }
+    }
+
     /// Returns the ledger times at which a request created at `created_at` may execute.
     pub fn get_validity_window(&self, created_at: Micros) -> std::ops::RangeInclusive<Micros> {
         created_at.saturating_sub(self.validity_before_us)
@@ -216,13 +238,17 @@ impl Genesis {
         if let Some(limits) = &self.parameters.references {
             hasher.add_value(limits);
         }
+        if self.parameters.synthetic_reference_count > 0 {
+            hasher.add_value(&self.parameters.synthetic_reference_count);
+        }
         hasher.finish()
     }
 
     /// Returns the limits with which every bank's reference table starts.
     pub fn get_reference_limits(&self) -> ReferenceLimits {
-        (self.parameters.references)
-            .unwrap_or_else(|| ReferenceLimits::create_default(self.members.len()))
+        (self.parameters.references).unwrap_or_else(|| {
+            ReferenceLimits::divide_capacity(IMPLICIT_REFERENCE_CAPACITY, self.members.len())
+        })
     }
 
     /// Returns the bank that lists `key` as its admin key or as one of its terminals.

@@ -22,8 +22,6 @@ pub const MAX_REFERENCE_CAPACITY: u32 = 250_000_000;
 pub const DEFAULT_REFERENCE_SHARE_PERCENT: u8 = 50;
 
 const DAY: Micros = 86_400 * SECOND;
-/// By default the banks share this capacity evenly, so the memory bound is the same in any cluster.
-const DEFAULT_TOTAL_CAPACITY: u32 = 64_000_000;
 
 /// The payer's name for a payment. References are compared byte for byte, so the text has no
 /// control character and no white space at either end, which a reader would not see.
@@ -178,9 +176,10 @@ pub struct ReferenceLimits {
 }
 
 impl ReferenceLimits {
-    /// Returns the limits of a cluster whose genesis names none.
-    pub fn create_default(bank_count: usize) -> Self {
-        Self { window_us: 7 * DAY, capacity: DEFAULT_TOTAL_CAPACITY / bank_count.max(1) as u32 }
+    /// Returns a window of 7 days and an equal share of `total_capacity`, which bounds the memory
+    /// and the disk of a cluster of any size.
+    pub(crate) fn divide_capacity(total_capacity: u32, bank_count: usize) -> Self {
+        Self { window_us: 7 * DAY, capacity: total_capacity / bank_count.max(1) as u32 }
     }
 
     /// Checks the range of each value.
@@ -205,6 +204,7 @@ impl ReferenceLimits {
 pub struct ReferenceUsage {
     pub window_us: Micros,
     pub capacity: u32,
+    /// It may include up to 63 expired references.
     pub held_count: u32,
     /// The highest count of one key.
     pub key_count: u32,

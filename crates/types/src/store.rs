@@ -79,6 +79,9 @@ pub const CHECKPOINT_PAGE_LENGTH: usize = 128;
 /// The index of a page's first value, and its values. Values outside any page are zero.
 pub type CheckpointPage = (u64, [u64; CHECKPOINT_PAGE_LENGTH]);
 
+/// The digest of a snapshot chunk, and offsets in its bytes.
+pub type ChunkRange = (Digest, Range<usize>);
+
 /// What the index knows of a request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RequestSearch {
@@ -208,9 +211,12 @@ pub trait Store: Send + Sync {
     fn read_chunk(&self, height: Height, index: u32) -> Option<Bytes>;
 
     /// Reads and hashes several chunks of the snapshot at `height`, possibly in parallel.
-    fn read_chunks(&self, height: Height, indexes: Range<u32>) -> Vec<Option<Chunk>> {
-        indexes.map(|index| self.read_chunk(height, index).map(Chunk::new)).collect()
+    fn read_chunks(&self, height: Height, indexes: &[u32]) -> Vec<Option<Chunk>> {
+        indexes.iter().map(|&index| self.read_chunk(height, index).map(Chunk::new)).collect()
     }
+
+    /// Reads parts of chunks that any stored snapshot has, possibly in parallel. It verifies nothing.
+    fn read_chunk_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>>;
 
     /// Keeps the snapshot at `height` for `peer`, as [`SnapshotLeases`] describes. Returns whether
     /// it is stored.

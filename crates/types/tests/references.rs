@@ -44,12 +44,15 @@ fn the_cluster_id_covers_reference_limits_only_if_the_genesis_names_them() {
     assert!(!serde_json::to_string(&genesis).unwrap().contains("references"));
     let mut ids = vec![genesis.compute_cluster_id()];
     assert_eq!(ids[0], hash_value("genesis", &genesis));
+    assert_eq!(genesis.get_reference_limits().capacity, 16_000_000);
     for capacity in [1, 2] {
         genesis.parameters.references = Some(ReferenceLimits { window_us: SECOND, capacity });
         let parsed = Genesis::parse_json(&serde_json::to_string(&genesis).unwrap()).unwrap();
         assert!(!ids.contains(&parsed.compute_cluster_id()));
         ids.push(parsed.compute_cluster_id());
     }
+    genesis.parameters.synthetic_reference_count = 1;
+    assert!(!ids.contains(&genesis.compute_cluster_id()));
     genesis.parameters.references = Some(ReferenceLimits { window_us: 0, capacity: 1 });
     assert!(genesis.validate_contents().is_err());
 }

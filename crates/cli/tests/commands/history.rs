@@ -15,10 +15,15 @@ const FRAME_HEADER_BYTES: usize = 29;
 
 /// Creates a stopped testnet that takes a snapshot at every epoch boundary and has small segments.
 pub fn create_testnet(path: &Path) {
+    create_testnet_with_references(path, 0);
+}
+
+pub fn create_testnet_with_references(path: &Path, synthetic_reference_count: usize) {
     Testnet::start_cluster(path).stop_cluster();
     let mut genesis: Value =
         serde_json::from_slice(&fs::read(path.join("genesis.json")).unwrap()).unwrap();
     genesis["parameters"]["snapshot_interval_us"] = 200_000.into();
+    genesis["parameters"]["synthetic_reference_count"] = synthetic_reference_count.into();
     fs::write(path.join("genesis.json"), genesis.to_string()).unwrap();
     for bank in 0..4 {
         let home = path.join(format!("bank-{bank}"));

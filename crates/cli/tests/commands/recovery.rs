@@ -17,7 +17,7 @@ fn kill_last_replica(testnet: &Testnet) {
 }
 
 /// With SIGXFSZ ignored, a write past the limit on file size fails instead of killing the process.
-fn start_last_replica(directory: &Path) -> ProcessGroup {
+pub fn start_last_replica(directory: &Path) -> ProcessGroup {
     let mut command = Command::new("bash");
     command.args(["-c", r#"trap '' XFSZ; exec "$0" start --home bank-3"#, BINARY]);
     let process =

@@ -1,30 +1,33 @@
-//! The reference table across a restart, pruning and a change of its limits.
+//! The reference table across a restart, pruning, damage and a change of its limits.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use wulan_client::{Client, ClientError, ClientOptions, Cluster, Resolution};
+use wulan_ledger::{REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH};
 use wulan_storage::HistoryReader;
 use wulan_types::*;
 
-use crate::harness::{Testnet, run_wulan, wait_until};
-use crate::history::{create_testnet, set_storage_key};
+use crate::harness::{Testnet, run_wulan, submit_proposal, wait_for_replicas, wait_until};
+use crate::history::{create_testnet, create_testnet_with_references, set_storage_key};
+use crate::recovery::start_last_replica;
 
-/// A blocking client of one key of bank 0.
+/// A blocking client of one key.
 struct Payer {
     runtime: tokio::runtime::Runtime,
     client: Client,
 }
 
 impl Payer {
-    fn new(path: &Path, key_name: &str) -> Self {
+    fn new(path: &Path, bank: ReplicaId, key_name: &str) -> Self {
         let genesis = fs::read_to_string(path.join("genesis.json")).unwrap();
         let cluster = Cluster::new(Arc::new(Genesis::parse_json(&genesis).unwrap())).unwrap();
-        let key = fs::read_to_string(path.join("bank-0").join(key_name)).unwrap();
+        let key = fs::read_to_string(path.join(format!("bank-{bank}/{key_name}"))).unwrap();
         let signer = Ed25519.create_signer(&hex::FromHex::from_hex(key.trim()).unwrap());
         let runtime = tokio::runtime::Runtime::new().unwrap();
-        Self { runtime, client: Client::new(cluster, signer, 0, ClientOptions::default()) }
+        Self { runtime, client: Client::new(cluster, signer, bank, ClientOptions::default()) }
     }
 
     fn submit_transfer(&self, transfer: &ReferencedTransfer) -> Box<Receipt> {
@@ -56,7 +59,7 @@ fn a_payment_is_found_by_its_reference_after_a_restart_and_in_the_archive() {
     let path = directory.path();
     create_testnet(path);
     let testnet = Testnet::start_cluster(path);
-    let (payer, transfer) = (Payer::new(path, "terminal.key"), create_transfer("INV-1", 7));
+    let (payer, transfer) = (Payer::new(path, 0, "terminal.key"), create_transfer("INV-1", 7));
     let first = payer.submit_transfer(&transfer);
     let (height, index) = (first.certificate.header.height, first.proof.index);
     let answer = payer.look_up(0, "INV-1");
@@ -73,7 +76,7 @@ fn a_payment_is_found_by_its_reference_after_a_restart_and_in_the_archive() {
     set_storage_key(path, 0, "archive_directory", "archive".into());
     (0..4).for_each(|bank| set_storage_key(path, bank, "retention_bytes", 1.into()));
     let _testnet = Testnet::start_cluster(path);
-    let payer = Payer::new(path, "admin.key");
+    let payer = Payer::new(path, 0, "admin.key");
     let position = EntryPosition { height, index };
     wait_until("replicas 0 and 1 have pruned the transfer", || {
         ["bank-0/data", "bank-1/data"].iter().all(|name| {
@@ -105,20 +108,11 @@ fn a_quorum_changes_the_capacity_of_a_bank_and_the_share_of_a_key() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     let _testnet = Testnet::start_cluster(path);
-    let decide_proposal = |name: &str, options: &str| {
-        run_wulan(path, &format!("admin propose {name} --bank 0 {options} --output {name}"), 0);
-        for bank in 0..3 {
-            let options = format!("--key bank-{bank}/admin.key --output {name}.{bank}");
-            run_wulan(path, &format!("admin approve {name} {options}"), 0);
-        }
-        let files = format!("{name} {name}.0 {name}.1 {name}.2");
-        run_wulan(path, &format!("admin submit {files} --key bank-0/admin.key"), 0);
-    };
-    let payer = Payer::new(path, "terminal.key");
+    let payer = Payer::new(path, 0, "terminal.key");
     let pay_reference =
         |reference| payer.submit_transfer(&create_transfer(reference, 1)).proof.entry.outcome;
     let expected = [Outcome::Settled, Outcome::Rejected(Rejection::ReferenceTableFull)];
-    decide_proposal("reference-limits", "--capacity 2 --window-hours 24");
+    submit_proposal(path, "reference-limits --bank 0 --capacity 2 --window-hours 24", 0..3, 0);
     assert_eq!(["A", "B"].map(pay_reference), expected);
     wait_until("the status shows the key at its limit", || {
         let status = run_wulan(path, "status --home bank-0", 0);
@@ -126,6 +120,60 @@ fn a_quorum_changes_the_capacity_of_a_bank_and_the_share_of_a_key() {
         ["held_count", "capacity", "key_count", "key_limit"].map(|name| usage[name].clone())
             == [1, 2, 1, 1]
     });
-    decide_proposal("reference-share", "--percent 100");
+    submit_proposal(path, "reference-share --bank 0 --percent 100", 0..3, 0);
     assert_eq!(["B", "C"].map(pay_reference), expected);
+}
+
+/// The payment fills the first page of bank 3, whose terminal asks its own replica first.
+#[test]
+fn a_damaged_page_stops_its_replica_and_is_fetched_at_the_next_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    create_testnet_with_references(path, 4 * (REFERENCE_PAGE_LENGTH - 1));
+    let testnet = Testnet::start_cluster(path);
+    let payer = Payer::new(path, 3, "terminal.key");
+    let transfer =
+        ReferencedTransfer { from: "3-1".parse().unwrap(), ..create_transfer("INV-1", 7) };
+    let first = payer.submit_transfer(&transfer);
+    let (height, index) = (first.certificate.header.height, first.proof.index);
+    let check_answers = || {
+        let answer = payer.look_up(3, "INV-1");
+        assert!(
+            matches!(&answer, Ok(QueryAnswer::Receipt(receipt)) if receipt.proof == first.proof),
+            "{answer:?}"
+        );
+        let answer =
+            payer.send_query(QueryKind::ReferenceStatuses { transfers: vec![transfer.clone()] });
+        let Ok(QueryAnswer::ReferenceStatuses { statuses, .. }) = answer else {
+            panic!("{answer:?}")
+        };
+        assert_eq!(statuses, [ReferenceStatus::Settled(EntryPosition { height, index })]);
+    };
+    let check_repeat = || {
+        let outcome = payer.submit_transfer(&transfer).proof.entry.outcome;
+        assert_eq!(outcome, Outcome::AlreadySettled { height, index });
+    };
+    wait_until("a snapshot has the payment", || {
+        run_wulan(path, "status --home bank-3", 0)["snapshot_height"].as_u64() > Some(height)
+    });
+    testnet.wait_for_equal_state(path);
+    check_answers();
+
+    // No snapshot is deleted while the replica is paused. The page's last record is the payment's.
+    testnet.send_signal(3, rustix::process::Signal::STOP);
+    let snapshots = fs::read_dir(path.join("bank-3/data/snapshots")).unwrap();
+    let pages = snapshots.map(|snapshot| snapshot.unwrap().path().join("000004.chunk"));
+    for page in pages.filter_map(|page| fs::File::options().write(true).open(page).ok()) {
+        page.write_all_at(&[0; 100], REFERENCE_PAGE_BYTES as u64 - 100).unwrap();
+    }
+    testnet.send_signal(3, rustix::process::Signal::CONT);
+    check_answers();
+    check_repeat();
+    wait_until("replica 3 has stopped", || !testnet.is_replica_running(3));
+
+    // Without bank 2, a quorum needs bank 3.
+    let _replica = start_last_replica(path);
+    testnet.kill_replica(2);
+    check_repeat();
+    wait_for_replicas(path, [3]);
 }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use wulan_types::{
-    Batch, BatchId, Block, BlockCertificate, BlockInventory, CheckpointPage, Chunk, Cut, Digest,
-    EntryPosition, Height, Micros, Page, PageScope, Payload, Record, ReplicaId, Request, RequestId,
-    RequestSearch, SnapshotCertificate, SnapshotLeases, Store,
+    Batch, BatchId, Block, BlockCertificate, BlockInventory, CheckpointPage, Chunk, ChunkRange,
+    Cut, Digest, EntryPosition, Height, Micros, Page, PageScope, Payload, Record, ReplicaId,
+    Request, RequestId, RequestSearch, SnapshotCertificate, SnapshotLeases, Store,
 };
 
 /// A certified block with its batches, in the form that every member stores.
@@ -378,6 +378,14 @@ impl Store for Disk {
 
     fn read_chunk(&self, height: Height, index: u32) -> Option<Bytes> {
         self.0.lock().chunks.get(&(height, index)).map(|chunk| chunk.bytes.clone())
+    }
+
+    fn read_chunk_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>> {
+        let chunks = &self.0.lock().chunks;
+        let read_range = |(digest, range): &ChunkRange| {
+            Some(chunks.values().find(|chunk| chunk.digest == *digest)?.bytes.slice(range.clone()))
+        };
+        ranges.iter().map(read_range).collect()
     }
 
     fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool {

@@ -109,6 +109,10 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     // Two seeds in three have references that expire, and one of them fills its tables.
     parameters.references = [None, Some(2), Some(100)][(seed % 3) as usize]
         .map(|capacity| ReferenceLimits { window_us: SECOND, capacity });
+    // Some tables nearly fill a page from the start, so that repeats are read from the disk.
+    if seed.is_multiple_of(15) && scenario.replicas == 4 {
+        parameters.synthetic_reference_count = 4 * (wulan_ledger::REFERENCE_PAGE_LENGTH as u32 - 3);
+    }
     parameters.policy = options.policy.unwrap_or(parameters.policy);
     let twins = if has_adversary {
         Vec::new()

@@ -83,7 +83,8 @@ impl Fixture {
         for (height, submissions) in (1..).zip(order) {
             let time = STARTED_AT + height * BLOCK_INTERVAL;
             let block_requests = submissions.iter().map(|(_, request)| request);
-            let execution = ledger.execute_block(height, time, block_requests);
+            let execution =
+                ledger.execute_block(height, time, block_requests).expect("no page is evicted");
             ledger.commit_block();
             let mut entries = execution.entries;
             tamper(height, &mut entries);

@@ -13,7 +13,7 @@ use crate::support::*;
 fn fetched_and_restarted_replicas_hold_the_earlier_references() {
     let mut plan = create_plan(4, Policy::Rotate, 5 * SECOND);
     plan.parameters.snapshot_interval_us = 300 * MILLISECOND;
-    plan.config.synthetic_reference_count = 4 * (REFERENCE_PAGE_LENGTH as u32 - 3);
+    plan.parameters.synthetic_reference_count = 4 * (REFERENCE_PAGE_LENGTH as u32 - 3);
     plan.scenario.workload.reference_fraction = 1.0;
     plan.scenario.workload.reference_reuse_fraction = 0.8;
     add_disruption(&mut plan, SECOND..2 * SECOND, create_fault(FaultKind::Wipe, &[3]));

@@ -1,4 +1,4 @@
-//! One bank's references in order of settlement, in immutable pages that snapshots share.
+//! One bank's latest references in order of settlement, in immutable pages that snapshots share.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -17,9 +17,11 @@ pub(crate) const REFERENCE_PAGE_TAG: u8 = u8::MAX;
 
 /// A longer page makes manifests shorter, but each snapshot rewrites every bank's open page.
 pub const REFERENCE_PAGE_LENGTH: usize = 16 * 1024;
-const RECORD_BYTES: usize = 52;
+pub(super) const RECORD_BYTES: usize = 52;
 /// The tag and the bank.
-const HEADER_BYTES: usize = 3;
+pub(super) const HEADER_BYTES: usize = 3;
+/// The length of a full page's chunk.
+pub const REFERENCE_PAGE_BYTES: usize = HEADER_BYTES + REFERENCE_PAGE_LENGTH * RECORD_BYTES;
 
 /// The first 96 bits of a reference's digest. A collision only rejects a payment as a conflict.
 pub(crate) type ReferenceKey = [u8; 12];
@@ -33,6 +35,20 @@ pub(crate) struct Record {
     pub position: EntryPosition,
     /// The last ledger time at which the reference is held. It never decreases along a log.
     pub expires_at: Micros,
+}
+
+impl Record {
+    pub fn holds_key(&self, key: ReferenceKey, ledger_time: Micros) -> bool {
+        self.key == key && self.expires_at >= ledger_time
+    }
+}
+
+pub(super) fn decode_record(encoding: &[u8; RECORD_BYTES]) -> Record {
+    decode(encoding).expect("any RECORD_BYTES bytes encode a record")
+}
+
+pub(super) fn decode_key(encoding: &[u8; RECORD_BYTES]) -> ReferenceKey {
+    std::array::from_fn(|index| encoding[index])
 }
 
 /// Like `slice::partition_point`, for the indexes below `length`. A result of 0 takes one probe.
@@ -53,7 +69,7 @@ pub(crate) struct Page {
 }
 
 impl Page {
-    fn encode_records(bank: ReplicaId, records: impl ExactSizeIterator<Item = Record>) -> Self {
+    pub fn encode_records(bank: ReplicaId, records: impl ExactSizeIterator<Item = Record>) -> Self {
         let mut bytes = Vec::with_capacity(HEADER_BYTES + records.len() * RECORD_BYTES);
         encode_into(&mut bytes, &(REFERENCE_PAGE_TAG, bank));
         records.for_each(|record| encode_into(&mut bytes, &record));
@@ -75,25 +91,34 @@ impl Page {
         Ok((bank, Self { bytes, digest: chunk.digest.into() }))
     }
 
-    fn get_encodings(&self) -> &[[u8; RECORD_BYTES]] {
+    pub fn get_encodings(&self) -> &[[u8; RECORD_BYTES]] {
         self.bytes[HEADER_BYTES..].as_chunks().0
     }
 
     fn get_record(&self, index: usize) -> Record {
-        decode(&self.get_encodings()[index]).expect("any RECORD_BYTES bytes encode a record")
+        decode_record(&self.get_encodings()[index])
     }
 
-    fn create_chunk(&self) -> Chunk {
+    pub fn is_full(&self) -> bool {
+        self.bytes.len() == REFERENCE_PAGE_BYTES
+    }
+
+    /// The page is full.
+    pub fn get_last_expiry(&self) -> Micros {
+        self.get_record(REFERENCE_PAGE_LENGTH - 1).expires_at
+    }
+
+    pub fn create_chunk(&self) -> Chunk {
         let digest = *self.digest.get_or_init(|| hash_chunk(&self.bytes));
         Chunk { bytes: self.bytes.clone(), digest }
     }
 }
 
-/// The replicated part of a bank's table. It may still hold expired records.
+/// The records that are in memory. Some may have expired.
 #[derive(Clone, Default)]
 pub(crate) struct ReferenceLog {
-    bank: ReplicaId,
-    full_pages: VecDeque<Arc<Page>>,
+    pub bank: ReplicaId,
+    pub full_pages: VecDeque<Arc<Page>>,
     /// Copy-on-write, so that a snapshot copies no record on the core thread.
     open_page: PagedArray<Record>,
     open_length: usize,
@@ -126,9 +151,7 @@ impl ReferenceLog {
     /// Returns the key of each record, without decoding the rest.
     pub fn iterate_keys(&self) -> impl Iterator<Item = ReferenceKey> {
         let encodings = self.full_pages.iter().flat_map(|page| page.get_encodings());
-        encodings
-            .map(|encoding| std::array::from_fn(|index| encoding[index]))
-            .chain(self.iterate_open_records().map(|record| record.key))
+        encodings.map(decode_key).chain(self.iterate_open_records().map(|record| record.key))
     }
 
     fn iterate_open_records(&self) -> impl ExactSizeIterator<Item = Record> {
@@ -139,8 +162,7 @@ impl ReferenceLog {
         self.open_page.set_element(self.open_length, record);
         self.open_length += 1;
         if self.open_length == REFERENCE_PAGE_LENGTH {
-            let page = Page::encode_records(self.bank, self.iterate_open_records());
-            self.full_pages.push_back(Arc::new(page));
+            self.full_pages.extend(self.encode_open_page().map(Arc::new));
             self.open_length = 0;
         }
     }
@@ -161,17 +183,13 @@ impl ReferenceLog {
         }
     }
 
-    pub fn remove_first_page(&mut self) {
-        self.full_pages.pop_front();
-    }
-
     /// Appends a page of a snapshot.
     pub fn restore_page(&mut self, page: Page) -> Result<(), DecodeError> {
         if self.open_length > 0 {
             let bank = self.bank;
             return Err(DecodeError(format!("a reference page of bank {bank} follows its last")));
         }
-        if page.get_encodings().len() == REFERENCE_PAGE_LENGTH {
+        if page.is_full() {
             self.full_pages.push_back(Arc::new(page));
         } else {
             self.reopen_page(&page);
@@ -179,16 +197,7 @@ impl ReferenceLog {
         Ok(())
     }
 
-    /// Omits the full pages that have expired, whose presence in memory depends on local history.
-    /// The open page always stays, since its length decides where later pages start.
-    pub fn encode_chunks(&self, ledger_time: Micros) -> impl Iterator<Item = Chunk> {
-        let open_page = (self.open_length > 0)
-            .then(|| Page::encode_records(self.bank, self.iterate_open_records()).create_chunk());
-        (self.full_pages.iter())
-            .skip_while(move |page| {
-                page.get_record(REFERENCE_PAGE_LENGTH - 1).expires_at < ledger_time
-            })
-            .map(|page| page.create_chunk())
-            .chain(open_page)
+    pub fn encode_open_page(&self) -> Option<Page> {
+        (self.open_length > 0).then(|| Page::encode_records(self.bank, self.iterate_open_records()))
     }
 }

@@ -1,28 +1,22 @@
-//! Fills the reference tables for a measurement, in seconds instead of days.
+//! References that fill the tables for a measurement, in seconds instead of days. They match no
+//! payment and never expire, so neither does any later reference.
 
-use wulan_types::{EntryPosition, Micros, hash_value};
+use wulan_types::{EntryPosition, Micros, ReplicaId, hash_value};
 
-use super::log::Record;
-use crate::Ledger;
+use super::log::{Page, REFERENCE_PAGE_LENGTH, Record};
 
-impl Ledger {
-    /// Adds to a new ledger `total_count` references that match no payment, spread evenly over the banks and on top
-    /// of their capacity. They never expire, so neither does any later reference.
-    pub fn add_synthetic_references(&mut self, total_count: u32) {
-        let bank_count = self.state.references.len() as u32;
-        for (bank, table) in (0u32..).zip(&mut self.state.references) {
-            let count = total_count / bank_count + u32::from(bank < total_count % bank_count);
-            table.limits.capacity = table.limits.capacity.saturating_add(count);
-            for number in 0..count {
-                let digest = hash_value("synthetic", &(bank, number)).0;
-                table.log.push_record(Record {
-                    key: std::array::from_fn(|index| digest[index]),
-                    content: std::array::from_fn(|index| digest[digest.len() - 1 - index]),
-                    position: EntryPosition::default(),
-                    expires_at: Micros::MAX,
-                });
-            }
-            table.rebuild_index();
-        }
+pub(super) fn create_record(bank: ReplicaId, number: usize) -> Record {
+    let digest = hash_value("synthetic", &(bank, number as u32)).0;
+    Record {
+        key: std::array::from_fn(|index| digest[index]),
+        content: std::array::from_fn(|index| digest[digest.len() - 1 - index]),
+        position: EntryPosition::default(),
+        expires_at: Micros::MAX,
     }
+}
+
+pub(super) fn create_page(bank: ReplicaId, page_index: usize) -> Page {
+    let start = page_index * REFERENCE_PAGE_LENGTH;
+    let numbers = start..start + REFERENCE_PAGE_LENGTH;
+    Page::encode_records(bank, numbers.map(|number| create_record(bank, number)))
 }

@@ -25,7 +25,7 @@ pub fn add_reference(transfer: Operation, reference: &str, remittance: &[u8]) ->
 }
 
 pub fn encode_ledger(ledger: &Ledger) -> Vec<Vec<u8>> {
-    ledger.create_snapshot().encode_chunks().map(|chunk| chunk.bytes.into()).collect()
+    ledger.create_snapshot().encode_chunks().map(|chunk| chunk.bytes.unwrap().into()).collect()
 }
 
 pub fn restore_ledger(genesis: &Genesis, chunks: Vec<Vec<u8>>) -> Result<Ledger, DecodeError> {
@@ -88,7 +88,7 @@ impl Fixture {
 
     pub fn commit_requests(&mut self, requests: &[Request]) -> BlockExecution {
         self.height += 1;
-        let execution = self.ledger.execute_block(self.height, self.time, requests.iter());
+        let execution = self.ledger.execute_block(self.height, self.time, requests.iter()).unwrap();
         self.ledger.commit_block();
         execution
     }

@@ -6,6 +6,7 @@ mod fixture;
 mod members;
 mod model;
 mod properties;
+mod reference_store;
 mod references;
 mod repeats;
 mod rules;

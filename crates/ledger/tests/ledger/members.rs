@@ -136,7 +136,7 @@ fn rollback_undoes_every_change_of_a_member() {
         .map(|(time, operation)| fixture.sign_request(("admin", VICTIM, 0), time, operation))
         .collect();
     let initial = encode_ledger(&fixture.ledger);
-    fixture.ledger.execute_block(1, fixture.time, requests.iter());
+    fixture.ledger.execute_block(1, fixture.time, requests.iter()).unwrap();
     fixture.ledger.roll_back();
     assert_eq!(encode_ledger(&fixture.ledger), initial);
 

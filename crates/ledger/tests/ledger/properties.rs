@@ -163,8 +163,14 @@ struct ModelBlock {
 
 fn assert_same_reads(ledger: &Ledger, model: &Model, requests: &[Request]) {
     for request in requests {
-        if let Operation::ReferencedTransfer(transfer) = &request.operation {
-            assert_eq!(ledger.get_reference_status(transfer), model.get_reference_status(transfer));
+        if let Operation::ReferencedTransfer(transfer) = &request.operation
+            && transfer.from.bank < BANK_COUNT
+        {
+            let lookup = ledger.look_up_reference(transfer.from.bank, &transfer.reference);
+            assert_eq!(
+                lookup.get_status(transfer, &Default::default()),
+                Ok(model.get_reference_status(transfer))
+            );
         }
     }
     for id in requests.iter().map(|request| request.id) {
@@ -240,14 +246,16 @@ fn run_history(seed: u64) {
                 let time = parent.time + generator.sample_item(&[0, 1, 1, 2, 5, 20]) * SECOND;
                 let requests: Vec<_> = (0..20).map(|_| generator.sample_request(time)).collect();
                 let expected = model.execute_block(height, time, &requests);
-                assert_eq!(ledger.execute_block(height, time, requests.iter()), expected);
+                assert_eq!(ledger.execute_block(height, time, requests.iter()).unwrap(), expected);
                 assert_eq!(expected.net_positions.iter().sum::<i128>(), 0);
                 uncommitted.push_back(ModelBlock { height, time, requests, model });
             }
             4..9 => {
                 ledger.commit_block();
                 if let Some(block) = uncommitted.pop_front() {
-                    plain_ledger.execute_block(block.height, block.time, block.requests.iter());
+                    plain_ledger
+                        .execute_block(block.height, block.time, block.requests.iter())
+                        .unwrap();
                     plain_ledger.commit_block();
                     committed = block;
                 }

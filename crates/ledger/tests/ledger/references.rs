@@ -14,7 +14,7 @@ const CONFLICT: Outcome = Outcome::Rejected(Rejection::ReferenceConflict);
 const TABLE_FULL: Outcome = Outcome::Rejected(Rejection::ReferenceTableFull);
 
 /// One key may fill the table of bank 0.
-fn create_fixture_without_shares(capacity: u32) -> Fixture {
+pub fn create_fixture_without_shares(capacity: u32) -> Fixture {
     let mut fixture = Fixture::with_reference_limits(WINDOW, capacity);
     let action = ConsortiumAction::SetReferenceShare { bank: 0, percent: 100 };
     assert_eq!(fixture.run_consortium_action(action), Outcome::Applied);
@@ -41,8 +41,10 @@ fn commit_payments(fixture: &mut Fixture, numbers: Range<u32>) -> Vec<Outcome> {
 }
 
 fn list_retained_numbers(ledger: &Ledger, end: u32) -> Vec<u32> {
-    let is_held =
-        |number: &u32| ledger.find_reference(0, &number.to_string().parse().unwrap()).is_some();
+    let is_held = |number: &u32| {
+        let lookup = ledger.look_up_reference(0, &number.to_string().parse().unwrap());
+        lookup.find_position(&Default::default()).unwrap().is_some()
+    };
     (0..end).filter(is_held).collect()
 }
 
@@ -165,13 +167,16 @@ fn a_rollback_across_a_page_boundary_leaves_no_trace() {
     commit_payments(&mut fixture, 0..PAGE_LENGTH - 10);
     let (snapshot, chunks) = (fixture.ledger.create_snapshot(), encode_ledger(&fixture.ledger));
     let requests = create_payments(&fixture, PAGE_LENGTH - 10..PAGE_LENGTH + 10);
-    fixture.ledger.execute_block(2, fixture.time, requests.iter());
-    fixture.ledger.execute_block(
-        3,
-        fixture.time + MAX_REFERENCE_WINDOW,
-        std::iter::empty::<&wulan_types::Request>(),
-    );
-    assert!(snapshot.encode_chunks().map(|chunk| chunk.bytes).eq(chunks.clone()));
+    fixture.ledger.execute_block(2, fixture.time, requests.iter()).unwrap();
+    fixture
+        .ledger
+        .execute_block(
+            3,
+            fixture.time + MAX_REFERENCE_WINDOW,
+            std::iter::empty::<&wulan_types::Request>(),
+        )
+        .unwrap();
+    assert!(snapshot.encode_chunks().map(|chunk| chunk.bytes.unwrap()).eq(chunks.clone()));
     fixture.ledger.roll_back();
     assert!(encode_ledger(&fixture.ledger) == chunks);
     let retained_numbers = list_retained_numbers(&fixture.ledger, PAGE_LENGTH + 10);

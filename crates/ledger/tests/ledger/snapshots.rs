@@ -49,15 +49,14 @@ fn large_snapshot_is_isolated_chunked_and_restorable() {
 
     fixture.time += SECOND;
     let later_requests = create_transfers(&fixture, 5_000);
-    fixture.ledger.execute_block(
-        2,
-        fixture.time + 34 * SECOND,
-        std::iter::empty::<&wulan_types::Request>(),
-    );
+    fixture
+        .ledger
+        .execute_block(2, fixture.time + 34 * SECOND, std::iter::empty::<&wulan_types::Request>())
+        .unwrap();
     fixture.ledger.roll_back();
-    fixture.ledger.execute_block(2, fixture.time, later_requests.iter());
+    fixture.ledger.execute_block(2, fixture.time, later_requests.iter()).unwrap();
     assert!(
-        snapshot.encode_chunks().map(|chunk| chunk.bytes).eq(chunks.clone()),
+        snapshot.encode_chunks().map(|chunk| chunk.bytes.unwrap()).eq(chunks.clone()),
         "a later block changed the snapshot"
     );
     fixture.ledger.roll_back();

@@ -2,27 +2,21 @@
 
 use std::collections::BTreeSet;
 use wulan_types::{
-    Access, Day, Digest, EntryPosition, Height, MAX_PAGE_ROWS, MAX_STATUS_TRANSFERS, Micros,
-    PageScope, Period, Query, QueryAnswer, QueryKind, ReferenceStatus, ReferencedTransfer, Refusal,
-    ReplicaId, RequestId, SECOND, ServerMessage, Signed, StatementProgress,
+    Access, Day, Digest, EntryPosition, Height, MAX_PAGE_ROWS, Micros, PageScope, Period, Query,
+    QueryAnswer, QueryKind, Refusal, RequestId, SECOND, ServerMessage, Signed, StatementProgress,
 };
 
 use crate::ConnectionId;
 use crate::context::Context;
 use crate::gateway::{Gateway, GatewayInputs, ServiceLevel};
+use crate::queries::references::ReferenceQuery;
 use crate::queries::statements::{Bounds, SummaryRead};
-use crate::queries::{PositionsRead, Read, ReadKind, create_receipt_answer, find_receipt};
+use crate::queries::{Plan, PositionsRead, Read, ReadKind, create_receipt_answer, find_receipt};
 
 /// A period that ends at most this long after the replica's clock is refused as `Undecided`.
 const CLOCK_TOLERANCE: Micros = 2 * SECOND;
 /// How far a query's creation time may be from the replica's clock.
 const QUERY_VALIDITY: Micros = 60 * SECOND;
-
-/// How a query gets its answer.
-enum Plan {
-    Answer(QueryAnswer),
-    Read(ReadKind),
-}
 
 /// Returns whether no later block changes `answer`.
 fn is_permanent(answer: &QueryAnswer) -> bool {
@@ -79,6 +73,7 @@ impl Gateway {
             | ReadKind::Receipts { .. }
             | ReadKind::ClosedDay(_)
             | ReadKind::Summary(_)
+            | ReadKind::References(_)
             | ReadKind::Filtered { .. } => None,
         }
     }
@@ -106,8 +101,8 @@ impl Gateway {
             });
         }
         self.charge_query(context, connection, bank, query)?;
+        let is_current = inputs.service_level == ServiceLevel::Current;
         let plan_page = |scope, start, row_limit: u32| {
-            let is_current = inputs.service_level == ServiceLevel::Current;
             Ok(ReadKind::Page {
                 scope,
                 start,
@@ -176,18 +171,20 @@ impl Gateway {
                 }
             }
             QueryKind::Reference { bank: payer_bank, ref reference } if payer_bank == bank => {
-                let height = inputs.certified_height;
-                match inputs.ledger.find_reference(bank, reference) {
-                    Some(position) if position.height > height => Err(Refusal::Undecided),
-                    Some(position) if has_all_accounts => Ok(ReadKind::ReceiptAt(position)),
-                    Some(position) => Ok(filter_lookup(ReadKind::ReceiptAt(position))),
-                    None => return Ok(Plan::Answer(QueryAnswer::UnusedReference { height })),
-                }
+                let lookup = inputs.ledger.look_up_reference(bank, reference);
+                return ReferenceQuery::Receipt { height: inputs.certified_height, access, lookup }
+                    .create_plan(is_current);
             }
             QueryKind::ReferenceStatuses { ref transfers }
                 if transfers.iter().all(|transfer| access.can_read_account(transfer.from)) =>
             {
-                return list_reference_statuses(inputs, bank, transfers).map(Plan::Answer);
+                return ReferenceQuery::from_transfers(
+                    inputs.ledger,
+                    inputs.certified_height,
+                    bank,
+                    transfers,
+                )?
+                .create_plan(is_current);
             }
             QueryKind::Statement { .. }
             | QueryKind::Feed { .. }
@@ -217,33 +214,6 @@ impl Gateway {
             _ => Err(Refusal::Undecided),
         }
     }
-}
-
-/// The ledger also holds blocks that are not certified, and those may still be undone.
-fn list_reference_statuses(
-    inputs: &GatewayInputs,
-    bank: ReplicaId,
-    transfers: &[ReferencedTransfer],
-) -> Result<QueryAnswer, Refusal> {
-    if transfers.len() > MAX_STATUS_TRANSFERS {
-        return Err(Refusal::Malformed);
-    }
-    let height = inputs.certified_height;
-    let window_us = inputs.ledger.get_reference_usage(bank).window_us;
-    let statuses =
-        transfers.iter().map(|transfer| match inputs.ledger.get_reference_status(transfer) {
-            ReferenceStatus::Settled(position) | ReferenceStatus::Conflict(position)
-                if position.height > height =>
-            {
-                Err(Refusal::Undecided)
-            }
-            status => Ok(status),
-        });
-    Ok(QueryAnswer::ReferenceStatuses {
-        height,
-        window_us,
-        statuses: statuses.collect::<Result<_, _>>()?,
-    })
 }
 
 /// Returns the height of the last block of `day`.

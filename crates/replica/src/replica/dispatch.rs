@@ -340,7 +340,11 @@ impl Replica {
                 self.transfer_server.handle_served(context, peer, id, response, byte_count)
             }
             TaskResult::CheckpointWritten => {}
-            TaskResult::SnapshotWritten(manifest) => {
+            TaskResult::ReferencesRead(height, extents) => {
+                self.handle_references_read(height, extents)
+            }
+            TaskResult::SnapshotWritten(manifest, evictions) => {
+                self.executor.ledger.evict_references(evictions);
                 self.snapshots.handle_written(context, manifest)
             }
             TaskResult::SnapshotCommitted(certificate) => {

@@ -81,6 +81,8 @@ pub struct Replica {
     /// that had a receipt by then, whatever the peers claim.
     caught_up_at: Option<Micros>,
     is_behind: bool,
+    /// Whether execution waits for a job that reads references.
+    is_reading_references: bool,
     terminal_time_limit: IntervalLimit,
     timers: Timers,
     progress_sent_at: Micros,
@@ -122,6 +124,7 @@ impl Replica {
             sealed_batches: VecDeque::new(),
             caught_up_at: None,
             is_behind: false,
+            is_reading_references: false,
             terminal_time_limit: IntervalLimit::default(),
             progress_sent_at: 0,
             claimed_height: 0,

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
+use wulan_ledger::ReferenceExtents;
 use wulan_types::{
-    Block, CertifiedChange, Control, Cut, Height, MILLISECOND, Micros, Observation, Record,
+    Batch, Block, CertifiedChange, Control, Cut, Height, MILLISECOND, Micros, Observation, Record,
     SnapshotCertificate,
 };
 
 use crate::certifier::{Certifier, MAX_UNCERTIFIED_BLOCKS};
 use crate::executor::{ExecutedBlock, Executor};
+use crate::job::Task;
+use crate::snapshot_chunks::DAMAGED_PAGE_MESSAGE;
 use crate::{Action, Replica};
 
 /// The most blocks executed in one poll, so that a backlog does not starve other events.
@@ -87,18 +90,17 @@ impl Replica {
             .list_batches()
             .for_each(|batch| self.mempool.insert_certified_batch(batch.clone()));
         let executed = self.execute_cut(cut);
-        if executed.is_none() {
+        if executed.is_none() && !self.is_reading_references {
             self.downloader.get_block_mut(height)?.require_all_batches();
         }
         executed
     }
 
-    /// Executes the committed cut of the next slot, unless a batch is missing.
+    /// Executes the committed cut of the next slot, unless a batch or a read is missing.
     pub(super) fn execute_cut(&mut self, cut: Arc<Cut>) -> Option<ExecutedBlock> {
         if self.context.stop_reason.is_some() {
             return None;
         }
-        let committee = self.context.get_epoch_committee(self.executor.state.configuration.epoch);
         if !self.executor.retain_speculation(&cut) {
             let batches = self.mempool.collect_batches(
                 self.context.now,
@@ -106,8 +108,9 @@ impl Replica {
                 &self.executor.get_tentative_tips(),
                 true,
             )?;
-            self.executor.execute_tentatively(committee, cut, batches);
+            self.execute_requests(cut, batches)?;
         }
+        let committee = self.context.get_epoch_committee(self.executor.state.configuration.epoch);
         let own_id = self.context.keyring.own_id;
         let first_voting_epoch = self.executor.state.get_member(own_id).first_voting_epoch;
         let executed = self.executor.commit_block(committee, &self.context.genesis.parameters)?;
@@ -131,9 +134,37 @@ impl Replica {
         ) else {
             return false;
         };
+        self.execute_requests(cut, batches).is_some()
+    }
+
+    /// Adds a tentative block, unless a job must first read references from the disk.
+    fn execute_requests(&mut self, cut: Arc<Cut>, batches: Vec<Arc<Batch>>) -> Option<()> {
+        if self.is_reading_references {
+            return None;
+        }
         let committee = self.context.get_epoch_committee(self.executor.state.configuration.epoch);
-        self.executor.execute_tentatively(committee, cut, batches);
-        true
+        let Err(reads) = self.executor.execute_tentatively(committee, cut, batches) else {
+            return Some(());
+        };
+        self.is_reading_references = true;
+        self.context.run_task(Task::ReadReferences(self.executor.state.height, reads));
+        None
+    }
+
+    /// Resumes execution after the reads that began at `height`.
+    pub(super) fn handle_references_read(
+        &mut self,
+        height: Height,
+        extents: Option<ReferenceExtents>,
+    ) {
+        self.is_reading_references = false;
+        match extents {
+            Some(extents) => self.executor.ledger.add_extents(extents),
+            // A fetched snapshot deletes the pages that have expired by its height.
+            None if self.snapshot_fetch.is_installing() || height != self.executor.state.height => {
+            }
+            None => self.context.stop_replica(DAMAGED_PAGE_MESSAGE.into()),
+        }
     }
 
     pub(super) fn add_executed_block(&mut self, mut executed: ExecutedBlock, record_count: u64) {
@@ -152,7 +183,7 @@ impl Replica {
         );
         self.certifier.add_block(now, executed, record_count);
         if let Some(checkpoint) = self.executor.ledger.take_checkpoint() {
-            self.context.run_task(crate::job::Task::WriteCheckpoint(checkpoint));
+            self.context.run_task(Task::WriteCheckpoint(checkpoint));
         }
         let latest_configuration = self.executor.state.learner.get_configuration();
         self.context.require_rules_version(latest_configuration.rules_version);
@@ -253,7 +284,7 @@ impl Replica {
         self.handover_fetch.send_request(context, self.executor.state.height);
         self.snapshot_fetch.advance_fetch(
             context,
-            self.executor.state.height,
+            &self.executor,
             !self.snapshots.is_job_running(),
         );
         if self.snapshot_fetch.is_active() {

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use wulan_ledger::StoredReferences;
 use wulan_types::{Batch, Block, Micros, Record, SnapshotCertificate, Store};
 
 use crate::executor::Executor;
 use crate::snapshot_chunks::{LoadError, load_snapshot};
-use crate::{Action, Replica, Setup};
+use crate::{Action, Event, Replica, Setup};
 
 /// A replica that is replaying its log. It sends and writes nothing.
-pub struct Recovery {
+pub struct Recovery<'a> {
+    store: &'a dyn Store,
     replica: Replica,
     /// Whether the snapshot is unreadable, or a logged block cannot be executed again.
     is_damaged: bool,
@@ -17,14 +19,21 @@ pub struct Recovery {
     first_batches: Vec<Arc<Batch>>,
 }
 
-impl Recovery {
+impl<'a> Recovery<'a> {
     /// Starts from `snapshot`, or from the genesis if there is none or its chunks are damaged.
-    pub fn new(setup: Setup, snapshot: Option<SnapshotCertificate>, store: &dyn Store) -> Self {
+    pub fn new(setup: Setup, snapshot: Option<SnapshotCertificate>, store: &'a dyn Store) -> Self {
         let supported_version = setup.config.get_supported_rules_version();
         let change_count = setup.key_changes.len() as u32;
         let (loaded, error) = match (snapshot.as_ref())
             .map(|snapshot| {
-                load_snapshot(store, &setup.genesis, snapshot, supported_version, change_count)
+                load_snapshot(
+                    store,
+                    &setup.genesis,
+                    snapshot,
+                    supported_version,
+                    change_count,
+                    StoredReferences::default(),
+                )
             })
             .transpose()
         {
@@ -33,10 +42,7 @@ impl Recovery {
         };
         let is_damaged = error.is_some();
         let executor = loaded.unwrap_or_else(|| {
-            let mut executor =
-                Executor::from_genesis(&setup.genesis, setup.keyring.committee.cluster_id);
-            executor.ledger.add_synthetic_references(setup.config.synthetic_reference_count);
-            executor
+            Executor::from_genesis(&setup.genesis, setup.keyring.committee.cluster_id)
         });
         let mut replica = Replica::new(setup, executor);
         if let Some(LoadError::Unsupported(version)) = error {
@@ -45,7 +51,7 @@ impl Recovery {
             replica.resume_upgrade(snapshot.as_ref().map(|own| own.block.header.clone()));
         }
         replica.snapshots.committed = snapshot.filter(|_| !is_damaged).map(Arc::new);
-        Self { replica, is_damaged, first_batches: Vec::new() }
+        Self { store, replica, is_damaged, first_batches: Vec::new() }
     }
 
     /// Applies the next record of the log. Records that the state already covers are ignored.
@@ -106,7 +112,17 @@ impl Recovery {
         if replica.upgrade.is_some() || block.header.height != replica.executor.state.height + 1 {
             return None;
         }
-        let executed = replica.execute_cut(Arc::new(block.cut.clone()))?;
+        let cut = Arc::new(block.cut.clone());
+        let executed = loop {
+            if let Some(executed) = replica.execute_cut(cut.clone()) {
+                break executed;
+            }
+            // No driver runs jobs yet.
+            let read = replica.context.actions.pop_if(|_| replica.is_reading_references);
+            let Some(Action::Run(job)) = read else { return None };
+            replica
+                .dispatch_event(replica.context.now, Event::JobFinished(job.run(self.store).ok()?));
+        };
         assert_eq!(
             executed.block.header, block.header,
             "the replayed header differs from the logged header"

@@ -12,6 +12,7 @@ use super::chunks::{ChunkDownload, Piece};
 use super::requests::Requests;
 use crate::chain::ChainState;
 use crate::context::Context;
+use crate::executor::Executor;
 use crate::job::Task;
 use crate::{TransferRequest, TransferResponse};
 
@@ -80,6 +81,10 @@ impl SnapshotFetch {
         self.fetch.is_some()
     }
 
+    pub fn is_installing(&self) -> bool {
+        self.fetch.as_ref().is_some_and(|fetch| fetch.is_installing)
+    }
+
     /// Returns whether a snapshot is about to make the download of blocks unnecessary.
     pub fn is_progressing(&self, now: Micros) -> bool {
         self.fetch.as_ref().is_some_and(|fetch| !fetch.is_overdue(now))
@@ -91,14 +96,9 @@ impl SnapshotFetch {
             || self.leases.has_request(from, id)
     }
 
-    /// Asks for a snapshot above `executed_height`, or for its chunks, or installs it.
-    pub fn advance_fetch(
-        &mut self,
-        context: &mut Context,
-        executed_height: Height,
-        may_install: bool,
-    ) {
-        let now = context.now;
+    /// Asks for a snapshot above the height of `executor`, or for its chunks, or installs it.
+    pub fn advance_fetch(&mut self, context: &mut Context, executor: &Executor, may_install: bool) {
+        let (now, executed_height) = (context.now, executor.state.height);
         self.inquiries.take_expired(now);
         self.leases.take_expired(now);
         self.requests.take_expired(now);
@@ -128,6 +128,7 @@ impl SnapshotFetch {
                 context.genesis.clone(),
                 context.config.get_supported_rules_version(),
                 context.key_history.get_change_count(),
+                executor.ledger.share_stored_references(),
             ));
         }
     }

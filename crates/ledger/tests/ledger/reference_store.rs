@@ -1,0 +1,167 @@
+//! A ledger whose reference pages are on disk behaves like one that holds them in memory.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use wulan_ledger::{
+    BlockExecution, Ledger, REFERENCE_PAGE_LENGTH, ReferenceExtents, ReferenceReads,
+    StoredReferences,
+};
+use wulan_types::*;
+
+use crate::fixture::*;
+use crate::references::create_fixture_without_shares;
+
+const PAGE_LENGTH: u32 = REFERENCE_PAGE_LENGTH as u32;
+
+/// The chunks of the latest snapshot alone.
+#[derive(Default)]
+struct Disk(Vec<Chunk>);
+
+impl Disk {
+    fn write_snapshot(&mut self, ledger: &mut Ledger) {
+        let previous: BTreeMap<_, _> =
+            self.0.drain(..).map(|chunk| (chunk.digest, chunk.bytes)).collect();
+        let snapshot = ledger.create_snapshot();
+        for chunk in snapshot.encode_chunks() {
+            self.0.push(Chunk::new(chunk.bytes.unwrap_or_else(|| previous[&chunk.digest].clone())));
+        }
+        ledger.evict_references(snapshot.prepare_evictions());
+    }
+
+    fn restore_ledger(&self, genesis: &Genesis, mut known: StoredReferences) -> Ledger {
+        let known_digests =
+            known.retain_pages(&Vec::from_iter(self.0.iter().map(|chunk| chunk.digest)));
+        let chunks = self.0.iter().filter(|chunk| !known_digests.contains(&chunk.digest));
+        Ledger::restore_stored(genesis, known, chunks.cloned()).unwrap()
+    }
+
+    fn load_extents(&self, reads: ReferenceReads) -> Option<ReferenceExtents> {
+        let read_range = |(digest, range): &ChunkRange| {
+            Some(self.0.iter().find(|chunk| chunk.digest == *digest)?.bytes.slice(range.clone()))
+        };
+        reads.load_extents(|ranges| ranges.iter().map(read_range).collect())
+    }
+
+    /// Also returns whether the block needed a read.
+    fn execute_block(
+        &self,
+        ledger: &mut Ledger,
+        height: Height,
+        time: Micros,
+        requests: &[Request],
+    ) -> (BlockExecution, bool) {
+        match ledger.execute_block(height, time, requests.iter()) {
+            Ok(execution) => (execution, false),
+            Err(reads) => {
+                ledger.add_extents(self.load_extents(reads).unwrap());
+                (self.execute_block(ledger, height, time, requests).0, true)
+            }
+        }
+    }
+}
+
+fn create_payments(
+    fixture: &Fixture,
+    payments: impl IntoIterator<Item = (impl ToString, u64)>,
+) -> Vec<Request> {
+    let requests = (fixture.time..).zip(payments).map(|(created_at, (reference, amount))| {
+        let transfer = create_transfer((0, 0), (1, 0), amount);
+        fixture.sign_request(
+            ("terminal", 0, 0),
+            created_at,
+            add_reference(transfer, &reference.to_string(), &[]),
+        )
+    });
+    requests.collect()
+}
+
+/// The window is 100 s. Even blocks have only new references, so they read only to count the held ones.
+#[test]
+fn outcomes_and_snapshots_do_not_depend_on_what_is_in_memory() {
+    let mut fixture = create_fixture_without_shares(3 * PAGE_LENGTH);
+    let genesis = fixture.cluster.genesis.clone();
+    let mut ledger = restore_ledger(&genesis, encode_ledger(&fixture.ledger)).unwrap();
+    let (mut disk, mut known) = (Disk::default(), StoredReferences::default());
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let (mut next_number, mut read_counts) = (0, [0; 2]);
+    for step in 0..90 {
+        fixture.time += if step == 70 { 200 } else { random.random_range(1..14) } * SECOND;
+        let payments = (0..random.random_range(2_000..7_000)).map(|_| {
+            next_number += 1;
+            if step % 2 == 1 && random.random_bool(0.1) {
+                (random.random_range(0..next_number), random.random_range(1..3))
+            } else {
+                (next_number, 1)
+            }
+        });
+        let requests = create_payments(&fixture, payments);
+        let expected = fixture.commit_requests(&requests);
+        if step % 5 == 0 {
+            disk.execute_block(&mut ledger, fixture.height, fixture.time + SECOND, &requests[1..]);
+            ledger.roll_back();
+        }
+        let (execution, has_read) =
+            disk.execute_block(&mut ledger, fixture.height, fixture.time, &requests);
+        assert!(execution == expected, "the outcomes of step {step} differ");
+        read_counts[step % 2] += usize::from(has_read);
+        // The commit evicts pages below a block that is then undone.
+        fixture.time += SECOND / 10;
+        let speculative = create_payments(&fixture, [(next_number + 1, 2)]);
+        disk.execute_block(&mut ledger, fixture.height + 1, fixture.time, &speculative);
+        ledger.commit_block();
+        ledger.roll_back();
+        if step % 3 == 0 {
+            disk.write_snapshot(&mut ledger);
+            let chunks = disk.0.iter().map(|chunk| chunk.bytes.clone());
+            assert!(
+                chunks.eq(encode_ledger(&fixture.ledger)),
+                "the snapshots of step {step} differ"
+            );
+        }
+        if step % 6 == 3 {
+            ledger = disk.restore_ledger(&genesis, known);
+            known = ledger.share_stored_references();
+        }
+    }
+    assert!(read_counts.iter().all(|&count| count >= 3), "{read_counts:?}");
+}
+
+/// Returns a ledger whose only page, which begins with `reference`, is evicted.
+fn create_evicted_page(reference: &str) -> (Fixture, Disk) {
+    let (mut fixture, mut disk) = (Fixture::new(), Disk::default());
+    let references =
+        [reference.into()].into_iter().chain((1..PAGE_LENGTH).map(|number| number.to_string()));
+    fixture.commit_requests(&create_payments(&fixture, references.map(|text| (text, 1))));
+    disk.write_snapshot(&mut fixture.ledger);
+    fixture.time += SECOND;
+    fixture.commit_requests(&[]);
+    (fixture, disk)
+}
+
+#[test]
+fn a_repeat_does_not_execute_until_its_extent_is_read_intact() {
+    let (mut fixture, disk) = create_evicted_page("A");
+    let requests = create_payments(&fixture, [("B", 1), ("A", 1)]);
+    let reads = fixture.ledger.execute_block(3, fixture.time, requests.iter()).unwrap_err();
+    let lookup = fixture.ledger.look_up_reference(0, &"A".parse().unwrap());
+    assert_eq!(lookup.find_position(&ReferenceExtents::default()), Err(reads.clone()));
+    let mut bytes = disk.0[0].bytes.to_vec();
+    bytes[10] ^= 1;
+    let damaged_disk = Disk(vec![Chunk { bytes: Bytes::from(bytes), digest: disk.0[0].digest }]);
+    assert!(damaged_disk.load_extents(reads.clone()).is_none());
+    assert!(Disk::default().load_extents(reads).is_none());
+    let entries = disk.execute_block(&mut fixture.ledger, 3, fixture.time, &requests).0.entries;
+    let outcomes = entries.iter().map(|entry| entry.outcome);
+    assert!(outcomes.eq([Outcome::Settled, Outcome::AlreadySettled { height: 1, index: 0 }]));
+}
+
+/// The digests of the two references agree in their first 42 bits.
+#[test]
+fn a_false_positive_of_the_filter_settles_after_a_read() {
+    let (mut fixture, disk) = create_evicted_page("INV-1510631");
+    let requests = create_payments(&fixture, [("INV-2090683", 1)]);
+    let (execution, has_read) = disk.execute_block(&mut fixture.ledger, 3, fixture.time, &requests);
+    assert_eq!((execution.entries[0].outcome, has_read), (Outcome::Settled, true));
+}

@@ -1,0 +1,112 @@
+//! Queries about references, as of the state in which they arrived.
+
+use wulan_ledger::{Ledger, ReferenceExtents, ReferenceLookup, ReferenceReads};
+use wulan_types::{
+    Access, Height, MAX_STATUS_TRANSFERS, Micros, QueryAnswer, ReferenceStatus, ReferencedTransfer,
+    Refusal, ReplicaId, Store,
+};
+
+use super::{Plan, ReadKind};
+
+/// `height` is the certified one. The ledger also holds later blocks, which may still be undone.
+pub(crate) enum ReferenceQuery {
+    Receipt {
+        height: Height,
+        access: Access,
+        lookup: ReferenceLookup,
+    },
+    Statuses {
+        height: Height,
+        window_us: Micros,
+        lookups: Vec<(ReferencedTransfer, ReferenceLookup)>,
+    },
+}
+
+impl ReferenceQuery {
+    pub fn from_transfers(
+        ledger: &Ledger,
+        height: Height,
+        bank: ReplicaId,
+        transfers: &[ReferencedTransfer],
+    ) -> Result<Self, Refusal> {
+        if transfers.len() > MAX_STATUS_TRANSFERS {
+            return Err(Refusal::Malformed);
+        }
+        let lookups = (transfers.iter())
+            .map(|transfer| (transfer.clone(), ledger.look_up_reference(bank, &transfer.reference)))
+            .collect();
+        Ok(Self::Statuses {
+            height,
+            window_us: ledger.get_reference_usage(bank).window_us,
+            lookups,
+        })
+    }
+
+    /// Plans the answer, or the reads that it needs. `is_current` allows an answer that may change.
+    pub fn create_plan(self, is_current: bool) -> Result<Plan, Refusal> {
+        self.resolve_lookups(&ReferenceExtents::default()).unwrap_or_else(|reads| {
+            Ok(Plan::Read(ReadKind::References(Box::new(ReferenceRead {
+                query: self,
+                reads,
+                is_current,
+            }))))
+        })
+    }
+
+    fn resolve_lookups(
+        &self,
+        extents: &ReferenceExtents,
+    ) -> Result<Result<Plan, Refusal>, ReferenceReads> {
+        match *self {
+            Self::Receipt { height, access, ref lookup } => {
+                Ok(match lookup.find_position(extents)? {
+                    None => Ok(Plan::Answer(QueryAnswer::UnusedReference { height })),
+                    Some(position) if position.height > height => Err(Refusal::Undecided),
+                    Some(position) if access.permissions.has_all_accounts() => {
+                        Ok(Plan::Read(ReadKind::ReceiptAt(position)))
+                    }
+                    Some(position) => {
+                        let lookup = Box::new(ReadKind::ReceiptAt(position));
+                        Ok(Plan::Read(ReadKind::Filtered { access, lookup }))
+                    }
+                })
+            }
+            Self::Statuses { height, window_us, ref lookups } => {
+                let (mut statuses, mut missing_reads) = (Vec::new(), ReferenceReads::default());
+                for (transfer, lookup) in lookups {
+                    match lookup.get_status(transfer, extents) {
+                        Ok(
+                            ReferenceStatus::Settled(position)
+                            | ReferenceStatus::Conflict(position),
+                        ) if position.height > height => return Ok(Err(Refusal::Undecided)),
+                        Ok(status) => statuses.push(status),
+                        Err(reads) => missing_reads.add_reads(reads),
+                    }
+                }
+                let answer = QueryAnswer::ReferenceStatuses { height, window_us, statuses };
+                if missing_reads.is_empty() {
+                    Ok(Ok(Plan::Answer(answer)))
+                } else {
+                    Err(missing_reads)
+                }
+            }
+        }
+    }
+}
+
+/// A query that needs references from the disk.
+pub(crate) struct ReferenceRead {
+    query: ReferenceQuery,
+    reads: ReferenceReads,
+    is_current: bool,
+}
+
+impl ReferenceRead {
+    /// After a failed read the terminal asks another replica.
+    pub fn read_references(self, store: &dyn Store) -> Result<Plan, Refusal> {
+        let extents = self.reads.load_extents(|ranges| store.read_chunk_ranges(ranges));
+        (extents.and_then(|extents| self.query.resolve_lookups(&extents).ok()))
+            .filter(|result| self.is_current || matches!(result, Ok(Plan::Read(_))))
+            .unwrap_or(Err(Refusal::NotReady))
+    }
+}
