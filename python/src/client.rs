@@ -7,10 +7,11 @@ use pyo3::prelude::*;
 use wulan_client::{Client, ClientError, ClientOptions, Lookup, Settlement};
 use wulan_types::{
     BankAction, EntryPosition, Operation, PageScope, Period, PermissionUpdate, Permissions,
-    Posting, QueryKind, Reference, Rejection, ReplicaId, TableRow,
+    Posting, QueryKind, Reference, Rejection, ReplicaId, ReturnOrder, TableRow,
 };
 
-use crate::reports::{ClosedDay, RawRow, Statement, convert_posting};
+use crate::money::{Currency, ReturnLink};
+use crate::reports::{ClosedDay, RawRow, Statement, convert_link, convert_posting};
 use crate::request::Request;
 use crate::runtime::ProcessRuntime;
 use crate::values::{Cluster, Key, Receipt};
@@ -34,7 +35,7 @@ fn convert_settlement(settlement: Settlement) -> RawResult {
 }
 
 /// The rows, `next` and `is_complete`.
-type RawPage = (Vec<(RawRow, Option<Receipt>)>, (u64, u32), bool);
+type RawPage = (Vec<(RawRow, Option<Receipt>, Option<ReturnLink>)>, (u64, u32), bool);
 
 #[derive(FromPyObject)]
 enum RawScope {
@@ -96,6 +97,7 @@ fn parse_text<T: std::str::FromStr<Err: ToString>>(text: &str) -> PyResult<T> {
 #[pyclass(frozen, module = "wulan._native")]
 pub struct Terminal {
     client: Client,
+    cluster: std::sync::Arc<wulan_client::Cluster>,
     runtime: ProcessRuntime,
     /// The key's bank, if the genesis lists the key.
     bank: Option<ReplicaId>,
@@ -135,9 +137,11 @@ impl Terminal {
             let posting =
                 posting.ok_or_else(|| convert_read_error(ClientError::FalseRow(row.position)))?;
             let remittance = receipt.as_ref().and_then(|receipt| receipt.remittance.clone());
+            let link = convert_link(&posting);
             Ok((
                 convert_posting(&Posting { remittance, ..posting }),
                 receipt.map(Box::new).map(Receipt),
+                link,
             ))
         });
         Ok((rows.collect::<PyResult<_>>()?, (page.next.height, page.next.index), page.is_complete))
@@ -164,7 +168,12 @@ impl Terminal {
         let options =
             ClientOptions { timeout: timeout.map_err(create_value_error)?, ..Default::default() };
         let client = Client::new(cluster.0.clone(), key.0.clone(), replica, options);
-        Ok(Self { client, runtime: ProcessRuntime::get_current()?, bank })
+        Ok(Self {
+            client,
+            cluster: cluster.0.clone(),
+            runtime: ProcessRuntime::get_current()?,
+            bank,
+        })
     }
 
     fn sign_transfer(
@@ -181,6 +190,24 @@ impl Terminal {
             Operation::create_transfer(from, to, amount, reference, remittance),
             remittance,
         )
+    }
+
+    fn sign_return(
+        &self,
+        credit: &Receipt,
+        amount: Option<u64>,
+        reason: &str,
+        reference: &str,
+        remittance: &[u8],
+    ) -> PyResult<Request> {
+        let order =
+            ReturnOrder { amount, reason: parse_text(reason)?, reference: parse_text(reference)? };
+        let operation = self.cluster.create_return(&credit.0, order, remittance);
+        self.sign_operation(operation.map_err(create_value_error)?, remittance)
+    }
+
+    fn read_currency(&self, python: Python<'_>) -> PyResult<Option<Currency>> {
+        Ok(self.run_read(python, self.client.read_currency())?.map(Currency))
     }
 
     fn sign_balance(&self, account: &str) -> PyResult<Request> {
@@ -201,6 +228,10 @@ impl Terminal {
     fn sign_addresses(&self, peer_address: String, client_address: String) -> PyResult<Request> {
         let addresses = wulan_types::Addresses { peer_address, client_address };
         self.sign_operation(Operation::Bank(BankAction::SetAddresses(addresses).into()), &[])
+    }
+
+    fn sign_admin_payment_bar(&self) -> PyResult<Request> {
+        self.sign_operation(Operation::Bank(BankAction::BarAdminPayments.into()), &[])
     }
 
     fn sign_consortium_request(&self, request_json: &str) -> PyResult<Request> {

@@ -1,6 +1,7 @@
 //! `wulan._native`: the Rust SDK for the Python package. `wulan/_native.pyi` documents it.
 
 mod client;
+mod money;
 mod reports;
 mod request;
 mod runtime;
@@ -27,6 +28,8 @@ create_exception!(
 mod _native {
     #[pymodule_export]
     use super::client::Terminal;
+    #[pymodule_export]
+    use super::money::{Currency, ReturnLink};
     #[pymodule_export]
     use super::reports::{ClosedDay, Statement};
     #[pymodule_export]

@@ -1,11 +1,13 @@
 //! Verified statements and business days, and the conversion of their rows.
 
 use pyo3::prelude::*;
+use pyo3::types::IntoPyDict;
 use wulan_types::{PageScope, Period, Posting};
 
 use crate::create_value_error;
+use crate::money::{Currency, ReturnLink};
 
-/// The fields of `wulan.Row` but the receipt.
+/// The fields of `wulan.Row` up to the remittance.
 pub type RawRow =
     ((u64, u32), u64, String, Option<String>, Option<String>, u64, Option<String>, Option<Vec<u8>>);
 
@@ -20,6 +22,10 @@ pub fn convert_posting(posting: &Posting) -> RawRow {
         posting.reference.as_ref().map(ToString::to_string),
         posting.remittance.clone().map(|remittance| remittance.0),
     )
+}
+
+pub fn convert_link(posting: &Posting) -> Option<ReturnLink> {
+    posting.return_link.as_deref().cloned().map(ReturnLink)
 }
 
 /// Python can obtain one only through verification.
@@ -63,9 +69,19 @@ impl Statement {
         self.0.certificate.summary.closing_balance
     }
 
+    #[getter]
+    fn get_currency(&self) -> Option<Currency> {
+        self.0.currency.as_ref().map(|currency| Currency(currency.value))
+    }
+
     fn list_rows<'a>(&self, python: Python<'a>) -> PyResult<Vec<Bound<'a, PyAny>>> {
         let row_class = python.import("wulan")?.getattr("Row")?;
-        self.0.rows.iter().map(|posting| row_class.call1(convert_posting(posting))).collect()
+        let create_row = |posting| {
+            let keywords =
+                convert_link(posting).map(|link| [("return_link", link)].into_py_dict(python));
+            row_class.call(convert_posting(posting), keywords.transpose()?.as_ref())
+        };
+        self.0.rows.iter().map(create_row).collect()
     }
 
     fn to_json(&self) -> PyResult<String> {

@@ -8,6 +8,7 @@ use wulan_types::{
     SignatureScheme, Signer,
 };
 
+use crate::money::{Currency, ReturnLink};
 use crate::reports::{ClosedDay, Statement};
 use crate::request::Request;
 use crate::{InvalidReceiptError, create_value_error, format_code};
@@ -36,6 +37,11 @@ impl Cluster {
     #[getter]
     fn get_key_change_count(&self) -> u32 {
         self.0.get_key_history().get_change_count()
+    }
+
+    #[getter]
+    fn get_currency(&self) -> Option<Currency> {
+        self.0.get_currency().map(Currency)
     }
 
     fn attach_change_file(&self, path: std::path::PathBuf) -> PyResult<()> {
@@ -143,6 +149,11 @@ impl Receipt {
     #[getter]
     fn get_reference(&self) -> Option<&str> {
         self.0.proof.entry.operation.get_reference().map(Reference::as_str)
+    }
+
+    #[getter]
+    fn get_return_link(&self) -> Option<ReturnLink> {
+        Some(ReturnLink(self.0.proof.entry.operation.get_return()?.create_link()))
     }
 
     #[getter]

@@ -5,11 +5,13 @@ from wulan._files import read_cluster, read_key
 from wulan._native import (
     ClosedDay,
     Cluster,
+    Currency,
     InvalidReceiptError,
     Key,
     Receipt,
     RefusedError,
     Request,
+    ReturnLink,
     Statement,
 )
 from wulan._results import AccountRow, CapRow, NetPositions, Page, Result, Row, Status, TerminalRow
@@ -20,6 +22,7 @@ __all__ = [
     "Client",
     "ClosedDay",
     "Cluster",
+    "Currency",
     "InvalidReceiptError",
     "Key",
     "NetPositions",
@@ -28,6 +31,7 @@ __all__ = [
     "RefusedError",
     "Request",
     "Result",
+    "ReturnLink",
     "Row",
     "Statement",
     "Status",

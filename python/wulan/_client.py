@@ -8,6 +8,7 @@ from datetime import datetime, timedelta, timezone
 from wulan._native import (
     ClosedDay,
     Cluster,
+    Currency,
     Key,
     Receipt,
     Request,
@@ -36,6 +37,17 @@ def _convert_time(time: datetime) -> int:
     if time.utcoffset() is None:
         raise ValueError(f"the time {time} has no time zone")
     return max(0, (time - _UNIX_EPOCH) // timedelta(microseconds=1))
+
+
+def _check_amount(amount: int) -> None:
+    if isinstance(amount, bool) or not hasattr(amount, "__index__"):
+        raise TypeError(f"amount is {amount!r}, expected an int of minor units")
+    if not 0 < amount < 2**64:
+        raise ValueError(f"amount is {amount}, expected 1 to 2^64 - 1")
+
+
+def _encode_remittance(remittance: str | bytes) -> bytes:
+    return remittance.encode() if isinstance(remittance, str) else remittance
 
 
 class Client:
@@ -71,12 +83,32 @@ class Client:
         bank's keys it is signed within the reference window. Without one, store the request before
         submitting it, and never sign the payment again while its result is not final.
         """
-        if isinstance(amount, bool) or not hasattr(amount, "__index__"):
-            raise TypeError(f"amount is {amount!r}, expected an int of minor units")
-        if not 0 < amount < 2**64:
-            raise ValueError(f"amount is {amount}, expected 1 to 2^64 - 1")
-        data = remittance.encode() if isinstance(remittance, str) else remittance
+        _check_amount(amount)
+        data = _encode_remittance(remittance)
         return self._terminal.sign_transfer(from_account, to_account, amount, data, reference)
+
+    def sign_return(
+        self,
+        credit: Receipt,
+        *,
+        reason: str,
+        reference: str,
+        amount: int | None = None,
+        remittance: str | bytes = b"",
+    ) -> Request:
+        """Sign the return of `amount` minor units of `credit`, or of its whole amount.
+
+        `reason` is an ISO 20022 code such as "AC04". `reference` is the return's own: the same
+        return settles once, however often it is signed.
+        """
+        if amount is not None:
+            _check_amount(amount)
+        data = _encode_remittance(remittance)
+        return self._terminal.sign_return(credit, amount, reason, reference, data)
+
+    def read_currency(self) -> Currency | None:
+        """Read the ledger's verified currency. None is one replica's word that none is set yet."""
+        return self._terminal.read_currency()
 
     def submit_request(self, request: Request) -> Result:
         """Submit `request` and wait for its result. Repeating the call is safe at any age."""
@@ -210,6 +242,10 @@ class Client:
     def sign_addresses(self, peer_address: str, client_address: str) -> Request:
         """Sign the move of the bank's replica. Each address is HOST:PORT."""
         return self._terminal.sign_addresses(peer_address, client_address)
+
+    def sign_admin_payment_bar(self) -> Request:
+        """Sign the action that permanently stops this admin key and its successors from paying."""
+        return self._terminal.sign_admin_payment_bar()
 
     def list_terminals(self) -> list[TerminalRow]:
         """List the bank's terminal keys, unverified."""

@@ -5,7 +5,8 @@ from typing import Any, TypeAlias, final
 from wulan._results import Row
 
 _RawResult: TypeAlias = tuple[str, str | None, Receipt | None]
-_RawPage: TypeAlias = tuple[list[tuple[Any, Receipt | None]], tuple[int, int], bool]
+_RawRow: TypeAlias = tuple[Any, Receipt | None, ReturnLink | None]
+_RawPage: TypeAlias = tuple[list[_RawRow], tuple[int, int], bool]
 
 class InvalidReceiptError(ValueError):
     """A receipt, a statement or a business day failed verification."""
@@ -14,6 +15,30 @@ class RefusedError(Exception):
     """The replicas refused a read. The arguments are the code and a message."""
 
 def record_fork() -> None: ...
+
+@final
+class Currency:
+    """An ISO 4217 code, and the decimal places that a minor unit stands for."""
+
+    @property
+    def code(self) -> str: ...
+    @property
+    def exponent(self) -> int: ...
+    def format_amount(self, minor_units: int) -> str:
+        """Format an exact decimal number without the code, such as "12.50" for 1250."""
+
+@final
+class ReturnLink:
+    """The credit that a return sends back, and the ISO 20022 code of its reason."""
+
+    @property
+    def original_position(self) -> tuple[int, int]: ...
+    @property
+    def original_amount(self) -> int: ...
+    @property
+    def original_reference(self) -> str | None: ...
+    @property
+    def reason(self) -> str: ...
 
 @final
 class Cluster:
@@ -27,6 +52,10 @@ class Cluster:
     @property
     def key_change_count(self) -> int:
         """How many certified changes of the members' keys and addresses are known."""
+
+    @property
+    def currency(self) -> Currency | None:
+        """That of the genesis, or else the one that `Client.read_currency` has found."""
 
     def attach_change_file(self, path: str | PathLike[str]) -> None:
         """Load and verify the key changes in `path`, and store later ones there."""
@@ -83,10 +112,12 @@ class Receipt:
     def ledger_time_us(self) -> int: ...
     @property
     def transfer(self) -> tuple[str, str, int] | None:
-        """The debited account, the credited account and the amount, if it is a transfer."""
+        """The debited account, the credited account and the amount, of a transfer or a return."""
 
     @property
     def reference(self) -> str | None: ...
+    @property
+    def return_link(self) -> ReturnLink | None: ...
     @property
     def remittance(self) -> bytes | None:
         """The proven remittance, or None if this receipt does not include it."""
@@ -119,6 +150,8 @@ class Statement:
     def time_range_us(self) -> tuple[int, int] | None:
         """The start and the excluded end, if `day` is None."""
 
+    @property
+    def currency(self) -> Currency | None: ...
     @property
     def opening_balance(self) -> int: ...
     @property
@@ -154,6 +187,11 @@ class Terminal:
         reference: str | None,
     ) -> Request: ...
     def sign_addresses(self, peer_address: str, client_address: str) -> Request: ...
+    def sign_return(
+        self, credit: Receipt, amount: int | None, reason: str, reference: str, remittance: bytes
+    ) -> Request: ...
+    def sign_admin_payment_bar(self) -> Request: ...
+    def read_currency(self) -> Currency | None: ...
     def sign_balance(self, account: str) -> Request: ...
     def sign_enrolment(
         self, enrolment: str, accounts: tuple[int, int] | None, max_amount: int | None

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from enum import Enum
 from typing import Any
 
-from wulan._native import Receipt
+from wulan._native import Receipt, ReturnLink
 
 
 class Status(str, Enum):
@@ -64,6 +64,8 @@ class Row:
     remittance: bytes | None = None
     receipt: Receipt | None = None
     """Proves all other fields offline. It and `remittance` are None without `with_receipts`."""
+    return_link: ReturnLink | None = None
+    """The credit that this row returns, if it is a return."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -121,6 +123,6 @@ def parse_net_positions(text: str) -> NetPositions:
 
 
 def create_page(
-    rows: list[tuple[Any, Any]], next_position: tuple[int, int], is_complete: bool
+    rows: list[tuple[Any, Any, Any]], next_position: tuple[int, int], is_complete: bool
 ) -> Page:
-    return Page([Row(*(*fields, receipt)) for fields, receipt in rows], next_position, is_complete)
+    return Page([Row(*fields, *rest) for fields, *rest in rows], next_position, is_complete)

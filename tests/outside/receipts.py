@@ -60,6 +60,9 @@ class Rejection(IntEnum):
     BANK_SUSPENDED = 20
     SUPERSEDED = 21
     TOO_MANY_KEY_CHANGES = 22
+    INVALID_ORIGINAL = 23
+    RETURN_WINDOW_ENDED = 24
+    RETURN_EXCEEDS_ORIGINAL = 25
 
 
 class Outcome(NamedTuple):

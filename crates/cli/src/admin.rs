@@ -36,6 +36,8 @@ pub enum AdminCommand {
     Enrol(EnrolmentArguments),
     /// Withdraw a terminal key's rights
     Revoke(RevocationArguments),
+    /// Stop this admin key and its successors from paying; it cannot be reversed
+    BarPayments(SubmissionArguments),
     /// List the bank's terminals or accounts, or every bank's debit cap; trusts one replica
     List(ListArguments),
     /// Announce that the bank's replica moves
@@ -147,6 +149,7 @@ pub async fn run_admin(command: AdminCommand, printer: Printer) -> Result<Exit> 
         AdminCommand::Revoke(RevocationArguments { public_key, submission }) => {
             (BankAction::RevokeTerminal { terminal: public_key }, submission)
         }
+        AdminCommand::BarPayments(submission) => (BankAction::BarAdminPayments, submission),
         AdminCommand::List(arguments) => return run_list(arguments, printer).await,
         AdminCommand::SetAddresses { addresses, submission } => {
             (BankAction::SetAddresses(addresses.into_addresses()?), submission)

@@ -2,6 +2,7 @@
 
 mod admin;
 mod audit;
+mod currency;
 mod files;
 mod members;
 mod output;
@@ -11,6 +12,7 @@ mod proposals;
 mod queries;
 mod receipts;
 mod reference_search;
+mod returns;
 mod setup;
 mod statement;
 mod status;
@@ -61,6 +63,10 @@ enum Command {
     Start(HomeArguments),
     /// Move money between two accounts, or pay a CSV file, and wait for the receipts
     Transfer(transfer::TransferArguments),
+    /// Send all or part of a credit back to its payer
+    Return(returns::ReturnArguments),
+    /// Show the ledger's currency
+    Currency(terminal::TerminalArguments),
     /// Read a balance; the answer carries a proof
     Balance(transfer::BalanceArguments),
     /// Find a request, a credit or a reference; the answer carries a proof
@@ -121,6 +127,8 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
                 .map(|()| Exit::Success)
         }
         Command::Transfer(arguments) => transfer::run_transfer(arguments, printer),
+        Command::Return(arguments) => run_async(returns::run_return(arguments, printer)),
+        Command::Currency(arguments) => run_async(currency::run_currency(arguments, printer)),
         Command::Balance(arguments) => run_async(transfer::run_balance(arguments, printer)),
         Command::Lookup(arguments) => run_async(queries::run_lookup(arguments, printer)),
         Command::Statement(arguments) => run_async(queries::run_statement(arguments, printer)),

@@ -32,6 +32,14 @@ pub enum ProposeCommand {
     Issue(FundsArguments),
     /// Remove money from an account
     Withdraw(FundsArguments),
+    /// Name the currency of a ledger that has none; it cannot be changed afterwards
+    Currency {
+        /// The ISO 4217 code and the decimal places of a minor unit, such as EUR:2
+        #[arg(value_name = "CODE:EXPONENT")]
+        currency: wulan_types::Currency,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
     /// Limit how far a bank's net position may fall below zero during a business day
     DebitCap {
         #[arg(long, value_name = "INDEX")]
@@ -220,6 +228,9 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         }
         ProposeCommand::Withdraw(FundsArguments { account, amount, proposal }) => {
             (ConsortiumAction::Withdraw { account, amount }, Some(account.bank), proposal)
+        }
+        ProposeCommand::Currency { currency, proposal } => {
+            (ConsortiumAction::SetCurrency(currency), None, proposal)
         }
         ProposeCommand::DebitCap { bank, cap, proposal, .. } => {
             (ConsortiumAction::SetDebitCap { bank, cap }, Some(bank), proposal)

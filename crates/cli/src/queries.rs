@@ -38,7 +38,7 @@ pub struct LookupArguments {
 struct PageArguments {
     /// Continue from the `next` position of an earlier page. `oldest` skips the blocks that the
     /// replica has pruned [default: the first block]
-    #[arg(long, value_name = "HEIGHT:INDEX", value_parser = parse_position)]
+    #[arg(long, value_name = "HEIGHT:INDEX", value_parser = parse_start)]
     start: Option<EntryPosition>,
     /// The most rows in one page [default: 100, or 1000 with --all or --follow]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_PAGE_ROWS)))]
@@ -77,16 +77,16 @@ pub struct FeedArguments {
     page: PageArguments,
 }
 
-fn parse_position(text: &str) -> Result<EntryPosition> {
-    if text == "oldest" {
-        return Ok(EntryPosition::OLDEST_RETAINED);
-    }
-    let (height, index) =
-        text.split_once(':').context("expected `oldest` or HEIGHT:INDEX, such as 1200:0")?;
+fn parse_start(text: &str) -> Result<EntryPosition> {
+    if text == "oldest" { Ok(EntryPosition::OLDEST_RETAINED) } else { parse_position(text) }
+}
+
+pub fn parse_position(text: &str) -> Result<EntryPosition> {
+    let (height, index) = text.split_once(':').context("expected HEIGHT:INDEX, such as 1200:0")?;
     Ok(EntryPosition { height: height.parse()?, index: index.parse()? })
 }
 
-fn format_position(position: EntryPosition) -> String {
+pub fn format_position(position: EntryPosition) -> String {
     format!("{}:{}", position.height, position.index)
 }
 
@@ -107,7 +107,7 @@ pub async fn run_lookup(arguments: LookupArguments, printer: Printer) -> Result<
         }
         None => look_up_request(&terminal, request_id.context("REQUEST_ID is required")?).await,
     };
-    Ok(submission.report_result(&result, "", printer))
+    Ok(submission.report_result(&terminal, result, "", printer).await)
 }
 
 async fn look_up_request(terminal: &Terminal, id: RequestId) -> RequestResult {
@@ -259,6 +259,8 @@ struct PrintedRow<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     reference: Option<&'a Reference>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    return_link: Option<wulan_types::ReturnLink>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     remittance: Option<&'a Remittance>,
     #[serde(skip_serializing_if = "Option::is_none")]
     receipt: Option<&'a Receipt>,
@@ -269,7 +271,8 @@ impl<'a> PrintedRow<'a> {
         let (request_id, reference) =
             (row.entry.id.to_string(), row.entry.operation.get_reference());
         let remittance = receipt.and_then(|receipt| receipt.remittance.as_ref());
-        Self { row, request_id, reference, remittance, receipt }
+        let return_link = row.entry.operation.get_return().map(|own| own.create_link());
+        Self { row, request_id, reference, return_link, remittance, receipt }
     }
 
     fn format_cells(&self) -> [String; 5] {

@@ -7,13 +7,15 @@ use clap::Args;
 use serde::Serialize;
 use wulan_client::ClientError;
 use wulan_types::{
-    Absence, BankAction, BlockCertificate, ConsortiumAction, Enrolment, EntryPosition,
+    Absence, BankAction, BlockCertificate, ConsortiumAction, Currency, Enrolment, EntryPosition,
     INCONCLUSIVE_MESSAGE, Operation, Outcome, PermissionUpdate, Permissions, Receipt, Reference,
-    ReferencedTransfer, Refusal, Rejection, Remittance, RequestId, Signed,
+    ReferencedTransfer, Refusal, Rejection, Remittance, RequestId, ReturnLink, Signed,
 };
 
+use crate::currency::{describe_amount, describe_currency};
 use crate::files::{GenesisFile, read_json_file};
 use crate::output::{Exit, Printer, format_time};
+use crate::queries::format_position;
 
 #[derive(Args)]
 pub struct VerifyReceiptArguments {
@@ -65,6 +67,10 @@ pub struct RequestResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     balance: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub currency: Option<Currency>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    return_link: Option<ReturnLink>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     reference: Option<Reference>,
     #[serde(skip_serializing_if = "Option::is_none")]
     remittance: Option<Remittance>,
@@ -88,6 +94,8 @@ impl RequestResult {
             request_id: id.map(|id| id.to_string()),
             code: None,
             balance: None,
+            currency: None,
+            return_link: None,
             reference: None,
             remittance: None,
             is_repeat: false,
@@ -157,14 +165,24 @@ impl RequestResult {
         }
         (result.is_repeat, result.first_position) =
             (entry.is_repeat(), receipt.get_first_position());
+        result.return_link = entry.operation.get_return().map(|own| own.create_link());
         let reference = entry.operation.get_reference().cloned();
         Self { reference, remittance: receipt.remittance.clone(), receipt: Some(receipt), ..result }
+    }
+
+    /// Returns the balance, or the amount of a transfer or a return.
+    pub fn get_amount(&self) -> Option<u64> {
+        let transfer = self.receipt.as_ref()?.proof.entry.operation.get_transfer();
+        self.balance.or(transfer.map(|(.., amount)| amount))
     }
 
     /// Prints the result, with `advice` after the text form, and returns its exit code.
     pub fn print_with_advice(&self, advice: &str, printer: Printer) -> Exit {
         let (label, exit) = self.status.get_label_and_exit();
         let mut text = format!("{label}: {}\n", self.message);
+        if let (Some(amount), Some(_)) = (self.get_amount(), self.currency) {
+            text += &format!("  amount    {}\n", describe_amount(amount, self.currency));
+        }
         if let Some(id) = &self.request_id {
             text += &format!("  request   {id}\n");
         }
@@ -217,6 +235,15 @@ pub fn describe_operation(operation: &Operation) -> String {
                 reference.as_str()
             )
         }
+        Operation::Return(credit_return) => {
+            let ReferencedTransfer { from, to, amount, reference, .. } = &credit_return.transfer;
+            format!(
+                "return of {amount} from {from} to {to} with reference {:?}, of the credit at {}, for reason {}",
+                reference.as_str(),
+                format_position(credit_return.get_original_position()),
+                credit_return.reason
+            )
+        }
         Operation::Balance { account } => format!("balance of {account}"),
         Operation::Bank(action) => match **action {
             BankAction::OpenAccount { account } => format!("open account {account}"),
@@ -236,6 +263,7 @@ pub fn describe_operation(operation: &Operation) -> String {
                 "move the replica to peer address {:?} and client address {:?}",
                 new.peer_address, new.client_address
             ),
+            BankAction::BarAdminPayments => "bar the admin key from paying".into(),
             BankAction::RevokeTerminal { terminal } => format!("revoke terminal {terminal}"),
         },
         Operation::Consortium(request) => describe_consortium_action(&request.proposal.action),
@@ -287,6 +315,9 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
         ConsortiumAction::CloseDay { day, not_before } => {
             format!("close business day {day}, not before {}", format_time(*not_before))
         }
+        ConsortiumAction::SetCurrency(currency) => {
+            format!("set the currency permanently to {}", describe_currency(*currency))
+        }
         ConsortiumAction::ReplaceKeys(keys) => crate::members::describe_replacement(keys),
         ConsortiumAction::SetSuspended { bank, is_suspended: true } => {
             format!("suspend bank {bank}")
@@ -304,7 +335,8 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
 }
 
 pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -> Result<Exit> {
-    let committee = arguments.genesis.open_cluster()?.get_committee();
+    let cluster = arguments.genesis.open_cluster()?;
+    let committee = cluster.get_committee();
     let receipt: Receipt = read_json_file(&arguments.path, "a receipt")?;
     let result = if !receipt.proof.verify_inclusion(&receipt.certificate.header) {
         RequestResult::new(
@@ -341,7 +373,7 @@ pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -
         }
         let result = RequestResult::from_receipt(receipt);
         let status = if result.is_repeat { Status::AlreadySettled } else { result.status };
-        RequestResult { status, ..result }
+        RequestResult { status, currency: cluster.get_currency(), ..result }
     };
     Ok(result.print_with_advice("", printer))
 }

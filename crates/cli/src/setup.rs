@@ -50,6 +50,9 @@ pub struct GenesisArguments {
     /// How protocols are chosen: learned, forest, rotate or fixed:PROTOCOL[:full|:partial]
     #[arg(long, default_value_t = Policy::DEFAULT)]
     policy: Policy,
+    /// The ISO 4217 code and the decimal places of a minor unit, such as EUR:2 [default: a quorum sets it later]
+    #[arg(long, value_name = "CODE:EXPONENT")]
+    currency: Option<wulan_types::Currency>,
     #[arg(long, value_name = "FILE", default_value = "genesis.json")]
     output: PathBuf,
     /// Every bank's member.json, in any order
@@ -176,7 +179,10 @@ pub fn run_genesis(arguments: GenesisArguments, printer: Printer) -> Result<Exit
     }
     // Every bank gets the same digest, whatever the order of its arguments.
     members.sort_by(|left, right| left.name.cmp(&right.name));
-    let parameters = Parameters::new(arguments.policy, members.len());
+    let parameters = Parameters {
+        currency: arguments.currency,
+        ..Parameters::new(arguments.policy, members.len())
+    };
     let genesis = Genesis { name: arguments.name, parameters, members };
     genesis.validate_contents()?;
     write_json_file(&arguments.output, &genesis)?;

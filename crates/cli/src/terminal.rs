@@ -13,6 +13,8 @@ use crate::files::{GenesisFile, read_key_file, write_json_file};
 use crate::output::{Exit, Printer};
 use crate::receipts::{RequestResult, Status};
 
+const CURRENCY_TIMEOUT: Duration = Duration::from_secs(2);
+
 #[derive(Args)]
 #[command(next_help_heading = "Connection")]
 pub struct TerminalArguments {
@@ -117,8 +119,8 @@ impl SubmissionArguments {
                 "no receipt arrived before the timeout",
             ),
         };
-        let is_final = result.receipt.is_some();
-        Ok(self.report_result(&result, if is_final || is_read { "" } else { &advice }, printer))
+        let advice = if result.receipt.is_some() || is_read { "" } else { &advice };
+        Ok(self.report_result(terminal, result, advice, printer).await)
     }
 
     pub fn check_receipt_path(&self) -> Result<()> {
@@ -133,13 +135,24 @@ impl SubmissionArguments {
     }
 
     /// Prints `result` and saves its receipt.
-    pub fn report_result(&self, result: &RequestResult, advice: &str, printer: Printer) -> Exit {
+    pub async fn report_result(
+        &self,
+        terminal: &Terminal,
+        mut result: RequestResult,
+        advice: &str,
+        printer: Printer,
+    ) -> Exit {
         if let (Some(path), Some(receipt)) = (&self.receipt, &result.receipt)
             && let Err(error) = write_json_file(path, receipt)
         {
             printer.report_write_failure(
                 &error.context("the receipt is not saved; `wulan lookup` fetches it again"),
             );
+        }
+        if result.get_amount().is_some() {
+            // The result is final, so it does not wait long for a label.
+            _ = tokio::time::timeout(CURRENCY_TIMEOUT, terminal.client.read_currency()).await;
+            result.currency = terminal.cluster.get_currency();
         }
         result.print_with_advice(advice, printer)
     }

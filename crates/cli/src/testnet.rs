@@ -15,7 +15,9 @@ use wulan_node::{
     ApiConfig, Home, NodeConfig, NodeStatus, Problem, TerminationSignals, create_home,
     read_genesis_file,
 };
-use wulan_types::{AccountRange, Genesis, MAX_REPLICAS, MIN_REPLICAS, Parameters, Policy};
+use wulan_types::{
+    AccountRange, Currency, Genesis, MAX_REPLICAS, MIN_REPLICAS, Parameters, Policy,
+};
 
 use crate::files::{create_key_file, write_json_file};
 use crate::output::{Exit, Printer};
@@ -42,6 +44,9 @@ pub struct TestnetArguments {
     /// The policy of a new cluster: learned, forest, rotate or fixed:PROTOCOL[:full|:partial]
     #[arg(long)]
     policy: Option<Policy>,
+    /// The currency of a new cluster, such as EUR:2 [default: none]
+    #[arg(long, value_name = "CODE:EXPONENT")]
+    currency: Option<Currency>,
     /// The first port of a new cluster; bank B listens on the four from PORT + 4 B: peers,
     /// terminals, dashboard and HTTP API [default: free ports]
     #[arg(long, value_name = "PORT")]
@@ -82,12 +87,18 @@ fn open_cluster(directory: &Path, arguments: &TestnetArguments) -> Result<Genesi
             directory,
             arguments.replicas.unwrap_or(MIN_REPLICAS),
             policy,
+            arguments.currency,
             arguments.base_port,
         )?;
         write_json_file(&genesis_path, &genesis)?;
     }
     let genesis = read_genesis_file(&genesis_path)?;
     let (replica_count, policy) = (genesis.members.len(), genesis.parameters.policy);
+    ensure!(
+        arguments.currency.is_none() || arguments.currency == genesis.parameters.currency,
+        "the genesis in {} has another --currency, or none; choose another directory to change it",
+        directory.display()
+    );
     let first_address = &genesis.members[0].peer_address;
     let base_port = first_address.rsplit(':').next().unwrap_or_default();
     ensure!(
@@ -104,6 +115,7 @@ fn create_cluster(
     directory: &Path,
     replica_count: usize,
     policy: Policy,
+    currency: Option<Currency>,
     base_port: Option<u16>,
 ) -> Result<Genesis> {
     ensure!(
@@ -133,7 +145,7 @@ fn create_cluster(
         };
         homes.push((home_directory, secrets, config));
     }
-    let parameters = Parameters::new(policy, members.len());
+    let parameters = Parameters { currency, ..Parameters::new(policy, members.len()) };
     let genesis = Genesis { name: "testnet".into(), parameters, members };
     for (home_directory, secrets, config) in &homes {
         create_home(home_directory, &genesis, secrets, config)?;

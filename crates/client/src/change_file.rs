@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use wulan_types::{CertifiedChange, KeyHistory};
+use wulan_types::{CertifiedChange, CertifiedCurrency, KeyHistory};
 
 /// A file of key changes that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -37,8 +37,9 @@ impl ChangeFile {
     pub fn store_history(&self, history: &KeyHistory) -> Result<(), ChangeFileError> {
         let changes = history.get_changes();
         let is_current = self.read_changes().map(|stored| stored.len() >= changes.len());
+        let write_changes = || replace_file(&self.0, &serde_json::to_vec_pretty(changes)?);
         is_current
-            .and_then(|is_current| if is_current { Ok(()) } else { self.write_changes(changes) })
+            .and_then(|is_current| if is_current { Ok(()) } else { write_changes() })
             .map_err(|cause| ChangeFileError { action: "store", path: self.0.clone(), cause })
     }
 
@@ -51,15 +52,29 @@ impl ChangeFile {
         }
     }
 
-    fn write_changes(&self, changes: &[CertifiedChange]) -> io::Result<()> {
-        let path = std::path::absolute(&self.0)?;
-        let directory = path.parent().ok_or(ErrorKind::IsADirectory)?;
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(0o644))
-            .tempfile_in(directory)?;
-        file.write_all(&serde_json::to_vec_pretty(changes)?)?;
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
-        File::open(directory)?.sync_all()
+    /// Returns `NAME.currency.json` for `NAME.changes.json`.
+    fn get_currency_path(&self) -> PathBuf {
+        self.0.with_extension("").with_extension("currency.json")
     }
+
+    /// The file is a cache, so one that cannot be read counts as missing.
+    pub(crate) fn load_currency(&self) -> Option<CertifiedCurrency> {
+        serde_json::from_slice(&fs::read(self.get_currency_path()).ok()?).ok()
+    }
+
+    pub(crate) fn store_currency(&self, certified: &CertifiedCurrency) -> io::Result<()> {
+        replace_file(&self.get_currency_path(), &serde_json::to_vec_pretty(certified)?)
+    }
+}
+
+fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().ok_or(ErrorKind::IsADirectory)?;
+    let mut file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(0o644))
+        .tempfile_in(directory)?;
+    file.write_all(contents)?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    File::open(directory)?.sync_all()
 }

@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use wulan_types::{
-    CertifiedChange, Committee, Digest, Ed25519, Genesis, Identity, KeyHistory, KeyRole, Micros,
-    PublicKey, Receipt, ReplicaId, SignatureScheme,
+    CertifiedChange, CertifiedCurrency, Committee, Currency, Digest, Ed25519, Genesis, Identity,
+    KeyHistory, KeyRole, Micros, PublicKey, Receipt, ReplicaId, SignatureScheme,
 };
 
 use crate::connection::ConnectionPool;
@@ -27,6 +27,8 @@ pub struct Cluster {
     pub(crate) verifier: Arc<Verifier>,
     change_file: OnceLock<ChangeFile>,
     key_refresh_at: Arc<AtomicU64>,
+    /// One that a quorum has set.
+    currency: Arc<OnceLock<CertifiedCurrency>>,
     /// By transport key.
     pub(crate) tls_configs: Arc<Mutex<HashMap<PublicKey, Arc<rustls::ClientConfig>>>>,
     pub(crate) connection_pool: Arc<ConnectionPool>,
@@ -51,6 +53,7 @@ impl Cluster {
             health: Health::new(replica_count).into(),
             change_file: OnceLock::new(),
             key_refresh_at: Arc::new(KEY_REFRESH_INTERVAL.into()),
+            currency: Arc::default(),
             tls_configs: Arc::default(),
             connection_pool: Arc::default(),
             started_at: Instant::now(),
@@ -67,6 +70,7 @@ impl Cluster {
             verifier: self.verifier.clone(),
             change_file: self.change_file.clone(),
             key_refresh_at: self.key_refresh_at.clone(),
+            currency: self.currency.clone(),
             tls_configs: self.tls_configs.clone(),
             connection_pool: self.connection_pool.clone(),
             started_at: self.started_at,
@@ -115,10 +119,15 @@ impl Cluster {
 
     /// Loads the changes in `file`, asks for later ones with the next request, and stores those
     /// there too, so that no later process trusts keys that this one knew to be retired.
+    /// The proof of a currency that a quorum has set is cached beside `file`.
     pub fn attach_change_file(&self, file: ChangeFile) -> Result<(), ChangeFileError> {
         let mut history = KeyHistory::clone(&self.get_key_history());
         file.extend_history(&mut history)?;
         self.verifier.adopt_history(history);
+        if let Some(certified) = file.load_currency().filter(|stored| self.verify_currency(stored))
+        {
+            self.currency.get_or_init(|| certified);
+        }
         self.change_file.get_or_init(|| file);
         self.key_refresh_at.store(0, Relaxed);
         Ok(())
@@ -133,6 +142,28 @@ impl Cluster {
             _ = file.store_history(&self.get_key_history());
         }
         is_extended
+    }
+
+    /// Returns the currency of the genesis, or else the one that [`crate::Client::read_currency`] has found.
+    pub fn get_currency(&self) -> Option<Currency> {
+        self.genesis.parameters.currency.or_else(|| Some(self.currency.get()?.value))
+    }
+
+    /// Like [`Self::get_currency`], with its proof.
+    pub fn get_certified_currency(&self) -> Option<CertifiedCurrency> {
+        let create_unsigned = |value| CertifiedCurrency { value, signatures: Vec::new() };
+        self.genesis.parameters.currency.map(create_unsigned).or(self.currency.get().cloned())
+    }
+
+    pub(crate) fn verify_currency(&self, certified: &CertifiedCurrency) -> bool {
+        certified.verify_proof(&self.get_committee())
+    }
+
+    /// `certified` is verified.
+    pub(crate) fn add_currency(&self, certified: CertifiedCurrency) {
+        let certified = self.currency.get_or_init(|| certified);
+        // Without the file, the next process asks the replicas again.
+        _ = self.change_file.get().map(|file| file.store_currency(certified));
     }
 
     /// Returns whether the caller is to ask for key changes now.

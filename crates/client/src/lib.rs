@@ -7,8 +7,10 @@ mod change_file;
 mod client;
 mod cluster;
 mod connection;
+mod currency;
 mod health;
 mod payments;
+mod returns;
 mod settlement;
 mod statements;
 mod terminal;
@@ -58,6 +60,8 @@ pub enum ClientError {
     InvalidGenesis(#[from] GenesisError),
     #[error(transparent)]
     InvalidRequest(#[from] DecodeError),
+    #[error(transparent)]
+    InvalidOriginal(#[from] wulan_types::OriginalError),
     #[error("replica {replica} does not exist, expected an index below {replica_count}")]
     UnknownReplica { replica: ReplicaId, replica_count: usize },
     #[error("cannot connect to replica {replica} at {address}: {reason}")]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use wulan_types::{Operation, Receipt, Refusal, Rejection, Request};
+use wulan_types::{Receipt, Refusal, Rejection, Request};
 
 use crate::client::get_unix_time;
 use crate::{Client, ClientError, Lookup, Resolution};
@@ -189,7 +189,7 @@ impl Client {
         if !request.operation.is_idempotent() {
             return Settlement::NeverExecuted;
         }
-        if let Operation::ReferencedTransfer(transfer) = &request.operation
+        if let Some(transfer) = request.operation.get_referenced_transfer()
             // Boxed, so that the futures of all other requests stay small.
             && let Ok(Some(receipt)) =
                 Box::pin(self.find_settlement(transfer.from.bank, transfer.reference.clone())).await

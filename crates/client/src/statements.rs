@@ -37,7 +37,8 @@ impl Client {
         let rows = self
             .stream_postings(&certificate, with_remittances, || Ok(Vec::new()), append_rows)
             .await?;
-        Ok(Statement { certificate, rows })
+        self.read_currency().await?;
+        Ok(Statement { certificate, rows, currency: self.0.cluster.get_certified_currency() })
     }
 
     /// Collects equal signed summaries from f + 1 replicas.

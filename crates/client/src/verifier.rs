@@ -108,9 +108,11 @@ impl Verifier {
             ) => {
                 (signed.signer, signed.value.scope, signed.value.period)
                     == (replica, *scope, *period)
-                    && (self.get_committee().create_signed_check(signed))
-                        .is_some_and(|check| self.get_committee().scheme.verify_strictly(&check))
+                    && self.verify_signed(signed)
             }
+            (QueryKind::Currency, QueryAnswer::Currency(signed)) => signed
+                .as_ref()
+                .is_none_or(|signed| signed.signer == replica && self.verify_signed(signed)),
             (
                 QueryKind::StatementSummary { progress, .. },
                 QueryAnswer::StatementProgress(next),
@@ -120,6 +122,13 @@ impl Verifier {
             }
             _ => false,
         }
+    }
+
+    fn verify_signed<T: Signable>(&self, signed: &wulan_types::Signed<T>) -> bool {
+        let committee = self.get_committee();
+        committee
+            .create_signed_check(signed)
+            .is_some_and(|check| committee.scheme.verify_strictly(&check))
     }
 
     fn verify_certificate(&self, committee: &Committee, certificate: &BlockCertificate) -> bool {

@@ -40,6 +40,9 @@ fn create_rows() -> Vec<StatementRow> {
 }
 
 fn create_answer(keyring: &Keyring, fault: Option<Fault>, kind: QueryKind) -> QueryAnswer {
+    if kind == QueryKind::Currency {
+        return QueryAnswer::Currency(None);
+    }
     let QueryKind::StatementSummary { scope, period, progress } = kind else {
         let rows = if fault.is_some() { Vec::new() } else { create_rows() };
         let QueryKind::Statement { start, .. } = kind else {
@@ -95,4 +98,20 @@ async fn a_byzantine_home_replica_cannot_omit_rows_or_block_a_statement() {
         assert_eq!(statement.rows.len(), 2, "{fault:?}");
         assert_eq!(statement.verify_proof(&keys.committee), Ok(()), "{fault:?}");
     }
+}
+
+#[tokio::test]
+async fn a_byzantine_home_replica_cannot_change_the_currency() {
+    let keys = start_servers(|keyring, kind| {
+        let currency = Currency::new("EUR", if keyring.own_id == 0 { 4 } else { 2 }).unwrap();
+        match kind {
+            QueryKind::Currency => QueryAnswer::Currency(Some(keyring.sign_value(currency))),
+            _ => QueryAnswer::KeyChanges(Vec::new()),
+        }
+    })
+    .await;
+    let cluster = Cluster::new(keys.genesis.clone()).unwrap();
+    let client =
+        Client::new(cluster, keys.create_signer("terminal", 0, 0), 0, ClientOptions::default());
+    assert_eq!(client.read_currency().await.unwrap(), "EUR:2".parse().ok());
 }

@@ -80,6 +80,10 @@ impl<'a> CommittedView<'a> {
         }
     }
 
+    pub fn get_currency(&self) -> Option<wulan_types::Currency> {
+        self.totals.currency
+    }
+
     /// Returns the height of the last block of `day`, if it is closed. Day 0 ends at the genesis.
     pub fn find_day_end(&self, day: Day) -> Option<Height> {
         let closed_days = self.view_registry(&self.state.closed_days, |undo| match undo {

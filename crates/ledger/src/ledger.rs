@@ -105,6 +105,13 @@ impl Ledger {
         self.state.active_keys = keys;
     }
 
+    /// Names the committee of the next blocks' epoch. It tells whose signatures prove a returned credit.
+    pub fn set_committee(&mut self, committee: &wulan_types::Committee) {
+        if committee.get_change_count() != self.state.committee.get_change_count() {
+            self.state.committee = committee.clone();
+        }
+    }
+
     /// Executes verified requests as an uncommitted block, above all earlier heights.
     ///
     /// If an outcome depends on references that are only on disk, it changes nothing and returns
@@ -118,6 +125,7 @@ impl Ledger {
         let previous_totals = self.state.totals.clone();
         let ledger_time = ledger_time.max(previous_totals.ledger_time);
         self.state.totals.ledger_time = ledger_time;
+        self.state.prune_returned_amounts();
         let requests: Vec<_> = requests.map(R::borrow).collect();
         self.state.undo_log.reserve(2 * requests.len());
         let mut entries = Vec::with_capacity(requests.len());

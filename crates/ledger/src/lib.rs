@@ -17,6 +17,7 @@ mod paged_array;
 mod references;
 mod registry;
 mod repeats;
+mod returns;
 mod snapshot;
 mod state;
 
@@ -29,4 +30,5 @@ pub use references::{
     REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, ReferenceEviction, ReferenceExtents,
     ReferenceLookup, ReferenceReads, StoredReferences,
 };
+pub use returns::MAX_RETURNED_CREDITS;
 pub use snapshot::{LedgerSnapshot, SnapshotChunk};

@@ -62,6 +62,18 @@ impl State {
         Ok(())
     }
 
+    /// Returns the current admin key of `bank`, and its rights.
+    pub fn get_admin(&self, bank: ReplicaId) -> (PublicKey, Authority) {
+        let key = self.totals.members[usize::from(bank)].identity.admin_key;
+        (key, self.find_authority(&key).unwrap_or_default())
+    }
+
+    pub fn bar_admin_payments(&mut self, bank: ReplicaId) -> Undo {
+        let (key, mut authority) = self.get_admin(bank);
+        authority.permissions.max_amount = 0;
+        Undo::Key(self.keys.set_value(key, authority))
+    }
+
     /// The proofs of possession were verified with the request's signature.
     pub fn replace_keys(&mut self, replacement: &KeyReplacement) -> Result<(), Rejection> {
         let bank = replacement.bank;
@@ -79,13 +91,14 @@ impl State {
             let keeps_quorum = self.count_inactive_replicas(bank) < fault_bound;
             require_condition(keeps_quorum, Rejection::TooManyKeyChanges)?;
         }
+        let (_, admin_authority) = self.get_admin(bank);
         self.get_member_mut(bank)?.identity = identity;
         for (role, NewKey { old_key, key, .. }) in replacement.list_keys() {
             // A thief may have enrolled a replica's key as a terminal of any bank.
             let owner = self.find_authority(&old_key).map_or(bank, |authority| authority.bank);
             self.set_authority(old_key, Authority::new(owner, Role::Revoked));
             if role == KeyRole::Admin {
-                self.set_authority(key, Authority::new(bank, Role::Admin));
+                self.set_authority(key, admin_authority);
             }
         }
         if let Some(admin) = replacement.admin {

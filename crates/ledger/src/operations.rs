@@ -67,6 +67,11 @@ impl State {
                 )?;
                 self.apply_referenced_transfer(key_row, transfer, max_amount, position)
             }
+            Operation::Return(credit_return) => {
+                let is_authorized = access.can_debit_account(credit_return.transfer.from);
+                require_condition(is_authorized, Rejection::NotAuthorized)?;
+                self.apply_return(key_row, credit_return, max_amount, position)
+            }
             &Operation::Balance { account } => {
                 require_condition(access.can_read_account(account), Rejection::NotAuthorized)?;
                 Ok(Outcome::Balance(self.get_account(account)?.balance))
@@ -148,7 +153,7 @@ impl State {
     }
 
     /// Only a settlement takes the reference, so a rejected payment can be corrected and repeated.
-    fn apply_referenced_transfer(
+    pub fn apply_referenced_transfer(
         &mut self,
         key_row: u32,
         transfer: &ReferencedTransfer,
@@ -189,6 +194,7 @@ impl State {
                 self.admit_terminal(bank, terminal, false)?;
                 Undo::Key(self.keys.set_value(terminal, Authority::new(bank, Role::Terminal)))
             }
+            BankAction::BarAdminPayments => self.bar_admin_payments(bank),
             BankAction::EnrolTerminal { .. } => return Err(Rejection::ProofRequired),
             BankAction::Enrol(enrolment) => self.enrol_terminal(bank, enrolment, None)?,
             BankAction::EnrolRestricted { enrolment, permissions } => {
@@ -320,6 +326,10 @@ impl State {
             ConsortiumAction::SetSuspended { bank, is_suspended } => {
                 self.get_member_mut(bank)?.is_suspended = is_suspended;
             }
+            ConsortiumAction::SetCurrency(currency) => {
+                require_condition(self.totals.currency.is_none(), Rejection::AlreadyExists)?;
+                self.totals.currency = Some(currency);
+            }
             ConsortiumAction::PinReplication(mode) => self.totals.pinned_replication = mode,
             ConsortiumAction::ActivateRules { version } => {
                 require_condition(
@@ -341,6 +351,7 @@ impl State {
                     self.references.get_mut(usize::from(bank)).ok_or(Rejection::InvalidArgument)?;
                 let previous_limits = std::mem::replace(&mut table.limits, limits);
                 self.undo_log.push(Undo::ReferenceLimits(bank, previous_limits));
+                self.record_replaced_window(bank, previous_limits.window_us);
             }
         }
         Ok(())

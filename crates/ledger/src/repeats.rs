@@ -21,7 +21,9 @@ impl State {
         }
         let is_applied = match operation {
             // Another bank's key must not learn what this bank has paid.
-            Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => {
+            Operation::ReferencedTransfer(_) | Operation::Return(_) => {
+                let transfer =
+                    &operation.get_payment().filter(|payment| payment.from.bank == bank)?;
                 let status = self.get_reference_status(bank, PaymentDigests::new(transfer)).ok()?;
                 let ReferenceStatus::Settled(EntryPosition { height, index }) = status else {
                     return None;
@@ -30,9 +32,7 @@ impl State {
             }
             Operation::Bank(action) => self.is_bank_action_in_effect(bank, action),
             Operation::Consortium(request) => self.is_proposal_applied(&request.proposal),
-            Operation::ReferencedTransfer(_)
-            | Operation::Transfer { .. }
-            | Operation::Balance { .. } => false,
+            Operation::Transfer { .. } | Operation::Balance { .. } => false,
         };
         is_applied.then_some(Outcome::AlreadyApplied)
     }
@@ -55,6 +55,7 @@ impl State {
             BankAction::SetAddresses(ref addresses) => {
                 self.totals.members[usize::from(bank)].identity.addresses == *addresses
             }
+            BankAction::BarAdminPayments => self.get_admin(bank).1.permissions.max_amount == 0,
             BankAction::Enrol(enrolment) => {
                 find_permissions(enrolment) == Some(Permissions::UNRESTRICTED)
             }
@@ -73,6 +74,7 @@ impl State {
     fn is_proposal_applied(&self, proposal: &ConsortiumProposal) -> bool {
         match proposal.action {
             ConsortiumAction::CloseDay { day, .. } => self.closed_days.find_row(&day).is_some(),
+            ConsortiumAction::SetCurrency(currency) => self.totals.currency == Some(currency),
             _ => self
                 .applied_proposals
                 .find_row(&proposal.compute_digest(&self.cluster_id))

@@ -18,6 +18,7 @@ use crate::references::{
     KeyUsage, ReferenceEviction, ReferenceTable, StoredReferences, TableSnapshot,
 };
 use crate::registry::Rows;
+use crate::returns::{ReturnItem, iterate_return_items};
 use crate::state::{Authority, Totals};
 
 /// Exceeds the largest item, which is the totals of 128 banks.
@@ -48,6 +49,8 @@ enum Item {
     /// With the row of its key.
     KeyUsage(u32, KeyUsage),
     SettingTime(Digest, Micros),
+    Currency(wulan_types::Currency),
+    Return((ReplicaId, ReturnItem)),
 }
 
 /// One chunk of a snapshot that is being written.
@@ -156,6 +159,8 @@ impl LedgerSnapshot {
             .chain(key_usages)
             .chain([Item::ApprovedRulesVersion(self.totals.approved_rules_version)])
             .chain(self.totals.pinned_replication.map(Item::PinnedReplication))
+            .chain(self.totals.currency.map(Item::Currency))
+            .chain(iterate_return_items(&self.totals.returns).map(Item::Return))
             .chain([Item::End(self.totals.clone())])
     }
 }
@@ -308,6 +313,8 @@ impl Ledger {
             }
             Item::ApprovedRulesVersion(version) => state.totals.approved_rules_version = version,
             Item::PinnedReplication(mode) => state.totals.pinned_replication = Some(mode),
+            Item::Currency(currency) => state.totals.currency = Some(currency),
+            Item::Return((bank, item)) => state.restore_return_item(bank, item)?,
             Item::End(totals) => {
                 let (bank_count, expected_count) = (totals.banks.len(), state.totals.banks.len());
                 if bank_count != expected_count {
@@ -315,10 +322,10 @@ impl Ledger {
                         "the ledger snapshot has {bank_count} banks, expected {expected_count}"
                     )));
                 }
-                let Totals { approved_rules_version, pinned_replication, .. } = state.totals;
-                let members = state.totals.members.clone();
+                // The other fields have items of their own.
+                let Totals { ledger_time, supply, banks, protocol_rules, .. } = totals;
                 state.totals =
-                    Totals { approved_rules_version, pinned_replication, members, ..totals };
+                    Totals { ledger_time, supply, banks, protocol_rules, ..state.totals.clone() };
             }
         }
         Ok(())

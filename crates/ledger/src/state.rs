@@ -13,6 +13,7 @@ use crate::members::MemberRecord;
 use crate::paged_array::PagedArray;
 use crate::references::{KeyUsage, ReferenceExtents, ReferenceReads, ReferenceTable};
 use crate::registry::{Change, Registry};
+use crate::returns::ReturnTable;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Role {
@@ -76,6 +77,11 @@ pub(crate) struct Totals {
     /// One snapshot item for each member.
     #[borsh(skip)]
     pub members: Arc<[MemberRecord]>,
+    #[borsh(skip)]
+    pub currency: Option<wulan_types::Currency>,
+    /// One table for each bank.
+    #[borsh(skip)]
+    pub returns: Arc<[ReturnTable]>,
 }
 
 pub(crate) enum Undo {
@@ -108,6 +114,8 @@ pub(crate) struct State {
     pub setting_times: Registry<Digest, Micros>,
     /// An input of each block, and so in no snapshot. See [`crate::Ledger::set_active_keys`].
     pub active_keys: Vec<PublicKey>,
+    /// Also an input. See [`crate::Ledger::set_committee`].
+    pub committee: wulan_types::Committee,
     /// The last block of each closed business day.
     pub closed_days: Registry<Day, Height>,
     /// By row of `keys`.
@@ -145,6 +153,8 @@ impl State {
                 approved_rules_version: 0,
                 pinned_replication: None,
                 members: MemberRecord::list_initial(genesis),
+                currency: genesis.parameters.currency,
+                returns: vec![ReturnTable::default(); genesis.members.len()].into(),
             },
             accounts: Accounts::from_genesis(genesis),
             genesis_key_count: keys.get_row_count(),
@@ -153,6 +163,7 @@ impl State {
             applied_proposals: Registry::default(),
             setting_times: Registry::default(),
             active_keys: genesis.members.iter().map(|member| member.signing_key).collect(),
+            committee: genesis.create_committee(Arc::new(wulan_types::Ed25519)),
             closed_days: Registry::default(),
             key_usages: PagedArray::default(),
             references: (0..genesis.members.len() as ReplicaId)

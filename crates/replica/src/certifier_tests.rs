@@ -33,6 +33,7 @@ fn certificate_holds_only_strictly_valid_first_signatures() {
         keys,
         scheme: Arc::new(LenientScheme),
         validity_before_us: 0,
+        genesis_currency: None,
         handover: None,
     };
     let digest = Digest([1; 32]);

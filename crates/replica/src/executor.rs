@@ -117,6 +117,7 @@ impl Executor {
         // While the time is in doubt, requests get no entry. Their terminals send them again.
         let is_time_known = frontier.clocks.find_pending_jump(frontier.time.ledger_time).is_none();
         let requests = batches.iter().filter(|_| is_time_known).flat_map(|batch| &batch.requests);
+        self.ledger.set_committee(committee);
         self.ledger.set_rules_version(self.state.configuration.rules_version);
         self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips));
         let execution = self.ledger.execute_block(height, frontier.time.ledger_time, requests)?;

@@ -42,6 +42,8 @@ pub enum BankAction {
         enrolment: Enrolment,
         update: crate::PermissionUpdate,
     },
+    /// Makes the admin key and its successors read-only for payments. Nothing reverses it.
+    BarAdminPayments,
 }
 
 /// A terminal key's signed request to belong to `bank`. Its text form is `BANK:KEY:PROOF`.
@@ -150,6 +152,8 @@ pub enum ConsortiumAction {
         bank: ReplicaId,
         percent: u8,
     },
+    /// Names the currency of a ledger that has none. Nothing changes it afterwards.
+    SetCurrency(crate::Currency),
 }
 
 /// The consortium's limits on the learner's choice.
@@ -203,7 +207,7 @@ impl Signable for ConsortiumProposal {
     const DOMAIN: &'static str = "proposal";
 }
 
-/// One admin key's signature on a proposal.
+/// A key with its signature: an admin key's on a proposal, or a replica's on a header.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]

@@ -47,6 +47,8 @@ pub struct Committee {
     pub scheme: Arc<dyn SignatureScheme>,
     /// See [`crate::Parameters::validity_before_us`].
     pub validity_before_us: Micros,
+    /// See [`crate::Parameters::currency`].
+    pub genesis_currency: Option<crate::Currency>,
     /// `None` for the committee of the genesis.
     pub handover: Option<Arc<Handover>>,
 }

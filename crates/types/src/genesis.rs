@@ -164,6 +164,10 @@ pub struct Parameters {
     #[borsh(skip)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub references: Option<ReferenceLimits>,
+    /// Only if it is present does the cluster id cover it. Otherwise a quorum can set it once.
+    #[borsh(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub currency: Option<crate::Currency>,
     /// Starts the ledger with this many references that match no payment, so that the lab can measure
     /// a large table (`journal/reference-store.md`). It is 0 because no reference then expires: set it
     /// only in a test cluster. Only if it is not 0 does the cluster id cover it.
@@ -186,6 +190,7 @@ impl Default for Parameters {
             epoch_duration_us: SECOND / 2,
             snapshot_interval_us: 15 * SECOND,
             lane_closure_us: 30 * SECOND,
+            currency: None,
             references: None,
             synthetic_reference_count: 0,
         }
@@ -235,6 +240,9 @@ impl Genesis {
     pub fn compute_cluster_id(&self) -> Digest {
         let mut hasher = Hasher::new("genesis");
         hasher.add_value(self);
+        if let Some(currency) = &self.parameters.currency {
+            hasher.add_value(&("currency", currency));
+        }
         if let Some(limits) = &self.parameters.references {
             hasher.add_value(limits);
         }
@@ -265,6 +273,7 @@ impl Genesis {
             transport_keys: self.members.iter().map(|member| (member.transport_key, 0)).collect(),
             scheme,
             validity_before_us: self.parameters.validity_before_us,
+            genesis_currency: self.parameters.currency,
             handover: None,
         }
     }

@@ -63,7 +63,7 @@ pub enum Rejection {
     Conflict,
     #[error("the request expired before it executed")]
     Expired,
-    #[error("the account or the key is already recorded")]
+    #[error("the account, the key or the currency is already recorded")]
     AlreadyExists,
     #[error("fewer than a quorum of banks approved the proposal")]
     InsufficientApprovals,
@@ -73,7 +73,9 @@ pub enum Rejection {
     InvalidArgument,
     #[error("the proposal's approvals have expired")]
     ProposalExpired,
-    #[error("the bank has reached its limit of accounts, keys or address changes")]
+    #[error(
+        "the bank has reached its limit of accounts, keys, address changes or returned credits"
+    )]
     LimitReached,
     #[error("an enrolment needs the terminal key's proof of possession")]
     ProofRequired,
@@ -95,6 +97,12 @@ pub enum Rejection {
     Superseded,
     #[error("the replicas of f other banks have yet to start with their new keys")]
     TooManyKeyChanges,
+    #[error("the return does not prove a settled transfer in the opposite direction")]
+    InvalidOriginal,
+    #[error("the credit's return window has ended")]
+    ReturnWindowEnded,
+    #[error("the returns of the credit would total more than its amount")]
+    ReturnExceedsOriginal,
 }
 
 /// One replica's reason for not answering. The same bytes may execute until a lookup proves otherwise.
@@ -169,10 +177,10 @@ impl Entry {
         matches!(self.outcome, Outcome::AlreadySettled { .. } | Outcome::AlreadyApplied)
     }
 
-    /// Returns whether this entry settled a transfer of `bank` with `reference`.
+    /// Returns whether this entry settled a transfer or a return of `bank` with `reference`.
     pub fn is_settlement_of(&self, bank: ReplicaId, reference: &Reference) -> bool {
         self.outcome == Outcome::Settled
-            && matches!(&self.operation, Operation::ReferencedTransfer(transfer)
+            && matches!(self.operation.get_referenced_transfer(), Some(transfer)
                 if transfer.from.bank == bank && transfer.reference == *reference)
     }
 }

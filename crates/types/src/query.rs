@@ -72,6 +72,8 @@ pub enum QueryKind {
     /// The net positions after block `height`, or after the latest block. Only an admin key reads
     /// those of other banks.
     NetPositions { height: Option<Height> },
+    /// The ledger's currency. Any key may ask.
+    Currency,
 }
 
 /// The signed part of a query.
@@ -184,4 +186,6 @@ pub enum QueryAnswer {
         /// By bank. `None` if the query's key may not read it.
         positions: Vec<Option<i128>>,
     },
+    /// f + 1 equal ones are proof. `None` if no currency is set.
+    Currency(Option<Signed<crate::Currency>>),
 }

@@ -108,6 +108,6 @@ impl Receipt {
         entry.request_digest == request.digest
             || (entry.outcome == Outcome::Settled
                 && entry.operation.get_reference().is_some()
-                && entry.operation == request.operation)
+                && entry.operation.get_payment() == request.operation.get_payment())
     }
 }

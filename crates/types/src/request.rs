@@ -1,6 +1,6 @@
 //! Signed client requests.
 
-use std::borrow::Borrow;
+use std::borrow::{Borrow, Cow};
 use std::fmt;
 use std::ops::Deref;
 use std::str::FromStr;
@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::implement_borsh_as_bytes;
 use crate::{
-    BankAction, ConsortiumRequest, DecodeError, Digest, MAX_REFERENCE_BYTES, Micros, NONCE_BYTES,
-    PublicKey, Reference, ReferencedTransfer, ReplicaId, RequestId, Signable, Signature,
-    SignatureCheck, Signer, encode, encode_into, hash_bytes, hash_each, hash_remittance,
+    BankAction, ConsortiumRequest, CreditReturn, DecodeError, Digest, MAX_REFERENCE_BYTES, Micros,
+    NONCE_BYTES, PublicKey, Reference, ReferencedTransfer, ReplicaId, RequestId, Signable,
+    Signature, SignatureCheck, Signer, encode, encode_into, hash_bytes, hash_each, hash_remittance,
     hash_value,
 };
 
@@ -103,6 +103,7 @@ pub enum Operation {
     /// Signed with any bank's admin key, and approved by a quorum of banks.
     Consortium(Box<ConsortiumRequest>),
     ReferencedTransfer(Box<ReferencedTransfer>),
+    Return(Box<CreditReturn>),
 }
 
 impl Operation {
@@ -122,27 +123,49 @@ impl Operation {
         }
     }
 
-    /// Returns `from`, `to` and `amount` of a transfer with or without a reference.
+    /// Returns `from`, `to` and `amount` of a transfer or a return.
     pub fn get_transfer(&self) -> Option<(AccountId, AccountId, u64)> {
         match self {
             &Self::Transfer { from, to, amount } => Some((from, to, amount)),
-            Self::ReferencedTransfer(transfer) => {
-                Some((transfer.from, transfer.to, transfer.amount))
-            }
+            Self::ReferencedTransfer(_) | Self::Return(_) => self
+                .get_referenced_transfer()
+                .map(|transfer| (transfer.from, transfer.to, transfer.amount)),
             Self::Balance { .. } | Self::Bank(_) | Self::Consortium(_) => None,
         }
     }
 
-    /// Returns the reference of a transfer that has one.
+    /// Returns the fields that a referenced transfer and a return share.
+    pub fn get_referenced_transfer(&self) -> Option<&ReferencedTransfer> {
+        match self {
+            Self::ReferencedTransfer(transfer) => Some(transfer),
+            _ => Some(&self.get_return()?.transfer),
+        }
+    }
+
+    /// Returns what the reference table compares. Equal values are the same payment.
+    pub fn get_payment(&self) -> Option<Cow<'_, ReferencedTransfer>> {
+        match self {
+            Self::ReferencedTransfer(transfer) => Some(Cow::Borrowed(transfer)),
+            _ => Some(Cow::Owned(self.get_return()?.create_payment())),
+        }
+    }
+
+    pub fn get_return(&self) -> Option<&CreditReturn> {
+        let Self::Return(credit_return) = self else { return None };
+        Some(credit_return)
+    }
+
+    /// Returns the reference of a return, or of a transfer that has one.
     pub fn get_reference(&self) -> Option<&Reference> {
-        let Self::ReferencedTransfer(transfer) = self else { return None };
-        Some(&transfer.reference)
+        Some(&self.get_referenced_transfer()?.reference)
     }
 
     /// Returns whether this is a change that takes effect once, however many requests carry it.
     pub fn is_idempotent(&self) -> bool {
         match self {
-            Self::ReferencedTransfer(_) | Self::Bank(_) | Self::Consortium(_) => true,
+            Self::ReferencedTransfer(_) | Self::Return(_) | Self::Bank(_) | Self::Consortium(_) => {
+                true
+            }
             Self::Transfer { .. } | Self::Balance { .. } => false,
         }
     }
@@ -159,7 +182,7 @@ impl Operation {
 
     /// Execution trusts `remittance_digest`, so no `Request` exists without this check.
     fn check_remittance(&self, remittance: &[u8]) -> Result<(), DecodeError> {
-        let Self::ReferencedTransfer(transfer) = self else { return Ok(()) };
+        let Some(transfer) = self.get_referenced_transfer() else { return Ok(()) };
         let (actual, expected) = (transfer.remittance_digest, hash_remittance(remittance));
         if actual != expected {
             return Err(DecodeError(format!("remittance_digest is {actual}, expected {expected}")));
@@ -223,6 +246,7 @@ impl CompactRequest {
                 let replacement = request.get_key_replacement();
                 1 + request.approvals.len() + replacement.map_or(0, |keys| keys.list_keys().count())
             }
+            Operation::Return(credit_return) => 1 + credit_return.signatures.len(),
             operation => 1 + usize::from(operation.get_enrolment().is_some()),
         }
     }
@@ -252,6 +276,9 @@ impl CompactRequest {
             if let Some(replacement) = request.get_key_replacement() {
                 checks.extend(replacement.list_checks(cluster_id));
             }
+        }
+        if let Operation::Return(credit_return) = &self.operation {
+            checks.extend(credit_return.list_checks(cluster_id));
         }
         if let Some(enrolment) = self.operation.get_enrolment() {
             checks.push(enrolment.create_check(cluster_id));

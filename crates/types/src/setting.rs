@@ -34,7 +34,10 @@ impl Operation {
                 let created_at = request.proposal.created_at.unwrap_or(Micros::MAX);
                 Some((request.proposal.action.get_setting()?, created_at.min(id.created_at)))
             }
-            Self::Transfer { .. } | Self::ReferencedTransfer(_) | Self::Balance { .. } => None,
+            Self::Transfer { .. }
+            | Self::ReferencedTransfer(_)
+            | Self::Return(_)
+            | Self::Balance { .. } => None,
         }
     }
 }
@@ -50,7 +53,7 @@ impl BankAction {
                 Some(Setting::Terminal { admin, terminal: enrolment.terminal })
             }
             Self::RevokeTerminal { terminal } => Some(Setting::Terminal { admin, terminal }),
-            Self::OpenAccount { .. } | Self::EnrolTerminal { .. } => None,
+            Self::OpenAccount { .. } | Self::EnrolTerminal { .. } | Self::BarAdminPayments => None,
         }
     }
 }
@@ -65,10 +68,11 @@ impl ConsortiumAction {
             Self::SetProtocolRules(_) => Some(Setting::ProtocolRules),
             Self::ActivateRules { .. } => Some(Setting::RulesVersion),
             Self::PinReplication(_) => Some(Setting::Replication),
-            // These add to a value, or name the one that they replace.
+            // These add to a value, set it once, or name the one that they replace.
             Self::Issue { .. }
             | Self::Withdraw { .. }
             | Self::CloseDay { .. }
+            | Self::SetCurrency(_)
             | Self::ReplaceKeys(_) => None,
         }
     }

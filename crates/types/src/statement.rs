@@ -5,6 +5,9 @@ use crate::{
     PageScope, QueryKind, ReplicaId, StatementRow,
 };
 
+/// With 128 members a return has almost 6 KB, and a page must fit one server message.
+const MAX_RETURN_ROWS: usize = 500;
+
 /// The money that one entry moved.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Movement {
@@ -54,9 +57,11 @@ impl Entry {
             }
         }
         let (from, to, amount) = match &self.operation {
-            &Operation::Transfer { from, to, amount } => (Some(from), Some(to), amount),
-            Operation::ReferencedTransfer(transfer) => {
-                (Some(transfer.from), Some(transfer.to), transfer.amount)
+            Operation::Transfer { .. }
+            | Operation::ReferencedTransfer(_)
+            | Operation::Return(_) => {
+                let (from, to, amount) = self.operation.get_transfer()?;
+                (Some(from), Some(to), amount)
             }
             Operation::Balance { .. } => return None,
             Operation::Bank(action) => match **action {
@@ -67,6 +72,7 @@ impl Entry {
                 | BankAction::EnrolRestricted { .. }
                 | BankAction::EnrolPartial { .. }
                 | BankAction::SetAddresses(_)
+                | BankAction::BarAdminPayments
                 | BankAction::Enrol(_) => return None,
             },
             Operation::Consortium(request) => match request.proposal.action {
@@ -74,6 +80,7 @@ impl Entry {
                 ConsortiumAction::Withdraw { account, amount } => (Some(account), None, amount),
                 ConsortiumAction::SetDebitCap { .. }
                 | ConsortiumAction::CloseDay { .. }
+                | ConsortiumAction::SetCurrency(_)
                 | ConsortiumAction::SetProtocolRules(_)
                 | ConsortiumAction::PinReplication(_)
                 | ConsortiumAction::ReplaceKeys(_)
@@ -110,12 +117,14 @@ impl EntryPosition {
 }
 
 impl Page {
-    /// Adds the rows of `block` from `self.next` on. Returns false if one exceeds `row_limit`.
+    /// Adds the rows of `block` from `self.next` on. Returns false if one does not fit.
     pub fn append_rows(&mut self, block: &Block, scope: PageScope, row_limit: usize) -> bool {
         let entries = (0..).zip(&block.entries).skip(self.next.index as usize);
         for (index, entry) in entries.filter(|(_, entry)| entry.is_in_scope(scope)) {
             let position = EntryPosition { height: block.header.height, index };
-            if self.rows.len() == row_limit {
+            let is_oversized =
+                self.rows.len() >= MAX_RETURN_ROWS && entry.operation.get_return().is_some();
+            if self.rows.len() == row_limit || is_oversized {
                 self.next = position;
                 return false;
             }

@@ -5,9 +5,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Committee, Day, Digest, EntryPosition, Height, Micros, Movement, Operation,
-    PageScope, Reference, Remittance, RequestId, Signable, SignatureSet, StatementRow,
-    compute_request_digest, hash_value,
+    AccountId, CertifiedCurrency, Committee, Day, Digest, EntryPosition, Height, Micros, Movement,
+    Operation, PageScope, Reference, Remittance, RequestId, ReturnLink, Signable, SignatureSet,
+    StatementRow, compute_request_digest, hash_remittance, hash_value,
 };
 
 /// Selects consecutive blocks.
@@ -41,6 +41,18 @@ pub struct Posting {
     /// `request_digest` proves it, so a replica can sign without holding the payload.
     #[borsh(skip)]
     pub remittance: Option<Remittance>,
+    /// Present if the row is a return.
+    #[borsh(serialize_with = "serialize_if_present")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub return_link: Option<Box<ReturnLink>>,
+}
+
+/// Writes no tag, so that every other row keeps the encoding of version 2.
+fn serialize_if_present<W: std::io::Write>(
+    link: &Option<Box<ReturnLink>>,
+    writer: &mut W,
+) -> std::io::Result<()> {
+    link.iter().try_for_each(|link| BorshSerialize::serialize(link, writer))
 }
 
 impl Posting {
@@ -57,6 +69,7 @@ impl Posting {
             amount,
             reference: row.entry.operation.get_reference().cloned(),
             remittance: None,
+            return_link: row.entry.operation.get_return().map(|own| own.create_link().into()),
         })
     }
 
@@ -76,6 +89,9 @@ impl Posting {
 
     fn verify_remittance(&self, cluster_id: &Digest) -> bool {
         let Some(Remittance(bytes)) = &self.remittance else { return true };
+        if let Some(link) = &self.return_link {
+            return hash_remittance(bytes) == link.remittance_digest;
+        }
         let Some((from, to)) = self.from.zip(self.to) else { return false };
         let operation =
             Operation::create_transfer(from, to, self.amount, self.reference.clone(), bytes);
@@ -178,12 +194,17 @@ impl StatementCertificate {
 pub struct Statement {
     pub certificate: StatementCertificate,
     pub rows: Vec<Posting>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub currency: Option<CertifiedCurrency>,
 }
 
 impl Statement {
-    /// Verifies the signatures, and that `rows` are exactly the signed ones.
+    /// Verifies the signatures, the currency, and that `rows` are exactly the signed ones.
     pub fn verify_proof(&self, committee: &Committee) -> Result<(), StatementError> {
         self.certificate.verify_signatures(committee)?;
+        if self.currency.as_ref().is_some_and(|currency| !currency.verify_proof(committee)) {
+            return Err(StatementError::InvalidCurrency);
+        }
         let mut verifier = PostingVerifier::new(committee.cluster_id, &self.certificate.summary);
         self.rows.iter().try_for_each(|posting| verifier.add_posting(posting))?;
         verifier.verify_totals()
@@ -201,6 +222,8 @@ pub enum StatementError {
     WrongBalance { actual: u64, expected: u64 },
     #[error("the rows or their order differ from those that the replicas signed")]
     WrongRows,
+    #[error("the currency is neither that of the genesis nor signed by this cluster's members")]
+    InvalidCurrency,
     #[error("the remittance at height {}, index {} is not that of the request", .0.height, .0.index)]
     WrongRemittance(EntryPosition),
 }

@@ -168,6 +168,7 @@ fn block_certificates_follow_the_strict_rule() {
             keys: vec![check.key],
             scheme: Arc::new(Ed25519),
             validity_before_us: 0,
+            genesis_currency: None,
             handover: None,
         };
         let certificate =

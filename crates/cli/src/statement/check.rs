@@ -3,10 +3,11 @@
 use anyhow::{Result, ensure};
 use serde_json::json;
 use wulan_types::{
-    Committee, Genesis, PageScope, Period, Posting, PostingVerifier, StatementCertificate,
-    StatementSummary,
+    CertifiedCurrency, Committee, Currency, Genesis, PageScope, Period, Posting, PostingVerifier,
+    StatementCertificate, StatementError, StatementSummary,
 };
 
+use crate::currency::describe_amount;
 use crate::output::{Exit, Printer, format_time};
 
 pub(super) fn describe_subject(summary: &StatementSummary) -> String {
@@ -25,8 +26,8 @@ pub(super) fn describe_subject(summary: &StatementSummary) -> String {
 /// The sums over a statement's rows.
 #[derive(Default)]
 pub(super) struct Turnover {
-    pub debits: u128,
-    pub credits: u128,
+    pub debits: i128,
+    pub credits: i128,
     /// Credits minus debits against other banks.
     pub net_position: i128,
     /// Of the transfers whose row omits the remittance.
@@ -36,22 +37,33 @@ pub(super) struct Turnover {
 impl Turnover {
     pub fn add_posting(&mut self, scope: PageScope, posting: &Posting) {
         let (debit, credit) = posting.get_debit_and_credit(scope);
-        self.debits += u128::from(debit);
-        self.credits += u128::from(credit);
+        self.debits += i128::from(debit);
+        self.credits += i128::from(credit);
         if posting.from.and(posting.to).is_some() {
             self.net_position += posting.get_change(PageScope::Bank(scope.get_bank()));
             self.missing_remittance_count += u64::from(posting.remittance.is_none());
         }
     }
 
-    pub fn print_report(&self, summary: &StatementSummary, proof: &str, printer: Printer) -> Exit {
+    pub fn print_report(
+        &self,
+        summary: &StatementSummary,
+        currency: Option<Currency>,
+        proof: &str,
+        printer: Printer,
+    ) -> Exit {
         let Self { debits, credits, net_position, missing_remittance_count } = self;
         let StatementSummary { opening_balance, closing_balance, row_count, .. } = summary;
         let mut text = format!(
-            "verified: statement of {}\n  opening   {opening_balance} after block {}\n  credits   {credits}\n  debits    {debits}\n  closing   {closing_balance} after block {}\n  net       {net_position} against other banks\n  proof     {proof}\n  rows      {row_count}",
+            "verified: statement of {}\n  opening   {} after block {}\n  credits   {}\n  debits    {}\n  closing   {} after block {}\n  net       {} against other banks\n  proof     {proof}\n  rows      {row_count}",
             describe_subject(summary),
+            describe_amount(*opening_balance, currency),
             summary.opening_height,
+            describe_amount(*credits, currency),
+            describe_amount(*debits, currency),
+            describe_amount(*closing_balance, currency),
             summary.closing_height,
+            describe_amount(*net_position, currency),
         );
         if *missing_remittance_count > 0 {
             text += &format!(", of which {missing_remittance_count} omit their remittance");
@@ -59,6 +71,7 @@ impl Turnover {
         let result = json!({
             "status": "verified",
             "summary": summary,
+            "currency": currency,
             "credits": credits.to_string(),
             "debits": debits.to_string(),
             "net_position": net_position.to_string(),
@@ -72,6 +85,7 @@ impl Turnover {
 /// What a statement file claims, and the checks of its rows.
 pub(super) struct StatementCheck {
     pub certificate: StatementCertificate,
+    pub currency: Option<CertifiedCurrency>,
     pub verifier: PostingVerifier,
     pub turnover: Turnover,
 }
@@ -79,12 +93,19 @@ pub(super) struct StatementCheck {
 impl StatementCheck {
     pub fn new(genesis: &Genesis, certificate: StatementCertificate) -> Self {
         let verifier = PostingVerifier::new(genesis.compute_cluster_id(), &certificate.summary);
-        Self { certificate, verifier, turnover: Turnover::default() }
+        Self { certificate, currency: None, verifier, turnover: Turnover::default() }
     }
 
     pub fn add_posting(&mut self, posting: &Posting) -> Result<()> {
         self.turnover.add_posting(self.certificate.summary.scope, posting);
         Ok(self.verifier.add_posting(posting)?)
+    }
+
+    pub fn verify_currency(&self, committee: &Committee) -> Result<()> {
+        let is_valid =
+            self.currency.as_ref().is_none_or(|currency| currency.verify_proof(committee));
+        ensure!(is_valid, StatementError::InvalidCurrency);
+        Ok(())
     }
 
     pub fn verify_signatures(&self, committee: &Committee) -> Result<()> {

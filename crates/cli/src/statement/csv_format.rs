@@ -6,19 +6,20 @@ use std::io::{BufRead, Write};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
+use borsh::BorshDeserialize;
 use csv::StringRecord;
 use wulan_payment_file::spreadsheet::{
     BYTE_ORDER_MARK, DELIMITERS, decode_text_cell, encode_text_cell,
 };
 use wulan_types::{
-    AccountId, EntryPosition, Genesis, Posting, Remittance, StatementCertificate, StatementSummary,
-    decode, encode,
+    AccountId, CertifiedCurrency, EntryPosition, Genesis, Posting, Reference, Remittance,
+    StatementCertificate, StatementSummary, decode, encode,
 };
 
 use super::check::{StatementCheck, describe_subject};
 use crate::output::parse_time;
 
-const HEADER: [&str; 16] = [
+const HEADER: [&str; 22] = [
     "type",
     "height",
     "index",
@@ -35,7 +36,15 @@ const HEADER: [&str; 16] = [
     "request_id",
     "request_digest",
     "proof",
+    "currency",
+    "exponent",
+    "return_reason",
+    "original_height",
+    "original_index",
+    "original_reference",
 ];
+/// Statements of version 2 lack the later columns.
+const REQUIRED_COLUMN_COUNT: usize = 16;
 /// Marks a remittance that is not UTF-8.
 const HEX_PREFIX: &str = "hex:";
 
@@ -44,6 +53,7 @@ type Cells<T> = [T; HEADER.len()];
 /// Formats the rows of one statement, in order.
 struct RowFormatter {
     summary: StatementSummary,
+    currency: Option<CertifiedCurrency>,
     balance: i128,
 }
 
@@ -59,9 +69,23 @@ fn parse_hex(cell: &str) -> Option<Vec<u8>> {
     hex::decode(cell.strip_prefix(HEX_PREFIX)?).ok()
 }
 
+fn parse_opening_proof(cell: &str) -> Option<(StatementCertificate, Option<CertifiedCurrency>)> {
+    let mut rest = &parse_hex(cell)?[..];
+    let certificate = StatementCertificate::deserialize(&mut rest).ok()?;
+    Some((certificate, (!rest.is_empty()).then(|| decode(rest)).transpose().ok()?))
+}
+
 impl RowFormatter {
-    fn new(summary: &StatementSummary) -> Self {
-        Self { summary: summary.clone(), balance: summary.opening_balance.into() }
+    fn new(summary: &StatementSummary, currency: Option<CertifiedCurrency>) -> Self {
+        Self { summary: summary.clone(), currency, balance: summary.opening_balance.into() }
+    }
+
+    fn format_currency_code(&self) -> String {
+        format_optional(self.currency.as_ref().map(|currency| currency.value.get_code()))
+    }
+
+    fn format_exponent(&self) -> String {
+        format_optional(self.currency.as_ref().map(|currency| currency.value.get_exponent()))
     }
 
     fn format_boundary(&self, kind: &str, height: u64, balance: u64, proof: &str) -> Cells<String> {
@@ -71,12 +95,15 @@ impl RowFormatter {
             "balance" => balance.to_string(),
             "remittance" => describe_subject(&self.summary),
             "proof" => proof.into(),
+            "currency" => self.format_currency_code(),
+            "exponent" => self.format_exponent(),
             _ => String::new(),
         })
     }
 
     fn format_opening(&self, certificate: &StatementCertificate) -> Cells<String> {
-        let (summary, proof) = (&self.summary, format_hex(&encode(certificate)));
+        let proof = [encode(certificate), self.currency.as_ref().map(encode).unwrap_or_default()];
+        let (summary, proof) = (&self.summary, format_hex(&proof.concat()));
         self.format_boundary("opening", summary.opening_height, summary.opening_balance, &proof)
     }
 
@@ -96,6 +123,10 @@ impl RowFormatter {
         let remittance = posting.remittance.as_ref().map(|remittance| {
             remittance.get_text().map_or_else(|| format_hex(&remittance.0), encode_text_cell)
         });
+        let link = posting.return_link.as_deref();
+        let format_reference = |reference: Option<&Reference>| {
+            format_optional(reference.map(|text| encode_text_cell(text.as_str())))
+        };
         Ok([
             kind.into(),
             posting.position.height.to_string(),
@@ -108,15 +139,17 @@ impl RowFormatter {
             debit.to_string(),
             credit.to_string(),
             self.balance.to_string(),
-            posting
-                .reference
-                .as_ref()
-                .map(|text| encode_text_cell(text.as_str()))
-                .unwrap_or_default(),
+            format_reference(posting.reference.as_ref()),
             remittance.unwrap_or_default(),
             posting.request_id.to_string(),
             posting.request_digest.to_string(),
-            String::new(),
+            format_optional(link.map(|link| format_hex(&encode(link)))),
+            self.format_currency_code(),
+            self.format_exponent(),
+            format_optional(link.map(|link| encode_text_cell(link.reason.as_str()))),
+            format_optional(link.map(|link| link.original_position.height)),
+            format_optional(link.map(|link| link.original_position.index)),
+            format_reference(link.and_then(|link| link.original_reference.as_ref())),
         ])
     }
 }
@@ -127,10 +160,14 @@ pub(super) struct CsvWriter<W: Write> {
 }
 
 impl<W: Write> CsvWriter<W> {
-    pub fn new(mut output: W, certificate: &StatementCertificate) -> Result<Self> {
+    pub fn new(
+        mut output: W,
+        certificate: &StatementCertificate,
+        currency: Option<&CertifiedCurrency>,
+    ) -> Result<Self> {
         output.write_all(BYTE_ORDER_MARK.as_bytes())?;
         let mut writer = csv::Writer::from_writer(output);
-        let formatter = RowFormatter::new(&certificate.summary);
+        let formatter = RowFormatter::new(&certificate.summary, currency.cloned());
         writer.write_record(HEADER)?;
         writer.write_record(formatter.format_opening(certificate))?;
         Ok(Self { writer, formatter })
@@ -169,7 +206,10 @@ impl Row {
     /// Takes this row as the header.
     fn locate_columns(&mut self) -> Result<()> {
         for (index, name) in self.column_indexes.iter_mut().zip(HEADER) {
-            *index = (self.cells.iter().position(|cell| cell.trim().eq_ignore_ascii_case(name))).with_context(|| {
+            let position =
+                self.cells.iter().position(|cell| cell.trim().eq_ignore_ascii_case(name));
+            let is_optional = HEADER[REQUIRED_COLUMN_COUNT..].contains(&name);
+            *index = position.or(is_optional.then_some(usize::MAX)).with_context(|| {
                 format!("the first row lacks the column {name:?}; expected JSON or CSV in UTF-8, with nothing above the header")
             })?;
         }
@@ -225,6 +265,7 @@ impl Row {
             amount: u64::max(self.parse_cell("debit")?, self.parse_cell("credit")?),
             reference: self
                 .decode_optional("reference", |cell| decode_text_cell(cell)?.try_into().ok())?,
+            return_link: self.decode_optional("proof", |cell| decode(&parse_hex(cell)?).ok())?,
             remittance: self.decode_optional("remittance", |cell| {
                 decode_text_cell(cell)
                     .map(String::into_bytes)
@@ -268,11 +309,10 @@ impl<R: BufRead> CsvReader<R> {
         self.row.locate_columns()?;
         let is_opening = self.advance_row()? && self.row.get_cell("type") == "opening";
         ensure!(is_opening, "expected the row of type \"opening\"");
-        let certificate: StatementCertificate =
-            self.row.decode_cell("proof", |cell| decode(&parse_hex(cell)?).ok())?;
-        let mut formatter = RowFormatter::new(&certificate.summary);
+        let (certificate, currency) = self.row.decode_cell("proof", parse_opening_proof)?;
+        let mut formatter = RowFormatter::new(&certificate.summary, currency.clone());
         self.row.compare_cells(formatter.format_opening(&certificate))?;
-        let mut check = StatementCheck::new(genesis, certificate);
+        let mut check = StatementCheck { currency, ..StatementCheck::new(genesis, certificate) };
         while self.advance_row()? {
             if self.row.get_cell("type") == "closing" {
                 self.row.compare_cells(formatter.format_closing())?;

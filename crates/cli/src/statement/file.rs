@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::NamedTempFile;
 use wulan_payment_file::spreadsheet::BYTE_ORDER_MARK;
-use wulan_types::{Genesis, Posting, StatementCertificate, StatementSummary};
+use wulan_types::{
+    CertifiedCurrency, Currency, Genesis, Posting, StatementCertificate, StatementSummary,
+};
 
 use super::check::{StatementCheck, Turnover};
 use super::csv_format::{CsvWriter, read_csv};
@@ -35,6 +37,7 @@ pub(super) struct RowWriter {
     destination: StatementWriter,
     encoder: Encoder,
     summary: StatementSummary,
+    currency: Option<Currency>,
     turnover: Turnover,
 }
 
@@ -55,14 +58,25 @@ impl StatementWriter {
         Ok(Self { file, path: Some(path.into()), is_json, printer })
     }
 
-    pub fn write_opening(self, certificate: &StatementCertificate) -> Result<RowWriter> {
+    pub fn write_opening(
+        self,
+        certificate: &StatementCertificate,
+        currency: Option<&CertifiedCurrency>,
+    ) -> Result<RowWriter> {
         let output = BufWriter::with_capacity(BUFFER_BYTES, self.file.reopen()?);
         let encoder = match self.is_json {
-            true => Encoder::Json(JsonWriter::new(output, certificate)?),
-            false => Encoder::Csv(CsvWriter::new(output, certificate)?.into()),
+            true => Encoder::Json(JsonWriter::new(output, certificate, currency)?),
+            false => Encoder::Csv(CsvWriter::new(output, certificate, currency)?.into()),
         };
         let summary = certificate.summary.clone();
-        Ok(RowWriter { destination: self, encoder, summary, turnover: Turnover::default() })
+        let currency = currency.map(|currency| currency.value);
+        Ok(RowWriter {
+            destination: self,
+            encoder,
+            summary,
+            currency,
+            turnover: Turnover::default(),
+        })
     }
 }
 
@@ -90,7 +104,7 @@ impl RowWriter {
         file.as_file().sync_data()?;
         file.persist_noclobber(&path)
             .with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(self.turnover.print_report(&self.summary, proof, printer))
+        Ok(self.turnover.print_report(&self.summary, self.currency, proof, printer))
     }
 }
 

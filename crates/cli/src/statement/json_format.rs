@@ -6,7 +6,7 @@ use std::io::{BufReader, Read, Seek, Write};
 
 use anyhow::Result;
 use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
-use wulan_types::{Genesis, Posting, StatementCertificate};
+use wulan_types::{CertifiedCurrency, Genesis, Posting, StatementCertificate};
 
 use super::check::StatementCheck;
 
@@ -16,8 +16,16 @@ pub(super) struct JsonWriter<W> {
 }
 
 impl<W: Write> JsonWriter<W> {
-    pub fn new(mut output: W, certificate: &StatementCertificate) -> Result<Self> {
-        write!(output, r#"{{"certificate":{},"rows":["#, serde_json::to_string(certificate)?)?;
+    pub fn new(
+        mut output: W,
+        certificate: &StatementCertificate,
+        currency: Option<&CertifiedCurrency>,
+    ) -> Result<Self> {
+        write!(output, r#"{{"certificate":{},"#, serde_json::to_string(certificate)?)?;
+        if let Some(currency) = currency {
+            write!(output, r#""currency":{},"#, serde_json::to_string(currency)?)?;
+        }
+        output.write_all(br#""rows":["#)?;
         Ok(Self { output, separator: b"" })
     }
 
@@ -47,8 +55,11 @@ impl<'de> Visitor<'de> for StatementVisitor<'_> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<bool, A::Error> {
         let (mut missing_names, mut is_checked) = (BTreeSet::from(["certificate", "rows"]), false);
+        let mut currency = None;
         while let Some(name) = fields.next_key::<String>()? {
-            if !missing_names.remove(name.as_str()) {
+            if name == "currency" && currency.is_none() {
+                currency = Some(fields.next_value()?);
+            } else if !missing_names.remove(name.as_str()) {
                 return Err(Error::custom(format!("unexpected field {name:?} in a statement")));
             } else if name == "certificate" {
                 self.check.get_or_insert(StatementCheck::new(self.genesis, fields.next_value()?));
@@ -58,6 +69,9 @@ impl<'de> Visitor<'de> for StatementVisitor<'_> {
             } else {
                 fields.next_value::<IgnoredAny>()?;
             }
+        }
+        if let Some(check) = self.check {
+            check.currency = currency;
         }
         missing_names.first().map_or(Ok(is_checked), |name| Err(Error::missing_field(name)))
     }

@@ -99,7 +99,9 @@ pub async fn export_statement(
     create_writer()?;
     let export = async {
         let certificate = terminal.client.certify_statement(scope, period).await?;
-        let start_writer = || create_writer()?.write_opening(&certificate);
+        terminal.client.read_currency().await?;
+        let currency = terminal.cluster.get_certified_currency();
+        let start_writer = || create_writer()?.write_opening(&certificate, currency.as_ref());
         let append_rows = |writer: &mut file::RowWriter, postings: Vec<Posting>| {
             postings.iter().try_for_each(|posting| writer.write_posting(posting))
         };
@@ -143,7 +145,8 @@ pub fn run_rebuild(arguments: RebuildArguments, printer: Printer) -> Result<Exit
     let rebuild = || {
         let summary = replay.compute_summary(scope, period)?;
         let certificate = StatementCertificate { summary, signatures: Vec::new() };
-        let mut writer = writer.write_opening(&certificate)?;
+        let mut writer =
+            writer.write_opening(&certificate, cluster.get_certified_currency().as_ref())?;
         replay.read_postings(&certificate.summary, |posting| writer.write_posting(posting))?;
         writer.finish_statement(replay.describe_proof())
     };
@@ -161,19 +164,26 @@ pub fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<Exit> 
         if replay.is_none() {
             check.verify_signatures(&cluster.get_committee())?;
         }
+        check.verify_currency(&cluster.get_committee())?;
         check.verifier.verify_totals()?;
         anyhow::Ok(check)
     };
-    let StatementCheck { certificate, turnover, .. } = match verify_file() {
+    let StatementCheck { certificate, currency, turnover, .. } = match verify_file() {
         Ok(check) => check,
         Err(error) => return Ok(print_invalid(&error, printer)),
     };
     let summary = &certificate.summary;
+    let currency = currency.map(|currency| currency.value).or(cluster.get_currency());
     let Some(mut replay) = replay else {
-        return Ok(turnover.print_report(summary, &describe_signatures(&certificate), printer));
+        return Ok(turnover.print_report(
+            summary,
+            currency,
+            &describe_signatures(&certificate),
+            printer,
+        ));
     };
     match replay.verify_summary(summary) {
-        Ok(()) => Ok(turnover.print_report(summary, replay.describe_proof(), printer)),
+        Ok(()) => Ok(turnover.print_report(summary, currency, replay.describe_proof(), printer)),
         Err(error) => report_replay_error(error, printer),
     }
 }

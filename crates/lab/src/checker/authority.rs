@@ -20,9 +20,12 @@ enum Role {
 pub(super) struct AuthorityModel {
     keys: HashMap<PublicKey, (ReplicaId, Role)>,
     restrictions: HashMap<PublicKey, Permissions>,
+    /// The banks whose admin keys may not pay.
+    barred_banks: HashSet<ReplicaId>,
     enrolment_times: HashMap<PublicKey, Micros>,
     pub setting_times: HashMap<wulan_types::Setting, Micros>,
     pub members: MemberModel,
+    currency: Option<wulan_types::Currency>,
     open_day: Day,
     /// Whether the current block has closed `open_day`.
     is_day_ending: bool,
@@ -41,8 +44,10 @@ impl AuthorityModel {
             keys: keys.collect(),
             restrictions: HashMap::new(),
             setting_times: HashMap::new(),
+            barred_banks: HashSet::new(),
             enrolment_times: HashMap::new(),
             members: MemberModel::new(genesis),
+            currency: genesis.parameters.currency,
             open_day: 1,
             is_day_ending: false,
             quorum,
@@ -73,6 +78,11 @@ impl AuthorityModel {
     }
 
     pub fn get_permissions(&self, key: &PublicKey) -> Permissions {
+        if !self.barred_banks.is_empty()
+            && matches!(self.keys.get(key), Some((bank, Role::Admin)) if self.barred_banks.contains(bank))
+        {
+            return Permissions { max_amount: 0, ..Permissions::UNRESTRICTED };
+        }
         self.restrictions.get(key).copied().unwrap_or(Permissions::UNRESTRICTED)
     }
 
@@ -92,6 +102,7 @@ impl AuthorityModel {
             BankAction::RevokeTerminal { terminal } => {
                 return self.keys.get(&terminal) == Some(&(bank, Role::Revoked));
             }
+            BankAction::BarAdminPayments => return self.barred_banks.contains(&bank),
             _ => return false,
         };
         enrolment.bank == bank
@@ -102,6 +113,7 @@ impl AuthorityModel {
     pub fn is_applied(&self, proposal: &ConsortiumProposal) -> bool {
         let closed_days = 1..self.open_day + Day::from(self.is_day_ending);
         self.applied_proposals.contains(proposal)
+            || self.currency.map(ConsortiumAction::SetCurrency).as_ref() == Some(&proposal.action)
             || matches!(proposal.action, ConsortiumAction::CloseDay { day, .. } if closed_days.contains(&day))
     }
 
@@ -147,6 +159,7 @@ impl AuthorityModel {
         self.enrolment_times.extend(enrolled_key.zip(Some(ledger_time)));
         match operation {
             Operation::Bank(action) => match **action {
+                BankAction::BarAdminPayments => _ = self.barred_banks.insert(bank),
                 BankAction::SetAddresses(ref new) => self.members.set_addresses(bank, new),
                 BankAction::EnrolRestricted { enrolment, permissions } => {
                     self.keys.insert(enrolment.terminal, (bank, Role::Terminal));
@@ -171,6 +184,7 @@ impl AuthorityModel {
                     matches!(request.proposal.action, ConsortiumAction::CloseDay { .. });
                 self.applied_proposals.push(request.proposal.clone());
                 match request.proposal.action {
+                    ConsortiumAction::SetCurrency(currency) => self.currency = Some(currency),
                     ConsortiumAction::ReplaceKeys(ref replacement) => {
                         self.replace_keys(replacement)
                     }
@@ -217,6 +231,7 @@ impl AuthorityModel {
                 (get_balance(account).is_none(), Rejection::UnknownAccount),
             ],
             BankAction::SetAddresses(ref new) => self.members.list_address_defects(bank, new),
+            BankAction::BarAdminPayments => Vec::new(),
             BankAction::EnrolTerminal { .. } => vec![(true, Rejection::ProofRequired)],
             BankAction::Enrol(enrolment) => {
                 let known = self.keys.get(&enrolment.terminal);
@@ -277,6 +292,9 @@ impl AuthorityModel {
         if let Some(replacement) = request.get_key_replacement() {
             let is_registered = |key: &PublicKey| self.keys.contains_key(key);
             defects.extend(self.members.list_replacement_defects(replacement, is_registered));
+        }
+        if let ConsortiumAction::SetCurrency(_) = proposal.action {
+            defects.push((self.currency.is_some(), Rejection::AlreadyExists));
         }
         if let ConsortiumAction::SetSuspended { bank, .. } = proposal.action {
             defects.push((!self.members.has_bank(bank), Rejection::InvalidArgument));

@@ -12,6 +12,7 @@ mod model;
 mod receipts;
 mod references;
 mod replay;
+mod returns;
 mod tables;
 mod violations;
 pub(crate) mod witness;

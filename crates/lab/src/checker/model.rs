@@ -10,6 +10,7 @@ use wulan_types::{
 
 use super::authority::AuthorityModel;
 use super::references::ReferenceModel;
+use super::returns::ReturnModel;
 use super::{ViolationKind, Violations};
 
 /// The most outcomes that can be right for one request.
@@ -29,6 +30,7 @@ pub(super) struct LedgerModel<'a> {
     debit_caps: Vec<Option<u64>>,
     /// By bank.
     references: Vec<ReferenceModel>,
+    returns: ReturnModel,
     /// Conflicts and expiries, each with whether its id must have executed.
     claims: Vec<(RequestId, bool)>,
 }
@@ -69,6 +71,7 @@ impl<'a> LedgerModel<'a> {
             references: (genesis.members.iter())
                 .map(|_| ReferenceModel::new(genesis.get_reference_limits()))
                 .collect(),
+            returns: ReturnModel::default(),
             claims: Vec::new(),
         }
     }
@@ -137,7 +140,9 @@ impl<'a> LedgerModel<'a> {
         operation: &Operation,
     ) -> Option<Outcome> {
         let is_applied = match operation {
-            Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => {
+            Operation::ReferencedTransfer(_) | Operation::Return(_) => {
+                let transfer =
+                    &operation.get_payment().filter(|payment| payment.from.bank == bank)?;
                 let outcome =
                     self.references[usize::from(bank)].find_outcome(ledger_time, key, transfer);
                 return outcome.filter(|outcome| matches!(outcome, Outcome::AlreadySettled { .. }));
@@ -201,13 +206,17 @@ impl<'a> LedgerModel<'a> {
         if rejections.is_empty() {
             self.authority.setting_times.extend(write);
             self.authority.apply_operation(ledger_time, signer, operation);
-            return [self.apply_administration(operation); OUTCOME_COUNT];
+            return [self.apply_administration(ledger_time, operation); OUTCOME_COUNT];
         }
         std::array::from_fn(|index| rejections.get(index).copied().map(Outcome::Rejected))
     }
 
     /// Applies a valid operation to the accounts. `None` if the model lacks its rule.
-    fn apply_administration(&mut self, operation: &Operation) -> Option<Outcome> {
+    fn apply_administration(
+        &mut self,
+        ledger_time: Micros,
+        operation: &Operation,
+    ) -> Option<Outcome> {
         match operation {
             Operation::Bank(action) => match **action {
                 BankAction::OpenAccount { account } => {
@@ -221,6 +230,7 @@ impl<'a> LedgerModel<'a> {
                 | BankAction::EnrolRestricted { .. }
                 | BankAction::EnrolPartial { .. }
                 | BankAction::SetAddresses(_)
+                | BankAction::BarAdminPayments
                 | BankAction::RevokeTerminal { .. } => {}
             },
             Operation::Consortium(request) => match request.proposal.action {
@@ -231,7 +241,9 @@ impl<'a> LedgerModel<'a> {
                     self.change_balance(account, -i128::from(amount))
                 }
                 ConsortiumAction::SetReferenceLimits { bank, limits } => {
-                    self.references.get_mut(usize::from(bank))?.limits = limits;
+                    let current = &mut self.references.get_mut(usize::from(bank))?.limits;
+                    self.returns.window_changes.push((bank, ledger_time, current.window_us));
+                    *current = limits;
                 }
                 ConsortiumAction::SetReferenceShare { bank, percent } => {
                     self.references.get_mut(usize::from(bank))?.share_percent = percent;
@@ -241,6 +253,7 @@ impl<'a> LedgerModel<'a> {
                 }
                 ConsortiumAction::SetProtocolRules(_)
                 | ConsortiumAction::CloseDay { .. }
+                | ConsortiumAction::SetCurrency(_)
                 | ConsortiumAction::PinReplication(_)
                 | ConsortiumAction::ReplaceKeys(_)
                 | ConsortiumAction::SetSuspended { .. }
@@ -248,12 +261,13 @@ impl<'a> LedgerModel<'a> {
             },
             Operation::Transfer { .. }
             | Operation::ReferencedTransfer(_)
+            | Operation::Return(_)
             | Operation::Balance { .. } => return None,
         }
         Some(Outcome::Applied)
     }
 
-    /// Applies the rule of references, if `operation` has one, around [`Self::execute_operation`].
+    /// Applies the rules of references and returns around [`Self::execute_operation`].
     fn execute_referenced_operation(
         &mut self,
         key: PublicKey,
@@ -262,14 +276,17 @@ impl<'a> LedgerModel<'a> {
         position: EntryPosition,
         operation: &Operation,
     ) -> [Option<Outcome>; OUTCOME_COUNT] {
-        let transfer = match operation {
-            Operation::ReferencedTransfer(transfer)
-                if is_permitted(signer, transfer.from, true) =>
-            {
-                transfer
-            }
+        let transfer = &match operation.get_payment() {
+            Some(transfer) if is_permitted(signer, transfer.from, true) => transfer,
             _ => return self.execute_operation(signer, operation),
         };
+        let window_us = self.references[usize::from(bank)].limits.window_us;
+        if let Some(credit_return) = operation.get_return()
+            && let Some(rejection) =
+                self.returns.find_rejection(ledger_time, window_us, credit_return)
+        {
+            return [Some(Outcome::Rejected(rejection)); OUTCOME_COUNT];
+        }
         if let Some(outcome) =
             self.references[usize::from(bank)].find_outcome(ledger_time, key, transfer)
         {
@@ -278,6 +295,9 @@ impl<'a> LedgerModel<'a> {
         let outcomes = self.execute_operation(signer, operation);
         if outcomes[0] == Some(Outcome::Settled) {
             self.references[usize::from(bank)].add_settlement(ledger_time, key, transfer, position);
+            if let Some(credit_return) = operation.get_return() {
+                self.returns.add_settlement(credit_return);
+            }
         }
         outcomes
     }
@@ -292,6 +312,9 @@ impl<'a> LedgerModel<'a> {
             Operation::Transfer { from, to, amount } => (from, Some((to, amount))),
             Operation::ReferencedTransfer(ref transfer) => {
                 (transfer.from, Some((transfer.to, transfer.amount)))
+            }
+            Operation::Return(ref own) => {
+                (own.transfer.from, Some((own.transfer.to, own.transfer.amount)))
             }
             Operation::Balance { account } => (account, None),
             Operation::Bank(_) | Operation::Consortium(_) => return [None; OUTCOME_COUNT],

@@ -86,6 +86,54 @@ impl Fixture {
         }))
     }
 
+    /// Returns the receipts of a block with `entries`, which the first f + 1 members sign.
+    pub fn create_receipts(
+        &self,
+        height: Height,
+        ledger_time: Micros,
+        entries: &[Entry],
+    ) -> Vec<Receipt> {
+        let tree = MerkleTree::new(entries);
+        let header = BlockHeader {
+            height,
+            epoch: 0,
+            slot: height,
+            protocol: ProtocolKind::Pbft,
+            parent: Digest::default(),
+            cut_digest: Digest::default(),
+            ledger_time,
+            entry_count: entries.len() as u32,
+            entries_root: tree.get_root(),
+            summary_digest: Digest::default(),
+            decision_digest: None,
+            ends_epoch: false,
+        };
+        let digest = header.compute_digest(&self.cluster.committee.cluster_id);
+        let sign_header =
+            |bank| (bank, self.cluster.create_signer("signing", bank, 0).sign_digest(&digest));
+        let certificate = BlockCertificate { header, signatures: [0, 1].map(sign_header).into() };
+        let proofs = (0..).zip(entries.iter().cloned()).map(|(index, entry)| EntryProof {
+            entry,
+            index,
+            path: tree.create_path(index),
+        });
+        proofs.map(|proof| Receipt::new(proof, certificate.clone())).collect()
+    }
+
+    pub fn create_return(
+        &self,
+        credit: &Receipt,
+        amount: Option<u64>,
+        reference: &str,
+    ) -> Result<CreditReturn, OriginalError> {
+        let order = ReturnOrder {
+            amount,
+            reason: "AC04".parse().unwrap(),
+            reference: reference.parse().unwrap(),
+        };
+        CreditReturn::new(&self.cluster.committee, credit, order, &[])
+    }
+
     pub fn commit_requests(&mut self, requests: &[Request]) -> BlockExecution {
         self.height += 1;
         let execution = self.ledger.execute_block(self.height, self.time, requests.iter()).unwrap();

@@ -9,6 +9,7 @@ mod properties;
 mod reference_store;
 mod references;
 mod repeats;
+mod returns;
 mod rules;
 mod settings;
 mod snapshots;

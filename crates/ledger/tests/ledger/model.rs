@@ -34,6 +34,12 @@ pub struct Model {
     /// Each settled transfer with its position and its expiry.
     payments: Vec<(ReferencedTransfer, EntryPosition, Micros)>,
     next_position: EntryPosition,
+    currency: Option<Currency>,
+    /// Every settled transfer by position: its entry, the end of its return window, and the amount not yet returned.
+    credits: BTreeMap<EntryPosition, (Entry, Micros, u64)>,
+    block_times: BTreeMap<Height, Micros>,
+    /// By bank, of the reference windows that have applied at the current ledger time.
+    shortest_windows: Vec<Micros>,
     setting_writes: Vec<(Setting, Micros)>,
     /// Of the request that is executing.
     max_amount: u64,
@@ -47,6 +53,7 @@ fn find_rejection(checks: &[(bool, Rejection)]) -> Result<(), Rejection> {
 impl Model {
     pub fn new(genesis: &Genesis) -> Self {
         let mut model = Self { parameters: genesis.parameters.clone(), ..Self::default() };
+        model.currency = genesis.parameters.currency;
         model.members = MemberRecord::list_initial(genesis);
         for (bank, member) in (0..).zip(&genesis.members) {
             model.net_positions.push(0);
@@ -76,7 +83,11 @@ impl Model {
         time: Micros,
         requests: &[Request],
     ) -> BlockExecution {
+        if time > self.time {
+            self.shortest_windows = self.reference_limits.iter().map(|own| own.window_us).collect();
+        }
         self.time = time;
+        self.block_times.insert(height, time);
         let (mut entries, mut refusals) = (Vec::new(), Vec::new());
         for request in requests {
             self.next_position = EntryPosition { height, index: entries.len() as u32 };
@@ -137,6 +148,13 @@ impl Model {
             let outcome = self
                 .apply_request(bank, request)
                 .unwrap_or_else(|reason| repeat_outcome.unwrap_or(Outcome::Rejected(reason)));
+            if let (Outcome::Settled, Some((_, to, amount))) =
+                (outcome, request.operation.get_transfer())
+            {
+                let deadline = self.time + self.shortest_windows[usize::from(to.bank)];
+                self.credits
+                    .insert(self.next_position, (Entry::new(request, outcome), deadline, amount));
+            }
             self.setting_writes.extend(write.filter(|_| outcome == Outcome::Applied));
             Ok(Some(outcome))
         }
@@ -154,14 +172,16 @@ impl Model {
             .filter(|key| !self.revoked.contains(key) && !self.admins.contains_key(key))
             .map(|key| self.get_permissions(key));
         let is_applied = match operation {
-            Operation::ReferencedTransfer(transfer) => match self.get_reference_status(transfer) {
-                ReferenceStatus::Settled(EntryPosition { height, index })
-                    if transfer.from.bank == bank =>
-                {
-                    return Some(Outcome::AlreadySettled { height, index });
+            Operation::ReferencedTransfer(_) | Operation::Return(_) => {
+                match self.get_reference_status(&*operation.get_payment()?) {
+                    ReferenceStatus::Settled(EntryPosition { height, index })
+                        if operation.get_transfer()?.0.bank == bank =>
+                    {
+                        return Some(Outcome::AlreadySettled { height, index });
+                    }
+                    _ => false,
                 }
-                _ => false,
-            },
+            }
             Operation::Bank(action) => match **action {
                 BankAction::OpenAccount { account } => {
                     account.bank == bank && self.opened.contains(&account)
@@ -176,12 +196,18 @@ impl Model {
                 BankAction::RevokeTerminal { terminal } => {
                     self.owners.get(&terminal) == Some(&bank) && self.revoked.contains(&terminal)
                 }
+                BankAction::BarAdminPayments => {
+                    self.get_permissions(&self.members[usize::from(bank)].identity.admin_key)
+                        .max_amount
+                        == 0
+                }
                 _ => current == Some(Permissions::UNRESTRICTED),
             },
             Operation::Consortium(request) => match request.proposal.action {
                 ConsortiumAction::CloseDay { day, .. } => {
                     (1..=self.day_ends.len() as Day).contains(&day)
                 }
+                ConsortiumAction::SetCurrency(currency) => self.currency == Some(currency),
                 _ => self.proposals.contains(&request.proposal),
             },
             _ => false,
@@ -205,6 +231,9 @@ impl Model {
             }
             Operation::ReferencedTransfer(transfer) if transfer.from.bank == bank => {
                 self.apply_referenced_transfer(bank, request.id.terminal, transfer)
+            }
+            Operation::Return(credit_return) if credit_return.transfer.from.bank == bank => {
+                self.apply_return(request.id.terminal, credit_return)
             }
             Operation::Balance { account }
                 if account.bank == bank && numbers.contains(&account.number) =>
@@ -301,6 +330,30 @@ impl Model {
         Ok(Outcome::Settled)
     }
 
+    /// It compares the original with its own history, and reads no proof.
+    fn apply_return(
+        &mut self,
+        key: PublicKey,
+        credit_return: &CreditReturn,
+    ) -> Result<Outcome, Rejection> {
+        let (position, payment) =
+            (credit_return.get_original_position(), credit_return.create_payment());
+        let (entry, deadline, remaining_amount) =
+            self.credits.get(&position).ok_or(InvalidOriginal)?;
+        let (payer, payee, _) = entry.operation.get_transfer().unwrap();
+        find_rejection(&[
+            (*entry != credit_return.original.entry, InvalidOriginal),
+            ((payee, payer) != (payment.from, payment.to), InvalidOriginal),
+            (self.time > *deadline, ReturnWindowEnded),
+            (payment.amount > *remaining_amount, ReturnExceedsOriginal),
+        ])?;
+        let outcome = self.apply_referenced_transfer(payee.bank, key, &payment)?;
+        if outcome == Outcome::Settled {
+            self.credits.get_mut(&position).unwrap().2 -= payment.amount;
+        }
+        Ok(outcome)
+    }
+
     fn apply_bank_action(&mut self, bank: ReplicaId, action: &BankAction) -> Result<(), Rejection> {
         find_rejection(&[(self.is_superseded, Superseded)])?;
         match *action {
@@ -320,6 +373,11 @@ impl Model {
                 self.latest_freezes.insert(account, is_frozen);
                 self.frozen.remove(&account);
                 self.frozen.extend(is_frozen.then_some(account));
+            }
+            BankAction::BarAdminPayments => {
+                let key = self.members[usize::from(bank)].identity.admin_key;
+                self.permissions
+                    .insert(key, Permissions { max_amount: 0, ..Permissions::UNRESTRICTED });
             }
             BankAction::EnrolTerminal { .. } => return Err(ProofRequired),
             BankAction::Enrol(Enrolment { bank: named_bank, terminal, .. }) => {
@@ -405,10 +463,22 @@ impl Model {
             ConsortiumAction::SetReferenceLimits { bank, limits } => {
                 find_rejection(&[(limits.window_us < SECOND, InvalidArgument)])?;
                 *self.reference_limits.get_mut(usize::from(bank)).ok_or(InvalidArgument)? = limits;
+                let window_us = &mut self.shortest_windows[usize::from(bank)];
+                *window_us = limits.window_us.min(*window_us);
+                for (position, (entry, deadline, _)) in &mut self.credits {
+                    if entry.operation.get_transfer().unwrap().1.bank == bank {
+                        *deadline =
+                            (self.block_times[&position.height] + limits.window_us).min(*deadline);
+                    }
+                }
             }
             ConsortiumAction::SetReferenceShare { bank, percent } => {
                 find_rejection(&[(percent == 0 || percent > 100, InvalidArgument)])?;
                 *self.share_percents.get_mut(usize::from(bank)).ok_or(InvalidArgument)? = percent;
+            }
+            ConsortiumAction::SetCurrency(currency) => {
+                find_rejection(&[(self.currency.is_some(), AlreadyExists)])?;
+                self.currency = Some(currency);
             }
             ConsortiumAction::PinReplication(mode) => self.pinned_replication = mode,
             ConsortiumAction::ActivateRules { version } => {

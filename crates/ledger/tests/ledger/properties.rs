@@ -21,6 +21,8 @@ struct Generator<'a> {
     random: ChaCha8Rng,
     fixture: &'a Fixture,
     earlier_requests: Vec<Request>,
+    /// The returnable entries of committed blocks.
+    credits: Vec<Receipt>,
 }
 
 impl Generator<'_> {
@@ -78,6 +80,7 @@ impl Generator<'_> {
                 }
                 action => action,
             },
+            4 if self.random.random_bool(0.05) => BankAction::BarAdminPayments,
             4 => BankAction::RevokeTerminal { terminal },
             5..8 => return self.sample_consortium_request(account, amount),
             8 => return Operation::Balance { account },
@@ -118,6 +121,7 @@ impl Generator<'_> {
             ConsortiumAction::CloseDay { day: day + 1, not_before },
             ConsortiumAction::SetReferenceLimits { bank: account.bank, limits },
             ConsortiumAction::SetReferenceShare { bank: account.bank, percent },
+            ConsortiumAction::SetCurrency(Currency::new("EUR", version as u8).unwrap()),
             ConsortiumAction::Issue { account, amount },
             ConsortiumAction::Withdraw { account, amount },
             ConsortiumAction::SetDebitCap { bank: account.bank, cap },
@@ -136,6 +140,21 @@ impl Generator<'_> {
             ConsortiumProposal { created_at: None, action, nonce: 0, expires_at },
             &keys,
         )
+    }
+
+    fn sample_return(&mut self, time: Micros) -> Option<Request> {
+        let credit = self.credits.rchunks(12).next()?.choose(&mut self.random)?.clone();
+        let amount = self.sample_item(&[None, None, Some(0), Some(1), Some(500), Some(u64::MAX)]);
+        let reference = self.sample_item(&["A", "R", "S"]);
+        let mut credit_return = self.fixture.create_return(&credit, amount, reference).unwrap();
+        match self.random.random_range(0..12) {
+            0 => credit_return.transfer.to.number ^= 1,
+            1 => credit_return.original.entry.request_digest.0[0] ^= 1,
+            _ => {}
+        }
+        let bank = self.sample_bank(credit_return.transfer.from.bank);
+        let (key, created_at) = (self.sample_key(bank), time + self.random.random_range(0..99));
+        Some(self.fixture.sign_request(key, created_at, Operation::Return(credit_return.into())))
     }
 
     fn sample_request(&mut self, time: Micros) -> Request {
@@ -158,6 +177,7 @@ struct ModelBlock {
     height: Height,
     time: Micros,
     requests: Vec<Request>,
+    entries: Vec<Entry>,
     model: Model,
 }
 
@@ -226,7 +246,8 @@ fn run_history(seed: u64) {
     let fixture = Fixture::with_reference_limits(30 * SECOND, 3);
     let genesis = &fixture.cluster.genesis;
     let random = ChaCha8Rng::seed_from_u64(seed);
-    let mut generator = Generator { random, fixture: &fixture, earlier_requests: Vec::new() };
+    let mut generator =
+        Generator { random, fixture: &fixture, earlier_requests: Vec::new(), credits: Vec::new() };
     let mut ledger = Ledger::from_genesis(genesis);
     // This one sees only committed blocks, and is never restored.
     let mut plain_ledger = Ledger::from_genesis(genesis);
@@ -234,6 +255,7 @@ fn run_history(seed: u64) {
         height: 0,
         time: START_TIME,
         requests: Vec::new(),
+        entries: Vec::new(),
         model: Model::new(genesis),
     };
     let mut uncommitted = VecDeque::<ModelBlock>::new();
@@ -244,11 +266,19 @@ fn run_history(seed: u64) {
                 let parent = uncommitted.back().unwrap_or(&committed);
                 let (height, mut model) = (parent.height + 1, parent.model.clone());
                 let time = parent.time + generator.sample_item(&[0, 1, 1, 2, 5, 20]) * SECOND;
-                let requests: Vec<_> = (0..20).map(|_| generator.sample_request(time)).collect();
+                let mut requests: Vec<_> =
+                    (0..20).map(|_| generator.sample_request(time)).collect();
+                requests.extend((0..6).filter_map(|_| generator.sample_return(time)));
                 let expected = model.execute_block(height, time, &requests);
                 assert_eq!(ledger.execute_block(height, time, requests.iter()).unwrap(), expected);
                 assert_eq!(expected.net_positions.iter().sum::<i128>(), 0);
-                uncommitted.push_back(ModelBlock { height, time, requests, model });
+                uncommitted.push_back(ModelBlock {
+                    height,
+                    time,
+                    requests,
+                    entries: expected.entries,
+                    model,
+                });
             }
             4..9 => {
                 ledger.commit_block();
@@ -257,6 +287,10 @@ fn run_history(seed: u64) {
                         .execute_block(block.height, block.time, block.requests.iter())
                         .unwrap();
                     plain_ledger.commit_block();
+                    let mut receipts =
+                        fixture.create_receipts(block.height, block.time, &block.entries);
+                    receipts.retain(|receipt| fixture.create_return(receipt, None, "R").is_ok());
+                    generator.credits.extend(receipts);
                     committed = block;
                 }
             }

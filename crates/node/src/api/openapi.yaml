@@ -164,6 +164,7 @@ components:
         - $ref: "#/components/schemas/StatementProgress"
         - $ref: "#/components/schemas/Table"
         - $ref: "#/components/schemas/KeyChanges"
+        - $ref: "#/components/schemas/Currency"
         - $ref: "#/components/schemas/Refused"
         - $ref: "#/components/schemas/Unknown"
     Settled:
@@ -313,6 +314,22 @@ components:
       properties:
         status: {const: key_changes}
         changes: {type: array, items: {type: object, required: [change, record_digest, certificate]}}
+    Currency:
+      description: This replica's signed word on the ledger's currency, or null. Proof needs equal ones from f + 1 replicas.
+      type: object
+      required: [status, currency]
+      properties:
+        status: {const: currency}
+        currency:
+          type: [object, "null"]
+          required: [value, signer, signature]
+          properties:
+            value:
+              type: object
+              required: [code, exponent]
+              properties: {code: {type: string, pattern: "^[A-Z]{3}$"}, exponent: {type: integer, minimum: 0, maximum: 5}}
+            signer: {type: integer}
+            signature: {$ref: "#/components/schemas/Signature"}
     StatementProgress:
       description: Repeat the query at this replica, with these bytes as its `progress`.
       type: object
@@ -348,7 +365,8 @@ components:
              same_account, debit_cap_exceeded, conflict, expired, already_exists,
              insufficient_approvals, invalid_argument, proposal_expired, limit_reached, proof_required,
              reference_conflict, reference_table_full, amount_limit_exceeded, wrong_day,
-             close_too_early, bank_suspended, superseded, too_many_key_changes]
+             close_too_early, bank_suspended, superseded, too_many_key_changes, invalid_original,
+             return_window_ended, return_exceeds_original]
     Operation:
       type: object
       minProperties: 1
@@ -370,6 +388,15 @@ components:
             amount: {$ref: "#/components/schemas/Amount"}
             reference: {type: string, minLength: 1, maxLength: 36}
             remittance_digest: {$ref: "#/components/schemas/Digest"}
+        return:
+          type: object
+          required: [transfer, reason, original, header, signatures]
+          properties:
+            transfer: {$ref: "#/components/schemas/Operation/properties/referenced_transfer"}
+            reason: {type: string, pattern: "^[A-Z0-9]{4}$"}
+            original: {$ref: "#/components/schemas/Receipt/properties/proof"}
+            header: {$ref: "#/components/schemas/Header"}
+            signatures: {type: array, items: {type: object, required: [key, signature]}}
         balance: {type: object, required: [account], properties: {account: {$ref: "#/components/schemas/Account"}}}
         bank: {type: object, description: "A `BankAction` of the wire format, keyed by its name."}
         consortium: {type: object, description: "A `proposal` and its `approvals`, as in the wire format."}

@@ -64,6 +64,9 @@ pub(super) enum ApiResult {
         progress: String,
     },
     Table(TablePage),
+    Currency {
+        currency: Option<Signed<wulan_types::Currency>>,
+    },
     KeyChanges {
         changes: Vec<wulan_types::CertifiedChange>,
     },
@@ -118,6 +121,7 @@ impl ApiResult {
             QueryAnswer::StatementProgress(progress) => {
                 Self::StatementProgress { progress: hex::encode(encode(&progress)) }
             }
+            QueryAnswer::Currency(currency) => Self::Currency { currency },
             QueryAnswer::Table(page) => Self::Table(page),
             QueryAnswer::KeyChanges(changes) => Self::KeyChanges { changes },
             QueryAnswer::Page(page) => Self::Page(page),

@@ -25,6 +25,7 @@ fn is_permanent(answer: &QueryAnswer) -> bool {
         answer => matches!(
             answer,
             QueryAnswer::Receipt(_)
+                | QueryAnswer::Currency(Some(_))
                 | QueryAnswer::NetPositions { .. }
                 | QueryAnswer::LegacyNetPositions { .. }
         ),
@@ -126,6 +127,11 @@ impl Gateway {
             QueryKind::KeyChanges { known_count } => {
                 let changes = context.key_history.list_changes_after(known_count);
                 return Ok(Plan::Answer(QueryAnswer::KeyChanges(changes)));
+            }
+            QueryKind::Currency => {
+                let currency = inputs.ledger.view_committed().get_currency();
+                let signed = currency.map(|currency| context.keyring.sign_value(currency));
+                return Ok(Plan::Answer(QueryAnswer::Currency(signed)));
             }
             QueryKind::Receipts { ref positions } => plan_receipts(inputs, access, positions),
             QueryKind::Statement { account, start, row_limit }
