@@ -24,7 +24,8 @@ pub enum Output {
     /// Sends a message that promises nothing, so it waits for no sync.
     SendAtOnce { to: Recipients, message: Message },
     /// A valid proposal arrived. Slots arrive in any order, and again after a view change.
-    Proposed { slot: Slot, cut: Arc<Cut> },
+    /// `proposed_at` is its arrival time, or the end of a wait for its view or its batches.
+    Proposed { slot: Slot, cut: Arc<Cut>, proposed_at: Micros },
     /// The cut may be executed now, and is rolled back if another commits. Follows `Proposed`.
     Speculate { slot: Slot, cut: Arc<Cut> },
     /// Strictly in order, from the slot after the executed slot or the checkpoint.
@@ -108,7 +109,14 @@ pub trait Host {
 /// One replica's protocol instance for one epoch.
 pub trait Protocol: Send {
     /// Takes a message that the link has authenticated. Most effects follow in [`Self::poll`].
-    fn handle_message(&mut self, host: &mut dyn Host, from: ReplicaId, message: Message);
+    /// `received_at` precedes the host's time if the message has waited for this instance.
+    fn handle_message(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        message: Message,
+        received_at: Micros,
+    );
     /// Starts a retransmission, because messages to and from `peer` may have been lost.
     fn handle_connected(&mut self, host: &mut dyn Host, peer: ReplicaId);
     /// Ends an iteration.

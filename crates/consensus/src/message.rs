@@ -17,8 +17,6 @@ pub enum Message {
     Vote(Signed<Vote>),
     /// Votes that a collector has gathered.
     Certificate(Certificate),
-    /// The sender has decided `digest` in `slot`. f + 1 of these decide it.
-    Decided { slot: Slot, digest: Digest },
     /// Asks for the proposal or block with `digest`.
     Fetch { slot: Slot, digest: Digest },
     /// The sender asks for `view` or a higher one, and still votes in its current view.

@@ -6,21 +6,17 @@ use std::sync::Arc;
 use wulan_consensus::{Host, Message, Output, Proposal, Protocol, create_protocol};
 use wulan_mempool::Mempool;
 use wulan_types::{
-    Author, BlockCertificate, BlockHeader, Cut, Epoch, EpochConfiguration, Evidence, Leadership,
-    Micros, NO_LEADER, Observation, Record, ReplicaId, Signed, Slot, View, Vote,
+    BlockCertificate, BlockHeader, Cut, Epoch, EpochConfiguration, Evidence, Leadership, Micros,
+    NO_LEADER, Observation, Record, ReplicaId, Signed, Slot, View, Vote,
 };
 
 use crate::chain::ChainState;
 use crate::context::Context;
+use crate::early_messages::{EarlyMessages, ReceivedMessage};
 use crate::host::{InstanceHost, Pacer};
 use crate::interface::NoHooks;
 use crate::slots::Slots;
 use crate::{Hooks, PeerMessage};
-
-/// The bytes kept of one sender's messages for undecided epochs. The oldest go first.
-const EARLY_BYTE_LIMIT: usize = 2 * 1024 * 1024;
-/// What a buffered message costs besides its encoding.
-const EARLY_MESSAGE_OVERHEAD: usize = 1_024;
 
 struct Instance {
     configuration: Arc<EpochConfiguration>,
@@ -70,13 +66,6 @@ impl Instance {
     }
 }
 
-#[derive(Default)]
-struct EarlyMessages {
-    /// Each with its arrival time and its size.
-    messages: VecDeque<(Author, Epoch, Message, Micros, usize)>,
-    byte_count: usize,
-}
-
 pub(crate) struct Epochs {
     pub hooks: Box<dyn Hooks>,
     /// Outputs for other parts of the replica.
@@ -91,9 +80,7 @@ pub(crate) struct Epochs {
     requests_executed_at: Option<Micros>,
     /// The leaders that lost a view in each live epoch, and in the one before.
     deposed_leaders: BTreeMap<Epoch, BTreeSet<ReplicaId>>,
-    early_messages: BTreeMap<ReplicaId, EarlyMessages>,
-    /// How long the current message has waited for its epoch. That delay is not its leader's.
-    buffered_us: Micros,
+    early_messages: EarlyMessages,
 }
 
 impl Epochs {
@@ -109,8 +96,7 @@ impl Epochs {
             voided_at: 0,
             requests_executed_at: None,
             deposed_leaders: BTreeMap::new(),
-            early_messages: BTreeMap::new(),
-            buffered_us: 0,
+            early_messages: EarlyMessages::default(),
         };
         epochs.skip_to_boundary(0, state);
         epochs
@@ -183,13 +169,9 @@ impl Epochs {
             }
         }
         if has_started {
-            for early in std::mem::take(&mut self.early_messages).into_values() {
-                for (author, epoch, message, received_at, _) in early.messages {
-                    self.buffered_us = context.now - received_at;
-                    self.handle_message(context, mempool, author, epoch, message);
-                }
+            for received in self.early_messages.take_messages(&context.generations) {
+                self.handle_message(context, mempool, received);
             }
-            self.buffered_us = 0;
         }
     }
 
@@ -254,30 +236,18 @@ impl Epochs {
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
-        author: Author,
-        epoch: Epoch,
-        message: Message,
+        received: ReceivedMessage,
     ) {
-        let is_started =
-            self.instances.get(&epoch).is_some_and(|instance| instance.protocol.is_some());
-        let from = author.member;
-        if is_started {
-            if author.key_generation == context.get_epoch_committee(epoch).get_key_generation(from)
-            {
-                self.call_protocol(context, mempool, epoch, |protocol, host| {
-                    protocol.handle_message(host, from, message)
-                });
-            }
-        } else if epoch >= self.latest_epoch {
-            let early = self.early_messages.entry(from).or_default();
-            let byte_count = borsh::object_length(&message).unwrap_or(0) + EARLY_MESSAGE_OVERHEAD;
-            early.messages.push_back((author, epoch, message, context.now, byte_count));
-            early.byte_count += byte_count;
-            while early.byte_count > EARLY_BYTE_LIMIT
-                && let Some((.., byte_count)) = early.messages.pop_front()
-            {
-                early.byte_count -= byte_count;
-            }
+        if self.instances.get(&received.epoch).is_none_or(|instance| instance.protocol.is_none()) {
+            return self.early_messages.add_message(self.latest_epoch, received);
+        }
+        let ReceivedMessage { author, epoch, message, received_at } = received;
+        // A retired key helps to finish its last epoch, and has no part in the next.
+        let committee = context.get_epoch_committee(epoch);
+        if author.key_generation == committee.get_key_generation(author.member) {
+            self.call_protocol(context, mempool, epoch, |protocol, host| {
+                protocol.handle_message(host, author.member, message, received_at)
+            });
         }
     }
 
@@ -458,7 +428,7 @@ impl Epochs {
             Output::SendAtOnce { to, message } => {
                 context.send_message(to, PeerMessage::Consensus { epoch, message })
             }
-            Output::Proposed { slot, cut } if instance.slots.is_open(slot) => {
+            Output::Proposed { slot, cut, proposed_at } if instance.slots.is_open(slot) => {
                 instance.pacer.record_proposal(
                     context.now,
                     instance.configuration.protocol,
@@ -466,7 +436,7 @@ impl Epochs {
                     mempool.has_unproposed_payload(&cut.tips),
                 );
                 instance.slots.add_proposal(slot, cut);
-                self.record_proposals(context.now - self.buffered_us, mempool);
+                self.record_proposals(proposed_at, mempool);
             }
             Output::Speculate { slot, cut } if instance.slots.is_open(slot) => {
                 instance.slots.add_speculation(slot, cut);

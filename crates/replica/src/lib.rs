@@ -12,6 +12,7 @@ mod context;
 mod controls;
 mod custody;
 mod decision_requests;
+mod early_messages;
 mod epochs;
 mod executor;
 mod gateway;

@@ -50,6 +50,8 @@ pub struct HotStuff2 {
     chain: Chain,
     /// Votes for the views above the highest certificate.
     tallies: BTreeMap<View, Tally>,
+    /// When the blocks since the previous poll arrived.
+    arrival_times: BTreeMap<View, Micros>,
     /// The latest own votes, oldest first.
     own_votes: VecDeque<Signed<Vote>>,
     /// The highest view of a parent of a block that this replica has voted for.
@@ -74,6 +76,7 @@ impl HotStuff2 {
             started_at: setup.now,
             chain: Chain::default(),
             tallies: BTreeMap::new(),
+            arrival_times: BTreeMap::new(),
             own_votes: VecDeque::new(),
             locked_view: None,
             voted_at: setup.now,
@@ -128,7 +131,12 @@ impl HotStuff2 {
         if vote.value.slot <= self.context.last_slot
             && vote.value.slot > self.context.committed_slot
         {
-            host.emit(Output::Proposed { slot: vote.value.slot, cut: block.cut.clone() });
+            let proposed_at = self.arrival_times.remove(&vote.value.view).unwrap_or(self.voted_at);
+            host.emit(Output::Proposed {
+                slot: vote.value.slot,
+                cut: block.cut.clone(),
+                proposed_at,
+            });
         }
         vote
     }
@@ -223,7 +231,13 @@ impl HotStuff2 {
         is_valid
     }
 
-    fn handle_block(&mut self, host: &mut dyn Host, from: ReplicaId, block: Arc<ChainBlock>) {
+    fn handle_block(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        block: Arc<ChainBlock>,
+        received_at: Micros,
+    ) {
         let (ballot, leader, now) = (block.get_ballot(), block.vote.signer, host.get_time());
         let is_missing = self.chain.is_missing(&ballot);
         let first_vote = self.chain.get_proposal(ballot.view).map(|first| first.vote.clone());
@@ -257,6 +271,7 @@ impl HotStuff2 {
                     host.emit(Output::Observation(Observation::RotationDelay { leader, delay_us }));
                 }
             }
+            self.arrival_times.insert(ballot.view, received_at);
             self.count_vote(host, &block.vote, true);
             self.chain.add_block(block);
         }
@@ -362,12 +377,18 @@ impl HotStuff2 {
 }
 
 impl Protocol for HotStuff2 {
-    fn handle_message(&mut self, host: &mut dyn Host, from: ReplicaId, message: Message) {
+    fn handle_message(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        message: Message,
+        received_at: Micros,
+    ) {
         if !self.context.accepts_sender(from) {
             return;
         }
         match message {
-            Message::Block(block) => self.handle_block(host, from, block),
+            Message::Block(block) => self.handle_block(host, from, block, received_at),
             Message::Vote(vote) => self.handle_vote(host, from, &vote),
             Message::ChainStatus(status) => self.handle_status(host, from, &status),
             Message::Fetch { slot, digest } => self.handle_fetch(host, from, slot, &digest),
@@ -388,6 +409,7 @@ impl Protocol for HotStuff2 {
         self.collect_votes(host);
         self.synchronize_view(host, is_tick);
         self.vote_on_proposal(host);
+        self.arrival_times.clear();
         self.propose_block(host);
         if let Some(view) = self.chain.deliver_commits(&mut self.context, host) {
             self.reputation.record_commit(view);

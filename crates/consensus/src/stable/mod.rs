@@ -209,15 +209,20 @@ impl StableLeader {
 }
 
 impl Protocol for StableLeader {
-    fn handle_message(&mut self, host: &mut dyn Host, from: ReplicaId, message: Message) {
+    fn handle_message(
+        &mut self,
+        host: &mut dyn Host,
+        from: ReplicaId,
+        message: Message,
+        received_at: Micros,
+    ) {
         if !self.context.accepts_sender(from) {
             return;
         }
         match message {
-            Message::Proposal(proposal) => self.handle_proposal(host, from, proposal),
+            Message::Proposal(proposal) => self.handle_proposal(host, from, proposal, received_at),
             Message::Vote(vote) => self.handle_vote(host, from, &vote),
             Message::Certificate(certificate) => self.handle_certificate(host, from, certificate),
-            Message::Decided { slot, digest } => self.handle_decided(host, from, slot, digest),
             Message::Fetch { slot, digest } => self.handle_fetch(host, from, slot, &digest),
             Message::ViewRequest { view } => _ = self.pacemaker.add_request(from, view),
             Message::ViewChange(message) => self.handle_view_change(host, from, message),

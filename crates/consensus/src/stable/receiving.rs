@@ -1,7 +1,7 @@
 //! Admission of the messages that concern one slot.
 
 use wulan_types::{
-    Digest, NO_LEADER, Recipients, ReplicaId, ReplicaSet, Signature, Signed, Slot, View, Vote,
+    Digest, Micros, NO_LEADER, Recipients, ReplicaId, ReplicaSet, Signed, Slot, View, Vote,
     VoteKind,
 };
 
@@ -39,6 +39,7 @@ impl StableLeader {
         host: &mut dyn Host,
         from: ReplicaId,
         proposal: Proposal,
+        received_at: Micros,
     ) {
         let (ballot, leader) = (proposal.get_ballot(), proposal.vote.signer);
         let (now, view) = (host.get_time(), self.get_view());
@@ -79,6 +80,7 @@ impl StableLeader {
             _ => {
                 if ballot.view == view {
                     context.observe_proposal(host, &ballot);
+                    state.proposal_received_at = Some(received_at);
                 }
                 if floods_proposal {
                     let backups = context
@@ -171,19 +173,6 @@ impl StableLeader {
                 .is_none_or(|stored| stored.ballot.view < ballot.view)
         {
             state.received_certificate = Some(certificate);
-        }
-    }
-
-    pub(super) fn handle_decided(
-        &mut self,
-        host: &mut dyn Host,
-        from: ReplicaId,
-        slot: Slot,
-        digest: Digest,
-    ) {
-        if self.is_in_window(slot) {
-            let claims = &mut self.mark_slot(host.get_time(), slot).0.decision_claims;
-            claims.add_entry(from, Ballot { view: 0, slot, digest }, Signature::default(), false);
         }
     }
 

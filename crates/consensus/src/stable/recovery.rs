@@ -187,10 +187,6 @@ impl StableLeader {
                 state.stalled_peers.insert(from);
             }
             state.resend_votes(host, &to);
-            if let Some(proposal) = state.get_decided_proposal() {
-                let digest = proposal.vote.value.digest;
-                send_after_sync(host, to.clone(), Message::Decided { slot, digest });
-            }
         }
     }
 }

@@ -67,8 +67,6 @@ pub struct SlotState {
     pub proposals: BTreeMap<ReplicaId, Proposal>,
     pub prepares: Tally,
     pub commits: Tally,
-    /// `Decided` messages, counted as votes of view 0.
-    pub decision_claims: Tally,
     /// The highest prepare certificate from a collector.
     pub received_certificate: Option<Certificate>,
     /// The own prepare vote of the highest view.
@@ -78,6 +76,8 @@ pub struct SlotState {
     pub decision: Option<Decision>,
     /// When the first message for this slot arrived, in the current view.
     pub opened_at: Micros,
+    /// When the current view's proposal arrived, until the next poll.
+    pub proposal_received_at: Option<Micros>,
     /// The view whose proposal was output as `Proposed`.
     pub proposed_view: Option<View>,
     /// The view whose proposal passed all checks.

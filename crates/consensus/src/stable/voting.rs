@@ -38,8 +38,9 @@ impl SlotVoter<'_> {
     /// Makes every possible transition. Without a `plan` the replica only learns the decision.
     pub fn advance_slot(mut self, plan: Option<&ViewPlan>) -> SlotWait {
         let proposal = self.state.get_proposal(self.context, self.view).cloned();
+        let proposed_at = self.state.proposal_received_at.take().unwrap_or(self.host.get_time());
         if let (Some(plan), Some(proposal)) = (plan, proposal)
-            && self.accept_proposal(plan, &proposal)
+            && self.accept_proposal(plan, &proposal, proposed_at)
         {
             let ballot = proposal.get_ballot();
             self.send_prepare(proposal);
@@ -61,7 +62,12 @@ impl SlotVoter<'_> {
     }
 
     /// Returns whether this replica may vote for `proposal`.
-    fn accept_proposal(&mut self, plan: &ViewPlan, proposal: &Proposal) -> bool {
+    fn accept_proposal(
+        &mut self,
+        plan: &ViewPlan,
+        proposal: &Proposal,
+        proposed_at: Micros,
+    ) -> bool {
         if self.state.accepted_view == Some(self.view) {
             return true;
         }
@@ -85,7 +91,7 @@ impl SlotVoter<'_> {
             && self.state.proposed_view.replace(self.view) != Some(self.view)
             && is_open
         {
-            self.host.emit(Output::Proposed { slot: self.slot, cut: cut.clone() });
+            self.host.emit(Output::Proposed { slot: self.slot, cut: cut.clone(), proposed_at });
         }
         if availability != Availability::Stored {
             self.wait.needs_batches = true;
@@ -218,8 +224,7 @@ impl SlotVoter<'_> {
         let fast_threshold =
             if self.rules.has_fast_path() { committee.get_size() } else { usize::MAX };
         self.state.decision = decide(&self.state.prepares, fast_threshold, true)
-            .or_else(|| decide(&self.state.commits, committee.get_quorum(), false))
-            .or_else(|| decide(&self.state.decision_claims, committee.get_weak_quorum(), false));
+            .or_else(|| decide(&self.state.commits, committee.get_quorum(), false));
     }
 
     /// Finds or fetches the decided cut, or fetches a missing proposal that f + 1 members voted for.

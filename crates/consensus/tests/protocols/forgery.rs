@@ -145,7 +145,6 @@ pub fn mutate_message(keyring: &Keyring, message: &mut Message, choice: u8) {
             (*round, *lanes) = (round.wrapping_add(extreme), (0..extreme as ReplicaId).collect())
         }
         Message::FetchRounds(requested) => requested.push((extreme, extreme as ReplicaId)),
-        Message::Decided { digest, .. } => *digest = Cut::default().compute_digest(),
         Message::Fetch { slot, .. } => *slot = extreme,
         Message::ViewRequest { view } => *view = extreme,
         Message::Status(status) => status.committed_slot = extreme,

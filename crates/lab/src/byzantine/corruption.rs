@@ -191,7 +191,6 @@ fn corrupt_structure(attacker: &mut Attacker, message: &mut Message) {
             _ => certificate.ballot.digest = attacker.sample_digest(),
         },
         Message::Round(header) => corrupt_vote(attacker, &mut Arc::make_mut(header).vote.value),
-        Message::Decided { digest, .. } => *digest = attacker.sample_digest(),
         Message::ViewRequest { view } => *view = corrupt_number(attacker, *view),
         Message::ViewChange(change) => corrupt_view_change(attacker, Arc::make_mut(change)),
         Message::NewView(new_view) => corrupt_new_view(attacker, Arc::make_mut(new_view)),

@@ -22,10 +22,7 @@ fn get_vote_epoch(action: &Action) -> Option<Epoch> {
         return None;
     };
     match message {
-        Message::Vote(_)
-        | Message::Round(_)
-        | Message::LateLanes { .. }
-        | Message::Decided { .. } => Some(*epoch),
+        Message::Vote(_) | Message::Round(_) | Message::LateLanes { .. } => Some(*epoch),
         Message::ChainStatus(status) => (!status.votes.is_empty()).then_some(*epoch),
         _ => None,
     }

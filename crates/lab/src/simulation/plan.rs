@@ -196,7 +196,6 @@ impl Traffic {
                 Message::Vote(vote) => self == Self::Votes(vote.value.kind),
                 Message::Certificate(certificate) => self == Self::Votes(certificate.kind),
                 Message::ViewChange(_) => self == Self::ViewReports,
-                Message::Decided { .. } => self == Self::Votes(VoteKind::Commit),
                 _ => false,
             },
             _ => false,

@@ -109,7 +109,7 @@ fn only_holder_of_the_last_certificate_serves_it_after_a_restart() {
         let is_commit = match &transit.message {
             PeerMessage::Consensus { epoch, message } if *epoch == last.epoch => match message {
                 Message::Vote(vote) => vote.value.kind == VoteKind::Commit,
-                _ => matches!(message, Message::Decided { .. }),
+                _ => false,
             },
             _ => false,
         };

@@ -8,6 +8,7 @@ use wulan_types::{
 };
 
 use crate::certifier::Certifier;
+use crate::early_messages::ReceivedMessage;
 use crate::executor::Executor;
 use crate::gateway::{GatewayInputs, ServiceLevel};
 use crate::handover::serve_handover_blocks;
@@ -214,7 +215,8 @@ impl Replica {
             PeerMessage::Consensus { epoch, .. }
                 if context.key_history.get_committee().is_retired_epoch(epoch) => {}
             PeerMessage::Consensus { epoch, message } => {
-                self.epochs.handle_message(context, &mut self.mempool, author, epoch, message)
+                let received = ReceivedMessage { author, epoch, message, received_at: now };
+                self.epochs.handle_message(context, &mut self.mempool, received)
             }
             PeerMessage::SnapshotSignature(signature) => {
                 self.snapshots.add_signature(context, from, signature)

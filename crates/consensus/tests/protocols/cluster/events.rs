@@ -37,8 +37,9 @@ impl Cluster {
                 self.sign_header(index, slot, cut);
             }
             Event::Receive { from, message } => {
+                let now = self.now;
                 self.call_instance(index, |instance, host| {
-                    instance.handle_message(host, from, message)
+                    instance.handle_message(host, from, message, now)
                 });
             }
             Event::Certify { slot, catches_up } => self.certify_slot(index, slot, catches_up),
