@@ -9,7 +9,7 @@
 //!   replica makes it on a slot timeout, a silent active member or a view change, and it lasts
 //!   for the rest of the epoch.
 
-use wulan_types::{Recipients, ReplicaId, VoteKind};
+use wulan_types::{Recipients, ReplicaId, Threshold, VoteKind};
 
 use crate::Ballot;
 use crate::context::Context;
@@ -27,7 +27,8 @@ impl CheapBft {
         context: &'a Context,
         ballot: &Ballot,
     ) -> Option<&'a [ReplicaId]> {
-        let members = context.configuration.leader_order.get(..context.get_quorum())?;
+        let members =
+            context.configuration.leader_order.get(..context.get_threshold(Threshold::Commit))?;
         let is_healthy = ballot.view == 0
             && !self.has_timed_out
             && !members.iter().any(|&member| context.timeouts.is_silent(member));

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use wulan_types::{
-    BlockCertificate, Committee, Cut, Digest, EpochConfiguration, Evidence, Keyring, Leadership,
-    MILLISECOND, Micros, NO_LEADER, Observation, Recipients, ReplicaId, SECOND, Signable,
-    Signature, SignatureCheck, Signed, Slot, View, Vote, VoteKind, encode,
+    BlockCertificate, Committee, Cut, Digest, EpochConfiguration, Evidence, Generations, Keyring,
+    Leadership, MILLISECOND, Micros, NO_LEADER, Observation, Recipients, ReplicaId, SECOND,
+    Signable, Signature, SignatureCheck, Signed, Slot, Tally, Threshold, View, Vote, VoteKind,
+    encode,
 };
 
 use crate::timeouts::Timeouts;
@@ -51,6 +52,9 @@ pub struct Context {
     pub keyring: Keyring,
     pub configuration: Arc<EpochConfiguration>,
     pub configuration_digest: Digest,
+    /// Constant: an epoch keeps its keys, and the replica passes on only their messages. A vote
+    /// from before a rejoin cannot be voided, since it may be part of a certificate.
+    pub generations: Generations,
     pub timeouts: Timeouts,
     pub checkpoint: Option<Arc<BlockCertificate>>,
     /// All slots up to this one are delivered or certified.
@@ -71,6 +75,7 @@ impl Context {
             keyring: setup.keyring.clone(),
             configuration: setup.configuration.clone(),
             configuration_digest: setup.configuration.compute_digest(),
+            generations: Generations::new(replica_count),
             timeouts: Timeouts::new(setup.timeout_level, setup.keyring.committee.get_fault_bound()),
             checkpoint: setup.checkpoint.clone().map(Arc::new),
             committed_slot: setup.executed_slot.max(checkpoint_slot),
@@ -90,8 +95,18 @@ impl Context {
         self.keyring.own_id
     }
 
-    pub fn get_quorum(&self) -> usize {
-        self.get_committee().get_quorum()
+    pub fn get_threshold(&self, threshold: Threshold) -> usize {
+        self.generations.get_threshold(threshold)
+    }
+
+    /// Makes `statement` the one of `member` in `tally`.
+    pub fn set_statement<Statement>(
+        &self,
+        tally: &mut Tally<Statement>,
+        member: ReplicaId,
+        statement: Statement,
+    ) {
+        tally.set_statement(&self.generations, member.into(), statement);
     }
 
     pub fn get_checkpoint_slot(&self) -> Slot {
@@ -185,9 +200,10 @@ impl Context {
     /// Verifies that a quorum of distinct members cast a vote of `kind`, and no signature is invalid.
     pub fn verify_certificate(&self, kind: VoteKind, certificate: &Certificate) -> bool {
         let signatures = &certificate.signatures;
+        let threshold = if kind == VoteKind::Commit { Threshold::Commit } else { Threshold::Lock };
         certificate.kind == kind
             && kind != VoteKind::Proposal
-            && signatures.len() >= self.get_quorum()
+            && signatures.len() >= self.get_threshold(threshold)
             && signatures.is_sorted_by(|left, right| left.0 < right.0)
             && self
                 .create_vote_checks(kind, &certificate.ballot, signatures)
@@ -321,7 +337,8 @@ impl Context {
         holders: impl Iterator<Item = ReplicaId>,
     ) {
         let peers = holders.filter(|&holder| self.accepts_sender(holder));
-        let to = Recipients::Many(peers.take(self.get_committee().get_weak_quorum()).collect());
+        let to =
+            Recipients::Many(peers.take(self.get_threshold(Threshold::CorrectRecipient)).collect());
         send_at_once(host, to, Message::Fetch { slot: ballot.slot, digest: ballot.digest });
     }
 
@@ -351,7 +368,7 @@ impl Context {
 pub fn get_trusted_count(configuration: &EpochConfiguration) -> usize {
     let replica_count = configuration.leader_order.len();
     usize::from(configuration.trusted_count)
-        .max(wulan_types::get_quorum(replica_count))
+        .max(Threshold::Liveness.get_size(replica_count))
         .min(replica_count)
 }
 

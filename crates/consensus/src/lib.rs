@@ -14,8 +14,8 @@ mod pbft;
 mod prime;
 mod sbft;
 mod stable;
-mod tally;
 mod timeouts;
+mod votes;
 mod zyzzyva;
 
 pub use interface::*;

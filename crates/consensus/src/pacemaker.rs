@@ -4,7 +4,7 @@
 //! a request of f + 1 members, and enters a view that a quorum requests. So a replica that times
 //! out alone stays in its view, and when one correct replica enters a view, all do.
 
-use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND, View};
+use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND, Tally, Threshold, View};
 
 use crate::context::Context;
 use crate::{Host, IDLE_INTERVAL};
@@ -17,7 +17,7 @@ const MAX_RESEND_BACK_OFF: Micros = SECOND / 2;
 pub struct Pacemaker {
     view: View,
     /// The highest view that each member has requested.
-    requests: Vec<View>,
+    requests: Tally<View>,
     has_new_requests: bool,
     view_started_at: Micros,
     progress_at: Micros,
@@ -27,10 +27,10 @@ pub struct Pacemaker {
 }
 
 impl Pacemaker {
-    pub fn new(context: &Context, now: Micros) -> Self {
+    pub fn new(now: Micros) -> Self {
         Self {
             view: 0,
-            requests: vec![0; context.get_committee().get_size()],
+            requests: Tally::default(),
             has_new_requests: false,
             view_started_at: now,
             progress_at: now,
@@ -52,8 +52,8 @@ impl Pacemaker {
         self.next_tick_at
     }
 
-    pub fn get_request(&self, member: ReplicaId) -> View {
-        self.requests.get(usize::from(member)).copied().unwrap_or(0)
+    pub fn get_request(&self, context: &Context, member: ReplicaId) -> View {
+        self.requests.get_statement(&context.generations, member).copied().unwrap_or(0)
     }
 
     /// Returns whether the timers are due, and if so updates the timeouts.
@@ -78,33 +78,32 @@ impl Pacemaker {
     }
 
     /// Records a request, and returns whether it is the member's highest so far.
-    pub fn add_request(&mut self, member: ReplicaId, view: View) -> bool {
-        let Some(request) = self.requests.get_mut(usize::from(member)) else { return false };
-        let is_higher = view > *request;
-        *request = view.max(*request);
-        self.has_new_requests |= is_higher;
+    pub fn add_request(&mut self, context: &Context, member: ReplicaId, view: View) -> bool {
+        let is_higher = view > self.get_request(context, member);
+        if is_higher {
+            context.set_statement(&mut self.requests, member, view);
+            self.has_new_requests = true;
+        }
         is_higher
     }
 
-    /// Returns the highest view that at least `member_count` members request.
-    fn find_requested_view(&self, member_count: usize) -> View {
-        let mut requests = self.requests.clone();
-        requests.sort_unstable();
-        requests.iter().rev().nth(member_count.saturating_sub(1)).copied().unwrap_or(0)
+    /// Returns the highest view whose requests reach `threshold`.
+    fn find_requested_view(&self, context: &Context, threshold: Threshold) -> View {
+        self.requests.find_highest(&context.generations, threshold).copied().unwrap_or(0)
     }
 
     /// Repeats the request of f + 1 members, and returns whether that raised the own request.
     pub fn join_requests(&mut self, context: &Context) -> bool {
         self.has_new_requests && {
-            let view = self.find_requested_view(context.get_committee().get_weak_quorum());
-            self.add_request(context.get_own_id(), view)
+            let view = self.find_requested_view(context, Threshold::Timeout);
+            self.add_request(context, context.get_own_id(), view)
         }
     }
 
     /// Returns a higher view that a quorum requests. Call it after [`Self::join_requests`].
     pub fn take_agreed_view(&mut self, context: &Context) -> Option<View> {
         std::mem::take(&mut self.has_new_requests)
-            .then(|| self.find_requested_view(context.get_quorum()))
+            .then(|| self.find_requested_view(context, Threshold::ViewEntry))
             .filter(|&view| view > self.view)
     }
 
@@ -120,14 +119,14 @@ impl Pacemaker {
         let last_view =
             first_view.saturating_add(context.get_committee().get_fault_bound() as View);
         let view = (first_view..=last_view).find(|&view| !should_skip(context.get_leader(view)));
-        self.get_request(context.get_own_id()) <= failed_view
-            && self.add_request(context.get_own_id(), view.unwrap_or(first_view))
+        self.get_request(context, context.get_own_id()) <= failed_view
+            && self.add_request(context, context.get_own_id(), view.unwrap_or(first_view))
     }
 
     /// Moves to `view`, or restarts its timers.
     pub fn enter_view(&mut self, context: &Context, now: Micros, view: View) {
         self.view = view;
-        self.add_request(context.get_own_id(), view);
+        self.add_request(context, context.get_own_id(), view);
         self.suspend_timers(now);
         self.record_progress(now);
     }

@@ -12,7 +12,7 @@
 
 use std::collections::VecDeque;
 
-use wulan_types::{MILLISECOND, Micros, Recipients, ReplicaId};
+use wulan_types::{MILLISECOND, Micros, Recipients, ReplicaId, Threshold};
 
 use crate::context::{Context, send_at_once};
 use crate::pacemaker::Pacemaker;
@@ -89,7 +89,7 @@ impl Prime {
             *own_time = now;
         }
         let echo_ages = self.echoed_times.iter().map(|&time| now.saturating_sub(time));
-        let echo_age = select_rank(echo_ages, context.get_quorum() - 1);
+        let echo_age = select_rank(echo_ages, context.get_threshold(Threshold::Liveness) - 1);
         let sample = context.timeouts.get_round_trip().max(echo_age.saturating_sub(MAX_ECHO_DELAY));
         let round_trip = self.round_trips.add_sample(now, ROUND_TRIP_WINDOW, sample);
         (round_trip.max(MIN_ROUND_TRIP) * VARIABILITY_TENTHS / 10)
@@ -172,12 +172,12 @@ impl Rules for Prime {
             send_at_once(host, Recipients::AllPeers, Message::Turnaround(report));
         }
         // Both order statistics lie between the values of two correct replicas.
-        let fault_bound = context.get_committee().get_fault_bound();
+        let member_count = context.get_threshold(Threshold::Timeout);
         let leader_turnaround =
-            select_rank(self.list_values(now, |report| report.measured_us), fault_bound);
+            select_rank(self.list_values(now, |report| report.measured_us), member_count - 1);
         let agreed_bound = select_rank(
             self.list_values(now, |report| report.acceptable_us),
-            self.reports.len().saturating_sub(fault_bound + 1),
+            self.reports.len().saturating_sub(member_count),
         );
         leader_turnaround > agreed_bound.max(acceptable_us)
     }

@@ -1,6 +1,6 @@
 //! Timeouts and the failure detector, both computed from the host's measurements.
 
-use wulan_types::{EpochConfiguration, Keyring, MILLISECOND, Micros, ReplicaId, SECOND};
+use wulan_types::{EpochConfiguration, Keyring, MILLISECOND, Micros, ReplicaId, SECOND, Threshold};
 
 use crate::{Host, IDLE_INTERVAL};
 
@@ -76,7 +76,7 @@ impl Timeouts {
     fn find_silent_peers(&self, host: &dyn Host, keyring: &Keyring) -> Vec<ReplicaId> {
         let mut silences: Vec<_> = keyring.get_peers().map(|peer| host.get_silence(peer)).collect();
         silences.sort_unstable();
-        let peer_quorum = keyring.committee.get_quorum().saturating_sub(1);
+        let peer_quorum = keyring.committee.get_threshold(Threshold::Liveness).saturating_sub(1);
         let quorum_silence = silences.get(peer_quorum.saturating_sub(1)).copied().unwrap_or(0);
         let links = &host.get_environment().links;
         let is_silent = |&peer: &ReplicaId| {

@@ -24,14 +24,14 @@ use std::sync::Arc;
 
 use wulan_types::{
     Availability, BlockCertificate, Cut, Digest, Micros, Observation, Recipients, ReplicaId,
-    Signed, Slot, View, Vote, VoteKind, decode,
+    Signed, Slot, Threshold, View, Vote, VoteKind, decode,
 };
 
 use self::chain::{Chain, get_parent_view};
 use self::reputation::Reputation;
 use crate::context::{Context, get_trusted_count, persist_record, send_after_sync};
 use crate::pacemaker::Pacemaker;
-use crate::tally::Tally;
+use crate::votes::Votes;
 use crate::{
     Ballot, Certificate, ChainBlock, CutStatus, Host, IDLE_INTERVAL, Message, Output, Protocol,
     Setup, compute_block_digest,
@@ -49,7 +49,7 @@ pub struct HotStuff2 {
     pacemaker: Pacemaker,
     chain: Chain,
     /// Votes for the views above the highest certificate.
-    tallies: BTreeMap<View, Tally>,
+    tallies: BTreeMap<View, Votes>,
     /// When the blocks since the previous poll arrived.
     arrival_times: BTreeMap<View, Micros>,
     /// The latest own votes, oldest first.
@@ -71,7 +71,7 @@ impl HotStuff2 {
     pub fn new(setup: Setup) -> Self {
         let context = Context::new(&setup, get_trusted_count(&setup.configuration));
         let mut instance = Self {
-            pacemaker: Pacemaker::new(&context, setup.now),
+            pacemaker: Pacemaker::new(setup.now),
             context,
             started_at: setup.now,
             chain: Chain::default(),
@@ -96,8 +96,8 @@ impl HotStuff2 {
             instance.context.record_vote(&block.vote);
             let vote = instance.record_vote(&block);
             let tally = instance.tallies.entry(vote.value.view).or_default();
-            tally.add_vote(&block.vote, true);
-            tally.add_vote(&vote, true);
+            tally.add_vote(&instance.context, &block.vote, true);
+            tally.add_vote(&instance.context, &vote, true);
             instance.chain.add_block(block);
         }
         instance.chain.prune_blocks(instance.context.get_checkpoint_slot());
@@ -182,12 +182,12 @@ impl HotStuff2 {
     }
 
     fn collect_votes(&mut self, host: &mut dyn Host) {
-        let (quorum, certified_view) = (self.context.get_quorum(), self.chain.get_certified_view());
+        let certified_view = self.chain.get_certified_view();
         let uncertified =
             self.tallies.iter_mut().rev().take_while(|(view, _)| Some(**view) > certified_view);
         let mut certificates = uncertified.filter_map(|(_, tally)| {
-            let ballot = tally.find_ballot(quorum)?;
-            tally.create_certificate(&mut self.context, VoteKind::Prepare, ballot, quorum)
+            let ballot = tally.find_ballot(&self.context, Threshold::Lock)?;
+            tally.create_certificate(&mut self.context, VoteKind::Prepare, ballot, Threshold::Lock)
         });
         if let Some(certificate) = certificates.next() {
             self.adopt_early_certificate(host, &certificate);
@@ -298,7 +298,7 @@ impl HotStuff2 {
         let vote = self.cast_vote(host, &block);
         let next_view = view.saturating_add(1);
         let is_collector_skipped =
-            self.pacemaker.get_request(self.context.get_own_id()) > next_view;
+            self.pacemaker.get_request(&self.context, self.context.get_own_id()) > next_view;
         let to = match is_collector_skipped {
             true => Recipients::AllPeers,
             false => Recipients::One(self.context.get_leader(next_view)),
@@ -311,7 +311,7 @@ impl HotStuff2 {
     fn get_synchronized_time(&self) -> Micros {
         let (view, certified_view) = (self.get_view(), self.chain.get_certified_view());
         let has_reported = |peer| {
-            self.pacemaker.get_request(peer) >= view
+            self.pacemaker.get_request(&self.context, peer) >= view
                 || self.reputation.is_suspected(&self.context, view, peer)
         };
         let is_synchronized = certified_view == view.checked_sub(1)

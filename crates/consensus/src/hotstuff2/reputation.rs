@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use wulan_types::{ReplicaId, View};
+use wulan_types::{ReplicaId, Threshold, View};
 
 use crate::context::Context;
 
@@ -27,8 +27,8 @@ impl Reputation {
     pub fn is_suspected(&self, context: &Context, current_view: View, member: ReplicaId) -> bool {
         // A commit needs two consecutive views. Skipping correct leaders could prevent that for
         // good, so past timeouts stop counting after many views without a commit.
-        let has_recent_commit =
-            current_view.saturating_sub(self.committed_view) < context.get_quorum() as View + 2;
+        let has_recent_commit = current_view.saturating_sub(self.committed_view)
+            < context.get_threshold(Threshold::Liveness) as View + 2;
         context.timeouts.is_silent(member)
             || context.is_offender(member)
             || (has_recent_commit && self.failed_leaders.contains(&member))

@@ -11,7 +11,7 @@ use crate::{ChainStatus, Host, Message, Protocol};
 impl HotStuff2 {
     pub(super) fn send_status(&self, host: &mut dyn Host, to: Recipients, requests_reply: bool) {
         let status = ChainStatus {
-            requested_view: self.pacemaker.get_request(self.context.get_own_id()),
+            requested_view: self.pacemaker.get_request(&self.context, self.context.get_own_id()),
             highest_certificate: self.chain.get_highest_certificate().cloned(),
             votes: self.own_votes.iter().cloned().collect(),
             committed_slot: self.context.committed_slot,
@@ -41,7 +41,7 @@ impl HotStuff2 {
                 self.handle_vote(host, from, vote);
             }
         }
-        self.pacemaker.add_request(from, status.requested_view);
+        self.pacemaker.add_request(&self.context, from, status.requested_view);
         if !status.requests_reply || !self.context.spend_budget(host.get_time(), from, LARGE_COST) {
             return;
         }

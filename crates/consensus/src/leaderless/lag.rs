@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wulan_types::{
-    Availability, MILLISECOND, Micros, Observation, ReplicaId, ReplicaSet, SECOND, Slot,
+    Availability, MILLISECOND, Micros, Observation, ReplicaId, ReplicaSet, SECOND, Slot, Threshold,
 };
 
 use crate::context::Context;
@@ -77,7 +77,7 @@ impl LagMonitor {
                 };
                 if let Some(quorum_at) = arrivals.quorum_at {
                     observe_lag(lane, now, quorum_at);
-                } else if arrivals.ready_times.len() >= context.get_quorum() {
+                } else if arrivals.ready_times.len() >= context.get_threshold(Threshold::Liveness) {
                     arrivals.quorum_at = Some(now);
                     arrivals
                         .ready_times

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use wulan_types::{
     Cut, MILLISECOND, Micros, Observation, Recipients, ReplicaId, ReplicaSet, SECOND, Slot,
-    VoteKind,
+    Threshold, VoteKind,
 };
 
 use self::clock::RoundClock;
@@ -108,10 +108,9 @@ impl Rounds {
     }
 
     fn get_omitted_lanes(&self, context: &Context, round: Slot) -> ReplicaSet {
-        let replica_count = context.get_committee().get_size();
         self.rounds
             .get(&round)
-            .map(|round| round.omission.get_omitted_lanes(replica_count))
+            .map(|round| round.omission.get_omitted_lanes(context))
             .unwrap_or_default()
     }
 
@@ -119,7 +118,7 @@ impl Rounds {
     fn derive_round(&self, context: &Context, round: Slot) -> Option<Cut> {
         let omitted = self.get_omitted_lanes(context, round);
         let contents = self.list_contents(context, round, omitted).collect::<Option<Vec<_>>>()?;
-        (omitted.is_empty() || contents.len() >= context.get_committee().get_weak_quorum())
+        (omitted.is_empty() || contents.len() >= context.get_threshold(Threshold::RoundContent))
             .then(|| derive_cut(&context.configuration, &contents))
     }
 
@@ -226,11 +225,11 @@ impl Rounds {
     /// Returns the cuts of the rounds that have become complete since the previous call.
     pub fn take_cuts(&mut self, context: &Context, host: &mut dyn Host) -> Vec<(Slot, Cut)> {
         self.lag_monitor.record_ready_lanes(context, host);
-        let (now, replica_count) = (host.get_time(), context.get_committee().get_size());
+        let now = host.get_time();
         let timeout = context.timeouts.get_round_trip() + context.timeouts.get_lane_timeout();
         let released_rounds = self.withheld_rounds.extract_if(.., |round, named_at| {
             now >= *named_at + timeout
-                || self.rounds.get(round).is_none_or(|round| round.omission.is_final(replica_count))
+                || self.rounds.get(round).is_none_or(|round| round.omission.is_final(context))
         });
         self.changed_rounds.extend(released_rounds.map(|(round, _)| round));
         (std::mem::take(&mut self.changed_rounds).into_iter())
@@ -280,7 +279,7 @@ impl Rounds {
         late_lanes: ReplicaSet,
     ) {
         let previous_lanes = self.get_omitted_lanes(context, round);
-        self.rounds.entry(round).or_default().omission.add_position(member, late_lanes);
+        self.rounds.entry(round).or_default().omission.add_position(context, member, late_lanes);
         for lane in self.get_omitted_lanes(context, round).subtract(previous_lanes).list_members() {
             self.changed_rounds.insert(round);
             let count = self.omission_counts.entry(lane).or_default();
@@ -320,7 +319,7 @@ impl Rounds {
     ) {
         if self.get_omitted_lanes(context, round).is_empty()
             && let Some(Round { asked_voters, .. }) = self.rounds.get_mut(&round)
-            && asked_voters.len() < context.get_committee().get_weak_quorum()
+            && asked_voters.len() < context.get_threshold(Threshold::CorrectRecipient)
             && asked_voters.insert(voter)
         {
             let lanes = context.configuration.active_lanes.iter();
@@ -355,7 +354,7 @@ impl Rounds {
             return;
         }
         let mut peers: Vec<_> = context.keyring.get_peers().collect();
-        let peer_count = context.get_committee().get_weak_quorum();
+        let peer_count = context.get_threshold(Threshold::CorrectRecipient);
         let offset = self.fetch_count * peer_count % peers.len();
         self.fetch_count += 1;
         peers.rotate_left(offset);

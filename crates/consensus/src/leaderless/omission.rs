@@ -4,40 +4,45 @@
 //! A lane is omitted if a quorum names it, and kept if so many do not that no quorum can. Both cannot
 //! hold, so the votes of correct members do not split, wherever each one's timer has expired.
 
-use std::collections::BTreeMap;
+use wulan_types::{ReplicaId, ReplicaSet, Tally, Threshold};
 
-use wulan_types::{ReplicaId, ReplicaSet, get_quorum};
+use crate::context::Context;
 
 #[derive(Default)]
 pub struct OmissionTally {
-    /// The members that have taken a position.
-    members: ReplicaSet,
-    /// How many of them have named each lane.
-    name_counts: BTreeMap<ReplicaId, usize>,
+    /// The lanes that each member has named.
+    positions: Tally<ReplicaSet>,
+    /// Their union.
+    named_lanes: ReplicaSet,
 }
 
 impl OmissionTally {
     /// Records the first position of `member`.
-    pub fn add_position(&mut self, member: ReplicaId, late_lanes: ReplicaSet) {
-        if self.members.insert(member) {
-            late_lanes
-                .list_members()
-                .for_each(|lane| *self.name_counts.entry(lane).or_default() += 1);
+    pub fn add_position(&mut self, context: &Context, member: ReplicaId, late_lanes: ReplicaSet) {
+        if self.positions.get_statement(&context.generations, member).is_none() {
+            context.set_statement(&mut self.positions, member, late_lanes);
+            self.named_lanes = self.named_lanes.unite(late_lanes);
         }
     }
 
-    pub fn get_omitted_lanes(&self, replica_count: usize) -> ReplicaSet {
-        let counts = self.name_counts.iter();
-        counts
-            .filter(|(_, count)| **count >= get_quorum(replica_count))
-            .map(|(&lane, _)| lane)
+    /// Returns how many more members must name `lane` for its omission.
+    fn count_missing(&self, context: &Context, lane: ReplicaId) -> usize {
+        (self.positions.select_members(&context.generations, |lanes| lanes.contains(lane)))
+            .count_missing(&context.generations, Threshold::LaneOmission)
+    }
+
+    pub fn get_omitted_lanes(&self, context: &Context) -> ReplicaSet {
+        self.named_lanes
+            .list_members()
+            .filter(|&lane| self.count_missing(context, lane) == 0)
             .collect()
     }
 
     /// Returns whether no further position can change the omitted lanes.
-    pub fn is_final(&self, replica_count: usize) -> bool {
-        let missing_count = replica_count.saturating_sub(self.members.get_count());
-        let quorum = get_quorum(replica_count);
-        self.name_counts.values().all(|&count| count >= quorum || count + missing_count < quorum)
+    pub fn is_final(&self, context: &Context) -> bool {
+        let position_count = self.positions.get_members(&context.generations).get_count();
+        let remaining_count = context.get_committee().get_size() - position_count;
+        (self.named_lanes.list_members())
+            .all(|lane| !(1..=remaining_count).contains(&self.count_missing(context, lane)))
     }
 }

@@ -32,7 +32,7 @@ use self::voting::{SlotVoter, SlotWait};
 use crate::context::{Context, persist_record, send_after_sync};
 use crate::leaderless::Rounds;
 use crate::pacemaker::Pacemaker;
-use crate::tally::Tally;
+use crate::votes::Votes;
 use crate::{Ballot, Host, Message, NewView, Proposal, Protocol, Setup};
 
 /// A leader proposes this many slots above the checkpoint: 1.28 s of blocks at 10 ms intervals.
@@ -81,14 +81,14 @@ pub struct StableLeader {
     marked_slots: BTreeSet<Slot>,
     fast_path_deadlines: BTreeSet<(Micros, Slot)>,
     /// The prepare votes of the latest certified slots, to measure the lag of distant voters.
-    certified_prepares: BTreeMap<Slot, Tally>,
+    certified_prepares: BTreeMap<Slot, Votes>,
 }
 
 impl StableLeader {
     pub fn new(setup: Setup, rules: Box<dyn Rules>) -> Self {
         let context = Context::new(&setup, setup.keyring.committee.get_size());
         let mut instance = Self {
-            pacemaker: Pacemaker::new(&context, setup.now),
+            pacemaker: Pacemaker::new(setup.now),
             rounds: (context.get_leader(0) == NO_LEADER).then(|| Rounds::new(&setup)),
             context,
             rules,
@@ -224,7 +224,9 @@ impl Protocol for StableLeader {
             Message::Vote(vote) => self.handle_vote(host, from, &vote),
             Message::Certificate(certificate) => self.handle_certificate(host, from, certificate),
             Message::Fetch { slot, digest } => self.handle_fetch(host, from, slot, &digest),
-            Message::ViewRequest { view } => _ = self.pacemaker.add_request(from, view),
+            Message::ViewRequest { view } => {
+                _ = self.pacemaker.add_request(&self.context, from, view)
+            }
             Message::ViewChange(message) => self.handle_view_change(host, from, message),
             Message::NewView(new_view) => self.handle_new_view(host, from, new_view),
             Message::Status(status) => self.handle_status(host, from, &status),

@@ -30,7 +30,7 @@ impl StableLeader {
         // A proposal can overtake the requests for its view, which skip at most f leaders. A faulty
         // member leads one view in this range, so it cannot keep replacing its stored proposal.
         let is_near = ballot.view.saturating_sub(self.get_view())
-            <= self.context.get_committee().get_weak_quorum() as View;
+            <= self.context.get_committee().get_fault_bound() as View + 1;
         has_decided_cut || (is_new && is_near && leader != self.context.get_own_id())
     }
 
@@ -95,7 +95,7 @@ impl StableLeader {
                     );
                 }
                 state.prepares.add_timed_vote(context, host, &proposal.vote, true);
-                if let Some((voter, conflict)) = state.prepares.find_conflict(&ballot) {
+                if let Some((voter, conflict)) = state.prepares.find_conflict(context, &ballot) {
                     context.fetch_value(host, &conflict, [voter].into_iter());
                 }
                 state.proposals.insert(leader, proposal);
@@ -125,7 +125,7 @@ impl StableLeader {
         self.handle_late_lanes(host, from, ballot.slot, ReplicaSet::default());
         let (state, context) = self.mark_slot(host.get_time(), ballot.slot);
         if vote.value.kind == VoteKind::Commit {
-            state.commits.add_vote(vote, false);
+            state.commits.add_vote(context, vote, false);
         } else if state.prepares.add_timed_vote(context, host, vote, false)
             && let Some(proposal) = state.get_proposal(context, ballot.view)
             && proposal.get_ballot() != ballot

@@ -1,6 +1,6 @@
 //! Recovery from a restart, from lost messages and from a failed subset of voters.
 
-use wulan_types::{Micros, NO_LEADER, Recipients, ReplicaId, Slot, VoteKind, decode};
+use wulan_types::{Micros, NO_LEADER, Recipients, ReplicaId, Slot, Threshold, VoteKind, decode};
 
 use super::reports::derive_plan;
 use super::slot::Record;
@@ -53,9 +53,9 @@ impl StableLeader {
             let vote = context.sign_vote(VoteKind::Prepare, &ballot);
             if proposal.vote.signer != NO_LEADER {
                 context.record_vote(&proposal.vote);
-                state.prepares.add_vote(&proposal.vote, true);
+                state.prepares.add_vote(context, &proposal.vote, true);
             }
-            state.prepares.add_vote(&vote, true);
+            state.prepares.add_vote(context, &vote, true);
             state.has_partial_votes = true;
             state.set_prepare(vote, proposal);
         }
@@ -70,7 +70,7 @@ impl StableLeader {
                 continue;
             };
             let is_needed_by_peers =
-                state.stalled_peers.len() > context.get_committee().get_fault_bound();
+                state.stalled_peers.reaches_threshold(&context.generations, Threshold::Timeout);
             if slot > context.last_slot || (state.decision.is_some() && !is_needed_by_peers) {
                 continue;
             }
@@ -96,7 +96,7 @@ impl StableLeader {
                 continue;
             }
             for ballot in state.prepares.list_ballots(view) {
-                let voters = state.prepares.list_voters(ballot);
+                let voters = state.prepares.get_voters(context, &ballot).list_members();
                 let mut voters =
                     voters.filter(|&voter| state.asked_voters.insert(voter)).peekable();
                 if voters.peek().is_some() {
@@ -163,7 +163,7 @@ impl StableLeader {
             return;
         }
         let (to, view) = (Recipients::One(from), self.get_view());
-        if self.pacemaker.get_request(self.context.get_own_id()) > status.view {
+        if self.pacemaker.get_request(&self.context, self.context.get_own_id()) > status.view {
             self.send_view_request(host, to.clone());
         }
         if let Some(ActiveView { new_view: Some(new_view), .. }) = &self.active_view
@@ -184,7 +184,7 @@ impl StableLeader {
             later_slots.filter(|(slot, _)| status.decided_slots.binary_search(slot).is_err());
         for (&slot, state) in missing_slots.take(MAX_RESENT_SLOTS) {
             if status.is_stalled && slot == first_slot {
-                state.stalled_peers.insert(from);
+                self.context.set_statement(&mut state.stalled_peers, from, ());
             }
             state.resend_votes(host, &to);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use wulan_types::{BlockCertificate, Cut, Digest, ReplicaId, Slot, View, VoteKind};
+use wulan_types::{BlockCertificate, Cut, Digest, Slot, Tally, Threshold, View, VoteKind};
 
 use super::safe_value::{ViewPlan, compute_plan};
 use crate::context::{Context, get_certified_slot};
@@ -41,7 +41,7 @@ pub fn verify_new_view(
     let NewView { view, reports, checkpoint, certificates } = new_view;
     let committee = context.get_committee();
     let base_slot = get_certified_slot(checkpoint.as_ref());
-    let has_valid_shape = reports.len() == context.get_quorum()
+    let has_valid_shape = reports.len() == context.get_threshold(Threshold::SafeValue)
         && reports.is_sorted_by(|left, right| left.signer < right.signer)
         && reports.iter().all(|report| {
             is_well_formed(context, &report.value, *view)
@@ -77,7 +77,7 @@ pub fn verify_new_view(
 #[derive(Default)]
 pub struct ReportCollector {
     /// Each report, and whether it is verified.
-    reports: BTreeMap<ReplicaId, (Arc<ViewChange>, bool)>,
+    reports: Tally<(Arc<ViewChange>, bool)>,
     checkpoint: Option<BlockCertificate>,
     certificates: BTreeMap<Ballot, Certificate>,
     cuts: BTreeMap<Digest, Arc<Cut>>,
@@ -90,7 +90,7 @@ impl ReportCollector {
         let replica_count = context.get_committee().get_size();
         let is_acceptable = self
             .reports
-            .get(&signer)
+            .get_statement(&context.generations, signer)
             .is_none_or(|(stored, _)| stored.report.value.view < report.view)
             && is_well_formed(context, report, report.view)
             && report.checkpoint_slot == get_certified_slot(message.checkpoint.as_ref())
@@ -102,7 +102,7 @@ impl ReportCollector {
             && message.cuts.len() <= report.votes.len() + report.locks.len()
             && message.cuts.iter().all(|cut| cut.tips.len() <= replica_count);
         if is_acceptable {
-            self.reports.insert(signer, (message, false));
+            context.set_statement(&mut self.reports, signer, (message, false));
         }
     }
 
@@ -132,17 +132,15 @@ impl ReportCollector {
         report.votes.iter().chain(&report.locks).all(|claim| self.cuts.contains_key(&claim.digest))
     }
 
-    /// Returns a slot up to which some correct replica holds every block certificate.
-    fn find_servable_slot(&self, context: &Context) -> Slot {
-        let mut slots: Vec<_> = self
-            .reports
-            .values()
-            .map(|(message, _)| message.report.value.checkpoint_slot)
-            .collect();
-        slots.sort_unstable();
-        let weakly_certified_slot =
-            slots.iter().rev().nth(context.get_committee().get_fault_bound());
-        context.get_checkpoint_slot().max(weakly_certified_slot.copied().unwrap_or(0))
+    /// Returns whether some correct replica holds every block certificate up to `slot`.
+    fn is_servable(&self, context: &Context, slot: Slot) -> bool {
+        let generations = &context.generations;
+        slot <= context.get_checkpoint_slot()
+            || (self.reports)
+                .select_members(generations, |(message, _)| {
+                    message.report.value.checkpoint_slot >= slot
+                })
+                .reaches_threshold(generations, Threshold::PeerProgress)
     }
 
     /// Returns a quorum of verified reports for `view`, and bans the senders of invalid ones.
@@ -151,28 +149,25 @@ impl ReportCollector {
         context: &mut Context,
         view: View,
     ) -> Option<Vec<Arc<ViewChange>>> {
-        let servable_slot = self.find_servable_slot(context);
-        let candidates: Vec<_> = self
-            .reports
-            .values()
-            .filter(|(message, _)| message.report.value.view == view)
-            .filter(|(message, _)| message.report.value.checkpoint_slot <= servable_slot)
-            .cloned()
-            .collect();
-        if candidates.len() < context.get_quorum() {
+        let candidates = self.reports.select_members(&context.generations, |(message, _)| {
+            let report = &message.report.value;
+            report.view == view && self.is_servable(context, report.checkpoint_slot)
+        });
+        if !candidates.reaches_threshold(&context.generations, Threshold::SafeValue) {
             return None;
         }
         let mut selected = Vec::new();
-        for (message, is_verified) in candidates {
-            let signer = message.report.signer;
+        for signer in candidates.get_members(&context.generations).list_members() {
+            let (message, is_verified) =
+                self.reports.get_statement(&context.generations, signer)?.clone();
             if is_verified || self.verify_report(context, &message) {
-                self.reports.insert(signer, (message.clone(), true));
+                context.set_statement(&mut self.reports, signer, (message.clone(), true));
                 selected.push(message);
             } else {
-                self.reports.remove(&signer);
+                self.reports.remove_statement(signer);
                 context.ban_peer(signer);
             }
-            if selected.len() == context.get_quorum() {
+            if selected.len() == context.get_threshold(Threshold::SafeValue) {
                 return Some(selected);
             }
         }
@@ -200,7 +195,12 @@ impl ReportCollector {
         let cuts = plan.forced_digests.iter().map(|digest| self.cuts.get(digest).cloned());
         let cuts = cuts.collect::<Option<_>>()?;
         // Reports for later views stay, and are verified again with their own attachments.
-        self.reports.retain(|_, (message, _)| message.report.value.view > view);
+        let used = self
+            .reports
+            .select_members(&context.generations, |(message, _)| message.report.value.view <= view);
+        for signer in used.get_members(&context.generations).list_members() {
+            self.reports.remove_statement(signer);
+        }
         self.certificates.clear();
         self.cuts.clear();
         Some((new_view, plan, cuts))

@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Cut, Micros, NO_LEADER, Recipients, ReplicaId, ReplicaSet, Signature, Signed, Slot, VoteKind,
+    Cut, Micros, NO_LEADER, Recipients, ReplicaId, ReplicaSet, Signature, Signed, Slot, Threshold,
+    VoteKind,
 };
 
 use super::slot::{Record, SlotState};
@@ -51,10 +52,9 @@ impl StableLeader {
 
     /// Keeps the cut of `round` only if this replica, or another correct one, has voted for it.
     fn discard_derived_cut(&mut self, round: Slot) {
-        let weak_quorum = self.context.get_committee().get_weak_quorum();
         if let Some(state) = self.slots.get_mut(&round).filter(|state| state.prepare.is_none())
             && let Some(ballot) = state.proposals.get(&NO_LEADER).map(Proposal::get_ballot)
-            && state.prepares.get_count(&ballot) < weak_quorum
+            && !state.prepares.reaches_threshold(&self.context, &ballot, Threshold::CutValidity)
         {
             state.proposals.remove(&NO_LEADER);
             state.proposed_view.take_if(|view| *view == 0);
@@ -87,8 +87,13 @@ impl StableLeader {
         let Some(SlotState { prepares, decision: None, .. }) = self.slots.get(&round) else {
             return false;
         };
-        let list_counts = || prepares.list_ballots(0).map(|ballot| prepares.get_count(&ballot));
-        let (vote_count, quorum) = (list_counts().sum::<usize>(), self.context.get_quorum());
+        let list_counts = || {
+            prepares
+                .list_ballots(0)
+                .map(|ballot| prepares.get_voters(&self.context, &ballot).get_count())
+        };
+        let (vote_count, quorum) =
+            (list_counts().sum::<usize>(), self.context.get_threshold(Threshold::Lock));
         let missing_count = self.context.get_committee().get_size().saturating_sub(vote_count);
         vote_count >= quorum
             && list_counts().all(|count| count + added_count.min(missing_count) < quorum)
@@ -148,7 +153,7 @@ impl StableLeader {
         {
             decision.proposal.get_or_insert_with(|| proposal.clone());
         }
-        if state.prepares.get_count(&ballot) >= self.context.get_committee().get_weak_quorum() {
+        if state.prepares.reaches_threshold(&self.context, &ballot, Threshold::CutValidity) {
             self.store_derived_cut(host, proposal);
         }
     }
@@ -188,7 +193,8 @@ impl StableLeader {
             return;
         };
         let conflicts = state.prepares.list_ballots(0).filter(|&ballot| ballot != own_ballot);
-        for voter in conflicts.flat_map(|ballot| state.prepares.list_voters(ballot)) {
+        let list_voters = |ballot| state.prepares.get_voters(&self.context, &ballot).list_members();
+        for voter in conflicts.flat_map(list_voters) {
             rounds.fetch_conflicting_headers(&self.context, host, slot, voter);
         }
     }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Cut, Digest, Micros, Recipients, ReplicaId, Signed, View, Vote, VoteKind, decode,
+    Cut, Digest, Micros, Recipients, ReplicaId, Signed, Tally, View, Vote, VoteKind, decode,
 };
 
 use crate::context::{Context, send_after_sync};
-use crate::tally::Tally;
+use crate::votes::Votes;
 use crate::{Ballot, Certificate, Host, Message, NewView, Proposal, RoundHeader};
 
 /// A promise that is synced before the message that makes it is sent.
@@ -65,8 +65,8 @@ pub struct Decision {
 pub struct SlotState {
     /// Each leader's first verified proposal of its highest view.
     pub proposals: BTreeMap<ReplicaId, Proposal>,
-    pub prepares: Tally,
-    pub commits: Tally,
+    pub prepares: Votes,
+    pub commits: Votes,
     /// The highest prepare certificate from a collector.
     pub received_certificate: Option<Certificate>,
     /// The own prepare vote of the highest view.
@@ -90,7 +90,7 @@ pub struct SlotState {
     /// The voters that were asked for the current view's late proposal.
     pub asked_voters: BTreeSet<ReplicaId>,
     /// Peers whose retransmission timer expired on this slot.
-    pub stalled_peers: BTreeSet<ReplicaId>,
+    pub stalled_peers: Tally,
 }
 
 impl SlotState {
@@ -136,7 +136,7 @@ impl SlotState {
         let prepare =
             self.prepare.as_ref().filter(|prepare| prepare.get_ballot() == lock.ballot)?;
         let vote = context.sign_vote(VoteKind::Commit, &lock.ballot);
-        self.commits.add_vote(&vote, true);
+        self.commits.add_vote(context, &vote, true);
         let commit = OwnVote { vote, proposal: prepare.proposal.clone() };
         let message = commit.create_message();
         self.commit = Some((commit, lock));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{Recipients, ReplicaId, Slot, View};
+use wulan_types::{Recipients, ReplicaId, Slot, Tally, View};
 
 use super::reports::verify_new_view;
 use super::safe_value::ViewPlan;
@@ -15,7 +15,7 @@ use crate::{Ballot, Host, Message, NewView, Protocol, ViewChange, ViewReport};
 
 impl StableLeader {
     pub(super) fn send_view_request(&self, host: &mut dyn Host, to: Recipients) {
-        let view = self.pacemaker.get_request(self.context.get_own_id());
+        let view = self.pacemaker.get_request(&self.context, self.context.get_own_id());
         if view > 0 {
             send_at_once(host, to, Message::ViewRequest { view });
         }
@@ -147,7 +147,7 @@ impl StableLeader {
         message: Arc<ViewChange>,
     ) {
         let view = message.report.value.view;
-        self.pacemaker.add_request(from, view);
+        self.pacemaker.add_request(&self.context, from, view);
         if message.report.signer == from
             && self.context.is_leader(view)
             && self.is_unstarted_view(view)
@@ -233,7 +233,7 @@ impl StableLeader {
             state.opened_at = now;
             state.has_partial_votes = false;
             state.asked_voters.clear();
-            state.stalled_peers.clear();
+            state.stalled_peers = Tally::default();
             self.marked_slots.insert(slot);
         }
     }

@@ -1,12 +1,12 @@
 //! The normal case of one slot: accept, prepare, lock, commit and decide.
 
-use wulan_types::{Availability, Cut, Micros, Recipients, Slot, View, VoteKind};
+use wulan_types::{Availability, Cut, Micros, Recipients, Slot, Threshold, View, VoteKind};
 
 use super::rules::Rules;
 use super::safe_value::ViewPlan;
 use super::slot::{Decision, Record, SlotState};
 use crate::context::{Context, persist_record, send_after_sync};
-use crate::tally::Tally;
+use crate::votes::Votes;
 use crate::{Ballot, CutStatus, Host, Message, Output, Proposal};
 
 /// What a slot waits for, besides messages.
@@ -106,13 +106,12 @@ impl SlotVoter<'_> {
 
     /// A cut that is forced or has a quorum may have committed, so only its batches can be awaited.
     fn check_cut(&mut self, cut: &Cut, ballot: &Ballot, is_forced: bool) -> Availability {
-        let vote_count = self.state.prepares.get_count(ballot);
-        let is_binding = is_forced
-            || vote_count >= self.context.get_quorum()
-            || self.has_received_certificate(ballot);
+        let is_reached =
+            |threshold| self.state.prepares.reaches_threshold(self.context, ballot, threshold);
+        let is_binding =
+            is_forced || is_reached(Threshold::Lock) || self.has_received_certificate(ballot);
         let status = CutStatus {
-            is_weakly_certified: is_binding
-                || vote_count >= self.context.get_committee().get_weak_quorum(),
+            is_weakly_certified: is_binding || is_reached(Threshold::CutValidity),
             is_next: self.slot <= self.context.committed_slot + 1,
         };
         let is_permitted = is_binding
@@ -159,7 +158,7 @@ impl SlotVoter<'_> {
             let is_race = wait == 0
                 && !self.state.has_partial_votes
                 && !self.rules.is_collector(self.context, ballot);
-            return is_race || self.state.commits.get_count(ballot) > 0;
+            return is_race || !self.state.commits.get_voters(self.context, ballot).is_empty();
         }
         let Some(quorum_at) = self.state.prepares.get_quorum_time(ballot) else { return true };
         let deadline = quorum_at.saturating_add(wait);
@@ -169,11 +168,11 @@ impl SlotVoter<'_> {
     }
 
     fn send_commit(&mut self, ballot: Ballot) {
-        let quorum = self.context.get_quorum();
         let has_certificate = self.has_received_certificate(&ballot);
         if self.state.get_prepared_ballot() != Some(ballot)
             || self.state.get_locked_ballot() == Some(ballot)
-            || !(has_certificate || self.state.prepares.get_count(&ballot) >= quorum)
+            || !(has_certificate
+                || self.state.prepares.reaches_threshold(self.context, &ballot, Threshold::Lock))
             || !self.is_commit_due(&ballot)
         {
             return;
@@ -181,7 +180,12 @@ impl SlotVoter<'_> {
         let lock = if has_certificate {
             self.state.received_certificate.clone()
         } else {
-            self.state.prepares.create_certificate(self.context, VoteKind::Prepare, ballot, quorum)
+            self.state.prepares.create_certificate(
+                self.context,
+                VoteKind::Prepare,
+                ballot,
+                Threshold::Lock,
+            )
         };
         let Some(lock) = lock else { return };
         if self.rules.is_collector(self.context, &ballot) {
@@ -201,8 +205,8 @@ impl SlotVoter<'_> {
             return;
         }
         let (tally, threshold) = match kind {
-            VoteKind::Commit => (&mut self.state.commits, self.context.get_quorum()),
-            _ => (&mut self.state.prepares, self.context.get_committee().get_size()),
+            VoteKind::Commit => (&mut self.state.commits, Threshold::Commit),
+            _ => (&mut self.state.prepares, Threshold::FastCommit),
         };
         if let Some(certificate) = tally.create_certificate(self.context, kind, ballot, threshold) {
             self.state.announced_view = Some(self.view);
@@ -215,16 +219,19 @@ impl SlotVoter<'_> {
         if self.state.decision.is_some() {
             return;
         }
-        let committee = self.context.get_committee();
-        let decide = |tally: &Tally, threshold, is_fast| {
-            let ballot = tally.find_ballot(threshold)?;
-            let holders = tally.list_voters(ballot).collect();
-            Some(Decision { ballot, is_fast, holders, proposal: None })
+        let decide = |votes: &Votes, threshold| {
+            let ballot = votes.find_ballot(self.context, threshold)?;
+            let holders = votes.get_voters(self.context, &ballot).into();
+            Some(Decision {
+                ballot,
+                is_fast: threshold == Threshold::FastCommit,
+                holders,
+                proposal: None,
+            })
         };
-        let fast_threshold =
-            if self.rules.has_fast_path() { committee.get_size() } else { usize::MAX };
-        self.state.decision = decide(&self.state.prepares, fast_threshold, true)
-            .or_else(|| decide(&self.state.commits, committee.get_quorum(), false));
+        self.state.decision = decide(&self.state.prepares, Threshold::FastCommit)
+            .filter(|_| self.rules.has_fast_path())
+            .or_else(|| decide(&self.state.commits, Threshold::Commit));
     }
 
     /// Finds or fetches the decided cut, or fetches a missing proposal that f + 1 members voted for.
@@ -243,10 +250,10 @@ impl SlotVoter<'_> {
             }
             (decision.ballot, decision.holders.clone())
         } else if let Some(ballot) =
-            self.state.prepares.find_ballot(self.context.get_committee().get_weak_quorum())
+            self.state.prepares.find_ballot(self.context, Threshold::CutValidity)
             && self.state.get_proposal(self.context, ballot.view).is_none()
         {
-            (ballot, self.state.prepares.list_voters(ballot).collect())
+            (ballot, self.state.prepares.get_voters(self.context, &ballot).into())
         } else {
             return;
         };

@@ -217,8 +217,11 @@ fn lanes_that_each_omit_other_receivers_stop_no_vote() {
         (6, Message::Round(_)) => to >= 2,
         _ => from < 5,
     });
-    cluster.assert_progress(5, SECOND);
+    cluster.nodes[5..].iter_mut().for_each(|node| node.is_faulty = true);
+    cluster.assert_progress(5, 400 * MILLISECOND);
     assert_eq!(cluster.commits[&5].0.proposer, NO_LEADER);
+    cluster.assert_progress(50, SECOND);
+    assert!(cluster.replaced_leaders.is_empty());
 }
 
 #[test]
