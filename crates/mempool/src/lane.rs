@@ -55,6 +55,8 @@ pub struct PendingBatch {
     /// Runs while [`Self::needs_full_form`] holds.
     pub full_form_fetch: FetchAttempts,
     acked_at: Option<Micros>,
+    /// When its acks last reached a quorum.
+    pub certified_at: Option<Micros>,
 }
 
 /// Whether a link that claims to be the owner's may still belong to the holder of a retired key.
@@ -223,6 +225,7 @@ impl Lane {
             has_outlived_disk: false,
             full_form_fetch: FetchAttempts::default(),
             acked_at: None,
+            certified_at: None,
         };
         self.batches.insert(tip, pending);
         self.unacked.insert(tip);
@@ -277,6 +280,7 @@ impl Lane {
             if acks.equals_threshold(generations, Threshold::BatchValidity) {
                 self.mark_weakly_certified(context, tip);
             } else if acks.equals_threshold(generations, Threshold::BatchAvailability) {
+                pending.certified_at = Some(context.now);
                 self.ordering.record_certified(context.now, tip);
             }
             tip = parent;

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Author, Batch, BatchForm, BatchId, Micros, ReplicaId, Threshold, Tip, compute_cost,
-    get_incarnation,
+    Author, Batch, BatchForm, BatchId, Micros, ReplicaId, Tip, compute_cost, get_incarnation,
 };
 
 use super::Mempool;
@@ -252,6 +251,7 @@ impl Mempool {
         needs_full_form: bool,
     ) -> Option<(Arc<Batch>, Micros)> {
         let Some(pending) = self.lanes.get(usize::from(id.lane))?.batches.get(&id.get_tip()) else {
+            // The cut has committed, so `peer` executes it without verifying its batches.
             let batch = self.executed_batches.get_batch(id).filter(|_| !needs_full_form)?;
             let executed_at = self.executed_batches.get_insertion_time(id)?;
             return Some((convert_to_form(batch, BatchForm::Compact), executed_at));
@@ -260,14 +260,13 @@ impl Mempool {
         if id.lane == self.context.keyring.own_id && !pending.durability.is_synced() {
             return None;
         }
+        // The acks of f + 1 correct replicas are on their way to `peer`. That lasts only until the
+        // ackers restart: they cannot repeat the ack of a compact form without f + 1 others.
+        let timeout = self.context.timing.get_fetch_timeout(0);
+        let has_acks_in_flight =
+            pending.certified_at.is_some_and(|time| self.context.now < time + timeout);
         let form = match needs_full_form {
-            // The acks of f + 1 correct replicas are on their way to `peer`.
-            true if pending
-                .acks
-                .reaches_threshold(&self.context.generations, Threshold::BatchAvailability) =>
-            {
-                return None;
-            }
+            true if has_acks_in_flight => return None,
             true => BatchForm::Full,
             false if pending.is_weakly_certified => BatchForm::Compact,
             false => pending.batch.get_assigned_form(peer),
