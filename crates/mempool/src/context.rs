@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use wulan_types::{
     Batch, Environment, Generations, Keyring, Micros, Recipients, ReplicaId, ReplicaSet, Threshold,
+    Tip,
 };
 
 use crate::ack_queue::AckQueue;
@@ -44,6 +45,8 @@ pub struct Context {
     pub mean_egress_permille: u64,
     /// Held batches that have become weakly certified since the previous poll.
     pub weakly_certified_batches: Vec<Arc<Batch>>,
+    /// Own batches that are newly acked here, so that they may be sent, and not weakly certified.
+    pub acked_own_tips: Vec<Tip>,
     pub outputs: Vec<Output>,
 }
 
@@ -67,6 +70,7 @@ impl Context {
             mean_egress_permille: 0,
             has_optimistic_leader: false,
             weakly_certified_batches: Vec::new(),
+            acked_own_tips: Vec::new(),
             outputs: Vec::new(),
             keyring,
             config,

@@ -248,18 +248,18 @@ impl Lane {
         headers.filter(|header| header.value != batch.header.value).cloned().collect()
     }
 
-    /// Outputs evidence if the owner has signed one of `rivals`. It has signed `header`.
+    /// Outputs evidence if the owner has signed `header` and one of `conflicting_headers`.
     pub fn report_fork(
         &mut self,
         context: &mut Context,
         header: &Signed<BatchHeader>,
         conflicting_headers: Vec<Signed<BatchHeader>>,
     ) {
-        let committee = &context.keyring.committee;
-        if let Some(conflicting) =
-            conflicting_headers.into_iter().find(|conflicting| committee.verify_signed(conflicting))
+        let mut pairs =
+            conflicting_headers.into_iter().map(|other| Evidence::Batches(other, header.clone()));
+        if let Some(evidence) = pairs.find(|pair| pair.verify_conflict(&context.keyring.committee))
         {
-            context.outputs.push(Output::Evidence(Evidence::Batches(conflicting, header.clone())));
+            context.outputs.push(Output::Evidence(evidence));
             self.ordering.withdraw_optimism(context.now);
             self.evidence_at = context.now + EVIDENCE_INTERVAL;
         }

@@ -105,7 +105,7 @@ impl Mempool {
                 self.producer.raise_tip(highest);
             }
             let batches = self.lanes[self.get_own_index()].batches.values();
-            for pending in batches.filter(|pending| pending.durability.is_synced()) {
+            for pending in batches.filter(|pending| pending.is_acked) {
                 self.sender.add_own_batch(&self.context, pending);
             }
         }
@@ -288,6 +288,13 @@ impl Mempool {
         for lane in &mut self.lanes {
             if lane.process_at <= context.now {
                 lane.process_batches(context);
+            }
+        }
+        let own_lane = &self.lanes[usize::from(context.keyring.own_id)];
+        for tip in std::mem::take(&mut context.acked_own_tips) {
+            if let Some(pending) = own_lane.batches.get(&tip).filter(|_| self.producer.is_producing)
+            {
+                self.sender.add_own_batch(context, pending);
             }
         }
         self.review_optimism();

@@ -208,6 +208,9 @@ impl Lane {
             pending.is_acked = true;
             pending.acked_at = Some(context.now);
             pending.queue_ack(context);
+            if is_own && !pending.is_weakly_certified {
+                context.acked_own_tips.push(tip);
+            }
             self.unacked.remove(&tip);
             self.ordering.record_acked(tip);
             self.record_ack(context, context.generations.get_author(context.keyring.own_id), tip);

@@ -193,10 +193,6 @@ impl Mempool {
         let Some(pending) = lane.batches.get_mut(&id.get_tip()) else { return };
         pending.durability.record_sync();
         lane.process_at = 0;
-        let is_own = id.lane == self.context.keyring.own_id;
-        if is_own && pending.durability.is_synced() && !pending.is_weakly_certified {
-            self.sender.add_own_batch(&self.context, pending);
-        }
     }
 
     /// Notes the result of an [`crate::Output::Verify`].
@@ -256,8 +252,8 @@ impl Mempool {
             let executed_at = self.executed_batches.get_insertion_time(id)?;
             return Some((convert_to_form(batch, BatchForm::Compact), executed_at));
         };
-        // An own batch that leaves before its sync could be signed again, differently, after a crash.
-        if id.lane == self.context.keyring.own_id && !pending.durability.is_synced() {
+        // An own batch counts as its ack, and before its sync a crash could have it signed again.
+        if id.lane == self.context.keyring.own_id && !pending.is_acked {
             return None;
         }
         // The acks of f + 1 correct replicas are on their way to `peer`. That lasts only until the

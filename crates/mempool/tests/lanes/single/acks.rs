@@ -90,7 +90,7 @@ fn acks_end_with_the_incarnation_of_their_sender() {
     fixture.receive_ack(3, lost.id);
     assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), None);
     assert_eq!(fixture.run_iteration(SECOND).fetched, []);
-    fixture.receive_ack_of_incarnation(3, 1, stored.id);
+    fixture.receive_ack_of_author(Author { incarnation: 1, ..3.into() }, stored.id);
     assert_eq!(fixture.mempool.get_oldest_uncommitted_at(), Some(fixture.now));
 }
 

@@ -2,6 +2,13 @@
 
 use super::*;
 
+fn corrupt_header_signature(batch: &Batch) -> Arc<Batch> {
+    let mut bytes = batch.get_bytes().to_vec();
+    // The header ends at byte 82, and its signature follows.
+    bytes[90] ^= 1;
+    Arc::new(Batch::decode(bytes.into()).unwrap())
+}
+
 #[test]
 fn next_cut_is_fetched_although_forks_fill_the_window() {
     let config = MempoolConfig { cluster_window_bytes: 4 << 20, ..MempoolConfig::default() };
@@ -32,10 +39,7 @@ fn next_cut_is_fetched_although_forks_fill_the_window() {
 #[test]
 fn proposal_cannot_plant_a_forged_batch_in_a_correct_lane() {
     let mut fixture = Fixture::new(MempoolConfig::default());
-    let mut bytes = fixture.create_batch(1, Tip::default()).get_bytes().to_vec();
-    // The header ends at byte 82, and its signature follows.
-    bytes[90] ^= 1;
-    let forged = Arc::new(Batch::decode(bytes.into()).unwrap());
+    let forged = corrupt_header_signature(&fixture.create_batch(1, Tip::default()));
     let unrequested = fixture.create_batch(2, Tip::default());
     assert!(!fixture.can_vote(&create_cut(forged.id)));
     fixture.mempool.handle_batch(fixture.now, 3.into(), forged);
@@ -182,5 +186,59 @@ fn forged_forks_do_not_hide_a_real_one() {
             _ => None,
         });
         assert!(evidence.next().unwrap().verify_conflict(&fixture.keys.committee));
+    }
+}
+
+/// A header that was signed during a break-in can reach its owner through a proposal.
+#[test]
+fn fetched_batch_of_the_own_lane_leaves_only_if_it_is_valid() {
+    for is_valid in [false, true] {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        fixture.mempool.set_producing(fixture.now, true);
+        let batch = fixture.create_batch(0, Tip::default());
+        assert!(!fixture.can_vote(&create_cut(batch.id)));
+        fixture.mempool.handle_batch(fixture.now, 3.into(), batch.clone());
+        assert!(fixture.run_iteration(0).verified.contains(&batch.id));
+        fixture.mempool.handle_batch_synced(fixture.now, batch.id);
+        let is_sent = |fixture: &mut Fixture| {
+            fixture.fetch_batch(2, &batch);
+            fixture.mempool.set_producing(fixture.now, false);
+            fixture.mempool.set_producing(fixture.now, true);
+            fixture.run_iteration(10 * MILLISECOND).sent.contains(&batch.id)
+        };
+        assert!(!is_sent(&mut fixture));
+        fixture.mempool.handle_batch_verified(fixture.now, batch.id, is_valid);
+        assert_eq!(is_sent(&mut fixture), is_valid);
+    }
+}
+
+/// Replicas that have executed a position vote for any tip there, which weakly certifies it here.
+#[test]
+fn weakly_certified_relay_is_evidence_only_with_a_valid_header() {
+    for is_valid in [false, true] {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        let stored = fixture.create_batch(1, Tip::default());
+        fixture.store_batch(&stored);
+        let fork = fixture.create_batch(1, Tip::default());
+        let fork = if is_valid { fork } else { corrupt_header_signature(&fork) };
+        fixture.mempool.mark_cut_weakly_certified(fixture.now, &create_cut(fork.id));
+        fixture.mempool.handle_batch(fixture.now, 3.into(), fork.clone());
+        assert!(fixture.mempool.holds_batch(&fork.id));
+        let outputs = fixture.mempool.take_outputs();
+        assert_eq!(outputs.iter().any(|output| matches!(output, Output::Evidence(_))), is_valid);
+    }
+}
+
+#[test]
+fn full_form_of_a_certified_batch_is_refused_only_while_its_acks_are_in_flight() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let batch = fixture.create_batch(1, Tip::default());
+    fixture.store_batch(&batch);
+    fixture.run_iteration(SECOND);
+    fixture.receive_ack(2, batch.id);
+    for expected in [vec![], vec![batch.id]] {
+        let range = FetchRange { tip: batch.id, above_position: 0, needs_full_form: true };
+        fixture.mempool.handle_message(fixture.now, 2.into(), Message::Fetch(vec![range]));
+        assert_eq!(fixture.run_iteration(100 * MILLISECOND).sent, expected);
     }
 }

@@ -14,10 +14,10 @@ use wulan_mempool::{
 };
 use wulan_types::testing::TestCluster;
 use wulan_types::{
-    AccountId, Approval, Availability, Batch, BatchId, ConsortiumAction, ConsortiumProposal,
-    ConsortiumRequest, Control, Cut, Digest, Environment, EpochConfiguration, LinkMeasurement,
-    MILLISECOND, Micros, Observation, Operation, Recipients, Refusal, ReplicaId, Request, SECOND,
-    SEQUENCE_BITS, Tip, TipMode,
+    AccountId, Approval, Author, Availability, Batch, BatchId, ConsortiumAction,
+    ConsortiumProposal, ConsortiumRequest, Control, Cut, Digest, Environment, EpochConfiguration,
+    LinkMeasurement, MILLISECOND, Micros, Observation, Operation, Recipients, Refusal, ReplicaId,
+    Request, SECOND, SEQUENCE_BITS, Tip, TipMode,
 };
 
 use crate::cluster::create_configuration;
@@ -74,14 +74,14 @@ impl Fixture {
     }
 
     fn receive_ack(&mut self, from: ReplicaId, id: BatchId) {
-        self.receive_ack_of_incarnation(from, 0, id);
+        self.receive_ack_of_author(from.into(), id);
     }
 
-    fn receive_ack_of_incarnation(&mut self, from: ReplicaId, incarnation: u64, id: BatchId) {
-        let (acks, deliveries) = (vec![id], Vec::new());
+    fn receive_ack_of_author(&mut self, author: Author, id: BatchId) {
+        let (acks, incarnation, deliveries) = (vec![id], author.incarnation, Vec::new());
         let message =
             Message::Acks { acks, incarnation, deliveries, lane_status: LaneStatus::default() };
-        self.mempool.handle_message(self.now, from.into(), message);
+        self.mempool.handle_message(self.now, author, message);
     }
 
     /// Receives a batch from its owner, and takes it through disk and verification.
