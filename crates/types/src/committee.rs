@@ -161,12 +161,13 @@ impl Committee {
         std::iter::once(self).chain(handovers.map(|handover| &*handover.predecessor))
     }
 
-    /// Returns the committee whose key signs the batch at `position` of `lane`.
+    /// Returns the committee whose key signs the batch at `position` of `lane`. The start of
+    /// an incarnation has no batch, but belongs to the new key, or the old one could forge a fork there.
     fn get_at_lane_position(&self, lane: ReplicaId, position: u64) -> &Self {
         let follows_batch = |handover: &&Handover| {
             handover.change.members.iter().any(
                 |MemberChange::Update { bank, lane_position, .. }| {
-                    *bank == lane && position <= *lane_position
+                    *bank == lane && position < *lane_position
                 },
             )
         };

@@ -237,7 +237,10 @@ impl Replica {
                 }
             }
             PeerMessage::Rejoin(rejoin) => {
-                let may_carry = rejoin.signer == from && self.membership.is_admitted();
+                // A key change may grant a later incarnation, and make the record a forgery.
+                let may_carry = rejoin.signer == from
+                    && rejoin.value.incarnation <= author.incarnation
+                    && self.membership.is_admitted();
                 if may_carry
                     && context
                         .peers
