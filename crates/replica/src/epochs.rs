@@ -1,6 +1,6 @@
 //! The protocol instances that are alive: from an epoch's decision to its last block's certificate.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use wulan_consensus::{Host, Message, Output, Proposal, Protocol, create_protocol};

@@ -29,7 +29,7 @@ use crate::scenario::FaultKind;
 pub use fault_set::{FaultSet, SharedFaults};
 pub use flood::FloodRate;
 pub use process::run_byzantine_replica;
-pub(crate) use withholding::create_false_acks;
+pub use withholding::create_false_acks;
 
 /// A replica with the faults of a [`SharedFaults`]. Without faults it is correct.
 pub struct ByzantineReplica {

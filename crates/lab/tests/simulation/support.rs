@@ -9,8 +9,12 @@ use wulan_lab::simulation::{
 };
 use wulan_replica::PeerMessage;
 use wulan_types::{
-    BatchId, BlockHeader, Cut, MILLISECOND, Micros, Policy, ReplicaId, SECOND, Vote,
+    AccountId, Batch, BatchId, BlockHeader, Cut, Keyring, MILLISECOND, Micros, Operation, Policy,
+    ReplicaId, Request, SECOND, Tip, Vote, get_fault_bound,
 };
+
+/// No transfer of the workload has this amount.
+const FORGED_AMOUNT: u64 = 7_777;
 
 /// Plans 100 requests a second on links with a round trip of 10 ms, and epochs of 100 ms.
 pub fn create_plan(replica_count: usize, policy: Policy, duration: Micros) -> Plan {
@@ -83,6 +87,40 @@ pub fn get_vote(message: &PeerMessage) -> Option<(Vote, Option<Arc<Cut>>)> {
 
 pub fn list_last_headers(outcome: &RunOutcome) -> impl Iterator<Item = &BlockHeader> {
     outcome.chain.iter().map(|block| &block.header).filter(|header| header.ends_epoch)
+}
+
+/// Lists f members: 0, and those from 4 upwards.
+pub fn list_byzantine_members(replica_count: usize) -> Vec<ReplicaId> {
+    [0].into_iter().chain(4..).take(get_fault_bound(replica_count)).collect()
+}
+
+/// Returns a compact batch of lane 0 that debits bank 2 without the terminal's signature. Its
+/// header is signed with the genesis key of member 1.
+pub fn create_forged_batch(transit: &Transit, parent: Tip) -> Arc<Batch> {
+    let (keys, time) = (transit.keys, transit.unix_time);
+    let [from, to] = [2, 0].map(|bank| AccountId { bank, number: 0 });
+    let transfer = Operation::Transfer { from, to, amount: FORGED_AMOUNT };
+    let terminal = keys.create_signer("terminal", 2, 0);
+    let request = Request::sign(&*terminal, &keys.committee.cluster_id, time, transfer, &[]);
+    let mut bytes = request.unwrap().get_bytes().to_vec();
+    bytes.last_chunk_mut::<64>().unwrap().fill(0);
+    let requests = vec![Request::decode(bytes.into()).unwrap()];
+    let keyring = Keyring { signer: keys.create_signer("signing", 1, 0), ..keys.create_keyring(0) };
+    let holders = Some(keys.committee.get_ids().collect());
+    let batch = Batch::sign_with_holders(&keyring, parent, time, Vec::new(), requests, holders);
+    batch.create_compact_form().unwrap().into()
+}
+
+/// Asserts that the run passed the check, and executed no batch of [`create_forged_batch`].
+#[track_caller]
+pub fn assert_no_violation(outcome: &RunOutcome) {
+    let forged_entry = (outcome.chain.iter().flat_map(|block| &block.entries))
+        .find(|entry| matches!(entry.operation, Operation::Transfer { amount: FORGED_AMOUNT, .. }));
+    let (replica_count, violations) = (outcome.summary.replicas, &outcome.summary.check.violations);
+    assert!(
+        forged_entry.is_none() && violations.is_empty(),
+        "replica_count: {replica_count}, violations: {violations:?}, forged_entry: {forged_entry:?}"
+    );
 }
 
 fn check_outcome(plan: &Plan, outcome: RunOutcome) -> RunOutcome {
