@@ -11,7 +11,7 @@ use wulan_types::{
     AccountId, Approval, BASE_RULES_VERSION, ConsortiumAction, ConsortiumProposal,
     ConsortiumRequest, Digest, Ed25519, Genesis, Micros, Operation, ProtocolKind, ProtocolRules,
     ReferenceLimits, ReplicaId, RulesVersion, SECOND, Signable, SignatureCheck, SignatureScheme,
-    get_quorum,
+    Threshold,
 };
 
 use crate::admin::{
@@ -289,7 +289,7 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         "{}\nWrote {}. It needs `wulan admin approve` from {} banks.",
         file.describe_proposal(),
         arguments.output.display(),
-        get_quorum(genesis.members.len())
+        Threshold::Consent.get_size(genesis.members.len())
     );
     printer.print_result(&file, &text);
     Ok(Exit::Success)
@@ -349,7 +349,7 @@ pub async fn run_submit(arguments: SubmitArguments, printer: Printer) -> Result<
         approvals.insert(key, approval);
         banks.insert(bank);
     }
-    let quorum = get_quorum(genesis.members.len());
+    let quorum = Threshold::Consent.get_size(genesis.members.len());
     ensure!(
         banks.len() >= quorum,
         "the approvals come from {} distinct banks, expected at least {quorum}",

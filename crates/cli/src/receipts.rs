@@ -9,7 +9,7 @@ use wulan_client::ClientError;
 use wulan_types::{
     Absence, BankAction, BlockCertificate, ConsortiumAction, Currency, Enrolment, EntryPosition,
     INCONCLUSIVE_MESSAGE, Operation, Outcome, PermissionUpdate, Permissions, Receipt, Reference,
-    ReferencedTransfer, Refusal, Rejection, Remittance, RequestId, ReturnLink, Signed,
+    ReferencedTransfer, Refusal, Rejection, Remittance, RequestId, ReturnLink, Signed, Threshold,
 };
 
 use crate::currency::{describe_amount, describe_currency};
@@ -350,7 +350,7 @@ pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -
     } else if !receipt.certificate.verify_signatures(&committee) {
         let message = format!(
             "the header lacks {} valid signatures of cluster {} after the {} key changes in {}; `wulan members` fetches later ones",
-            committee.get_weak_quorum(),
+            committee.get_threshold(Threshold::ExecutionResult),
             committee.cluster_id,
             committee.get_change_count(),
             arguments.genesis.get_change_file().0.display()

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use wulan_types::{
     ClosedDay, Day, EntryPosition, LedgerTable, MAX_PAGE_ROWS, PageScope, Period, Posting,
     PostingVerifier, QueryAnswer, QueryKind, Refusal, ReplicaId, Signable, Signed, Statement,
-    StatementCertificate, StatementError, StatementRow, StatementSummary, TableRow,
+    StatementCertificate, StatementError, StatementRow, StatementSummary, TableRow, Threshold,
 };
 
 use crate::payments::RECEIPT_CONCURRENCY;
@@ -50,7 +50,8 @@ impl Client {
         // A signature by an unknown new key would use up its replica's one attempt.
         drop(self.refresh_key_history().await);
         let (committee, started_at) = (self.0.cluster.get_committee(), Instant::now());
-        let (threshold, mut remaining_count) = (committee.get_weak_quorum(), committee.get_size());
+        let (threshold, mut remaining_count) =
+            (committee.get_threshold(Threshold::ExecutionResult), committee.get_size());
         let replicas = committee.get_ids().cycle().skip(self.0.home_replica.into());
         // f replicas that never finish leave one call that works through all the others.
         let mut results = stream::iter(replicas.take(remaining_count))

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use wulan_types::{
     Absence, BlockCertificate, ClientMessage, DecodeError, Digest, Micros, Notice, Operation,
     QueryAnswer, QueryKind, Receipt, Refusal, ReplicaId, Request, ServerMessage, Signable, Signed,
-    SignedQuery, Signer,
+    SignedQuery, Signer, Threshold,
 };
 
 use self::key_changes::KeyTracker;
@@ -523,7 +523,7 @@ impl Terminal {
             return self.complete_submission(ticket, completion);
         }
         // A negative result of a lookup needs f + 1 answers, so those are requested in parallel.
-        let weak_quorum = self.cluster.get_committee().get_weak_quorum();
+        let weak_quorum = self.cluster.get_committee().get_threshold(Threshold::Refusal);
         let parallel_count = weak_quorum.saturating_sub(submission.attempts.len());
         let is_waiting = submission.list_waiting().next().is_some();
         let count = usize::from(!is_waiting).max(if is_lookup_answer { parallel_count } else { 0 });

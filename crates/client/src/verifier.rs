@@ -7,6 +7,7 @@ use parking_lot::RwLock;
 use wulan_types::{
     BlockCertificate, BlockHeader, BlockReceipts, Committee, Digest, EntryPosition, Height,
     KeyHistory, QueryAnswer, QueryKind, Receipt, ReplicaId, Signable, Signature, SignatureSet,
+    Threshold,
 };
 
 const MAX_CACHED_HEADERS: usize = 1_024;
@@ -134,7 +135,7 @@ impl Verifier {
     fn verify_certificate(&self, committee: &Committee, certificate: &BlockCertificate) -> bool {
         let BlockCertificate { header, signatures } = certificate;
         let Some(signers) = committee.find_signers(header) else { return false };
-        if signatures.len() < signers.get_weak_quorum()
+        if signatures.len() < signers.get_threshold(Threshold::ExecutionResult)
             || !signatures.is_sorted_by(|left, right| left.0 < right.0)
         {
             return false;

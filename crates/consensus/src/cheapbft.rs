@@ -6,7 +6,7 @@
 //! - Passive members receive the proposal and the commit votes and execute the block themselves,
 //!   instead of applying state updates.
 //! - The transition to PBFT needs no agreement, because any quorum of votes is a certificate. A
-//!   replica makes it on a slot timeout, a silent active member or a view change, and it lasts
+//!   replica makes it on a slot timeout, an unresponsive active member or a view change, and it lasts
 //!   for the rest of the epoch.
 
 use wulan_types::{Recipients, ReplicaId, Threshold, VoteKind};
@@ -31,7 +31,7 @@ impl CheapBft {
             context.configuration.leader_order.get(..context.get_threshold(Threshold::Commit))?;
         let is_healthy = ballot.view == 0
             && !self.has_timed_out
-            && !members.iter().any(|&member| context.timeouts.is_silent(member));
+            && !members.iter().any(|&member| context.timeouts.is_unresponsive(member));
         is_healthy.then_some(members)
     }
 }

@@ -265,7 +265,7 @@ impl Context {
 
     /// Returns whether `member` is unresponsive or has equivocated in this epoch.
     pub fn has_failed(&self, member: ReplicaId) -> bool {
-        self.timeouts.is_silent(member) || self.is_offender(member)
+        self.timeouts.is_unresponsive(member) || self.is_offender(member)
     }
 
     /// Records two verified proposals for one view, and reports the first such pair of a leader.

@@ -66,7 +66,7 @@ pub trait Host {
     /// Returns the time since any message from `peer`. A live peer sends at least every 50 ms.
     fn get_silence(&self, peer: ReplicaId) -> Micros;
     /// Returns whether this replica saw `member` lose a view in the previous epoch.
-    fn was_deposed(&self, member: ReplicaId) -> bool;
+    fn was_replaced(&self, member: ReplicaId) -> bool;
 
     /// Returns whether the previous epoch's last block has yet to execute.
     fn is_previous_epoch_open(&self) -> bool {

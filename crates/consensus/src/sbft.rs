@@ -4,7 +4,7 @@
 //! Departures from Gueta et al. (2019):
 //! - c = 0, so a slot has one collector. It rotates through the trusted members.
 //! - A certificate is a list of Ed25519 signatures, not a threshold signature.
-//! - The fallback for a silent or failed collector is all-to-all voting, not the leader.
+//! - The fallback for an unresponsive or failed collector is all-to-all voting, not the leader.
 //! - There are no execution collectors: block certificates have that role in every protocol.
 
 use std::collections::BTreeSet;
@@ -38,7 +38,9 @@ impl Rules for Sbft {
     fn route_vote(&self, context: &Context, _kind: VoteKind, ballot: &Ballot) -> Recipients {
         // Replicas need not agree on this suspicion, because a broadcast also reaches the collector.
         let collector = get_collector(context, ballot);
-        if self.failed_collectors.contains(&collector) || context.timeouts.is_silent(collector) {
+        if self.failed_collectors.contains(&collector)
+            || context.timeouts.is_unresponsive(collector)
+        {
             Recipients::AllPeers
         } else {
             Recipients::One(collector)

@@ -8,9 +8,9 @@ use crate::{Host, IDLE_INTERVAL};
 const MIN_PROGRESS_TIMEOUT: Micros = 300 * MILLISECOND;
 /// Covers the scheduling delays of one slot.
 const PROCESSING_MARGIN: Micros = 30 * MILLISECOND;
-/// A connected peer is silent after two missed heartbeats and a round trip.
+/// A connected peer is unresponsive after two missed heartbeats and a round trip.
 const SILENCE_TIMEOUT: Micros = 120 * MILLISECOND;
-/// A disconnected peer is silent after one missed heartbeat.
+/// A disconnected peer is unresponsive after one missed heartbeat.
 const DISCONNECTED_TIMEOUT: Micros = 60 * MILLISECOND;
 /// Bounds every measured or configured input, so that no sum overflows.
 const MAX_INPUT: Micros = 3600 * SECOND;
@@ -35,7 +35,7 @@ pub struct Timeouts {
     progress_timeout: Micros,
     takeover_timeout: Micros,
     proposal_timeout: Micros,
-    silent_peers: Vec<ReplicaId>,
+    unresponsive_peers: Vec<ReplicaId>,
 }
 
 impl Timeouts {
@@ -68,25 +68,25 @@ impl Timeouts {
             measured_timeout.max(configured_timeout).max(MIN_PROGRESS_TIMEOUT) + IDLE_INTERVAL;
         self.takeover_timeout = configured_timeout.max(measured_timeout + IDLE_INTERVAL);
         self.proposal_timeout = configured_timeout.max(self.slot_timeout + self.block_interval);
-        self.silent_peers = self.find_silent_peers(host, keyring);
+        self.unresponsive_peers = self.find_unresponsive_peers(host, keyring);
     }
 
     /// Measures silence relative to the quorum, so that a local pause or a slower network
     /// makes no peer a suspect.
-    fn find_silent_peers(&self, host: &dyn Host, keyring: &Keyring) -> Vec<ReplicaId> {
+    fn find_unresponsive_peers(&self, host: &dyn Host, keyring: &Keyring) -> Vec<ReplicaId> {
         let mut silences: Vec<_> = keyring.get_peers().map(|peer| host.get_silence(peer)).collect();
         silences.sort_unstable();
         let peer_quorum = keyring.committee.get_threshold(Threshold::Liveness).saturating_sub(1);
         let quorum_silence = silences.get(peer_quorum.saturating_sub(1)).copied().unwrap_or(0);
         let links = &host.get_environment().links;
-        let is_silent = |&peer: &ReplicaId| {
+        let is_unresponsive = |&peer: &ReplicaId| {
             let timeout = match links.get(usize::from(peer)) {
                 Some(link) if !link.is_connected => DISCONNECTED_TIMEOUT,
                 _ => self.apply_level(SILENCE_TIMEOUT + self.round_trip),
             };
             host.get_silence(peer) > quorum_silence.saturating_add(timeout)
         };
-        keyring.get_peers().filter(is_silent).collect()
+        keyring.get_peers().filter(is_unresponsive).collect()
     }
 
     fn apply_level(&self, timeout: Micros) -> Micros {
@@ -167,11 +167,11 @@ impl Timeouts {
         self.round_trip + ROUND_TIMEOUT_MARGIN
     }
 
-    pub fn is_silent(&self, peer: ReplicaId) -> bool {
-        self.silent_peers.contains(&peer)
+    pub fn is_unresponsive(&self, peer: ReplicaId) -> bool {
+        self.unresponsive_peers.contains(&peer)
     }
 
-    pub fn has_silent_peers(&self) -> bool {
-        !self.silent_peers.is_empty()
+    pub fn has_unresponsive_peers(&self) -> bool {
+        !self.unresponsive_peers.is_empty()
     }
 }

@@ -8,7 +8,7 @@
 //!   certificates by view, for each slot.
 //! - Slots are independent, so a proposal has no history hash.
 //! - The commit round starts `fast_path_wait_us` after a quorum of votes, or at once if a member
-//!   is silent. With a wait of zero, both paths race.
+//!   is unresponsive. With a wait of zero, both paths race.
 
 use crate::stable::Rules;
 

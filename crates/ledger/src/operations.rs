@@ -6,7 +6,7 @@ use wulan_types::{
     AccountId, BankAction, CompactRequest, ConsortiumAction, ConsortiumRequest, Enrolment,
     EntryPosition, Height, Leadership, Micros, Operation, Outcome, Permissions, ProtocolKind,
     ProtocolRules, PublicKey, ReferenceStatus, ReferencedTransfer, Rejection, ReplicaId, Setting,
-    Signable, get_quorum, hash_value,
+    Signable, Threshold, hash_value,
 };
 
 use crate::accounts::{Account, pack_account};
@@ -272,7 +272,8 @@ impl State {
             .filter(|authority| authority.role == Role::Admin)
             .map(|authority| authority.bank)
             .collect();
-        let has_quorum = approving_banks.len() >= get_quorum(self.totals.banks.len());
+        let has_quorum =
+            approving_banks.len() >= Threshold::Consent.get_size(self.totals.banks.len());
         require_condition(has_quorum, Rejection::InsufficientApprovals)?;
         let digest = request.proposal.compute_digest(&self.cluster_id);
         let is_new = self.applied_proposals.find_row(&digest).is_none();

@@ -283,16 +283,16 @@ impl Sender {
                     };
                     late_holders = late_holders.unite(awaited);
                     let silence_timeout = context.timing.get_holder_silence_timeout();
-                    let is_silent = |&peer: &ReplicaId| {
+                    let is_unresponsive = |&peer: &ReplicaId| {
                         self.windows[usize::from(peer)].get_report_age(now) > silence_timeout
                     };
-                    let silent: ReplicaSet =
-                        context.keyring.get_peers().filter(is_silent).collect();
-                    // A silent quorum shows a jump of the round trip, in which hedges only add load.
+                    let unresponsive: ReplicaSet =
+                        context.keyring.get_peers().filter(is_unresponsive).collect();
+                    // An unresponsive quorum shows a jump of the round trip, in which hedges only add load.
                     if !pending.is_weakly_certified
-                        && silent.get_count() < context.get_threshold(Threshold::Liveness)
+                        && unresponsive.get_count() < context.get_threshold(Threshold::Liveness)
                     {
-                        failed_holders = failed_holders.unite(awaited.intersect(silent));
+                        failed_holders = failed_holders.unite(awaited.intersect(unresponsive));
                     }
                 }
                 HedgeTimer::AwaitingCertification { .. } if now >= own.get_deadline() => {

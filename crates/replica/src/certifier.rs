@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use wulan_types::{
-    Block, BlockCertificate, CertifiedBlock, Committee, Digest, Height, MILLISECOND, Micros,
-    Recipients, Refusal, ReplicaId, SignatureSet,
+    Author, Block, BlockCertificate, CertifiedBlock, Committee, Digest, Height, MILLISECOND,
+    Micros, Recipients, Refusal, ReplicaId, Signature, SignatureSet, Threshold,
 };
 
 use crate::context::Context;
@@ -18,35 +18,36 @@ const EARLY_HEIGHT_COUNT: u64 = 256;
 /// The most signatures in one retransmission.
 const RESEND_COUNT: usize = 64;
 
-/// The members' signatures at one height. Each member has one try.
+/// The members' signatures at one height. Each author has one try, so a retired key cannot use up
+/// that of its successor. The signatures stay valid, since an epoch keeps its keys.
 #[derive(Default)]
 pub(crate) struct SignatureCollector {
-    signers: BTreeSet<ReplicaId>,
+    signers: BTreeSet<Author>,
     unverified: VecDeque<(ReplicaId, HeightSignature)>,
-    valid: SignatureSet,
+    valid: BTreeMap<ReplicaId, Signature>,
 }
 
 impl SignatureCollector {
-    pub fn add_signature(&mut self, signer: ReplicaId, signature: HeightSignature) {
-        if self.signers.insert(signer) {
-            self.unverified.push_back((signer, signature));
+    pub fn add_signature(&mut self, author: impl Into<Author>, signature: HeightSignature) {
+        let author = author.into();
+        if self.signers.insert(author) {
+            self.unverified.push_back((author.member, signature));
         }
     }
 
     /// Returns f + 1 strictly valid signatures on `digest`, which is the same in every call. Each
     /// call verifies what has arrived, so only the last signature delays the certificate.
     pub fn create_set(&mut self, committee: &Committee, digest: Digest) -> Option<SignatureSet> {
-        while self.valid.len() < committee.get_weak_quorum() {
+        while self.valid.len() < committee.get_threshold(Threshold::ExecutionResult) {
             let (signer, signed) = self.unverified.pop_front()?;
             let check = committee.create_check(signer, digest, signed.signature);
             if signed.digest == digest
                 && check.is_some_and(|check| committee.scheme.verify_strictly(&check))
             {
-                self.valid.push((signer, signed.signature));
+                self.valid.insert(signer, signed.signature);
             }
         }
-        self.valid.sort_unstable_by_key(|(signer, _)| *signer);
-        Some(self.valid.clone())
+        Some(self.valid.clone().into_iter().collect())
     }
 }
 
@@ -94,10 +95,10 @@ impl Certifier {
         });
     }
 
-    pub fn add_signature(&mut self, from: ReplicaId, signature: HeightSignature) {
+    pub fn add_signature(&mut self, author: Author, signature: HeightSignature) {
         let highest = self.certified_height + self.blocks.len() as u64 + EARLY_HEIGHT_COUNT;
         if (self.certified_height + 1..=highest).contains(&signature.height) {
-            self.collectors.entry(signature.height).or_default().add_signature(from, signature);
+            self.collectors.entry(signature.height).or_default().add_signature(author, signature);
         }
     }
 
@@ -147,7 +148,7 @@ impl Certifier {
             if let Some(block) = self.get_block_mut(height) {
                 block.own_signature = Some(signature);
             }
-            self.add_signature(context.keyring.own_id, signature);
+            self.add_signature(context.keyring.own_id.into(), signature);
             context.send_message(Recipients::AllPeers, PeerMessage::HeaderSignature(signature));
         }
         if !self.blocks.is_empty()

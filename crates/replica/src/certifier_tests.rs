@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use wulan_types::testing::{HashScheme, derive_seed};
-use wulan_types::{Committee, Digest, SignatureCheck, SignatureScheme, Signer};
+use wulan_types::{Author, Committee, Digest, ReplicaId, SignatureCheck, SignatureScheme, Signer};
 
 use crate::HeightSignature;
 use crate::certifier::SignatureCollector;
@@ -39,7 +39,7 @@ fn certificate_holds_only_strictly_valid_first_signatures() {
     let digest = Digest([1; 32]);
     let signatures = signers.map(|signer| signer.sign_digest(&digest));
     let mut collector = SignatureCollector::default();
-    let mut add_signature = |signer, signature| {
+    let mut add_signature = |signer: ReplicaId, signature| {
         collector.add_signature(signer, HeightSignature { height: 1, digest, signature });
         collector.create_set(&committee, digest)
     };
@@ -48,4 +48,14 @@ fn certificate_holds_only_strictly_valid_first_signatures() {
     assert_eq!(add_signature(0, signatures[2]), None);
     assert_eq!(add_signature(0, signatures[0]), None);
     assert_eq!(add_signature(1, signatures[1]), Some(vec![(1, signatures[1]), (3, signatures[3])]));
+
+    // A successor has a try of its own, and its member still counts once.
+    let mut collector = SignatureCollector::default();
+    for (member, key_generation, index) in [(0, 0, 2), (3, 0, 3), (3, 1, 3), (0, 1, 0)] {
+        assert_eq!(collector.create_set(&committee, digest), None);
+        let signature = HeightSignature { height: 1, digest, signature: signatures[index] };
+        collector.add_signature(Author { member, key_generation, incarnation: 0 }, signature);
+    }
+    let expected = vec![(0, signatures[0]), (3, signatures[3])];
+    assert_eq!(collector.create_set(&committee, digest), Some(expected));
 }

@@ -10,7 +10,7 @@ use wulan_mempool::LaneProgress;
 use wulan_types::{
     BASE_RULES_VERSION, Batch, Cut, DecisionInput, DecisionRecord, Digest, Epoch,
     EpochConfiguration, Genesis, Height, Micros, Parameters, ProtocolRules, ReplicaId,
-    RulesVersion, SEQUENCE_BITS, Slot, Tip, get_incarnation, get_quorum,
+    RulesVersion, SEQUENCE_BITS, Slot, Threshold, Tip, get_incarnation,
 };
 
 use crate::complaints::Complaints;
@@ -131,7 +131,7 @@ impl ChainState {
         let supporters = (self.members.iter())
             .filter(|member| member.get_supported_rules_version() >= approved_version);
         let active_version = self.configuration.rules_version;
-        if supporters.count() >= get_quorum(self.members.len()) {
+        if supporters.count() >= Threshold::Consent.get_size(self.members.len()) {
             active_version.max(approved_version)
         } else {
             active_version

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Epoch, Micros, ReplicaId};
+use wulan_types::{Epoch, Micros, ReplicaId, Threshold};
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 struct LeaderComplaints {
@@ -42,7 +42,7 @@ impl Complaints {
         ledger_time: Micros,
         latest_epoch: Epoch,
     ) -> bool {
-        let majority = self.leaders.len() / 2 + 1;
+        let majority = Threshold::SlowLeader.get_size(self.leaders.len());
         let leader = self.leaders.get_mut(usize::from(complaint.leader));
         let Some(leader) = leader
             .filter(|leader| (leader.first_open_epoch..=latest_epoch).contains(&complaint.epoch))

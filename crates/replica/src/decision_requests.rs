@@ -4,7 +4,7 @@
 //! reports of the new conditions.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Height, MILLISECOND, Micros, ReplicaId, ReplicaSet, get_quorum};
+use wulan_types::{Height, MILLISECOND, Micros, ReplicaId, ReplicaSet, Threshold};
 
 /// The blocks in which the reports of the other members can follow those of a quorum. Faulty members
 /// that report first would otherwise have f of 2f + 1 reports.
@@ -23,7 +23,7 @@ impl DecisionRequests {
         self.members.insert(member);
         if self.members.get_count() == replica_count {
             self.due_height = Some(height);
-        } else if self.members.get_count() >= get_quorum(replica_count) {
+        } else if self.members.get_count() >= Threshold::Consent.get_size(replica_count) {
             self.due_height.get_or_insert(height + GRACE_BLOCK_COUNT);
         }
     }

@@ -79,7 +79,7 @@ pub(crate) struct Epochs {
     /// When a block with requests last executed.
     requests_executed_at: Option<Micros>,
     /// The leaders that lost a view in each live epoch, and in the one before.
-    deposed_leaders: BTreeMap<Epoch, BTreeSet<ReplicaId>>,
+    replaced_leaders: BTreeMap<Epoch, BTreeSet<ReplicaId>>,
     early_messages: EarlyMessages,
 }
 
@@ -95,7 +95,7 @@ impl Epochs {
             timeout_level: 0,
             voided_at: 0,
             requests_executed_at: None,
-            deposed_leaders: BTreeMap::new(),
+            replaced_leaders: BTreeMap::new(),
             early_messages: EarlyMessages::default(),
         };
         epochs.skip_to_boundary(0, state);
@@ -318,7 +318,7 @@ impl Epochs {
         let epoch = certificate.header.epoch;
         if certificate.header.ends_epoch {
             self.instances.remove(&epoch);
-            self.deposed_leaders = self.deposed_leaders.split_off(&epoch);
+            self.replaced_leaders = self.replaced_leaders.split_off(&epoch);
         } else if let Some(instance) = self.instances.get_mut(&epoch) {
             instance.checkpoint = Some(certificate.clone());
             self.call_protocol(context, mempool, epoch, |protocol, host| {
@@ -390,9 +390,9 @@ impl Epochs {
             executed_slot: slots.get_executed_slot(),
             requests_executed_at: self.requests_executed_at,
             voided_at: self.voided_at,
-            deposed_leaders: epoch
+            replaced_leaders: epoch
                 .checked_sub(1)
-                .and_then(|epoch| self.deposed_leaders.get(&epoch)),
+                .and_then(|epoch| self.replaced_leaders.get(&epoch)),
             outputs: Vec::new(),
         };
         call(&mut **protocol, &mut host);
@@ -457,7 +457,7 @@ impl Epochs {
             Output::Evidence(evidence) => self.evidence.push(evidence),
             Output::Observation(observation) => {
                 if let Observation::ViewChange { replaced_leader, .. } = observation {
-                    self.deposed_leaders.entry(epoch).or_default().insert(replaced_leader);
+                    self.replaced_leaders.entry(epoch).or_default().insert(replaced_leader);
                 }
                 if let Observation::ViewChange { .. } | Observation::Fallback { .. } = observation {
                     instance.slots.drop_proposals();

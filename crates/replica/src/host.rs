@@ -84,7 +84,7 @@ pub(crate) struct InstanceHost<'a> {
     /// When proposals last became void. Until then a leader had no reason to repeat their tips.
     pub voided_at: Micros,
     /// The leaders that lost a view in the previous epoch.
-    pub deposed_leaders: Option<&'a BTreeSet<ReplicaId>>,
+    pub replaced_leaders: Option<&'a BTreeSet<ReplicaId>>,
     /// Whether the next epoch is decided, so that this instance only has to end.
     pub is_closing: bool,
     /// The leader of the previous epoch, until that has ended. Its cuts may never execute.
@@ -131,8 +131,8 @@ impl Host for InstanceHost<'_> {
         self.context.peers.get_silence(self.context.now, peer)
     }
 
-    fn was_deposed(&self, member: ReplicaId) -> bool {
-        self.deposed_leaders.is_some_and(|leaders| leaders.contains(&member))
+    fn was_replaced(&self, member: ReplicaId) -> bool {
+        self.replaced_leaders.is_some_and(|leaders| leaders.contains(&member))
     }
 
     fn is_previous_epoch_open(&self) -> bool {

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use wulan_types::{
     Batch, ClockReading, Committee, Control, MILLISECOND, Micros, ReplicaId, SECOND, Signed,
-    get_fault_bound,
+    Threshold, get_fault_bound,
 };
 
 /// The largest step that needs no confirmation. It bounds the outage that a wrong one causes.
@@ -135,7 +135,7 @@ impl LaneClocks {
     ) -> bool {
         let new_readings: Vec<_> = readings.iter().filter(|reading| self.is_new(reading)).collect();
         if self.0[carrier].ignored_until > ledger_time
-            || new_readings.len() < committee.get_weak_quorum()
+            || new_readings.len() < committee.get_threshold(Threshold::Idleness)
             || !new_readings.is_sorted_by(|left, right| left.signer < right.signer)
         {
             return false;

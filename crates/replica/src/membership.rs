@@ -4,13 +4,12 @@
 //! its latest statements. If they prove one that its disk lacks, it signs no batch and no vote until
 //! a `Rejoin` record with a fresh nonce has been ordered.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use wulan_mempool::Mempool;
 use wulan_types::{
-    Digest, Epoch, MILLISECOND, Micros, Recipients, Record, Rejoin, ReplicaId, get_incarnation,
-    hash_value,
+    Author, Digest, Epoch, MILLISECOND, Micros, Recipients, Record, Rejoin, Tally, Threshold,
+    get_incarnation, hash_value,
 };
 
 use crate::chain::{ChainState, is_incarnation_start};
@@ -23,7 +22,7 @@ pub(crate) const HANDSHAKE_INTERVAL: Micros = 100 * MILLISECOND;
 pub(crate) struct Membership {
     nonce: Digest,
     /// The peers that have answered, until the handshake ends.
-    answered_peers: Option<BTreeSet<ReplicaId>>,
+    answered_peers: Option<Tally>,
     /// How many of them know the cluster to have begun under legacy rules.
     pub legacy_answer_count: usize,
     is_rejoining: bool,
@@ -43,7 +42,7 @@ impl Membership {
     pub fn new(nonce: Digest) -> Self {
         Self {
             nonce,
-            answered_peers: Some(BTreeSet::new()),
+            answered_peers: Some(Tally::default()),
             legacy_answer_count: 0,
             is_rejoining: false,
             has_current_key: true,
@@ -108,7 +107,7 @@ impl Membership {
         context: &mut Context,
         epochs: &Epochs,
         state: &ChainState,
-        from: ReplicaId,
+        author: Author,
         answer: &HandshakeAnswer,
     ) -> bool {
         let Some(answered_peers) =
@@ -116,13 +115,13 @@ impl Membership {
         else {
             return false;
         };
-        if !answered_peers.insert(from) {
+        if !answered_peers.add_statement(&context.generations, author, ()) {
             return false;
         }
         self.legacy_answer_count += usize::from(answer.has_legacy_history);
-        let (committee, own_id) = (context.get_committee(), context.keyring.own_id);
+        let own_id = context.keyring.own_id;
         let is_complete =
-            answered_peers.len() >= committee.get_size() - committee.get_fault_bound() - 1;
+            answered_peers.reaches_threshold(&context.generations, Threshold::Handshake);
         let has_lost_batch = answer.batch.as_ref().is_some_and(|batch| {
             batch.signer == own_id
                 && batch.value.position > self.signed_position
@@ -187,9 +186,10 @@ impl Membership {
         let peers = context.keyring.get_peers();
         if let Some(answered_peers) = &self.answered_peers {
             self.send_at = context.now + HANDSHAKE_INTERVAL;
-            let silent_peers = peers.filter(|peer| !answered_peers.contains(peer)).collect();
+            let answered_peers = answered_peers.get_members(&context.generations);
+            let unresponsive_peers = peers.filter(|&peer| !answered_peers.contains(peer)).collect();
             context.send_message(
-                Recipients::Many(silent_peers),
+                Recipients::Many(unresponsive_peers),
                 PeerMessage::HandshakeRequest { nonce: self.nonce },
             );
             return;
@@ -201,7 +201,7 @@ impl Membership {
         let rejoin = context.keyring.sign_value(Rejoin { incarnation, nonce: self.nonce });
         // f + 1 carriers include a correct one.
         let peers: Vec<_> = peers.collect();
-        let carrier_count = context.get_committee().get_weak_quorum();
+        let carrier_count = context.get_committee().get_threshold(Threshold::CorrectRecipient);
         let carriers = peers
             .iter()
             .cycle()

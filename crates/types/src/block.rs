@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchId, BlockDecision, Committee, Cut, Digest, Entry, Epoch, Height, MerkleTree, Micros,
-    NO_LEADER, ProtocolKind, Remittance, Signable, SignatureSet, Slot, compute_merkle_root,
-    hash_value,
+    NO_LEADER, ProtocolKind, Remittance, Signable, SignatureSet, Slot, Threshold,
+    compute_merkle_root, hash_value,
 };
 
 /// What every replica signs after it has executed and synced a block. It holds nothing that may
@@ -49,7 +49,11 @@ impl BlockCertificate {
     pub fn verify_signatures(&self, committee: &Committee) -> bool {
         let digest = self.header.compute_digest(&committee.cluster_id);
         committee.find_signers(&self.header).is_some_and(|signers| {
-            signers.verify_set_strictly(digest, &self.signatures, signers.get_weak_quorum())
+            signers.verify_set_strictly(
+                digest,
+                &self.signatures,
+                signers.get_threshold(Threshold::ExecutionResult),
+            )
         })
     }
 }

@@ -5,7 +5,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockCertificate, Committee, Digest, Epoch, Height, Signable, SignatureSet, hash_bytes,
+    BlockCertificate, Committee, Digest, Epoch, Height, Signable, SignatureSet, Threshold,
+    hash_bytes,
 };
 
 /// The largest snapshot chunk.
@@ -63,7 +64,11 @@ impl SnapshotCertificate {
         self.block.header.compute_digest(&committee.cluster_id) == self.manifest.header_digest
             && self.manifest.height == self.block.header.height
             && committee.find_signers(&self.block.header).is_some_and(|signers| {
-                signers.verify_set(digest, &self.signatures, signers.get_weak_quorum())
+                signers.verify_set(
+                    digest,
+                    &self.signatures,
+                    signers.get_threshold(Threshold::ExecutionResult),
+                )
             })
             && self.block.verify_signatures(committee)
     }

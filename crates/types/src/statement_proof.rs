@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountId, CertifiedCurrency, Committee, Day, Digest, EntryPosition, Height, Micros, Movement,
     Operation, PageScope, Reference, Remittance, RequestId, ReturnLink, Signable, SignatureSet,
-    StatementRow, compute_request_digest, hash_remittance, hash_value,
+    StatementRow, Threshold, compute_request_digest, hash_remittance, hash_value,
 };
 
 /// Selects consecutive blocks.
@@ -180,8 +180,10 @@ pub struct StatementCertificate {
 impl StatementCertificate {
     /// Verifies that f + 1 distinct members signed the summary, with keys that outlasted its period.
     pub fn verify_signatures(&self, committee: &Committee) -> Result<(), StatementError> {
-        let (digest, threshold) =
-            (self.summary.compute_digest(&committee.cluster_id), committee.get_weak_quorum());
+        let (digest, threshold) = (
+            self.summary.compute_digest(&committee.cluster_id),
+            committee.get_threshold(Threshold::ExecutionResult),
+        );
         let is_valid = (committee.list_since(self.summary.closing_height, self.summary.period))
             .any(|signers| signers.verify_set_strictly(digest, &self.signatures, threshold));
         is_valid.then_some(()).ok_or(StatementError::InvalidSignatures { threshold })

@@ -45,9 +45,11 @@ pub enum Threshold {
     /// Ordered approvals, support or requests: f + 1 correct members agree.
     Consent,
 
+    /// Ordered complaints: the leader is slow for most members, and not only for a few distant ones.
+    SlowLeader,
     /// Handshake answers: the most for which a replica can wait while f peers are faulty.
     Handshake,
-    /// Prepare votes: f + 1 reports of every later view name the value.
+    /// Prepare votes: all but f of the reports of every later view name the value.
     FastCommit,
 }
 
@@ -75,6 +77,7 @@ impl Threshold {
             | Self::LaneOmission
             | Self::Liveness
             | Self::Consent => get_quorum(replica_count),
+            Self::SlowLeader => replica_count / 2 + 1,
             Self::Handshake => replica_count.saturating_sub(get_fault_bound(replica_count) + 1),
             Self::FastCommit => replica_count,
         }

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use wulan_types::{MILLISECOND, Micros, Notice, PublicKey, Refusal, ReplicaId, SECOND, hash_value};
+use wulan_types::{
+    MILLISECOND, Micros, Notice, PublicKey, Refusal, ReplicaId, SECOND, Threshold, hash_value,
+};
 
 use super::Output;
 use super::submission::{Attempt, AttemptState, Routing, Submission};
@@ -294,7 +296,9 @@ impl Router {
         // One correct replica answers a request, but a lookup may need f + 1.
         let target_count = match submission.get_lookup_id() {
             Some(_) => committee.get_size(),
-            None if attempt_count > 2 || !is_cluster_slow => committee.get_weak_quorum(),
+            None if attempt_count > 2 || !is_cluster_slow => {
+                committee.get_threshold(Threshold::CorrectRecipient)
+            }
             None => 0,
         };
         target_count.saturating_sub(attempt_count).clamp(1, attempt_count)

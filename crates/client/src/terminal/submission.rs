@@ -2,7 +2,7 @@
 
 use wulan_types::{
     Absence, ClientMessage, Committee, Digest, Micros, QueryKind, Refusal, ReplicaId, RequestId,
-    Signed,
+    Signed, Threshold,
 };
 
 use super::Completion;
@@ -110,23 +110,25 @@ impl Submission {
                 AttemptState::Waiting | AttemptState::Failed => {}
             }
         }
-        if absences.len() >= committee.get_weak_quorum() {
+        if absences.len() >= committee.get_threshold(Threshold::Refusal) {
             return Some(Completion::Absent(absences));
         }
         let count_reason = |reason: &Refusal| refusals.iter().filter(|&own| own == reason).count();
         let reason = refusals.iter().copied().max_by_key(count_reason)?;
         let is_waiting = self.list_waiting().next().is_some();
         let is_refused = if self.attempts.len() == committee.get_size() && !is_waiting {
-            refusals.len() + absences.len() >= committee.get_weak_quorum()
+            refusals.len() + absences.len() >= committee.get_threshold(Threshold::Refusal)
         } else if reason == Refusal::Busy {
             // A replica that has not answered has probably accepted the request.
-            !is_waiting && (refusals.len() >= committee.get_weak_quorum() || accepts_busy)
+            !is_waiting
+                && (refusals.len() >= committee.get_threshold(Threshold::Refusal) || accepts_busy)
         } else if reason == Refusal::TooOld && !self.is_request() {
             // Any replica that has not been asked may hold the blocks or the payloads.
             false
         } else {
             // After one absence, further replicas may complete the proof.
-            absences.is_empty() && count_reason(&reason) >= committee.get_weak_quorum()
+            absences.is_empty()
+                && count_reason(&reason) >= committee.get_threshold(Threshold::Refusal)
         };
         // Replicas reach a request's expiry at different times, and those that have pruned its
         // window refuse first. One that is still undecided may yet answer.

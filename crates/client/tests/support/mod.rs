@@ -16,9 +16,12 @@ pub fn certify_outcome(cluster: &TestCluster, request: &Request, outcome: Outcom
         slot: 1,
         ..create_header(request.id.created_at, std::slice::from_ref(&entry))
     };
-    let signatures = (cluster.committee.get_ids().take(cluster.committee.get_weak_quorum()))
-        .map(|id| (id, cluster.create_keyring(id).sign_value(header.clone()).signature))
-        .collect();
+    let signatures = (cluster
+        .committee
+        .get_ids()
+        .take(cluster.committee.get_threshold(Threshold::ExecutionResult)))
+    .map(|id| (id, cluster.create_keyring(id).sign_value(header.clone()).signature))
+    .collect();
     let proof = EntryProof { entry, index: 0, path: Vec::new() };
     Box::new(Receipt::new(proof, BlockCertificate { header, signatures }))
 }

@@ -12,7 +12,7 @@
 //!   only for the time after a replica has certified the previous view itself, because its
 //!   predecessor can delay that certificate.
 //! - Reputation: only the trusted members of the epoch lead. Within the epoch, replicas skip a
-//!   leader that is silent, has equivocated or has recently timed out.
+//!   leader that is unresponsive, has equivocated or has recently timed out.
 //! - After the epoch's last slot, leaders propose empty cuts, which are never delivered.
 
 mod chain;

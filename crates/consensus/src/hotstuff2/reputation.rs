@@ -29,7 +29,7 @@ impl Reputation {
         // good, so past timeouts stop counting after many views without a commit.
         let has_recent_commit = current_view.saturating_sub(self.committed_view)
             < context.get_threshold(Threshold::Liveness) as View + 2;
-        context.timeouts.is_silent(member)
+        context.timeouts.is_unresponsive(member)
             || context.is_offender(member)
             || (has_recent_commit && self.failed_leaders.contains(&member))
     }

@@ -239,7 +239,7 @@ impl Rounds {
     }
 
     /// Names the late lanes of the next of `open_rounds` that has any, and returns that round. Its
-    /// cut is withheld until the members agree, or until silent members must have prevented that.
+    /// cut is withheld until the members agree, or until unresponsive members must have prevented that.
     pub fn name_late_lanes(
         &mut self,
         context: &Context,

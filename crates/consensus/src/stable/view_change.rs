@@ -8,7 +8,7 @@ use wulan_types::{Recipients, ReplicaId, Slot, Tally, View};
 use super::reports::verify_new_view;
 use super::safe_value::ViewPlan;
 use super::slot::Record;
-use super::voting::is_deposed;
+use super::voting::is_replaced;
 use super::{ActiveView, StableLeader};
 use crate::context::{persist_record, send_after_sync, send_at_once};
 use crate::{Ballot, Host, Message, NewView, Protocol, ViewChange, ViewReport};
@@ -49,7 +49,7 @@ impl StableLeader {
             false => timeouts.get_takeover_timeout(),
         };
         if is_slow
-            || is_deposed(&self.context, host, self.get_view())
+            || is_replaced(&self.context, host, self.get_view())
             || self.context.has_failed(leader)
             || self.pacemaker.get_time_without_progress(now) > progress_timeout
             || tip_age > timeouts.get_censorship_timeout()

@@ -30,8 +30,8 @@ pub struct SlotVoter<'a> {
 
 /// Returns whether the leader of `view` starts this epoch although it lost a view in the previous one.
 /// It gets no vote, so the log shows its successor, and the next decision bars it.
-pub fn is_deposed(context: &Context, host: &dyn Host, view: View) -> bool {
-    view == context.get_first_led_view() && host.was_deposed(context.get_leader(view))
+pub fn is_replaced(context: &Context, host: &dyn Host, view: View) -> bool {
+    view == context.get_first_led_view() && host.was_replaced(context.get_leader(view))
 }
 
 impl SlotVoter<'_> {
@@ -115,7 +115,7 @@ impl SlotVoter<'_> {
             is_next: self.slot <= self.context.committed_slot + 1,
         };
         let is_permitted = is_binding
-            || (!is_deposed(self.context, self.host, self.view)
+            || (!is_replaced(self.context, self.host, self.view)
                 && self.host.permits_cut(self.slot, cut));
         let availability = self.host.check_batches(cut, status);
         if is_permitted { availability } else { Availability::Unknown }
@@ -148,7 +148,7 @@ impl SlotVoter<'_> {
         if !self.rules.has_fast_path() {
             return true;
         }
-        let wait = match self.context.timeouts.has_silent_peers() {
+        let wait = match self.context.timeouts.has_unresponsive_peers() {
             true => 0,
             false => self.context.configuration.fast_path_wait_us,
         };

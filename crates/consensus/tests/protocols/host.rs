@@ -60,7 +60,7 @@ impl Host for TestHost {
         self.silent_since[usize::from(peer)].map_or(0, |time| self.now.saturating_sub(time))
     }
 
-    fn was_deposed(&self, member: ReplicaId) -> bool {
+    fn was_replaced(&self, member: ReplicaId) -> bool {
         self.deposed_leader == Some(member)
     }
 

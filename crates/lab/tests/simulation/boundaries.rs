@@ -106,13 +106,8 @@ fn only_holder_of_the_last_certificate_serves_it_after_a_restart() {
     run_scripted(&plan, |transit| {
         let Some((last, proposed_at)) = last_slot.observe_message(transit) else { return };
         assert!(proposed_at < 800 * MILLISECOND);
-        let is_commit = match &transit.message {
-            PeerMessage::Consensus { epoch, message } if *epoch == last.epoch => match message {
-                Message::Vote(vote) => vote.value.kind == VoteKind::Commit,
-                _ => false,
-            },
-            _ => false,
-        };
+        let is_commit = get_vote(&transit.message)
+            .is_some_and(|(vote, _)| (vote.epoch, vote.kind) == (last.epoch, VoteKind::Commit));
         transit.drop_if(is_commit && transit.to >= 2);
         transit.drop_if(transit.from == 0 && transit.time > proposed_at + 60 * MILLISECOND);
         if matches!(transit.message, PeerMessage::TransferResponse { .. }) {

@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use wulan_consensus::{Ballot, Certificate, Message, Proposal};
 use wulan_lab::scenario::FaultKind;
-use wulan_lab::simulation::{
-    ChangeKind, Plan, PlannedChange, RunOutcome, Transit, run_scripted_plan,
-};
+use wulan_lab::simulation::{ChangeKind, Plan, PlannedChange, run_scripted_plan};
 use wulan_mempool::Message as MempoolMessage;
 use wulan_replica::{BlockMetadata, PeerMessage, TransferResponse};
 use wulan_types::testing::TestCluster;
@@ -18,30 +16,6 @@ use crate::support::*;
 const ROTATING_MEMBER: ReplicaId = 1;
 const RETURNING_MEMBER: ReplicaId = 3;
 const OUTAGE: Range<Micros> = 200 * MILLISECOND..SECOND;
-
-const FORGED_AMOUNT: u64 = 7_777;
-#[track_caller]
-fn assert_no_violation(outcome: &RunOutcome) {
-    let violations = &outcome.summary.check.violations;
-    assert!(violations.is_empty(), "violations: {violations:?}");
-}
-fn create_forged_batch(transit: &Transit, parent: Tip) -> Arc<Batch> {
-    let (keys, time) = (transit.keys, transit.unix_time);
-    let (from, to) = (AccountId { bank: 2, number: 0 }, AccountId { bank: 0, number: 0 });
-    let transfer = Operation::Transfer { from, to, amount: FORGED_AMOUNT };
-    let terminal = keys.create_signer("terminal", 2, 0);
-    let request = Request::sign(&*terminal, &keys.committee.cluster_id, time, transfer, &[]);
-    let mut bytes = request.unwrap().get_bytes().to_vec();
-    bytes.last_chunk_mut::<64>().unwrap().fill(0);
-    let requests = vec![Request::decode(bytes.into()).unwrap()];
-    let keyring = Keyring { signer: keys.create_signer("signing", 1, 0), ..keys.create_keyring(0) };
-    let holders = Some(keys.committee.get_ids().collect());
-    let batch = Batch::sign_with_holders(&keyring, parent, time, Vec::new(), requests, holders);
-    batch.create_compact_form().unwrap().into()
-}
-fn list_byzantine_members(replica_count: usize) -> Vec<ReplicaId> {
-    [0].into_iter().chain(4..).take(get_fault_bound(replica_count)).collect()
-}
 
 /// `ROTATING_MEMBER` replaces its keys while `RETURNING_MEMBER` is down.
 fn create_outage_plan(replica_count: usize, protocol: ProtocolKind) -> Plan {

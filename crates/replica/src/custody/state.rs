@@ -8,7 +8,8 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Batch, Committee, CustodyAck, Height, Micros, ReplicaId, ReplicaSet, SECOND, hash_value,
+    Batch, Committee, CustodyAck, Height, Micros, ReplicaId, ReplicaSet, SECOND, Threshold,
+    hash_value,
 };
 
 /// A member is overdue one to two intervals after a block that it has not acknowledged.
@@ -136,7 +137,8 @@ impl CustodyState {
 
     /// Returns whether f + 1 members, and so a correct one, have seen `member` fail spot checks.
     pub fn has_failed_spot_checks(&self, committee: &Committee, member: ReplicaId) -> bool {
-        self.holders[usize::from(member)].accusations.len() >= committee.get_weak_quorum()
+        self.holders[usize::from(member)].accusations.len()
+            >= committee.get_threshold(Threshold::CustodyFailure)
     }
 
     pub fn is_overdue(&self, member: ReplicaId) -> bool {
@@ -146,7 +148,7 @@ impl CustodyState {
 
     /// Returns the height below which f + 1 members have pruned. No copy is required there.
     pub fn get_retained_height(&self, committee: &Committee) -> Height {
-        let index = self.holders.len() - committee.get_weak_quorum();
+        let index = self.holders.len() - committee.get_threshold(Threshold::PeerProgress);
         self.first_height.max(self.select_ack(index, |ack| ack.oldest_height))
     }
 

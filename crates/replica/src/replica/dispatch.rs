@@ -176,7 +176,7 @@ impl Replica {
                 if answer.key_change_count > context.key_history.get_change_count() => {}
             PeerMessage::HandshakeAnswer(answer) => {
                 let state = &self.executor.state;
-                if self.membership.handle_answer(context, &self.epochs, state, from, &answer) {
+                if self.membership.handle_answer(context, &self.epochs, state, author, &answer) {
                     let weak_quorum = context.get_committee().get_weak_quorum();
                     if self.membership.legacy_answer_count >= weak_quorum {
                         self.begin_upgrade(true);
@@ -198,7 +198,7 @@ impl Replica {
             PeerMessage::Upgrade(message) => self.handle_upgrade_message(author, message),
             PeerMessage::HeaderSignature(signature) => match &mut self.upgrade {
                 Some(upgrade) => upgrade.add_signature(from, signature),
-                None => self.certifier.add_signature(from, signature),
+                None => self.certifier.add_signature(author, signature),
             },
             // Until the upgrade ends, the lanes and the epochs do not exist.
             _ if self.upgrade.is_some()

@@ -204,8 +204,11 @@ impl Cluster {
         let (first_cut, times) = self.commits.entry(slot).or_insert((cut.clone(), Vec::new()));
         assert_eq!(*first_cut, cut, "node {index} forked slot {slot}");
         times.push(self.now);
-        if self.certifies_blocks && times.len() >= self.keys.committee.get_weak_quorum() {
-            let first_certification = times.len() == self.keys.committee.get_weak_quorum();
+        if self.certifies_blocks
+            && times.len() >= self.keys.committee.get_threshold(Threshold::ExecutionResult)
+        {
+            let first_certification =
+                times.len() == self.keys.committee.get_threshold(Threshold::ExecutionResult);
             let receivers =
                 if first_certification { 0..self.nodes.len() } else { index..index + 1 };
             for receiver in receivers {
@@ -221,7 +224,7 @@ impl Cluster {
     /// Turns certification on, and certifies what f + 1 correct nodes have already executed.
     pub fn resume_certification(&mut self) {
         self.certifies_blocks = true;
-        let weak_quorum = self.keys.committee.get_weak_quorum();
+        let weak_quorum = self.keys.committee.get_threshold(Threshold::ExecutionResult);
         if let Some((&slot, _)) =
             self.commits.iter().rfind(|(_, (_, times))| times.len() >= weak_quorum)
         {
@@ -241,7 +244,11 @@ impl Cluster {
             protocol: self.configuration.protocol,
             ..create_header(slot, &[])
         };
-        let signers = self.keys.committee.get_ids().take(self.keys.committee.get_weak_quorum());
+        let signers = self
+            .keys
+            .committee
+            .get_ids()
+            .take(self.keys.committee.get_threshold(Threshold::ExecutionResult));
         let signatures = signers
             .map(|id| (id, self.keys.create_keyring(id).sign_value(header.clone()).signature));
         BlockCertificate { signatures: signatures.collect(), header }

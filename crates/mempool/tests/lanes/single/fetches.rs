@@ -6,7 +6,7 @@ fn corrupt_header_signature(batch: &Batch) -> Arc<Batch> {
     let mut bytes = batch.get_bytes().to_vec();
     // The header ends at byte 82, and its signature follows.
     bytes[90] ^= 1;
-    Arc::new(Batch::decode(bytes.into()).unwrap())
+    Arc::new(Batch::decode(bytes.into()).expect("only the signature has changed"))
 }
 
 #[test]
