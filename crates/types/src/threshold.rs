@@ -45,7 +45,7 @@ pub enum Threshold {
     /// Ordered approvals, support or requests: f + 1 correct members agree.
     Consent,
 
-    /// Ordered complaints: the leader is slow for most members, and not only for a few distant ones.
+    /// Ordered complaints: more correct members find the leader slow than a few distant ones.
     SlowLeader,
     /// Handshake answers: the most for which a replica can wait while f peers are faulty.
     Handshake,
