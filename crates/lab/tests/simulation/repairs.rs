@@ -123,12 +123,19 @@ fn run_commit_votes(replica_count: usize, kind: RepairKind, early_vote: Option<V
         let Some((Vote { epoch, configuration_digest, .. }, _)) = get_vote(&transit.message) else {
             return;
         };
-        if transit.from != TARGET || epoch <= latest_epoch || late_vote.is_some() {
+        if (transit.from, transit.to) != (TARGET, 0) {
             return;
         }
-        latest_epoch = epoch;
-        if is_repair_complete(transit, last_member) {
-            let vote = *late_vote.insert(Vote { epoch, configuration_digest, ..template });
+        if epoch > latest_epoch && late_vote.is_none() {
+            latest_epoch = epoch;
+            late_vote = is_repair_complete(transit, last_member).then_some(Vote {
+                epoch,
+                configuration_digest,
+                ..template
+            });
+        }
+        // A proposal of a far view is stored only after the decision, so these are repeated.
+        if let Some(vote) = late_vote.filter(|vote| vote.epoch == epoch) {
             late_members.iter().for_each(|&member| inject_vote(transit, member, vote));
             // `TARGET` takes the decided cut from the one of these views that member 0 leads.
             for view in (vote.view..).take(replica_count) {
