@@ -21,10 +21,10 @@ pub(crate) const HANDSHAKE_INTERVAL: Micros = 100 * MILLISECOND;
 
 pub(crate) struct Membership {
     nonce: Digest,
-    /// The peers that have answered, until the handshake ends.
-    answered_peers: Option<Tally>,
-    /// How many of them know the cluster to have begun under legacy rules.
-    pub legacy_answer_count: usize,
+    /// `has_legacy_history` of each answer, until the handshake ends.
+    answered_peers: Option<Tally<bool>>,
+    /// Whether a correct peer knows the cluster to have begun under legacy rules.
+    pub has_legacy_history: bool,
     is_rejoining: bool,
     /// Whether the executed state has this replica's signing key.
     pub has_current_key: bool,
@@ -43,7 +43,7 @@ impl Membership {
         Self {
             nonce,
             answered_peers: Some(Tally::default()),
-            legacy_answer_count: 0,
+            has_legacy_history: false,
             is_rejoining: false,
             has_current_key: true,
             retired_voting_epochs: None,
@@ -115,10 +115,12 @@ impl Membership {
         else {
             return false;
         };
-        if !answered_peers.add_statement(&context.generations, author, ()) {
+        if !answered_peers.add_statement(&context.generations, author, answer.has_legacy_history) {
             return false;
         }
-        self.legacy_answer_count += usize::from(answer.has_legacy_history);
+        self.has_legacy_history = (answered_peers
+            .select_members(&context.generations, |&claim| claim))
+        .reaches_threshold(&context.generations, Threshold::PeerProgress);
         let own_id = context.keyring.own_id;
         let is_complete =
             answered_peers.reaches_threshold(&context.generations, Threshold::Handshake);

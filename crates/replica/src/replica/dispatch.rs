@@ -177,8 +177,7 @@ impl Replica {
             PeerMessage::HandshakeAnswer(answer) => {
                 let state = &self.executor.state;
                 if self.membership.handle_answer(context, &self.epochs, state, author, &answer) {
-                    let weak_quorum = context.get_committee().get_weak_quorum();
-                    if self.membership.legacy_answer_count >= weak_quorum {
+                    if self.membership.has_legacy_history {
                         self.begin_upgrade(true);
                     }
                     self.resume_after_start();
