@@ -244,7 +244,7 @@ impl Iterator for Arrivals {
         let bank = self.workload.get_bank(terminal);
         let operation = self.workload.sample_operation(&mut self.rng, bank);
         let retry = self.workload.sample_retry(&mut self.rng, bank);
-        let (replacement, remittance) = self.references.sample_replacement(&operation).unzip();
+        let (replacement, remittance) = self.references.sample_replacement(due, &operation).unzip();
         let operation = replacement.unwrap_or(operation);
         Some(Arrival { due, terminal, operation, remittance, retry })
     }

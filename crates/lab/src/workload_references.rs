@@ -1,15 +1,17 @@
-//! Gives transfers of the workload a reference: a new one, or one that their bank used recently.
+//! Gives transfers of the workload a reference: a new one, or one that their bank has used.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::{Rng, RngExt};
 use rand_chacha::ChaCha8Rng;
-use wulan_types::{AccountId, Operation, Reference, ReplicaId};
+use wulan_types::{AccountId, Micros, Operation, Reference, ReplicaId, SECOND};
 
 use crate::scenario::WorkloadMix;
 
 /// Few enough that a reuse often races the first request.
 const RECENT_PAYMENT_COUNT: usize = 16;
+/// Over two default snapshot intervals.
+const LATE_REPEAT_DELAY: Micros = 40 * SECOND;
 /// The encoded size of a sampled reference and of the remittance's digest.
 const REFERENCE_OVERHEAD_BYTES: usize = 4 + 32 + 32;
 
@@ -28,28 +30,44 @@ pub(crate) struct ReferenceSource {
     /// Separate from the arrivals', which therefore do not depend on `reference_fraction`.
     rng: ChaCha8Rng,
     recent_payments: BTreeMap<ReplicaId, Vec<Payment>>,
+    /// Each bank's payments to repeat, with their earliest times.
+    late_repeats: BTreeMap<ReplicaId, VecDeque<(Micros, Payment)>>,
 }
 
 impl ReferenceSource {
     /// `remittance_length` is that of a transfer without a reference.
     pub fn new(mix: WorkloadMix, remittance_length: usize, rng: ChaCha8Rng) -> Self {
         let remittance_length = remittance_length.saturating_sub(REFERENCE_OVERHEAD_BYTES);
-        Self { mix, remittance_length, rng, recent_payments: BTreeMap::new() }
+        Self {
+            mix,
+            remittance_length,
+            rng,
+            recent_payments: BTreeMap::new(),
+            late_repeats: BTreeMap::new(),
+        }
     }
 
     /// Returns the operation and the remittance that replace `operation`, if it gets a reference.
-    pub fn sample_replacement(&mut self, operation: &Operation) -> Option<(Operation, Vec<u8>)> {
+    pub fn sample_replacement(
+        &mut self,
+        due: Micros,
+        operation: &Operation,
+    ) -> Option<(Operation, Vec<u8>)> {
         let transfer = operation.get_transfer()?;
         if !self.rng.random_bool(self.mix.reference_fraction) {
             return None;
         }
+        let bank = transfer.0.bank;
         let Payment { transfer: (from, to, amount), reference, remittance } =
-            self.sample_reuse(transfer.0.bank).unwrap_or_else(|| self.sample_payment(transfer));
+            (self.late_repeats.get_mut(&bank))
+                .and_then(|repeats| Some(repeats.pop_front_if(|repeat| repeat.0 <= due)?.1))
+                .or_else(|| self.sample_reuse(bank))
+                .unwrap_or_else(|| self.sample_payment(due, transfer));
         let operation = Operation::create_transfer(from, to, amount, Some(reference), &remittance);
         Some((operation, remittance))
     }
 
-    fn sample_payment(&mut self, transfer: (AccountId, AccountId, u64)) -> Payment {
+    fn sample_payment(&mut self, due: Micros, transfer: (AccountId, AccountId, u64)) -> Payment {
         let text = format!("{:032x}", self.rng.random::<u128>());
         let mut remittance = vec![0; self.remittance_length];
         self.rng.fill_bytes(&mut remittance);
@@ -61,6 +79,12 @@ impl ReferenceSource {
             recent_payments.swap_remove(self.rng.random_range(0..RECENT_PAYMENT_COUNT));
         }
         recent_payments.push(payment.clone());
+        // Without late repeats nothing is drawn, so that stored plans keep their workloads.
+        let fraction = self.mix.reference_late_repeat_fraction;
+        if fraction > 0.0 && self.rng.random_bool(fraction) {
+            let repeats = self.late_repeats.entry(transfer.0.bank).or_default();
+            repeats.push_back((due + LATE_REPEAT_DELAY, payment.clone()));
+        }
         payment
     }
 

@@ -48,6 +48,8 @@ pub struct WorkloadMix {
     pub reference_fraction: f64,
     /// The share of those that take a recent reference of their bank.
     pub reference_reuse_fraction: f64,
+    /// The share of the new references that are paid again once replicas hold them only on disk.
+    pub reference_late_repeat_fraction: f64,
 }
 
 /// An interval with one arrival rate or ramp, and one set of links.

@@ -48,6 +48,11 @@ impl Scenario {
         check_range("overdraft_fraction", mix.overdraft_fraction, 0.0..=1.0)?;
         check_range("reference_fraction", mix.reference_fraction, 0.0..=1.0)?;
         check_range("reference_reuse_fraction", mix.reference_reuse_fraction, 0.0..=1.0)?;
+        check_range(
+            "reference_late_repeat_fraction",
+            mix.reference_late_repeat_fraction,
+            0.0..=1.0,
+        )?;
         let special_fraction = mix.read_fraction + mix.overdraft_fraction;
         check_range("read_fraction + overdraft_fraction", special_fraction, 0.0..=1.0)?;
         self.check_replica_ids(self.sites.values().flatten()).context("in [sites]")?;

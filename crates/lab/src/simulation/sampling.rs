@@ -191,6 +191,7 @@ impl PlanSampler {
                 overdraft_fraction: 0.05,
                 reference_fraction: 0.5,
                 reference_reuse_fraction: 0.4,
+                reference_late_repeat_fraction: 0.0,
             },
             sites: [("near".into(), near), ("far".into(), far)].into(),
             phases,
