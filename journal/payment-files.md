@@ -1,5 +1,7 @@
 # Paying a file exactly once
 
+This is the design of release 0.2.0. [One rule](payment-file-reruns.md) has since replaced its checks of edits and journals.
+
 ## Problem
 
 A request expires after 30 s, so a rerun an hour later must learn from somewhere what was paid. Release 0.1.0 synced each

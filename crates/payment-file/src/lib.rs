@@ -1,4 +1,4 @@
-//! Pays a file of transfers, so that no rerun pays a row twice. See `docs/payment-files.md`.
+//! Pays a file of transfers, so that no rerun pays a row twice. See `journal/payment-file-reruns.md`.
 //!
 //! 1. A reader, such as [`read_csv`], passes each row to a [`ListBuilder`]. No later stage depends
 //!    on the file's format.
