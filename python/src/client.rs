@@ -15,7 +15,9 @@ use crate::reports::{ClosedDay, RawRow, Statement, convert_link, convert_posting
 use crate::request::Request;
 use crate::runtime::ProcessRuntime;
 use crate::values::{Cluster, Key, Receipt};
-use crate::{InvalidReceiptError, RefusedError, create_value_error, format_code};
+use crate::{
+    InvalidReceiptError, RefusedError, create_signer_error, create_value_error, format_code,
+};
 
 /// The status, the code of a rejection or refusal, and the receipt.
 type RawResult = (&'static str, Option<String>, Option<Receipt>);
@@ -77,12 +79,14 @@ fn convert_table_row(row: TableRow) -> RawTableRow {
     }
 }
 
-fn convert_read_error(error: ClientError) -> PyErr {
+fn convert_client_error(error: ClientError) -> PyErr {
     match error {
         ClientError::Refused(reason) => {
             RefusedError::new_err((format_code(reason), reason.to_string()))
         }
-        ClientError::Remittances(cause) => convert_read_error(*cause),
+        ClientError::Signer(_) => create_signer_error(error),
+        ClientError::InvalidRequest(_) => create_value_error(error),
+        ClientError::Remittances(cause) => convert_client_error(*cause),
         ClientError::FalseRow(_) | ClientError::InvalidStatement(_) => {
             InvalidReceiptError::new_err(error.to_string())
         }
@@ -107,7 +111,7 @@ impl Terminal {
     fn sign_operation(&self, operation: Operation, remittance: &[u8]) -> PyResult<Request> {
         self.runtime.check_process()?;
         let request =
-            self.client.sign_request(operation, remittance).map_err(create_value_error)?;
+            self.client.sign_request(operation, remittance).map_err(convert_client_error)?;
         Ok(Request::new(request, &self.client))
     }
 
@@ -116,7 +120,7 @@ impl Terminal {
         python: Python<'_>,
         read: impl Future<Output = Result<T, ClientError>> + Send,
     ) -> PyResult<T> {
-        self.runtime.run_future(python, read)?.map_err(convert_read_error)
+        self.runtime.run_future(python, read)?.map_err(convert_client_error)
     }
 
     fn read_page(
@@ -135,7 +139,7 @@ impl Terminal {
         let rows = page.rows.iter().map(|row| {
             let (posting, receipt) = (Posting::from_row(row), receipts.next());
             let posting =
-                posting.ok_or_else(|| convert_read_error(ClientError::FalseRow(row.position)))?;
+                posting.ok_or_else(|| convert_client_error(ClientError::FalseRow(row.position)))?;
             let remittance = receipt.as_ref().and_then(|receipt| receipt.remittance.clone());
             let link = convert_link(&posting);
             Ok((
@@ -158,7 +162,7 @@ impl Terminal {
         timeout_s: Option<f64>,
     ) -> PyResult<Self> {
         let genesis = cluster.0.get_genesis();
-        let bank = cluster.0.find_bank(&key.0.get_public_key());
+        let bank = cluster.0.find_bank(&key.0.get_verifying_key());
         let replica = replica.or(bank).unwrap_or(0);
         let replica_count = genesis.members.len();
         if usize::from(replica) >= replica_count {
@@ -354,7 +358,7 @@ impl Terminal {
 
     fn refresh_keys(&self, python: Python<'_>) -> PyResult<u32> {
         let history = self.runtime.run_future(python, self.client.refresh_key_history())?;
-        Ok(history.map_err(convert_read_error)?.get_change_count())
+        Ok(history.map_err(convert_client_error)?.get_change_count())
     }
 
     fn read_net_positions(&self, python: Python<'_>, height: Option<u64>) -> PyResult<String> {

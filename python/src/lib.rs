@@ -23,6 +23,7 @@ create_exception!(
     PyException,
     "The replicas refused a read. The arguments are the code and a message."
 );
+create_exception!(wulan, SignerError, PyException, "A token did not open or did not sign.");
 
 #[pymodule]
 mod _native {
@@ -37,11 +38,15 @@ mod _native {
     #[pymodule_export]
     use super::values::{Cluster, Key, Receipt};
     #[pymodule_export]
-    use super::{InvalidReceiptError, RefusedError};
+    use super::{InvalidReceiptError, RefusedError, SignerError};
 }
 
 fn create_value_error(error: impl ToString) -> PyErr {
     PyValueError::new_err(error.to_string())
+}
+
+fn create_signer_error(error: impl ToString) -> PyErr {
+    SignerError::new_err(error.to_string())
 }
 
 /// Returns the stable name of a rejection or a refusal.

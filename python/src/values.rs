@@ -1,17 +1,18 @@
 //! Immutable values: the cluster, a key and a verified receipt.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use pyo3::prelude::*;
 use wulan_types::{
-    Ed25519, Enrolment, Genesis, INCONCLUSIVE_MESSAGE, Outcome, Reference, ReplicaId,
-    SignatureScheme, Signer,
+    ClientSigner, Ed25519, Enrolment, Genesis, INCONCLUSIVE_MESSAGE, Outcome, Reference, ReplicaId,
+    SignatureScheme,
 };
 
 use crate::money::{Currency, ReturnLink};
 use crate::reports::{ClosedDay, Statement};
 use crate::request::Request;
-use crate::{InvalidReceiptError, create_value_error, format_code};
+use crate::{InvalidReceiptError, create_signer_error, create_value_error, format_code};
 
 fn parse_proof<T: serde::de::DeserializeOwned>(json: &str, description: &str) -> PyResult<T> {
     serde_json::from_str(json.trim_start_matches('\u{feff}'))
@@ -44,7 +45,7 @@ impl Cluster {
         self.0.get_currency().map(Currency)
     }
 
-    fn attach_change_file(&self, path: std::path::PathBuf) -> PyResult<()> {
+    fn attach_change_file(&self, path: PathBuf) -> PyResult<()> {
         self.0.attach_change_file(wulan_client::ChangeFile(path)).map_err(create_value_error)
     }
 
@@ -94,7 +95,7 @@ impl Cluster {
 }
 
 #[pyclass(frozen, module = "wulan")]
-pub struct Key(pub Arc<dyn Signer>);
+pub struct Key(pub Arc<dyn ClientSigner>);
 
 #[pymethods]
 impl Key {
@@ -106,13 +107,29 @@ impl Key {
         Ok(Self(Ed25519.create_signer(seed)))
     }
 
-    #[getter]
-    fn get_public_key(&self) -> String {
-        self.0.get_public_key().to_string()
+    #[staticmethod]
+    #[pyo3(signature = (module, token, label, *, pin=None, pin_file=None))]
+    fn open_token(
+        python: Python<'_>,
+        module: PathBuf,
+        token: String,
+        label: String,
+        pin: Option<&str>,
+        pin_file: Option<PathBuf>,
+    ) -> PyResult<Self> {
+        let key = wulan_pkcs11::TokenKey { module, token, label, pin_file };
+        Ok(Self(Arc::new(python.detach(|| key.open_signer(pin)).map_err(create_signer_error)?)))
     }
 
-    fn request_enrolment(&self, cluster: &Cluster, bank: ReplicaId) -> String {
-        Enrolment::sign(&*self.0, &cluster.0.get_committee().cluster_id, bank).to_string()
+    #[getter]
+    fn get_public_key(&self) -> String {
+        self.0.get_verifying_key().to_string()
+    }
+
+    fn request_enrolment(&self, cluster: &Cluster, bank: ReplicaId) -> PyResult<String> {
+        Ok(Enrolment::sign(&*self.0, cluster.0.get_id(), bank)
+            .map_err(create_signer_error)?
+            .to_string())
     }
 }
 

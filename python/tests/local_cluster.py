@@ -43,6 +43,27 @@ class LocalCluster:
         options = ["--json", "--genesis", self.genesis_path, "--key", key_path or self.key_path]
         return [os.environ["WULAN_BINARY"], *map(str, [*arguments, *options])]
 
+    def run_command(self, *arguments: object, key_path: Path | None = None, exit_code=0) -> dict:
+        """Run a terminal's command, and return its JSON result."""
+        environment = {"WULAN_GENESIS": self.genesis_path, "WULAN_KEY": key_path or self.key_path}
+        process = subprocess.run(
+            [os.environ["WULAN_BINARY"], "--json", *map(str, arguments)],
+            env=os.environ | environment,
+            stdout=subprocess.PIPE,
+            check=False,
+        )
+        assert process.returncode == exit_code, process.stdout
+        return json.loads(process.stdout)
+
+    def create_approved_proposal(self, directory: Path, *arguments: object) -> list[Path]:
+        """Return the files of a proposal and of the approvals of banks 0 to 2."""
+        proposal, *approvals = paths = [directory / f"{index}.json" for index in range(4)]
+        self.run_command("admin", "propose", *arguments, "--output", proposal)
+        for bank, approval in enumerate(approvals):
+            key_path = self.directory / f"bank-{bank}/admin.key"
+            self.run_command("admin", "approve", proposal, "--output", approval, key_path=key_path)
+        return paths
+
     def read_credit(self, account: str) -> int:
         """Return the change of the account's balance since the genesis."""
         result = self.create_client(int(account.split("-")[0])).read_balance(account)

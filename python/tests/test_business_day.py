@@ -27,15 +27,7 @@ def closed_day(network, admin, tmp_path_factory):
     payee = network.create_client(1)
     payee.submit_request(payee.sign_transfer("1-1", "0-1", 20))
     directory = tmp_path_factory.mktemp("proposal")
-    proposal, *approvals = paths = [directory / f"{index}.json" for index in range(4)]
-    options = ["--day", "1", "--output", proposal, "--genesis", network.genesis_path]
-    subprocess.run(
-        [os.environ["WULAN_BINARY"], "admin", "propose", "close-day", *options], check=True
-    )
-    for bank, approval in enumerate(approvals):
-        key_path = network.directory / f"bank-{bank}/admin.key"
-        arguments = ["admin", "approve", proposal, "--output", approval]
-        subprocess.run(network.create_command(*arguments, key_path=key_path), check=True)
+    paths = network.create_approved_proposal(directory, "close-day", "--day", "1")
     proposal, *approvals = [path.read_text() for path in paths]
     alone = admin.submit_request(admin.sign_proposal(proposal, approvals[:1] * 3))
     assert alone.code == "insufficient_approvals"

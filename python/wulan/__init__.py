@@ -12,6 +12,7 @@ from wulan._native import (
     RefusedError,
     Request,
     ReturnLink,
+    SignerError,
     Statement,
 )
 from wulan._results import AccountRow, CapRow, NetPositions, Page, Result, Row, Status, TerminalRow
@@ -33,6 +34,7 @@ __all__ = [
     "Result",
     "ReturnLink",
     "Row",
+    "SignerError",
     "Statement",
     "Status",
     "TerminalRow",

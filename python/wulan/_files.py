@@ -1,5 +1,6 @@
 """The files that the `wulan` command writes."""
 
+import json
 import os
 from pathlib import Path
 
@@ -13,13 +14,17 @@ def read_cluster(genesis_path: str | os.PathLike[str]) -> Cluster:
     return cluster
 
 
-def read_key(path: str | os.PathLike[str]) -> Key:
-    """Read a key file that only its owner can access."""
+def read_key(path: str | os.PathLike[str], *, pin: str | None = None) -> Key:
+    """Read a key file that only its owner can access. `pin` is for a key in a token."""
     mode = Path(path).stat().st_mode & 0o777
     if os.name == "posix" and mode & 0o077:
         raise PermissionError(f"key file {path} has mode {mode:03o}, expected 600")
     try:
-        return Key(bytes.fromhex(Path(path).read_text(encoding="utf-8-sig")))
-    except ValueError:
+        text = Path(path).read_text(encoding="utf-8-sig")
+        if text.lstrip().startswith("{"):
+            return Key.open_token(**json.loads(text), pin=pin)
+        return Key(bytes.fromhex(text))
+    except (TypeError, ValueError):
         # The original error could quote the seed.
-        raise ValueError(f"{path} is not a terminal key: expected 64 hexadecimal digits") from None
+        expected = "64 hexadecimal digits, or JSON with module, token and label"
+        raise ValueError(f"{path} is not a terminal key: expected {expected}") from None

@@ -14,6 +14,9 @@ class InvalidReceiptError(ValueError):
 class RefusedError(Exception):
     """The replicas refused a read. The arguments are the code and a message."""
 
+class SignerError(Exception):
+    """A token did not open or did not sign."""
+
 def record_fork() -> None: ...
 
 @final
@@ -78,6 +81,20 @@ class Key:
     """A terminal's Ed25519 key."""
 
     def __new__(cls, seed: bytes) -> Key: ...
+    @staticmethod
+    def open_token(
+        module: str | PathLike[str],
+        token: str,
+        label: str,
+        *,
+        pin: str | None = None,
+        pin_file: str | PathLike[str] | None = None,
+    ) -> Key:
+        """Open the key `label` in a PKCS#11 token. Raises SignerError, as does a failed signature.
+
+        The user PIN is `pin`, or else in `pin_file`, or else in WULAN_PKCS11_PIN.
+        """
+
     @property
     def public_key(self) -> str: ...
     def request_enrolment(self, cluster: Cluster, bank: int) -> str:

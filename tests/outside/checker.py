@@ -27,6 +27,7 @@ MINIMUM_COUNTS = {
     "already_settled": 3,
     "reference_conflict": 3,
     "references_found": 3,
+    "return_exceeds_original": 1,
     "remittances_from_third_parties": 10,
     "epochs": 3,
     "amount_limit_exceeded": 1,

@@ -25,6 +25,7 @@ PARAMETERS = {
     "validity_before_us": 2_000_000,
     "validity_after_us": 8_000_000,
     "duplicate_grace_us": 2_000_000,
+    "currency": '{code="EUR",exponent=2}',
 }
 
 

@@ -9,6 +9,7 @@ from .operations import (
     Account,
     CloseDay,
     Issue,
+    Operation,
     Proposal,
     Transfer,
     encode_account,
@@ -17,6 +18,7 @@ from .operations import (
 )
 from .receipts import (
     APPLIED,
+    Position,
     Receipt,
     Row,
     encode_position,
@@ -137,6 +139,20 @@ def encode_posting(row: Row) -> bytes:
         + encode_option(encode_account(target))
         + encode_integer(amount, 8)
         + encode_option(encode_bytes(reference) if reference else None)
+        + encode_link(row.entry.operation)
+    )
+
+
+def encode_link(operation: Operation) -> bytes:
+    if not isinstance(operation, Transfer) or not operation.original:
+        return b""
+    height, index, amount, reference, _ = operation.original
+    return (
+        encode_position(Position(height, index))
+        + encode_integer(amount, 8)
+        + encode_option(encode_bytes(reference) if reference else None)
+        + operation.reason
+        + operation.remittance_digest
     )
 
 

@@ -84,7 +84,14 @@ def encode_genesis(fields: dict[str, Any]) -> bytes:
         + POLICY_ENCODINGS[parameters["policy"]]
         + b"".join(encode_integer(parameters[name], 8) for name in DURATION_FIELDS)
         + encode_list([encode_member(member) for member in fields["members"]])
+        + encode_currency(parameters.get("currency"))
     )
+
+
+def encode_currency(currency: dict[str, Any] | None) -> bytes:
+    if currency is None:
+        return b""
+    return encode_bytes(b"currency") + currency["code"].encode() + bytes([currency["exponent"]])
 
 
 def encode_member(member: dict[str, Any]) -> bytes:

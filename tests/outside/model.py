@@ -1,5 +1,6 @@
 """A sequential ledger, for the accounts and terminals that the record itself creates."""
 
+from collections import Counter
 from typing import NamedTuple
 
 from .genesis import Genesis
@@ -48,7 +49,7 @@ class Authority(NamedTuple):
 class Ledger:
     """The workload's bank actions are all valid, so they must be applied unless superseded.
 
-    A record is too short for a reference to expire or for a table to fill.
+    A record is too short for a reference or a return window to expire, or for a table to fill.
     """
 
     def __init__(self, genesis: Genesis) -> None:
@@ -62,6 +63,7 @@ class Ledger:
         self.freeze_times: dict[tuple[bytes, Account], int] = {}
         self.executed_digests: dict[RequestId, bytes] = {}
         self.settlements: dict[tuple[int, bytes], tuple[Transfer, Position]] = {}
+        self.returned_amounts: Counter[tuple[int, int]] = Counter()
 
     def predict_outcomes(self, entry: Entry, ledger_time: int) -> set[Outcome]:
         """Returns the outcomes that `entry` may have. An empty set forbids the entry."""
@@ -93,6 +95,11 @@ class Ledger:
             return 1 <= proposal.action.day < self.open_day
         return proposal.encode_body() in self.applied_proposals
 
+    def exceeds_original(self, transfer: Transfer) -> bool:
+        if (original := transfer.original) is None:
+            return False
+        return self.returned_amounts[original[:2]] + transfer.amount > original.amount
+
     def find_reference_outcome(self, entry: Entry) -> Outcome | None:
         """Returns the outcome of a transfer whose reference its bank has settled."""
         transfer, authority = entry.operation, self.authorities[entry.id.terminal]
@@ -102,6 +109,8 @@ class Ledger:
             return None
         first_transfer, position = self.settlements[key]
         if transfer != first_transfer:
+            if self.exceeds_original(transfer):
+                return None
             conflict = Outcome(OutcomeKind.REJECTED, Rejection.REFERENCE_CONFLICT)
             return conflict if authority.may_debit(transfer.source) else None
         value = int.from_bytes(encode_position(position), "little")
@@ -115,6 +124,7 @@ class Ledger:
                 conditions = {
                     Rejection.NOT_AUTHORIZED: not authority.may_debit(source),
                     Rejection.AMOUNT_LIMIT_EXCEEDED: amount > authority.permissions.max_amount,
+                    Rejection.RETURN_EXCEEDS_ORIGINAL: self.exceeds_original(entry.operation),
                     Rejection.INVALID_AMOUNT: amount == 0,
                     Rejection.SAME_ACCOUNT: source == target,
                     Rejection.UNKNOWN_ACCOUNT: not {source, target} <= self.balances.keys(),
@@ -153,6 +163,8 @@ class Ledger:
             case Transfer(source, target, amount, reference):
                 if reference:
                     self.settlements[source.bank, reference] = entry.operation, position
+                if original := entry.operation.original:
+                    self.returned_amounts[original[:2]] += amount
                 self.credit_account(source, -amount)
                 self.credit_account(target, amount)
             case Proposal(Issue(account, amount)):

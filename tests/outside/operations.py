@@ -16,6 +16,7 @@ from .encoding import (
 )
 
 KEY_ROLES = ("signing", "transport", "admin")
+HEADER_BYTES_FROM_EPOCH_TO_SUMMARY = 157
 PERMISSION_FIELD_BYTES = (4, 4, 8)
 
 
@@ -47,6 +48,17 @@ class ReferenceKey(NamedTuple):
     reference: bytes
 
 
+class Original(NamedTuple):
+    """The credit that a return sends back."""
+
+    height: int
+    entry_index: int
+    amount: int
+    reference: bytes
+    encoding: bytes
+    """Of the fields `original`, `header` and `signatures`."""
+
+
 @dataclass(frozen=True)
 class Transfer:
     source: Account
@@ -55,6 +67,9 @@ class Transfer:
     reference: bytes = b""
     remittance_digest: bytes = b""
     """Present only with a reference."""
+    reason: bytes = b""
+    original: Original | None = None
+    """Like `reason`, present only in a return."""
 
     def get_reference_key(self) -> ReferenceKey:
         return ReferenceKey(self.source.bank, self.reference)
@@ -210,9 +225,10 @@ def encode_operation(operation: Operation) -> bytes:
     match operation:
         case Transfer(source, target, amount, reference, remittance_digest):
             fields = encode_account(source) + encode_account(target) + encode_integer(amount, 8)
-            if reference:
-                return b"\x04" + fields + encode_bytes(reference) + remittance_digest
-            return b"\x00" + fields
+            payment = fields + encode_bytes(reference) + remittance_digest
+            if operation.original:
+                return b"\x05" + payment + operation.reason + operation.original.encoding
+            return b"\x04" + payment if reference else b"\x00" + fields
         case ReadBalance(account):
             return b"\x01" + encode_account(account)
         case OpenAccount(account):
@@ -247,10 +263,30 @@ def read_operation(reader: Reader) -> Operation:
         case [3]:
             fields = read_action(reader), reader.read_integer(8), reader.read_integer(8)
             return Proposal(*fields, reader.read_list(lambda _: reader.read_fixed(96)))
-        case [4]:
+        case [4 | 5 as tag]:
             fields = read_account(reader), read_account(reader), reader.read_integer(8)
-            return Transfer(*fields, reader.read_bytes(), reader.read_digest())
+            fields += reader.read_bytes(), reader.read_digest()
+            if tag == 5:
+                fields += reader.read_fixed(4), read_original(reader)
+            return Transfer(*fields)
     raise DecodeError(f"this client sends no operation with tags {tags}")
+
+
+def read_original(reader: Reader) -> Original:
+    start = reader.offset
+    read_request_id(reader)
+    reader.read_digest()
+    transfer = read_operation(reader)
+    if not isinstance(transfer, Transfer) or reader.read_integer(1) != 0:
+        raise DecodeError("this client returns only settled transfers")
+    index = reader.read_integer(4)
+    reader.read_list(Reader.read_digest)
+    height = reader.read_integer(8)
+    reader.read_fixed(HEADER_BYTES_FROM_EPOCH_TO_SUMMARY)
+    reader.read_fixed(32 * reader.read_bool() + 1)  # decision_digest and ends_epoch.
+    reader.read_list(lambda _: reader.read_fixed(96))
+    encoding = reader.get_bytes_since(start)
+    return Original(height, index, transfer.amount, transfer.reference, encoding)
 
 
 def sign_enrolment(cluster_id: bytes, signer: Signer, bank: int) -> EnrolTerminal:

@@ -16,6 +16,7 @@ from .encoding import (
 from .genesis import Genesis
 from .operations import (
     Operation,
+    Original,
     ReferenceKey,
     RequestId,
     Transfer,
@@ -23,6 +24,7 @@ from .operations import (
     encode_request_body,
     encode_request_id,
     read_operation,
+    read_original,
     read_request_id,
 )
 
@@ -240,14 +242,23 @@ def encode_certificate(certificate: Certificate) -> bytes:
     return encode_header(certificate.header) + encode_list(signatures)
 
 
+def encode_proof(proof: Proof) -> bytes:
+    path = encode_list(list(proof.path))
+    return encode_entry(proof.entry) + encode_integer(proof.index, 4) + path
+
+
 def encode_receipt(receipt: Receipt) -> bytes:
-    proof = receipt.proof
-    return (
-        encode_entry(proof.entry)
-        + encode_integer(proof.index, 4)
-        + encode_list(list(proof.path))
-        + encode_certificate(receipt.certificate)
-    )
+    return encode_proof(receipt.proof) + encode_certificate(receipt.certificate)
+
+
+def create_original(genesis: Genesis, receipt: Receipt) -> Original:
+    header = receipt.certificate.header
+    retired = (keys.members for keys in genesis.retired_keys if keys.last_epoch >= header.epoch)
+    members = next(retired, genesis.members)
+    signatures = receipt.certificate.signatures[: genesis.fault_limit + 1]
+    approvals = [members[signer].signing_key + signature for signer, signature in signatures]
+    encoding = encode_proof(receipt.proof) + encode_header(header) + encode_list(approvals)
+    return read_original(Reader(encoding))
 
 
 def read_absence(reader: Reader) -> Absence:

@@ -34,7 +34,7 @@ from .operations import (
     sign_enrolment,
     sign_new_key,
 )
-from .receipts import SETTLED, Receipt
+from .receipts import SETTLED, Receipt, create_original
 from .record import EventKind, Record
 
 INITIAL_BALANCE = 1_000_000
@@ -284,10 +284,13 @@ class Traffic:
         await asyncio.gather(*map(self.client.submit_request, (first, second)))
         await asyncio.gather(*map(self.send_later, (first, second)))
 
+    def create_payment(self, transfer: Transfer) -> Transfer:
+        return add_reference(transfer, self.generator.randbytes(16).hex().encode())
+
     async def repeat_payment(self) -> None:
         """Sends a new and an earlier reference."""
         transfer = self.generate_transfer(self.generator.choice(self.accounts))
-        self.payments.append(add_reference(transfer, self.generator.randbytes(16).hex().encode()))
+        self.payments.append(self.create_payment(transfer))
         payments = self.payments[-1], self.generator.choice(self.payments)
         await asyncio.gather(*map(self.race_reference, payments))
 
@@ -300,6 +303,19 @@ class Traffic:
         )
         for replica in self.client.shuffle_replicas()[:FINAL_LOOKUP_REPLICA_COUNT]:
             await self.client.look_up_reference(replica, terminal, payment.get_reference_key())
+
+    async def return_credit(self) -> None:
+        """Races two returns of a small credit, which together exceed it."""
+        source = self.generator.choice(self.accounts)
+        credit = replace(self.generate_transfer(source), amount=100)
+        request = self.client.sign_request(self.terminals[source.bank], credit)
+        await self.client.submit_request(request)
+        receipt = self.client.executions.get(request.id)
+        if receipt is not None and receipt.proof.entry.outcome == SETTLED:
+            original = create_original(self.genesis, receipt)
+            transfer = Transfer(credit.target, source, 60, reason=b"AC04", original=original)
+            self.payments += [self.create_payment(transfer) for _ in range(2)]
+            await asyncio.gather(*map(self.race_reference, self.payments[-2:]))
 
     async def race_expiry(self) -> None:
         """Sends a request at about its expiry while lookups ask for its absence, then resends."""
@@ -333,6 +349,7 @@ class Traffic:
             *[self.retry_transfer] * 3,
             *[self.reuse_id, self.race_expiry, self.repeat_payment] * 2,
             self.send_invalid_transfer,
+            self.return_credit,
             self.send_expired,
             self.send_too_early,
             self.freeze_account,

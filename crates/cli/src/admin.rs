@@ -167,7 +167,8 @@ fn request_enrolment(arguments: RequestEnrolmentArguments, printer: Printer) -> 
     let genesis = arguments.genesis.read_genesis()?;
     check_bank(&genesis, arguments.bank)?;
     let signer = read_key_file(&arguments.key)?;
-    let text = Enrolment::sign(&*signer, &genesis.compute_cluster_id(), arguments.bank).to_string();
+    let text =
+        Enrolment::sign(&*signer, &genesis.compute_cluster_id(), arguments.bank)?.to_string();
     printer.print_result(&json!({"enrolment": text}), &text);
     Ok(Exit::Success)
 }

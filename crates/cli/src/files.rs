@@ -9,7 +9,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wulan_client::{ChangeFile, Cluster};
 use wulan_node::{read_genesis_file, read_private_file, write_new_file};
-use wulan_types::{Ed25519, Genesis, PublicKey, SignatureScheme, Signer};
+use wulan_pkcs11::TokenKey;
+use wulan_types::{ClientSigner, Ed25519, Genesis, PublicKey, SignatureScheme};
 
 #[derive(Args)]
 pub struct GenesisFile {
@@ -42,15 +43,19 @@ pub fn create_key_file(path: &Path) -> Result<PublicKey> {
     Ok(Ed25519.create_signer(&seed).get_public_key())
 }
 
-pub fn read_key_file(path: &Path) -> Result<Arc<dyn Signer>> {
+/// Reads a seed, or opens the token key that the file names.
+pub fn read_key_file(path: &Path) -> Result<Arc<dyn ClientSigner>> {
     let text = read_private_file(path)?;
-    let seed =
-        hex::FromHex::from_hex(strip_byte_order_mark(&text).trim()).ok().with_context(|| {
-            format!(
-                "{} is not a terminal or admin key: expected 64 hexadecimal digits",
-                path.display()
-            )
-        })?;
+    let text = strip_byte_order_mark(&text).trim();
+    if text.starts_with('{') {
+        let describe_failure = || format!("cannot open the token key {}", path.display());
+        let key: TokenKey = serde_json::from_str(text)
+            .with_context(|| format!("{} is not a terminal or admin key", path.display()))?;
+        return Ok(Arc::new(key.open_signer(None).with_context(describe_failure)?));
+    }
+    let seed = hex::FromHex::from_hex(text).ok().with_context(|| {
+        format!("{} is not a terminal or admin key: expected 64 hexadecimal digits", path.display())
+    })?;
     Ok(Ed25519.create_signer(&seed))
 }
 

@@ -19,6 +19,7 @@ mod status;
 mod tables;
 mod terminal;
 mod testnet;
+mod token;
 mod transfer;
 
 use std::path::PathBuf;

@@ -9,8 +9,8 @@ use clap::{ArgGroup, Args};
 use serde_json::json;
 use wulan_node::ReplicaSecrets;
 use wulan_types::{
-    Addresses, BankAction, Ed25519, Identity, KeyHistory, KeyReplacement, KeyRole, Micros,
-    NewAdminKey, NewKey, NewReplicaKeys, Operation, ReplicaId, SignatureScheme, Signer,
+    Addresses, BankAction, ClientSigner, Ed25519, Identity, KeyHistory, KeyReplacement, KeyRole,
+    Micros, NewAdminKey, NewKey, NewReplicaKeys, Operation, ReplicaId, SignatureScheme,
 };
 
 use crate::files::{create_key_file, read_key_file};
@@ -74,7 +74,7 @@ impl ReplacementArguments {
         );
         let (bank, cluster_id) = (self.bank, &history.get_committee().cluster_id);
         let identity = &history.get_identities()[usize::from(bank)];
-        let create_key = |role, signer: &dyn Signer| {
+        let create_key = |role, signer: &dyn ClientSigner| {
             NewKey::sign(signer, cluster_id, bank, role, identity.get_key(role))
         };
         let mut replacement = KeyReplacement { bank, admin: None, replica: None };
@@ -83,7 +83,7 @@ impl ReplacementArguments {
                 create_key_file(path)?;
             }
             replacement.admin = Some(NewAdminKey {
-                admin_key: create_key(KeyRole::Admin, &*read_key_file(path)?),
+                admin_key: create_key(KeyRole::Admin, &*read_key_file(path)?)?,
                 revoke_terminals_from: self.get_revocation_start(),
             });
         }
@@ -100,8 +100,8 @@ impl ReplacementArguments {
             let [signing, transport] = [secrets.signing_seed, secrets.transport_seed]
                 .map(|seed| Ed25519.create_signer(&seed));
             replacement.replica = Some(NewReplicaKeys {
-                signing_key: create_key(KeyRole::Signing, &*signing),
-                transport_key: create_key(KeyRole::Transport, &*transport),
+                signing_key: create_key(KeyRole::Signing, &*signing)?,
+                transport_key: create_key(KeyRole::Transport, &*transport)?,
             });
         }
         check_replacement(&replacement, history)?;

@@ -299,7 +299,7 @@ pub fn run_approve(arguments: ApproveArguments, printer: Printer) -> Result<Exit
     let cluster = arguments.genesis.open_cluster()?;
     let file = ProposalFile::read_file(&arguments.proposal_file, cluster.get_genesis())?;
     let signer = read_key_file(&arguments.key)?;
-    let key = signer.get_public_key();
+    let key = signer.get_verifying_key();
     let bank = find_admin_bank(&cluster, key)?;
     let mut description = file.describe_proposal();
     if let ConsortiumAction::ReplaceKeys(replacement) = &file.proposal.action {
@@ -313,7 +313,7 @@ pub fn run_approve(arguments: ApproveArguments, printer: Printer) -> Result<Exit
         );
         return Ok(Exit::Success);
     };
-    let approval = Approval { key, signature: signer.sign_digest(&file.compute_digest()) };
+    let approval = Approval { key, signature: signer.request_signature(&file.compute_digest())? };
     write_json_file(path, &approval)?;
     let text = format!("{description}\nWrote the approval of bank {bank} to {}.", path.display());
     printer.print_result(&approval, &text);

@@ -14,8 +14,9 @@ use wulan_types::{
 };
 
 use crate::HomeArguments;
-use crate::files::{GenesisFile, create_key_file, read_json_file, write_json_file};
+use crate::files::{GenesisFile, read_json_file, write_json_file};
 use crate::output::{Exit, Printer, format_table};
+use crate::token::TokenArguments;
 
 const CONFIG_TEMPLATE: &str = include_str!("../../../deploy/config.toml");
 pub const REPLICA_KEY_FILE: &str = "replica.key";
@@ -40,6 +41,8 @@ pub struct KeygenArguments {
     /// Create one terminal key in this file, and print its public key
     #[arg(long, value_name = "FILE")]
     terminal: Option<PathBuf>,
+    #[command(flatten)]
+    token: TokenArguments,
 }
 
 #[derive(Args)]
@@ -79,8 +82,8 @@ pub struct InitArguments {
 
 pub fn run_keygen(arguments: KeygenArguments, printer: Printer) -> Result<Exit> {
     match arguments {
-        KeygenArguments { terminal: Some(path), .. } => {
-            let public_key = create_key_file(&path)?;
+        KeygenArguments { terminal: Some(path), token, .. } => {
+            let public_key = token.create_key(&path)?;
             printer.print_result(&json!({"public_key": public_key}), &public_key.to_string());
         }
         KeygenArguments {
@@ -88,9 +91,11 @@ pub fn run_keygen(arguments: KeygenArguments, printer: Printer) -> Result<Exit> 
             name: Some(name),
             peer_address: Some(peer_address),
             client_address: Some(client_address),
+            token,
             ..
         } => {
-            let (member, _) = create_member(&directory, name, peer_address, client_address)?;
+            let (member, _) =
+                create_member(&directory, name, peer_address, client_address, &token)?;
             write_json_file(&directory.join(MEMBER_FILE), &member)?;
             let text = format!(
                 "Created in {}:\n  \
@@ -114,11 +119,13 @@ pub fn create_member(
     name: String,
     peer_address: String,
     client_address: String,
+    token: &TokenArguments,
 ) -> Result<(Member, ReplicaSecrets)> {
     check_member_fields(&name, [&peer_address, &client_address])?;
     for path in [REPLICA_KEY_FILE, ADMIN_KEY_FILE, MEMBER_FILE].map(|file| directory.join(file)) {
         ensure!(!path.exists(), "{} exists, and is never overwritten", path.display());
     }
+    let admin_key = token.create_key(&directory.join(ADMIN_KEY_FILE))?;
     let secrets = ReplicaSecrets::generate_keys(None);
     secrets.write_file(&directory.join(REPLICA_KEY_FILE))?;
     let (signing_key, transport_key) = secrets.derive_public_keys();
@@ -126,7 +133,7 @@ pub fn create_member(
         name,
         signing_key,
         transport_key,
-        admin_key: create_key_file(&directory.join(ADMIN_KEY_FILE))?,
+        admin_key,
         peer_address,
         client_address,
         accounts: Vec::new(),

@@ -58,7 +58,7 @@ impl TerminalArguments {
         let cluster = self.genesis.open_cluster()?;
         let genesis = cluster.get_genesis().clone();
         let signer = read_key_file(&self.key)?;
-        let public_key = signer.get_public_key();
+        let public_key = signer.get_verifying_key();
         for bank in self.replica.into_iter().chain(likely_bank) {
             check_bank(&genesis, bank)?;
         }

@@ -130,8 +130,13 @@ fn create_cluster(
     for (bank, &[peer, client, operator, api]) in addresses.iter().enumerate() {
         let home_directory = get_home_directory(directory, bank);
         let name = format!("bank-{bank}");
-        let (mut member, secrets) =
-            create_member(&home_directory, name, peer.to_string(), client.to_string())?;
+        let (mut member, secrets) = create_member(
+            &home_directory,
+            name,
+            peer.to_string(),
+            client.to_string(),
+            &Default::default(),
+        )?;
         member.accounts.push(SAMPLE_ACCOUNTS);
         member.terminals.push(create_key_file(&home_directory.join("terminal.key"))?);
         members.push(member);

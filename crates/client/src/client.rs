@@ -9,8 +9,8 @@ use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wulan_types::{
-    KeyHistory, Micros, Operation, QueryAnswer, QueryKind, Refusal, ReplicaId, Request, RequestId,
-    SECOND, Signer,
+    ClientSigner, KeyHistory, Micros, Operation, QueryAnswer, QueryKind, Refusal, ReplicaId,
+    Request, RequestId, SECOND,
 };
 
 use crate::connection::{Command, Connection};
@@ -58,7 +58,7 @@ pub(crate) struct Shared {
     pub(crate) home_replica: ReplicaId,
     pub(crate) options: ClientOptions,
     pub(crate) state: Mutex<State>,
-    pub(crate) signer: Arc<dyn Signer>,
+    pub(crate) signer: Arc<dyn ClientSigner>,
 }
 
 impl Shared {
@@ -172,7 +172,7 @@ impl Client {
     /// If `home_replica` is not a member.
     pub fn new(
         cluster: Arc<Cluster>,
-        signer: Arc<dyn Signer>,
+        signer: Arc<dyn ClientSigner>,
         home_replica: ReplicaId,
         options: ClientOptions,
     ) -> Self {
@@ -226,15 +226,10 @@ impl Client {
         remittance: &[u8],
     ) -> Result<Request, ClientError> {
         let created_at = self.0.state.lock().terminal.allocate_creation_time(get_unix_time());
-        let cluster_id = self.0.cluster.get_id();
-        Ok(Request::sign_with_nonce(
-            &*self.0.signer,
-            cluster_id,
-            created_at,
-            nonce,
-            operation,
-            remittance,
-        )?)
+        let id = RequestId { terminal: self.0.signer.get_verifying_key(), created_at, nonce };
+        Request::create_signed(self.0.cluster.get_id(), id, operation, remittance, |digest| {
+            Ok(self.0.signer.request_signature(digest)?)
+        })
     }
 
     /// Returns whether a request that became due `age` ago ends as `Busy` without being sent, because
@@ -274,6 +269,7 @@ impl Client {
             Completion::Absent(absences) => Ok(Lookup::NeverExecuted(absences)),
             Completion::Refused(Refusal::Undecided) => Ok(Lookup::Undecided),
             Completion::Refused(reason) => Err(ClientError::Refused(reason)),
+            Completion::SignerFailure(error) => Err(error.into()),
             Completion::Answer(_) | Completion::Timeout => Err(ClientError::Timeout),
         }
     }
@@ -293,6 +289,7 @@ impl Client {
             Completion::Receipt(receipt) => Ok(QueryAnswer::Receipt(receipt)),
             Completion::Absent(mut absences) => Ok(QueryAnswer::Absence(absences.swap_remove(0))),
             Completion::Refused(reason) => Err(ClientError::Refused(reason)),
+            Completion::SignerFailure(error) => Err(error.into()),
             Completion::Timeout => Err(ClientError::Timeout),
         }
     }

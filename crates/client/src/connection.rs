@@ -263,7 +263,7 @@ impl Task {
 
     /// Adds a route under the terminal's key, which no reply names.
     fn add_reservation(&self, sender: Weak<Shared>) {
-        if let Some(key) = sender.upgrade().map(|sender| sender.signer.get_public_key()) {
+        if let Some(key) = sender.upgrade().map(|sender| sender.signer.get_verifying_key()) {
             self.routes.lock().add_route(self.cluster.get_time(), Digest(key.0), sender);
         }
     }

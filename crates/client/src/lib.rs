@@ -61,6 +61,8 @@ pub enum ClientError {
     #[error(transparent)]
     InvalidRequest(#[from] DecodeError),
     #[error(transparent)]
+    Signer(#[from] wulan_types::SignerError),
+    #[error(transparent)]
     InvalidOriginal(#[from] wulan_types::OriginalError),
     #[error("replica {replica} does not exist, expected an index below {replica_count}")]
     UnknownReplica { replica: ReplicaId, replica_count: usize },

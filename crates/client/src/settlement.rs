@@ -162,7 +162,7 @@ impl Client {
                 Settlement::Refused(Refusal::TooOld) | Settlement::Unknown => {}
                 // This client's key has replaced the request's, and can still look it up.
                 Settlement::Refused(Refusal::UnknownTerminal)
-                    if request.id.terminal != self.0.signer.get_public_key() => {}
+                    if request.id.terminal != self.0.signer.get_verifying_key() => {}
                 Settlement::Refused(reason) => return convert_refusal(reason),
                 settlement => return Some(settlement),
             }

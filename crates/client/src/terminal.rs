@@ -10,9 +10,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Absence, BlockCertificate, ClientMessage, DecodeError, Digest, Micros, Notice, Operation,
+    Absence, BlockCertificate, ClientMessage, ClientSigner, Digest, Micros, Notice, Operation,
     QueryAnswer, QueryKind, Receipt, Refusal, ReplicaId, Request, ServerMessage, Signable, Signed,
-    SignedQuery, Signer, Threshold,
+    SignedQuery, Threshold,
 };
 
 use self::key_changes::KeyTracker;
@@ -43,6 +43,8 @@ pub enum Completion {
     Answer(Box<QueryAnswer>),
     Refused(Refusal),
     Timeout,
+    /// The query was not sent.
+    SignerFailure(wulan_types::SignerError),
 }
 
 impl From<Completion> for Resolution {
@@ -50,7 +52,10 @@ impl From<Completion> for Resolution {
         match completion {
             Completion::Receipt(receipt) => Self::Saved(receipt),
             Completion::Refused(reason) => Self::Refused(reason),
-            Completion::Absent(_) | Completion::Answer(_) | Completion::Timeout => Self::Unknown,
+            Completion::Absent(_)
+            | Completion::Answer(_)
+            | Completion::Timeout
+            | Completion::SignerFailure(_) => Self::Unknown,
         }
     }
 }
@@ -86,7 +91,7 @@ pub enum ConnectionFailure {
 /// every `replica` argument is a member.
 pub struct Terminal {
     cluster: Arc<Cluster>,
-    signer: Arc<dyn Signer>,
+    signer: Arc<dyn ClientSigner>,
     router: Router,
     submissions: BTreeMap<Ticket, Box<Submission>>,
     window: RequestWindow,
@@ -99,9 +104,13 @@ pub struct Terminal {
 
 impl Terminal {
     /// Creates a terminal that prefers `home_replica`.
-    pub fn new(cluster: Arc<Cluster>, signer: Arc<dyn Signer>, home_replica: ReplicaId) -> Self {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        signer: Arc<dyn ClientSigner>,
+        home_replica: ReplicaId,
+    ) -> Self {
         Self {
-            router: Router::new(cluster.clone(), &signer.get_public_key(), home_replica),
+            router: Router::new(cluster.clone(), &signer.get_verifying_key(), home_replica),
             cluster,
             signer,
             submissions: BTreeMap::new(),
@@ -128,9 +137,12 @@ impl Terminal {
         unix_time: Micros,
         operation: Operation,
         remittance: &[u8],
-    ) -> Result<Request, DecodeError> {
+    ) -> Result<Request, crate::ClientError> {
         let created_at = self.allocate_creation_time(unix_time);
-        Request::sign(&*self.signer, self.get_cluster_id(), created_at, operation, remittance)
+        let id = wulan_types::RequestId::new(self.signer.get_verifying_key(), created_at);
+        Request::create_signed(self.get_cluster_id(), id, operation, remittance, |digest| {
+            Ok(self.signer.request_signature(digest)?)
+        })
     }
 
     /// Returns whether the next request ends as `Busy` without being sent, and then counts it.
@@ -183,7 +195,15 @@ impl Terminal {
     ) -> Ticket {
         let routing = replica.map_or(Routing::Entry, Routing::Fixed);
         let created_at = self.allocate_creation_time(unix_time);
-        let signed = SignedQuery::sign(&*self.signer, self.get_cluster_id(), created_at, kind);
+        let signed = match SignedQuery::sign(&*self.signer, self.get_cluster_id(), created_at, kind)
+        {
+            Ok(signed) => signed,
+            Err(error) => {
+                let ticket = self.create_ticket(Digest::default());
+                self.complete_submission(ticket, Completion::SignerFailure(error));
+                return ticket;
+            }
+        };
         let digest = signed.query.compute_digest(self.get_cluster_id());
         self.start_submission(now, digest, ClientMessage::Query(signed), routing, timeout)
     }

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, DecodeError, Digest, Micros, ProtocolKind, PublicKey, ReferenceLimits, ReplicaId,
-    Signable, Signature, SignatureCheck, Signer, hash_value,
+    AccountId, ClientSigner, DecodeError, Digest, Micros, ProtocolKind, PublicKey, ReferenceLimits,
+    ReplicaId, Signable, Signature, SignatureCheck, SignerError, hash_value,
 };
 
 /// What one bank may do alone, to its own accounts and terminals.
@@ -59,10 +59,14 @@ pub struct Enrolment {
 
 impl Enrolment {
     /// Creates the enrolment of the key of `signer` in `bank`.
-    pub fn sign(signer: &dyn Signer, cluster_id: &Digest, bank: ReplicaId) -> Self {
-        let terminal = signer.get_public_key();
-        let proof = signer.sign_digest(&Self::compute_digest(cluster_id, bank, terminal));
-        Self { bank, terminal, proof }
+    pub fn sign(
+        signer: &dyn ClientSigner,
+        cluster_id: &Digest,
+        bank: ReplicaId,
+    ) -> Result<Self, SignerError> {
+        let terminal = signer.get_verifying_key();
+        let proof = signer.request_signature(&Self::compute_digest(cluster_id, bank, terminal))?;
+        Ok(Self { bank, terminal, proof })
     }
 
     /// Returns the check that validates `proof`.

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Genesis, Member, Micros, PublicKey, ReplicaId, Signature, SignatureCheck, Signer,
-    hash_value,
+    ClientSigner, Digest, Genesis, Member, Micros, PublicKey, ReplicaId, Signature, SignatureCheck,
+    SignerError, hash_value,
 };
 
 /// The longest DNS name, a colon and a port.
@@ -107,15 +107,16 @@ pub struct NewKey {
 impl NewKey {
     /// Makes the key of `signer` the successor of `old_key`.
     pub fn sign(
-        signer: &dyn Signer,
+        signer: &dyn ClientSigner,
         cluster_id: &Digest,
         bank: ReplicaId,
         role: KeyRole,
         old_key: PublicKey,
-    ) -> Self {
-        let unsigned = Self { old_key, key: signer.get_public_key(), proof: Signature::default() };
+    ) -> Result<Self, SignerError> {
+        let unsigned =
+            Self { old_key, key: signer.get_verifying_key(), proof: Signature::default() };
         let digest = unsigned.create_check(cluster_id, bank, role).digest;
-        Self { proof: signer.sign_digest(&digest), ..unsigned }
+        Ok(Self { proof: signer.request_signature(&digest)?, ..unsigned })
     }
 
     fn create_check(&self, cluster_id: &Digest, bank: ReplicaId, role: KeyRole) -> SignatureCheck {

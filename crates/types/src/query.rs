@@ -4,10 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, BlockReceipts, ClosedDay, Day, Digest, Entry, Height, LedgerTable, Micros,
-    PageScope, Period, PublicKey, Receipt, Reference, ReferenceStatus, ReferencedTransfer,
-    ReplicaId, RequestId, Signable, Signature, SignatureCheck, Signed, Signer, StatementProgress,
-    StatementSummary, TablePage,
+    AccountId, BlockReceipts, ClientSigner, ClosedDay, Day, Digest, Entry, Height, LedgerTable,
+    Micros, PageScope, Period, PublicKey, Receipt, Reference, ReferenceStatus, ReferencedTransfer,
+    ReplicaId, RequestId, Signable, Signature, SignatureCheck, Signed, SignerError,
+    StatementProgress, StatementSummary, TablePage,
 };
 
 /// The most rows in one page.
@@ -99,13 +99,13 @@ pub struct SignedQuery {
 impl SignedQuery {
     /// Creates and signs a query.
     pub fn sign(
-        signer: &dyn Signer,
+        signer: &dyn ClientSigner,
         cluster_id: &Digest,
         created_at: Micros,
         kind: QueryKind,
-    ) -> Self {
-        let query = Query { terminal: signer.get_public_key(), created_at, kind };
-        Self { signature: signer.sign_digest(&query.compute_digest(cluster_id)), query }
+    ) -> Result<Self, SignerError> {
+        let query = Query { terminal: signer.get_verifying_key(), created_at, kind };
+        Ok(Self { signature: signer.request_signature(&query.compute_digest(cluster_id))?, query })
     }
 
     /// Returns the check of the signature. Its digest identifies the query in the answer.

@@ -337,14 +337,27 @@ impl Request {
         operation: Operation,
         remittance: &[u8],
     ) -> Result<Self, DecodeError> {
-        operation.check_remittance(remittance)?;
         let id = RequestId { terminal: signer.get_public_key(), created_at, nonce };
+        Self::create_signed(cluster_id, id, operation, remittance, |digest| {
+            Ok(signer.sign_digest(digest))
+        })
+    }
+
+    /// Creates a request. `sign_digest` uses the key `id.terminal`.
+    pub fn create_signed<E: From<DecodeError>>(
+        cluster_id: &Digest,
+        id: RequestId,
+        operation: Operation,
+        remittance: &[u8],
+        sign_digest: impl FnOnce(&Digest) -> Result<Signature, E>,
+    ) -> Result<Self, E> {
+        operation.check_remittance(remittance)?;
         let mut bytes =
             Vec::with_capacity(TRANSFER_OVERHEAD_BYTES + NONCE_BYTES + remittance.len());
         encode_into(&mut bytes, &create_body(cluster_id, &id, &operation, remittance));
         check_size(bytes.len() + SIGNATURE_BYTES)?;
         let digest = hash_bytes("request", &bytes);
-        bytes.extend_from_slice(&signer.sign_digest(&digest).0);
+        bytes.extend_from_slice(&sign_digest(&digest)?.0);
         Ok(Self { compact: CompactRequest { id, digest, operation }, bytes: bytes.into() })
     }
 

@@ -57,8 +57,35 @@ pub struct SignatureCheck {
     pub signature: Signature,
 }
 
-/// Holds one secret key.
-pub trait Signer: Send + Sync {
+/// Returns the message of the Ed25519 signature on `digest`.
+pub fn create_signed_message(digest: &Digest) -> Vec<u8> {
+    [MESSAGE_PREFIX, &digest.0].concat()
+}
+
+/// Why a [`ClientSigner`] made no signature.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("cannot sign: {0}")]
+pub struct SignerError(pub String);
+
+/// A terminal or admin key. It may be in a device or a service, so signing can fail.
+pub trait ClientSigner: Send + Sync {
+    fn get_verifying_key(&self) -> PublicKey;
+    /// Signs [`create_signed_message`] of `digest`.
+    fn request_signature(&self, digest: &Digest) -> Result<Signature, SignerError>;
+}
+
+impl<T: Signer> ClientSigner for T {
+    fn get_verifying_key(&self) -> PublicKey {
+        self.get_public_key()
+    }
+
+    fn request_signature(&self, digest: &Digest) -> Result<Signature, SignerError> {
+        Ok(self.sign_digest(digest))
+    }
+}
+
+/// Holds one secret key in memory.
+pub trait Signer: ClientSigner {
     fn get_public_key(&self) -> PublicKey;
     fn sign_digest(&self, digest: &Digest) -> Signature;
 }
@@ -100,7 +127,7 @@ impl Signer for Ed25519Signer {
     }
 
     fn sign_digest(&self, digest: &Digest) -> Signature {
-        let signature = self.0.sign(&[MESSAGE_PREFIX, &digest.0].concat());
+        let signature = self.0.sign(&create_signed_message(digest));
         Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
     }
 }
@@ -112,7 +139,7 @@ impl SignatureScheme for Ed25519 {
     }
 
     fn verify_strictly(&self, SignatureCheck { key, digest, signature }: &SignatureCheck) -> bool {
-        let message = [MESSAGE_PREFIX, &digest.0].concat();
+        let message = create_signed_message(digest);
         !key.is_weak()
             && !has_small_order(&signature.0)
             && UnparsedPublicKey::new(&ED25519, key.0).verify(&message, &signature.0).is_ok()

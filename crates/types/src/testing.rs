@@ -108,6 +108,7 @@ impl TestCluster {
             let [old, new] =
                 [index - 1, index].map(|index| self.create_signer(&role.to_string(), bank, index));
             NewKey::sign(&*new, &self.committee.cluster_id, bank, role, old.get_public_key())
+                .expect("a key in memory always signs")
         };
         let [admin_key, signing_key, transport_key] =
             [KeyRole::Admin, KeyRole::Signing, KeyRole::Transport].map(create_key);

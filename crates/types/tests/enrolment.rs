@@ -12,11 +12,11 @@ fn enrolment_is_valid_only_for_the_signed_cluster_bank_and_key() {
         assert_eq!(checks.len(), request.count_signatures());
         Ed25519.verify_all(&checks)
     };
-    let enrolment = Enrolment::sign(&*terminal, &cluster_id, 4);
+    let enrolment = Enrolment::sign(&*terminal, &cluster_id, 4).unwrap();
     assert!(is_valid(enrolment.to_string().parse().unwrap()));
     assert!(!is_valid(Enrolment { bank: 5, ..enrolment }));
     assert!(!is_valid(Enrolment { terminal: other.get_public_key(), ..enrolment }));
-    assert!(!is_valid(Enrolment::sign(&*terminal, &Digest([8; 32]), 4)));
+    assert!(!is_valid(Enrolment::sign(&*terminal, &Digest([8; 32]), 4).unwrap()));
 }
 
 #[test]

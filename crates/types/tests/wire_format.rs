@@ -58,7 +58,8 @@ fn create_vectors() -> Vec<(&'static str, String)> {
         &cluster_id,
         created_at,
         QueryKind::Lookup { id: request.id },
-    );
+    )
+    .expect("a key in memory always signs");
     vec![
         ("genesis", serde_json::to_string(&cluster.genesis).expect("a genesis is valid JSON")),
         ("cluster_id", cluster_id.to_string()),

@@ -44,7 +44,7 @@ impl Terminal {
         let is_too_low = |&(time, min_height): &(Micros, Height)| {
             height < min_height
                 && (time..=self.last_created_at).contains(&id.created_at)
-                && id.terminal == self.signer.get_public_key()
+                && id.terminal == self.signer.get_verifying_key()
         };
         !self.key_tracker.min_heights.iter().any(is_too_low) && self.cluster.verify_receipt(receipt)
     }
@@ -61,7 +61,11 @@ impl Terminal {
         tracker.queries.insert(replica, (now, known_count));
         let (created_at, kind) =
             (now.wrapping_add(tracker.clock_offset_us), QueryKind::KeyChanges { known_count });
-        let query = SignedQuery::sign(&*self.signer, self.get_cluster_id(), created_at, kind);
+        let Ok(query) = SignedQuery::sign(&*self.signer, self.get_cluster_id(), created_at, kind)
+        else {
+            // Like a lost query, it is repeated after the next invalid answer.
+            return;
+        };
         let message = ClientMessage::Query(query);
         self.router.outputs.push(Output::Send { replica, message, hedge_age: None });
     }

@@ -89,7 +89,8 @@ fn create_client_messages(keys: &TestCluster, request: Request) -> Vec<ClientMes
     let approvals =
         vec![Approval { key: signer.get_public_key(), signature: Signature::default() }; 3];
     let operation = Operation::Consortium(Box::new(ConsortiumRequest { proposal, approvals }));
-    let query = SignedQuery::sign(&*signer, &cluster_id, 0, QueryKind::Lookup { id: request.id });
+    let query =
+        SignedQuery::sign(&*signer, &cluster_id, 0, QueryKind::Lookup { id: request.id }).unwrap();
     let submission = Request::sign(&*signer, &cluster_id, 0, operation, b"text").unwrap();
     vec![
         ClientMessage::Request(request),

@@ -71,7 +71,9 @@ impl Fixture {
 
     pub fn create_enrolment(&self, key: KeyName, bank: ReplicaId) -> BankAction {
         let signer = self.cluster.create_signer(key.0, key.1, key.2);
-        BankAction::Enrol(Enrolment::sign(&*signer, &self.cluster.committee.cluster_id, bank))
+        BankAction::Enrol(
+            Enrolment::sign(&*signer, &self.cluster.committee.cluster_id, bank).unwrap(),
+        )
     }
 
     pub fn approve_proposal(&self, proposal: ConsortiumProposal, keys: &[KeyName]) -> Operation {

@@ -100,7 +100,8 @@ fn replacement_cannot_be_undone_or_use_a_known_key() {
         let old_key = cluster.create_signer("admin", VICTIM, old_index).get_public_key();
         let (signer, cluster_id) =
             (cluster.create_signer(role, bank, index), cluster.committee.cluster_id);
-        let admin_key = NewKey::sign(&*signer, &cluster_id, VICTIM, KeyRole::Admin, old_key);
+        let admin_key =
+            NewKey::sign(&*signer, &cluster_id, VICTIM, KeyRole::Admin, old_key).unwrap();
         let admin = Some(NewAdminKey { admin_key, revoke_terminals_from: 0 });
         KeyReplacement { bank: VICTIM, admin, replica: None }
     };

@@ -173,7 +173,8 @@ impl Sampler<'_, '_> {
     fn sample_bank_action(&mut self, account: AccountId) -> BankAction {
         let (keys, owner) = (self.context.keys, account.bank);
         let signer = self.sample_extra_signer(owner);
-        let enrolment = Enrolment::sign(&*signer, &keys.committee.cluster_id, owner);
+        let enrolment = Enrolment::sign(&*signer, &keys.committee.cluster_id, owner)
+            .expect("a key in memory always signs");
         match self.context.rng.random_range(0..7) {
             0 => BankAction::OpenAccount { account },
             1 => BankAction::SetFrozen { account, is_frozen: self.context.rng.random() },

@@ -1,0 +1,154 @@
+//! Sessions and key objects of one token.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::{fs, io};
+
+use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
+use cryptoki::error::{Error, RvError};
+use cryptoki::mechanism::Mechanism;
+use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
+use cryptoki::object::{Attribute, AttributeType, ObjectClass, ObjectHandle};
+use cryptoki::session::{Session, UserType};
+use cryptoki::slot::Slot;
+use cryptoki::types::AuthPin;
+use parking_lot::Mutex;
+use wulan_types::{Digest, PublicKey, Signature, create_signed_message};
+
+use crate::{PIN_VARIABLE, TokenError, TokenKey};
+
+/// 1.3.101.112 in DER.
+const ED25519_OID: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
+
+pub(crate) struct Token {
+    key: TokenKey,
+    module: Pkcs11,
+    /// `None` once the token has refused it, because further attempts would lock the token.
+    pin: Mutex<Option<AuthPin>>,
+}
+
+/// A session with the handle of the private key.
+pub(crate) struct KeySession(Session, ObjectHandle);
+
+fn read_pin_file(path: &Path) -> io::Result<String> {
+    let mode = fs::metadata(path)?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(io::Error::other(format!("it has mode {mode:03o}, expected 600")));
+    }
+    Ok(fs::read_to_string(path)?.trim_matches(['\u{feff}', '\r', '\n']).into())
+}
+
+fn select_only<T: Copy>(items: &[T], kind: &'static str, label: &str) -> Result<T, TokenError> {
+    match *items {
+        [item] => Ok(item),
+        _ => Err(TokenError::LabelCount { kind, label: label.into(), count: items.len() }),
+    }
+}
+
+/// A module is initialised, and a token logged in to, once for all keys of a process.
+fn ignore_code(result: Result<(), Error>, ignored_code: RvError) -> Result<(), TokenError> {
+    match result {
+        Err(Error::Pkcs11(code, _)) if code == ignored_code => Ok(()),
+        result => Ok(result?),
+    }
+}
+
+impl Token {
+    pub fn load_module(key: &TokenKey, pin: Option<&str>) -> Result<Self, TokenError> {
+        let pin = match (pin, &key.pin_file) {
+            (Some(pin), _) => pin.into(),
+            (None, Some(path)) => read_pin_file(path)
+                .map_err(|cause| TokenError::PinFile { path: path.clone(), cause })?,
+            (None, None) => std::env::var(PIN_VARIABLE).unwrap_or_default(),
+        };
+        if pin.is_empty() {
+            return Err(TokenError::MissingPin);
+        }
+        let module = Pkcs11::new(&key.module)
+            .map_err(|cause| TokenError::Module { path: key.module.clone(), cause })?;
+        // Other keys may use the module, so it is never finalised, and must then never be unloaded.
+        std::mem::forget(module.clone());
+        let result = module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK));
+        ignore_code(result, RvError::CryptokiAlreadyInitialized)?;
+        Ok(Self { key: key.clone(), module, pin: Some(pin.into()).into() })
+    }
+
+    fn find_slot(&self) -> Result<Slot, TokenError> {
+        let mut slots = self.module.get_slots_with_token()?;
+        slots.retain(|&slot| {
+            self.module.get_token_info(slot).is_ok_and(|info| info.label() == self.key.token)
+        });
+        select_only(&slots, "token", &self.key.token)
+    }
+
+    fn log_in(&self, session: Session) -> Result<Session, TokenError> {
+        let mut pin = self.pin.lock();
+        let result =
+            session.login(UserType::User, Some(pin.as_ref().ok_or(TokenError::IncorrectPin)?));
+        let result = ignore_code(result, RvError::UserAlreadyLoggedIn);
+        if let Err(TokenError::IncorrectPin) = result {
+            *pin = None;
+        }
+        result.map(|()| session)
+    }
+
+    fn create_label(&self) -> Attribute {
+        Attribute::Label(self.key.label.clone().into())
+    }
+
+    pub fn create_pair_error(&self) -> TokenError {
+        TokenError::InvalidPair(self.key.label.clone())
+    }
+
+    pub fn generate_pair(&self) -> Result<(), TokenError> {
+        let session = self.log_in(self.module.open_rw_session(self.find_slot()?)?)?;
+        if !session.find_objects(&[self.create_label()])?.is_empty() {
+            return Err(TokenError::UsedLabel(self.key.label.clone()));
+        }
+        let common = [self.create_label(), Attribute::Token(true)];
+        let public = [Attribute::EcParams(ED25519_OID.into()), Attribute::Verify(true)];
+        let private = [
+            Attribute::Private(true),
+            Attribute::Sensitive(true),
+            Attribute::Extractable(false),
+            Attribute::Sign(true),
+        ];
+        let [public, private] = [&public[..], &private].map(|own| [own, &common].concat());
+        session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private)?;
+        Ok(())
+    }
+
+    pub fn open_key_session(&self) -> Result<KeySession, TokenError> {
+        let session = self.log_in(self.module.open_ro_session(self.find_slot()?)?)?;
+        let keys = session
+            .find_objects(&[Attribute::Class(ObjectClass::PRIVATE_KEY), self.create_label()])?;
+        Ok(KeySession(session, select_only(&keys, "private key", &self.key.label)?))
+    }
+
+    pub fn read_public_key(
+        &self,
+        KeySession(session, _): &KeySession,
+    ) -> Result<PublicKey, TokenError> {
+        let keys = session
+            .find_objects(&[Attribute::Class(ObjectClass::PUBLIC_KEY), self.create_label()])?;
+        let key = select_only(&keys, "public key", &self.key.label)?;
+        let point = match &session.get_attributes(key, &[AttributeType::EcPoint])?[..] {
+            // Some tokens prefix the header of a DER octet string.
+            [Attribute::EcPoint(point)] if matches!(point.len(), 32 | 34) => {
+                point.last_chunk().copied()
+            }
+            _ => None,
+        };
+        point.map(PublicKey).ok_or_else(|| self.create_pair_error())
+    }
+
+    pub fn sign_digest(
+        &self,
+        KeySession(session, key): &KeySession,
+        digest: &Digest,
+    ) -> Result<Signature, TokenError> {
+        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        let signature = session.sign(&mechanism, *key, &create_signed_message(digest))?;
+        signature.try_into().map(Signature).map_err(|_| self.create_pair_error())
+    }
+}
