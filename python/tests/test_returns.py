@@ -71,3 +71,17 @@ def test_a_return_and_its_repeat_match_the_http_schema(network):
         result = api.send_json("/v1/requests", {"request": request.to_bytes().hex()})
         assert (result["status"], "is_repeat" in result) == ("settled", is_repeat)
     assert network.read_credit("1-3") == 0
+
+
+def test_statements_hold_more_returns_than_fit_one_page(network, tmp_path):
+    payer, payee = network.create_client(), network.create_client(1)
+    credit = payer.submit_request(payer.sign_transfer("0-4", "1-4", 4_000)).receipt
+    payee.submit_requests(
+        payee.sign_return(credit, reason="AM05", reference=f"M{index}", amount=1)
+        for index in range(4_000)
+    )
+    path = tmp_path / "statement.csv"
+    result = network.run_command("statement", "0-4", "--from", "2020-01-01", "--output", path)
+    assert (result["summary"]["row_count"], result["net_position"]) == (4_001, "0")
+    network.run_command("balance", "0-4")
+    network.run_command("verify-statement", path, "--home", network.directory / "bank-0")

@@ -2,7 +2,7 @@
 
 use crate::{
     AccountId, BankAction, Block, ConsortiumAction, Entry, EntryPosition, Operation, Outcome, Page,
-    PageScope, QueryKind, ReplicaId, StatementRow,
+    PageScope, Posting, QueryKind, ReplicaId, StatementRow,
 };
 
 /// With 128 members a return has almost 6 KB, and a page must fit one server message.
@@ -116,20 +116,40 @@ impl EntryPosition {
     pub const OLDEST_RETAINED: Self = Self { height: 0, index: u32::MAX };
 }
 
+impl Block {
+    fn iterate_rows(
+        &self,
+        scope: PageScope,
+        first_index: u32,
+    ) -> impl Iterator<Item = StatementRow> {
+        let entries = (0..).zip(&self.entries).skip(first_index as usize);
+        entries.filter(move |(_, entry)| entry.is_in_scope(scope)).map(|(index, entry)| {
+            StatementRow {
+                position: EntryPosition { height: self.header.height, index },
+                ledger_time: self.header.ledger_time,
+                entry: entry.clone(),
+            }
+        })
+    }
+
+    /// Lists all rows of `scope`, however many pages they would fill.
+    pub fn list_postings(&self, scope: PageScope) -> Vec<Posting> {
+        self.iterate_rows(scope, 0).filter_map(|row| Posting::from_row(&row)).collect()
+    }
+}
+
 impl Page {
     /// Adds the rows of `block` from `self.next` on. Returns false if one does not fit.
+    #[must_use]
     pub fn append_rows(&mut self, block: &Block, scope: PageScope, row_limit: usize) -> bool {
-        let entries = (0..).zip(&block.entries).skip(self.next.index as usize);
-        for (index, entry) in entries.filter(|(_, entry)| entry.is_in_scope(scope)) {
-            let position = EntryPosition { height: block.header.height, index };
+        for row in block.iterate_rows(scope, self.next.index) {
             let is_oversized =
-                self.rows.len() >= MAX_RETURN_ROWS && entry.operation.get_return().is_some();
+                self.rows.len() >= MAX_RETURN_ROWS && row.entry.operation.get_return().is_some();
             if self.rows.len() == row_limit || is_oversized {
-                self.next = position;
+                self.next = row.position;
                 return false;
             }
-            let ledger_time = block.header.ledger_time;
-            self.rows.push(StatementRow { position, ledger_time, entry: entry.clone() });
+            self.rows.push(row);
         }
         true
     }

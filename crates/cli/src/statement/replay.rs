@@ -11,8 +11,8 @@ use wulan_node::Home;
 use wulan_storage::BlockReader;
 use wulan_types::{
     BankAction, Block, BlockCertificate, CertifiedChange, Committee, Day, Digest, Entry, Genesis,
-    Height, KeyHistory, Operation, Outcome, Page, PageScope, Period, Posting, PostingVerifier,
-    Signable, StatementSummary,
+    Height, KeyHistory, Operation, Outcome, PageScope, Period, Posting, PostingVerifier, Signable,
+    StatementSummary,
 };
 
 #[derive(Args)]
@@ -77,12 +77,6 @@ fn read_signed_summary(path: &Path, cluster: &Cluster) -> Result<StatementSummar
     let check = super::file::read_statement_file(File::open(path)?, cluster.get_genesis())?;
     check.verify_signatures(&cluster.get_committee())?;
     Ok(check.certificate.summary)
-}
-
-fn list_postings(block: &Block, scope: PageScope) -> Vec<Posting> {
-    let mut page = Page::default();
-    page.append_rows(block, scope, usize::MAX);
-    page.rows.iter().filter_map(Posting::from_row).collect()
 }
 
 fn opens_account(block: &Block, scope: PageScope) -> bool {
@@ -197,7 +191,7 @@ impl Replay<'_> {
                 Period::Time { from, .. } => block.header.ledger_time < from,
             };
             is_known = is_known || opens_account(&block, scope);
-            list_postings(&block, scope).iter().for_each(|posting| summary.append_posting(posting));
+            block.list_postings(scope).iter().for_each(|posting| summary.append_posting(posting));
             summary.closing_height = height;
             if is_before_period {
                 summary =
@@ -240,7 +234,7 @@ impl Replay<'_> {
     ) -> Result<()> {
         let mut verifier = PostingVerifier::new(self.history.get_committee().cluster_id, summary);
         for height in summary.opening_height + 1..=summary.closing_height {
-            for posting in list_postings(&self.read_block(height)?.0, summary.scope) {
+            for posting in self.read_block(height)?.0.list_postings(summary.scope) {
                 verifier.add_posting(&posting).context(InvalidHistory)?;
                 write_posting(&posting)?;
             }

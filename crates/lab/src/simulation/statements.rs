@@ -3,7 +3,7 @@
 use rand::RngExt;
 use wulan_types::{
     AccountId, Approval, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Micros,
-    Operation, Page, PageScope, Period, Posting, QueryKind, ReplicaId, Request, SECOND, Signable,
+    Operation, PageScope, Period, QueryKind, ReplicaId, Request, SECOND, Signable,
     StatementSummary,
 };
 
@@ -67,13 +67,8 @@ pub(super) fn check_summary(world: &World, summary: &StatementSummary) -> CheckR
     for (block, _) in &world.invariants.chain {
         ledger_time = block.header.ledger_time;
         let (has_started, false) = locate_block(open_day, ledger_time) else { break };
-        let (height, mut page) = (block.header.height, Page::default());
-        page.append_rows(block, scope, usize::MAX);
-        page.rows
-            .iter()
-            .filter_map(Posting::from_row)
-            .for_each(|row| expected.append_posting(&row));
-        expected.closing_height = height;
+        let height = block.header.height;
+        block.list_postings(scope).iter().for_each(|row| expected.append_posting(row));
         if !has_started {
             expected =
                 StatementSummary::new(scope, period, (height, height), expected.closing_balance);

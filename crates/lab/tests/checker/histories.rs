@@ -191,3 +191,52 @@ fn a_wrong_outcome_of_a_reused_reference_is_reported() {
         assert!(violations.iter().any(|text| text.contains("WrongOutcome")), "{violations:?}");
     }
 }
+
+#[test]
+fn a_return_beyond_its_credit_or_by_a_barred_key_is_reported() {
+    let fixture = Fixture::new();
+    let keys = testing::TestCluster::from_genesis(
+        fixture.genesis.clone(),
+        std::sync::Arc::new(HashScheme),
+    );
+    let block = fixture.create_history().replicas[0].remove(0);
+    let entries = block.entries.unwrap();
+    let (index, entry) =
+        (0..).zip(entries.clone()).find(|(_, entry)| entry.outcome == Outcome::Settled).unwrap();
+    let admin = keys.create_signer("admin", entry.operation.get_transfer().unwrap().1.bank, 0);
+    let proof = EntryProof { entry, index, path: MerkleTree::new(&entries).create_path(index) };
+    let signatures = vec![(0, Signature::default()), (1, Signature::default())];
+    let credit = Receipt::new(proof, BlockCertificate { header: block.header, signatures });
+    let create_return = |reference: &str| {
+        let order = ReturnOrder {
+            amount: None,
+            reason: "AC04".parse().unwrap(),
+            reference: reference.parse().unwrap(),
+        };
+        Operation::Return(CreditReturn::new(&keys.committee, &credit, order, &[]).unwrap().into())
+    };
+    for operations in [
+        ["A", "A", "B"].map(create_return).to_vec(),
+        vec![Operation::Bank(BankAction::BarAdminPayments.into()), create_return("A")],
+    ] {
+        let mut order = fixture.order.clone();
+        for (created_at, operation) in (STARTED_AT..).zip(operations) {
+            let request =
+                Request::sign(&*admin, &keys.committee.cluster_id, created_at, operation, &[]);
+            order[BLOCK_COUNT - 1].push((fixture.order[0][0].0.clone(), request.unwrap()));
+        }
+        for is_altered in [false, true] {
+            let mut history = fixture.execute_order(&order, |height, entries| {
+                if is_altered && height == BLOCK_COUNT as Height {
+                    entries.last_mut().unwrap().outcome = Outcome::Settled;
+                }
+            });
+            history.requests.truncate(fixture.order.iter().map(Vec::len).sum());
+            let summary = fixture.check_on_one_host(&history);
+            match is_altered {
+                true => assert_violation(&summary, "WrongOutcome"),
+                false => assert_eq!(summary.check.violations, [""; 0]),
+            }
+        }
+    }
+}

@@ -96,20 +96,7 @@ impl Fixture {
         entries: &[Entry],
     ) -> Vec<Receipt> {
         let tree = MerkleTree::new(entries);
-        let header = BlockHeader {
-            height,
-            epoch: 0,
-            slot: height,
-            protocol: ProtocolKind::Pbft,
-            parent: Digest::default(),
-            cut_digest: Digest::default(),
-            ledger_time,
-            entry_count: entries.len() as u32,
-            entries_root: tree.get_root(),
-            summary_digest: Digest::default(),
-            decision_digest: None,
-            ends_epoch: false,
-        };
+        let header = BlockHeader { ledger_time, ..testing::create_header(height, entries) };
         let digest = header.compute_digest(&self.cluster.committee.cluster_id);
         let sign_header =
             |bank| (bank, self.cluster.create_signer("signing", bank, 0).sign_digest(&digest));
