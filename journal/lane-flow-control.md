@@ -46,3 +46,9 @@ together, after which it is level by then:
 - Sources were ranked by the time of the last request. All requests of one turn tied, and went to the same three peers, whose quotas ran out.
 - Every request went to three peers. Such hedging is now limited to 200 a second.
 - After a full 2 MiB response the next part waited for the retry timeout. The requester now counts the response's weight.
+
+## Two corrections: distance and deliberate waits are no queue
+
+The window's base round trip now restarts at a jump, and the threshold for a queue includes two batch intervals. Together, in the simulator
+(`swings.toml` with 260 ms for 200, 13 replicas, `fixed:zyzzyva:partial`, rate scale 0.02, one seed), p99 of the jump fell from 2,507 to 717 ms.
+The jump with loss had 4.9% refused, and now has a p99 of 844 ms. The calm phases moved by under 6%.

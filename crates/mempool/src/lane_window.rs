@@ -12,7 +12,7 @@ use crate::rate::{RateMeter, compute_median, update_average};
 
 /// The processing delay that the window permits, beyond two round trips.
 const TARGET_QUEUEING_DELAY: Micros = 300 * MILLISECOND;
-/// A certification delay of this much beyond two round trips and four syncs shows a queue.
+/// A certification delay of this much beyond round trips, syncs and deliberate waits shows a queue.
 const MIN_QUEUEING_DELAY: Micros = 30 * MILLISECOND;
 /// How long the delay must exceed a threshold. A pause of a host or a retransmission ends sooner.
 const DETECTION_INTERVAL: Micros = 200 * MILLISECOND;
@@ -207,6 +207,7 @@ impl LaneWindow {
         self.executed_memory.add_amount(now, memory_bytes as u64);
         let queued_delay = (2 * context.timing.round_trip
             + 4 * context.environment.sync_us
+            + 2 * context.timing.batch_interval
             + MIN_QUEUEING_DELAY)
             .min(self.base_round_trip.map_or(Micros::MAX, |base| 2 * base + TARGET_QUEUEING_DELAY));
         if (self.batches.front())
@@ -225,7 +226,8 @@ impl LaneWindow {
     fn update_round_trip(&mut self, context: &Context, elapsed: Micros) -> Micros {
         let (measured, is_reduced) = (context.timing.round_trip, self.is_reduced());
         let rise = elapsed / ROUND_TRIP_RISE_DIVISOR / if is_reduced { 16 } else { 1 };
-        let round_trip = self.base_round_trip.map_or(measured, |base| measured.min(base + rise));
+        let base = self.base_round_trip.filter(|_| !context.timing.has_round_trip_jumped());
+        let round_trip = base.map_or(measured, |base| measured.min(base + rise));
         self.base_round_trip = (round_trip > 0).then_some(round_trip);
         round_trip
     }
