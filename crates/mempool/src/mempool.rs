@@ -278,6 +278,7 @@ impl Mempool {
         self.sender.measure_peer_lags(&self.context, self.router.list_busy_peers(&self.context));
         self.select_holders();
         self.fetcher.evict_expired(now);
+        self.lanes.iter_mut().for_each(|lane| lane.shorten_fetch_timeouts(&self.context));
     }
 
     /// Applies the events since the last poll to the batches, so that votes and proposals see them.

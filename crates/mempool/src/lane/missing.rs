@@ -96,6 +96,16 @@ impl Lane {
         self.fetch_at = self.fetch_at.min(fetch_at);
     }
 
+    /// Shortens the waits that were computed from delays which have since fallen. Peers time a
+    /// leader by the current ones.
+    pub fn shorten_fetch_timeouts(&mut self, context: &Context) {
+        for missing in self.missing.values_mut().filter(|missing| missing.need.is_some()) {
+            let timeout = context.timing.get_fetch_timeout(missing.fetch.attempt_count.max(1));
+            missing.fetch.due_at = missing.fetch.due_at.min(context.now + timeout);
+            self.fetch_at = self.fetch_at.min(missing.fetch.due_at);
+        }
+    }
+
     pub(super) fn record_missing_ack(&mut self, context: &Context, author: Author, tip: Tip) {
         let (generations, acker) = (&context.generations, author.member);
         // Nothing would bound the entries without an ack.

@@ -242,3 +242,15 @@ fn full_form_of_a_certified_batch_is_refused_only_while_its_acks_are_in_flight()
         assert_eq!(fixture.run_iteration(100 * MILLISECOND).sent, expected);
     }
 }
+
+#[test]
+fn fetch_that_was_scheduled_with_a_slow_disk_starts_soon_after_its_recovery() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    fixture.mempool.set_environment(&Environment { sync_us: SECOND, ..Environment::default() });
+    let batch = fixture.create_batch(1, Tip::default());
+    fixture.mempool.mark_cut_weakly_certified(fixture.now, &create_cut(batch.id));
+    assert_eq!(fixture.run_iteration(100 * MILLISECOND).fetched, []);
+    fixture.mempool.set_environment(&Environment::default());
+    fixture.run_iteration(100 * MILLISECOND);
+    assert_eq!(fixture.run_iteration(100 * MILLISECOND).fetched[0].tip, batch.id);
+}
