@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use wulan_consensus::{Ballot, Certificate, Message, NewView};
+use wulan_consensus::{Ballot, Certificate, Message, NewView, Output};
 use wulan_types::ProtocolKind::{self, *};
 use wulan_types::{Cut, Digest, MILLISECOND, SECOND, Signature, VoteKind};
 
@@ -237,5 +237,31 @@ fn signed_mutations_during_a_partition_cause_no_fork_and_no_lasting_stall() {
             cluster.filter = Box::new(|_, _, _| true);
             cluster.assert_progress(10, 5 * SECOND);
         }
+    }
+}
+
+#[test]
+fn proposal_counts_from_its_arrival_unless_its_batches_are_later() {
+    for (protocol, batch_delay) in [(Pbft, 0), (Pbft, 5), (HotStuff2, 0), (HotStuff2, 5)] {
+        let (mut cluster, cut) = create_single_node(protocol);
+        cluster.run_for(20 * MILLISECOND);
+        let message = match protocol {
+            HotStuff2 => Message::Block(cluster.create_block(0, None, cut)),
+            _ => cluster.create_proposal(0, 1, &cut),
+        };
+        let (now, node) = (cluster.now, &mut cluster.nodes[3]);
+        let (instance, host) = (node.instance.as_mut().unwrap(), &mut node.host);
+        let received_at = now - 10 * MILLISECOND;
+        (host.now, host.batches_arrive_at) = (now, now + batch_delay);
+        instance.handle_message(host, 0, message, received_at);
+        instance.poll(host);
+        host.now += batch_delay;
+        instance.poll(host);
+        let proposed_at = host.outputs.iter().find_map(|output| match output {
+            Output::Proposed { proposed_at, .. } => Some(*proposed_at),
+            _ => None,
+        });
+        let expected = if batch_delay == 0 { received_at } else { host.now };
+        assert_eq!(proposed_at, Some(expected), "{protocol}");
     }
 }
