@@ -30,7 +30,7 @@ from rules version 1 now also uses the replica's one downloader.
 ## What stayed
 
 `Decided` repairs a lost commit in one round trip, before the block has a certificate. No test depends on it. Its gain under loss has not been
-measured, so it is the next candidate.
+measured, and it was [removed later](stale-statements.md).
 
 Peer choice is still written twice. The lane fetcher asks a few near ackers, and stays with one that delivers, because a vote waits. Transfers spread
 bytes over all peers by measured throughput. Ordering the fetcher's peers as transfers do failed no test, but the sweep's stable links are

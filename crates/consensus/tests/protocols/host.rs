@@ -22,6 +22,8 @@ pub struct TestHost {
     pub next_position: u64,
     /// Cuts are unavailable before this time.
     pub batches_arrive_at: Micros,
+    /// Until this time, no batch is even weakly certified.
+    pub acks_arrive_at: Micros,
     pub oldest_uncommitted_at: Option<Micros>,
     pub oldest_unproposed_at: Option<Micros>,
     pub deposed_leader: Option<ReplicaId>,
@@ -90,6 +92,7 @@ impl Host for TestHost {
         match id.position {
             UNAVAILABLE_POSITION => Availability::Unknown,
             WEAKLY_CERTIFIED_POSITION => Availability::WeaklyCertified,
+            _ if self.now < self.acks_arrive_at => Availability::Unknown,
             _ if self.now < self.batches_arrive_at => Availability::WeaklyCertified,
             _ => Availability::Stored,
         }

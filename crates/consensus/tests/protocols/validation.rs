@@ -252,7 +252,7 @@ fn proposal_counts_from_its_arrival_unless_its_batches_are_later() {
         let (now, node) = (cluster.now, &mut cluster.nodes[3]);
         let (instance, host) = (node.instance.as_mut().unwrap(), &mut node.host);
         let received_at = now - 10 * MILLISECOND;
-        (host.now, host.batches_arrive_at) = (now, now + batch_delay);
+        (host.now, host.acks_arrive_at) = (now, now + batch_delay);
         instance.handle_message(host, 0, message, received_at);
         instance.poll(host);
         host.now += batch_delay;
