@@ -105,13 +105,19 @@ pub struct Terminal {
     runtime: ProcessRuntime,
     /// The key's bank, if the genesis lists the key.
     bank: Option<ReplicaId>,
+    has_token_key: bool,
 }
 
 impl Terminal {
     fn sign_operation(&self, operation: Operation, remittance: &[u8]) -> PyResult<Request> {
         self.runtime.check_process()?;
-        let request =
-            self.client.sign_request(operation, remittance).map_err(convert_client_error)?;
+        let sign_request = || self.client.sign_request(operation, remittance);
+        // Regaining the GIL can take far longer than a signature in memory.
+        let result = match self.has_token_key {
+            true => Python::attach(|python| python.detach(sign_request)),
+            false => sign_request(),
+        };
+        let request = result.map_err(convert_client_error)?;
         Ok(Request::new(request, &self.client))
     }
 
@@ -162,7 +168,7 @@ impl Terminal {
         timeout_s: Option<f64>,
     ) -> PyResult<Self> {
         let genesis = cluster.0.get_genesis();
-        let bank = cluster.0.find_bank(&key.0.get_verifying_key());
+        let bank = cluster.0.find_bank(&key.signer.get_verifying_key());
         let replica = replica.or(bank).unwrap_or(0);
         let replica_count = genesis.members.len();
         if usize::from(replica) >= replica_count {
@@ -171,11 +177,12 @@ impl Terminal {
         let timeout = timeout_s.map(Duration::try_from_secs_f64).transpose();
         let options =
             ClientOptions { timeout: timeout.map_err(create_value_error)?, ..Default::default() };
-        let client = Client::new(cluster.0.clone(), key.0.clone(), replica, options);
+        let client = Client::new(cluster.0.clone(), key.signer.clone(), replica, options);
         Ok(Self {
             client,
             cluster: cluster.0.clone(),
             runtime: ProcessRuntime::get_current()?,
+            has_token_key: key.is_in_token,
             bank,
         })
     }

@@ -95,7 +95,10 @@ impl Cluster {
 }
 
 #[pyclass(frozen, module = "wulan")]
-pub struct Key(pub Arc<dyn ClientSigner>);
+pub struct Key {
+    pub signer: Arc<dyn ClientSigner>,
+    pub is_in_token: bool,
+}
 
 #[pymethods]
 impl Key {
@@ -104,7 +107,7 @@ impl Key {
         let seed = seed.try_into().map_err(|_| {
             create_value_error(format!("seed has {} bytes, expected 32", seed.len()))
         })?;
-        Ok(Self(Ed25519.create_signer(seed)))
+        Ok(Self { signer: Ed25519.create_signer(seed), is_in_token: false })
     }
 
     #[staticmethod]
@@ -118,16 +121,17 @@ impl Key {
         pin_file: Option<PathBuf>,
     ) -> PyResult<Self> {
         let key = wulan_pkcs11::TokenKey { module, token, label, pin_file };
-        Ok(Self(Arc::new(python.detach(|| key.open_signer(pin)).map_err(create_signer_error)?)))
+        let signer = python.detach(|| key.open_signer(pin)).map_err(create_signer_error)?;
+        Ok(Self { signer: Arc::new(signer), is_in_token: true })
     }
 
     #[getter]
     fn get_public_key(&self) -> String {
-        self.0.get_verifying_key().to_string()
+        self.signer.get_verifying_key().to_string()
     }
 
     fn request_enrolment(&self, cluster: &Cluster, bank: ReplicaId) -> PyResult<String> {
-        Ok(Enrolment::sign(&*self.0, cluster.0.get_id(), bank)
+        Ok(Enrolment::sign(&*self.signer, cluster.0.get_id(), bank)
             .map_err(create_signer_error)?
             .to_string())
     }

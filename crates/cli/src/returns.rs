@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use clap::{ArgGroup, Args};
-use wulan_types::{EntryPosition, Reference, ReturnOrder, ReturnReason};
+use wulan_client::{Client, ClientError};
+use wulan_types::{EntryPosition, Receipt, Reference, Refusal, ReturnOrder, ReturnReason};
 
 use crate::files::read_json_file;
 use crate::output::{Exit, Printer};
@@ -37,16 +38,24 @@ pub struct ReturnArguments {
     submission: SubmissionArguments,
 }
 
+async fn fetch_credit(client: &Client, position: EntryPosition) -> Result<Receipt> {
+    let text = format_position(position);
+    match client.fetch_receipt(position).await {
+        Ok(receipt) => Ok(receipt),
+        Err(ClientError::Refused(Refusal::NotAuthorized | Refusal::Undecided)) => bail!(
+            "--original is {text}, but the replicas have no credit there that this key may read"
+        ),
+        Err(error) => bail!(
+            "cannot fetch the credit at {text}: {error}; --original-receipt takes a stored receipt"
+        ),
+    }
+}
+
 pub async fn run_return(arguments: ReturnArguments, printer: Printer) -> Result<Exit> {
     let ReturnArguments { amount, reason, reference, remittance, submission, .. } = arguments;
     let terminal = submission.terminal.create_terminal(None)?;
     let credit = match arguments.original {
-        Some(position) => terminal.client.fetch_receipt(position).await.with_context(|| {
-            format!(
-                "cannot fetch the credit at {}; --original-receipt takes a stored receipt",
-                format_position(position)
-            )
-        })?,
+        Some(position) => fetch_credit(&terminal.client, position).await?,
         None => read_json_file(&arguments.original_receipt.unwrap_or_default(), "a receipt")?,
     };
     if !terminal.cluster.verify_receipt(&credit) {
