@@ -69,6 +69,7 @@ pub(super) fn check_summary(world: &World, summary: &StatementSummary) -> CheckR
         let (has_started, false) = locate_block(open_day, ledger_time) else { break };
         let height = block.header.height;
         block.list_postings(scope).iter().for_each(|row| expected.append_posting(row));
+        expected.closing_height = height;
         if !has_started {
             expected =
                 StatementSummary::new(scope, period, (height, height), expected.closing_balance);
