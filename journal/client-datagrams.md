@@ -36,7 +36,7 @@ overflowed the largest bank's interface queue, and reported delays suppressed th
 That host dropped up to 36,000 packets a second, and its bank alone exceeded 1.9 s, so `max_packets_per_s` also fell from 64,000 to
 48,000. The repetition has a directed test. None of the three changes has been measured on the hosts.
 
-## Off by default
+## Off by default in 0.2.0
 
 A bank will not accept a record layer that no library provides, so the default is TLS over TCP again. QUIC was not built: quinn limits the
 ack delay that a peer may request to the larger of 25 ms and the round trip, so it would send the same four packets.
@@ -51,3 +51,31 @@ The datagrams stay behind `client_port.accepts_datagrams`, and a terminal uses t
 | Its client threads' time for each request | 28 µs | 26 µs |
 | One machine at 36,000/s, three runs each: cores of the load | 4.9, 4.9, 5.0 | 4.1, 4.2, 4.3 |
 | Cores of all client ports | 3.1 to 3.4 | 2.5 |
+
+## Noise, on by default
+
+| Protocol | Verdict |
+|---|---|
+| QUIC datagrams, quinn-proto | Two packets only if the caller breaks the ack delay that quinn advertises. Not built. |
+| DTLS 1.3, dimpl 0.10 | Its certificates are ECDSA only, so it cannot use the pinned Ed25519 keys, and its pre-shared keys need DTLS 1.2. Not built. |
+| `Noise_NNpsk0`, snow | Chosen. The pre-shared key is exported from TLS, so the session inherits the pinned key and ML-KEM. |
+
+Noise leaves the header, the replay window and loss recovery to the application, so those are still ours. The handshake costs two packets, as the
+path probe that it replaces did.
+
+Reading the old code showed three more faults. Its limit of 1,452 bytes did not fit a 1,450-byte packet. A receipt outgrew it with a reference or
+a large block; it now omits what the request holds, and fits up to 16,384 entries. And only a hedge recovered a lost request. Repeating on a
+timer would copy every request in a stall, so the terminal polls: one small packet each way tells which of its requests are lost.
+
+One session on virtual time behind the link emulator, with 1,000 requests at four a second:
+
+| Path | Datagrams | Repeated on TCP | Sent only on TCP |
+|---|---|---|---|
+| No fault | 2,002 | 0 | 0 |
+| Receipts take 4 s | 1,988 | 0 | 10 |
+| 10% reordered by 300 ms | 2,144 | 28 | 0 |
+| 2% lost and 5% reordered | 2,119 | 51, within 1.7 s | 2 |
+| 30% lost and 5% reordered | 945 | 229, within 2.1 s | 577 |
+| Blocked for 60 s | 1,496 | 9, within 2 s | 253 |
+
+The first version of the poll shortened the deadlines of the requests that it confirmed, so polls never stopped in a slow cluster (2,228 datagrams).

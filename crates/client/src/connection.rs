@@ -15,12 +15,11 @@ use futures_util::StreamExt;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
-use wulan_network::client_datagram::DatagramCipher;
 use wulan_network::{enable_keepalive, tls};
 use wulan_types::{
     CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Digest, MAX_SERVER_MESSAGE_BYTES,
@@ -28,7 +27,6 @@ use wulan_types::{
 };
 
 use self::datagram_path::DatagramPath;
-use self::datagram_socket::DatagramHandler;
 pub(crate) use self::pool::ConnectionPool;
 use self::routes::RouteTable;
 use crate::client::Shared;
@@ -96,6 +94,7 @@ impl Connection {
             cluster: shared.cluster.clone(),
             routes: Mutex::default(),
             datagram_path: Mutex::default(),
+            datagram_sent: Notify::new(),
             reply_deadline: Mutex::default(),
             commands: commands.downgrade(),
         });
@@ -129,35 +128,10 @@ struct Task {
     cluster: Arc<Cluster>,
     routes: Mutex<RouteTable>,
     datagram_path: Mutex<Option<DatagramPath>>,
+    datagram_sent: Notify,
     /// Set by the first write since the replica's last message.
     reply_deadline: Mutex<Option<Instant>>,
     commands: mpsc::WeakUnboundedSender<QueuedCommand>,
-}
-
-impl DatagramHandler for Task {
-    fn handle_datagram(self: Arc<Self>, datagram: &mut [u8]) {
-        let (message, retransmissions) = match &mut *self.datagram_path.lock() {
-            Some(path) => (path.open_datagram(datagram), path.take_retransmissions()),
-            None => return,
-        };
-        for (request, hedge_age) in retransmissions {
-            // The route of the first transmission still exists.
-            let command = Command::Send {
-                message: ClientMessage::Request(request),
-                hedge_age,
-                sender: Weak::new(),
-            };
-            self.commands.upgrade().map(|commands| commands.send((command, None)).is_ok());
-        }
-        let Some(message) = message else { return };
-        let Some(release_at) = self.link.get_release_time() else {
-            return self.deliver_message(message);
-        };
-        tokio::spawn(async move {
-            sleep_until(release_at).await;
-            self.deliver_message(message);
-        });
-    }
 }
 
 fn classify_connect_error(error: &io::Error) -> ConnectionFailure {
@@ -181,6 +155,7 @@ impl Task {
                     biased;
                     _ = self.write_messages(writer, &mut commands, accepts_hedges) => ConnectionFailure::Closed,
                     failure = self.read_messages(reader) => failure,
+                    failure = self.run_datagram_timer() => failure,
                     () = self.wait_for_reply_timeout() => ConnectionFailure::Closed,
                 };
                 (failure, None)
@@ -232,28 +207,6 @@ impl Task {
         // The round trip of TLS, and the delay of the messages that have waited for it.
         self.link.emulate_delays(3).await;
         Ok(Box::new(stream))
-    }
-
-    /// Returns `None` if the connection has only its stream.
-    async fn open_datagram_path(self: &Arc<Self>, stream: &TlsStream<TcpStream>) -> Option<()> {
-        let (socket, session) = stream.get_ref();
-        // Only the terminal's own bank may choose this record layer for it.
-        session.alpn_protocol().filter(|&name| self.is_home && name == DATAGRAM_CLIENT_PROTOCOL)?;
-        let address = socket.peer_addr().ok()?;
-        let socket = self.cluster.connection_pool.get_datagram_socket(address.is_ipv4())?;
-        socket.wait_until_writable().await.ok()?;
-        let cipher = DatagramCipher::from_session(session, rustls::Side::Client)?;
-        let path = DatagramPath::new(socket, address, cipher, Arc::<Self>::downgrade(self));
-        self.datagram_path.lock().insert(path).probe_path(self.cluster.get_time());
-        Some(())
-    }
-
-    fn try_send_datagram(&self, message: &ClientMessage, hedge_age: Option<Micros>) -> bool {
-        let now = self.cluster.get_time();
-        self.datagram_path
-            .lock()
-            .as_mut()
-            .is_some_and(|path| path.try_send_message(now, message, hedge_age))
     }
 
     fn add_route(&self, message: &ClientMessage, sender: Weak<Shared>) {
@@ -351,10 +304,8 @@ impl Task {
             };
             let Ok(message) = message else { return ConnectionFailure::Malformed };
             let message = message.expand_receipt(&mut last_certificate);
-            if let Some(path) =
-                self.datagram_path.lock().as_mut().filter(|_| message.is_final_reply())
-            {
-                path.record_reply(message.get_digest());
+            if message.is_final_reply() {
+                self.update_endpoint(|endpoint, _| endpoint.remove_request(&message.get_digest()));
             }
             match self.link.get_release_time().or(next_release) {
                 Some(release_at) => delayed.push_back((release_at, message)),

@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpSocket, UdpSocket};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use wulan_client::{Client, ClientError, ClientOptions, Cluster, Resolution, Settlement};
-use wulan_network::client_datagram::DatagramCipher;
+use wulan_network::client_datagram::{ReplicaEndpoint, SessionSecret, TerminalDatagram};
 use wulan_network::tls;
 use wulan_types::testing::{TestCluster, create_member, derive_seed};
 use wulan_types::*;
@@ -40,43 +40,37 @@ use Behaviour::*;
 /// The requests that [`AnswerDatagrams`] has received in datagrams.
 static DATAGRAM_REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
 
+static LOST_REPLY_COUNT: AtomicUsize = AtomicUsize::new(0);
+
 async fn serve_datagrams(
     keys: TestCluster,
     socket: UdpSocket,
-    mut cipher: DatagramCipher,
-    answer_count: usize,
+    mut endpoint: ReplicaEndpoint,
+    behaviour: Behaviour,
 ) {
     let mut buffer = [0; 2_000];
     while let Ok((length, source)) = socket.recv_from(&mut buffer).await {
-        let message = cipher.open_datagram(&mut buffer[..length]).unwrap();
-        let reply = match decode(message) {
-            Ok(ClientMessage::Request(request)) => {
-                DATAGRAM_REQUEST_COUNT.fetch_add(1, Relaxed);
-                encode(&ServerMessage::Receipt(create_receipt(&keys, &request)))
+        let reply = match endpoint.open_datagram(&buffer[..length]).unwrap() {
+            TerminalDatagram::Handshake(response) => Some(response),
+            TerminalDatagram::Poll(poll) => endpoint.seal_poll_answer(poll),
+            TerminalDatagram::Request(request, _) => {
+                let digest = request.digest;
+                endpoint.remove_request(&digest);
+                let receipt =
+                    endpoint.seal_message(ServerMessage::Receipt(create_receipt(&keys, &request)));
+                if behaviour == LoseDatagrams {
+                    LOST_REPLY_COUNT.fetch_add(1, Relaxed);
+                    endpoint.seal_message(ServerMessage::Notice { digest, notice: Notice::Delayed })
+                } else {
+                    DATAGRAM_REQUEST_COUNT.fetch_add(1, Relaxed);
+                    receipt
+                }
             }
-            _ => message.to_vec(),
         };
-        if DATAGRAM_REQUEST_COUNT.load(Relaxed) <= answer_count {
-            let datagram = cipher.seal_message(|buffer| buffer.extend(reply)).unwrap();
-            socket.send_to(&datagram, source).await.unwrap();
+        if !matches!(behaviour, AnswerDatagrams(count) if DATAGRAM_REQUEST_COUNT.load(Relaxed) > count)
+        {
+            socket.send_to(&reply.unwrap(), source).await.unwrap();
         }
-    }
-}
-
-static LOST_REPLY_COUNT: AtomicUsize = AtomicUsize::new(0);
-
-async fn lose_replies(socket: UdpSocket, mut cipher: DatagramCipher) {
-    let mut buffer = [0; 2_000];
-    while let Ok((length, source)) = socket.recv_from(&mut buffer).await {
-        let mut reply = cipher.open_datagram(&mut buffer[..length]).unwrap().to_vec();
-        if let Ok(ClientMessage::Request(request)) = decode(&reply) {
-            LOST_REPLY_COUNT.fetch_add(1, Relaxed);
-            cipher.seal_message(|_| {});
-            reply =
-                encode(&ServerMessage::Notice { digest: request.digest, notice: Notice::Delayed });
-        }
-        let datagram = cipher.seal_message(|buffer| buffer.extend(reply)).unwrap();
-        socket.send_to(&datagram, source).await.unwrap();
     }
 }
 
@@ -97,13 +91,9 @@ async fn serve_terminals(
         let Ok(mut stream) = acceptor.accept(stream).await else { continue };
         if let AnswerDatagrams(_) | LoseDatagrams = behaviour {
             let socket = UdpSocket::bind(listener.local_addr().unwrap()).await.unwrap();
-            let cipher = DatagramCipher::from_session(stream.get_ref().1, rustls::Side::Server);
-            match behaviour {
-                AnswerDatagrams(count) => {
-                    tokio::spawn(serve_datagrams(keys.clone(), socket, cipher.unwrap(), count))
-                }
-                _ => tokio::spawn(lose_replies(socket, cipher.unwrap())),
-            };
+            let secret = SessionSecret::export_secret(stream.get_ref().1).unwrap();
+            let endpoint = ReplicaEndpoint::new(&secret);
+            tokio::spawn(serve_datagrams(keys.clone(), socket, endpoint, behaviour));
         }
         while let Ok(length) = stream.read_u32_le().await {
             let mut frame = vec![0; length as usize];

@@ -105,9 +105,8 @@ pub struct ClientPortConfig {
     /// redirects cost less and start sooner, from half of this rate.
     /// Half of it also applies while the cluster carries over a sixth of its rate limits.
     pub max_packets_per_s: u32,
-    /// Also listens for UDP on the client port, which halves the packets of a request. It is off
-    /// because those datagrams use this project's own record layer. Turn it on where the host's
-    /// packet rate limits a large bank. See `journal/client-datagrams.md`.
+    /// Also listens for UDP on the client port, where a request costs two packets instead of four.
+    /// The datagrams use the Noise protocol. Terminals use TCP where UDP is blocked.
     pub accepts_datagrams: bool,
 }
 
@@ -117,7 +116,7 @@ impl Default for ClientPortConfig {
             max_connections: 18_000,
             io_timeout_ms: 10_000,
             max_packets_per_s: 64_000,
-            accepts_datagrams: false,
+            accepts_datagrams: true,
         }
     }
 }

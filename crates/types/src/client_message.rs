@@ -16,7 +16,7 @@ pub const MAX_SERVER_MESSAGE_BYTES: usize = 4 * 1024 * 1024;
 /// The ALPN identifier of a terminal that understands [`Notice`].
 pub const CLIENT_PROTOCOL: &[u8] = b"wulan-client/2";
 /// The same for a terminal that also sends datagrams.
-pub const DATAGRAM_CLIENT_PROTOCOL: &[u8] = b"wulan-client/2+datagrams";
+pub const DATAGRAM_CLIENT_PROTOCOL: &[u8] = b"wulan-client/2+noise";
 
 /// A message from a terminal.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

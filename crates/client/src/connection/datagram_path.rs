@@ -1,139 +1,116 @@
-//! Sends the requests of one connection as datagrams, while the replica's datagrams arrive.
-//!
-//! A gap in the replica's numbers repeats the pending requests on the stream. Any other loss makes
-//! a late request, which the terminal hedges.
+//! Connects the datagram session of one connection to its socket and its timer.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use wulan_network::client_datagram::{DatagramCipher, PATH_PROBE};
-use wulan_types::{
-    ClientMessage, Digest, Micros, Request, SECOND, ServerMessage, decode, encode_client_message,
+use tokio::net::TcpStream;
+use tokio::time::{sleep, sleep_until};
+use tokio_rustls::client::TlsStream;
+use wulan_network::client_datagram::{
+    MIN_REPLY_TIMEOUT, SessionId, SessionSecret, TerminalEndpoint, Transmission,
 };
+use wulan_types::{ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Micros};
 
 use super::datagram_socket::{DatagramHandler, DatagramSocket};
-
-/// The congestion window. Further requests use the stream, and so does a path with heavy loss.
-const MAX_UNANSWERED_COUNT: u32 = 8;
-/// The window regains one lost request in each interval.
-const LOSS_INTERVAL: Micros = 4 * SECOND;
-/// A path that owes a reply for this long is unusable until a probe returns.
-const REPLY_TIMEOUT: Micros = SECOND;
-const PROBE_INTERVAL_RANGE: (Micros, Micros) = (SECOND, 600 * SECOND);
+use super::{Command, Task};
 
 pub(super) struct DatagramPath {
     socket: Arc<DatagramSocket>,
     address: SocketAddr,
-    cipher: DatagramCipher,
-    /// The deadline of the first transmission since the replica's last datagram.
-    usable_until: Micros,
-    next_probe_at: Micros,
-    probe_interval: Micros,
-    unanswered_count: u32,
-    next_loss_at: Micros,
-    /// The last requests without a reply, with their ages as hedges.
-    pending: VecDeque<(Request, Option<Micros>)>,
-}
-
-impl DatagramPath {
-    /// Creates a path that is unusable until its first probe returns.
-    pub fn new(
-        socket: Arc<DatagramSocket>,
-        address: SocketAddr,
-        cipher: DatagramCipher,
-        handler: Weak<dyn DatagramHandler>,
-    ) -> Self {
-        socket.add_handler(cipher.get_session_id(), handler);
-        Self {
-            socket,
-            address,
-            cipher,
-            usable_until: 0,
-            next_probe_at: 0,
-            probe_interval: 0,
-            unanswered_count: 0,
-            next_loss_at: 0,
-            pending: VecDeque::new(),
-        }
-    }
-
-    /// Sends a probe if one is due.
-    pub fn probe_path(&mut self, now: Micros) {
-        if now >= self.next_probe_at {
-            self.probe_interval =
-                (2 * self.probe_interval).clamp(PROBE_INTERVAL_RANGE.0, PROBE_INTERVAL_RANGE.1);
-            self.next_probe_at = now + self.probe_interval;
-            self.send_datagram(|buffer| buffer.extend(PATH_PROBE));
-        }
-    }
-
-    /// Returns false if `message` must use the stream.
-    pub fn try_send_message(
-        &mut self,
-        now: Micros,
-        message: &ClientMessage,
-        hedge_age: Option<Micros>,
-    ) -> bool {
-        if self.unanswered_count > 0 && now >= self.next_loss_at {
-            self.unanswered_count -= 1;
-            self.next_loss_at = now + LOSS_INTERVAL;
-        }
-        let ClientMessage::Request(request) = message else { return false };
-        if self.unanswered_count == MAX_UNANSWERED_COUNT {
-            return false;
-        }
-        if now >= self.usable_until {
-            self.probe_path(now);
-            return false;
-        }
-        let is_sent =
-            self.send_datagram(|buffer| encode_client_message(buffer, message, hedge_age));
-        if is_sent {
-            self.unanswered_count += 1;
-            if self.pending.len() == MAX_UNANSWERED_COUNT as usize {
-                self.pending.pop_front();
-            }
-            self.pending.push_back((request.clone(), hedge_age));
-            self.usable_until = self.usable_until.min(now + REPLY_TIMEOUT);
-        }
-        is_sent
-    }
-
-    /// Records a final reply, from a datagram or the stream.
-    pub fn record_reply(&mut self, digest: Digest) {
-        self.pending.retain(|(request, _)| request.digest != digest);
-    }
-
-    /// Returns the requests whose replies may have been lost since the last call.
-    pub fn take_retransmissions(&mut self) -> VecDeque<(Request, Option<Micros>)> {
-        let lost_count = self.cipher.take_skipped_count();
-        if lost_count == 0 { VecDeque::new() } else { std::mem::take(&mut self.pending) }
-    }
-
-    fn send_datagram(&mut self, append_message: impl FnOnce(&mut Vec<u8>)) -> bool {
-        let datagram = self.cipher.seal_message(append_message);
-        datagram.is_some_and(|datagram| self.socket.try_send_datagram(&datagram, self.address))
-    }
-
-    /// Returns the message of `datagram`, unless it is the echo of a probe or invalid.
-    pub fn open_datagram(&mut self, datagram: &mut [u8]) -> Option<ServerMessage> {
-        let message = self.cipher.open_datagram(datagram)?;
-        self.usable_until = Micros::MAX;
-        let message: ServerMessage = decode(message).ok()?;
-        // An echo does not reset the back-off, or a stalled replica would get a probe every second.
-        self.probe_interval = 0;
-        if message.is_final_reply() {
-            self.record_reply(message.get_digest());
-        }
-        self.unanswered_count =
-            self.unanswered_count.saturating_sub(message.is_final_reply().into());
-        Some(message)
-    }
+    session_id: SessionId,
+    endpoint: TerminalEndpoint,
 }
 
 impl Drop for DatagramPath {
     fn drop(&mut self) {
-        self.socket.remove_handler(&self.cipher.get_session_id());
+        self.socket.remove_handler(&self.session_id);
+    }
+}
+
+impl Task {
+    /// Returns `None` if the connection has only its stream.
+    pub(super) async fn open_datagram_path(
+        self: &Arc<Self>,
+        stream: &TlsStream<TcpStream>,
+    ) -> Option<()> {
+        let (socket, session) = stream.get_ref();
+        session.alpn_protocol().filter(|&name| name == DATAGRAM_CLIENT_PROTOCOL)?;
+        let address = socket.peer_addr().ok()?;
+        let socket = self.cluster.connection_pool.get_datagram_socket(address.is_ipv4())?;
+        socket.wait_until_writable().await.ok()?;
+        let secret = SessionSecret::export_secret(session)?;
+        let endpoint = TerminalEndpoint::new(self.cluster.get_time(), &secret)?;
+        let session_id = secret.get_session_id();
+        socket.add_handler(session_id, Arc::<Self>::downgrade(self));
+        *self.datagram_path.lock() = Some(DatagramPath { socket, address, session_id, endpoint });
+        // Sends the handshake.
+        self.update_endpoint(|_, _| ())
+    }
+
+    /// Calls `update` with the endpoint and the time, and sends the resulting transmissions.
+    pub(super) fn update_endpoint<T>(
+        &self,
+        update: impl FnOnce(&mut TerminalEndpoint, Micros) -> T,
+    ) -> Option<T> {
+        let mut path = self.datagram_path.lock();
+        let path = path.as_mut()?;
+        let result = update(&mut path.endpoint, self.cluster.get_time());
+        for transmission in path.endpoint.drain_transmissions() {
+            match transmission {
+                Transmission::Datagram(bytes) => path.socket.send_datagram(&bytes, path.address),
+                Transmission::Stream(request, hedge_age) => {
+                    // The route of the first transmission still exists.
+                    let (message, sender) = (ClientMessage::Request(request), Weak::new());
+                    let command = Command::Send { message, hedge_age, sender };
+                    self.commands.upgrade().map(|commands| commands.send((command, None)).is_ok());
+                }
+            }
+        }
+        Some(result)
+    }
+
+    /// Returns false if `message` must use the stream.
+    pub(super) fn try_send_datagram(
+        &self,
+        message: &ClientMessage,
+        hedge_age: Option<Micros>,
+    ) -> bool {
+        let is_sent = self
+            .update_endpoint(|endpoint, now| endpoint.try_send_message(now, message, hedge_age))
+            .unwrap_or(false);
+        if is_sent {
+            self.datagram_sent.notify_one();
+        }
+        is_sent
+    }
+
+    /// Runs the endpoint's timer, and never returns.
+    pub(super) async fn run_datagram_timer<T>(&self) -> T {
+        loop {
+            let delay = self.update_endpoint(|endpoint, now| {
+                endpoint.handle_timeout(now);
+                Some(endpoint.get_deadline()?.saturating_sub(now))
+            });
+            match delay.flatten() {
+                // With this limit, no new deadline needs to interrupt the sleep.
+                Some(delay) => sleep(Duration::from_micros(delay.min(MIN_REPLY_TIMEOUT))).await,
+                None => self.datagram_sent.notified().await,
+            }
+        }
+    }
+}
+
+impl DatagramHandler for Task {
+    fn handle_datagram(self: Arc<Self>, datagram: &[u8]) {
+        let message = self.update_endpoint(|endpoint, now| endpoint.handle_datagram(now, datagram));
+        let Some(message) = message.flatten() else { return };
+        let Some(release_at) = self.link.get_release_time() else {
+            return self.deliver_message(message);
+        };
+        tokio::spawn(async move {
+            sleep_until(release_at).await;
+            self.deliver_message(message);
+        });
     }
 }

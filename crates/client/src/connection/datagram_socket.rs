@@ -14,7 +14,7 @@ use wulan_network::client_datagram::{DatagramReceiver, SessionId, bind_socket, p
 const RECEIVE_BUFFER_BYTES: usize = 4 * 1024 * 1024;
 
 pub(super) trait DatagramHandler: Send + Sync {
-    fn handle_datagram(self: Arc<Self>, datagram: &mut [u8]);
+    fn handle_datagram(self: Arc<Self>, datagram: &[u8]);
 }
 
 type HandlerTable = Mutex<HashMap<SessionId, Weak<dyn DatagramHandler>>>;
@@ -44,13 +44,14 @@ impl DatagramSocket {
         self.handlers.lock().remove(session_id);
     }
 
-    /// Returns once [`Self::try_send_datagram`] can succeed on a new socket.
+    /// Returns once [`Self::send_datagram`] can succeed on a new socket.
     pub async fn wait_until_writable(&self) -> io::Result<()> {
         self.socket.writable().await
     }
 
-    pub fn try_send_datagram(&self, datagram: &[u8], address: SocketAddr) -> bool {
-        self.socket.try_send_to(datagram, address).is_ok()
+    /// A datagram that the socket does not accept is lost like any other.
+    pub fn send_datagram(&self, datagram: &[u8], address: SocketAddr) {
+        self.socket.try_send_to(datagram, address).ok();
     }
 }
 

@@ -11,8 +11,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::Side;
-use wulan_network::client_datagram::DatagramCipher;
+use wulan_network::client_datagram::SessionSecret;
 use wulan_network::{NetworkError, tls};
 use wulan_types::{
     CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Digest, Height, Micros, Notice,
@@ -133,8 +132,9 @@ impl ClientPort {
         let mut receiver = datagram_port.create_receiver();
         loop {
             let (datagram, source) = receiver.receive_datagram().await;
-            if let Some((session, message, hedge_age)) =
-                datagram_port.open_request(datagram, source)
+            if !self.gateway.is_isolated()
+                && let Some((session, message, hedge_age)) =
+                    datagram_port.open_request(datagram, source)
             {
                 self.submit_message(&session, message, hedge_age, PACKETS_PER_DATAGRAM);
             }
@@ -156,12 +156,9 @@ impl ClientPort {
             session.next_notice_at.store(0, Relaxed);
         }
         if tls_session.alpn_protocol() == Some(DATAGRAM_CLIENT_PROTOCOL) {
-            let path = self
-                .datagram_port
-                .as_ref()
-                .zip(DatagramCipher::from_session(tls_session, Side::Server));
+            let path = self.datagram_port.as_ref().zip(SessionSecret::export_secret(tls_session));
             _path_registration =
-                path.map(|(port, cipher)| port.register_session(session, cipher, address));
+                path.map(|(port, secret)| port.register_session(session, &secret, address));
         }
         self.serve_stream(&mut stream, session).await
     }
@@ -241,6 +238,11 @@ impl ClientPort {
         while let Some(frame) = reader.read_frame(input, byte_budget)? {
             let (message, hedge_age) =
                 decode_client_message(frame).map_err(|_| Refusal::Malformed)?;
+            if let (ClientMessage::Request(request), Some(path)) =
+                (&message, session.datagram_path.get())
+            {
+                path.remove_request(&request.digest);
+            }
             let packet_count = if message_count == 0 { PACKETS_PER_READ } else { 0 };
             self.submit_message(session, message, hedge_age, packet_count);
             message_count += 1;

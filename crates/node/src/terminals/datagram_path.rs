@@ -7,29 +7,29 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
-use wulan_network::client_datagram::{DatagramCipher, PATH_PROBE};
-use wulan_types::{RateLimiter, Refusal, SECOND, ServerMessage, compute_cost, encode_into};
+use wulan_network::client_datagram::{Poll, ReplicaEndpoint, SessionSecret, TerminalDatagram};
+use wulan_types::{Digest, RateLimiter, Refusal, SECOND, ServerMessage, compute_cost};
 
 use super::Session;
 use super::session::Delivery;
 use crate::clock::Clock;
-
-/// Limits the burst of replies to one terminal, which no congestion control paces.
-const MAX_CREDIT_COUNT: u32 = 32;
 
 /// The receipts of a large block would otherwise overflow the interface's queue, which is usually
 /// 1,000 packets long and also carries the links.
 const MAX_BURST_COUNT: u64 = 512;
 const MIN_REPLIES_PER_S: u64 = 10_000;
 
-pub(super) type QueuedReply = (Weak<Session>, Delivery);
+pub(super) type QueuedReply = (Weak<Session>, DatagramReply);
+
+pub(super) enum DatagramReply {
+    Delivery(Delivery),
+    PollAnswer(Poll),
+}
 
 struct PathState {
-    cipher: DatagramCipher,
-    /// The source of the terminal's last datagram.
+    endpoint: ReplicaEndpoint,
+    /// The source of the terminal's last transport message.
     address: SocketAddr,
-    /// Each request in a datagram allows one reply in a datagram.
-    credit_count: u32,
 }
 
 pub(super) struct DatagramPath {
@@ -42,70 +42,79 @@ pub(super) struct DatagramPath {
 
 impl DatagramPath {
     pub fn new(
-        cipher: DatagramCipher,
+        secret: &SessionSecret,
         address: SocketAddr,
         session: &Arc<Session>,
         replies: mpsc::Sender<QueuedReply>,
     ) -> Self {
         Self {
-            state: PathState { cipher, address, credit_count: 0 }.into(),
+            state: PathState { endpoint: ReplicaEndpoint::new(secret), address }.into(),
             terminal_ip: address.ip(),
             session: Arc::downgrade(session),
             replies,
         }
     }
 
-    /// Returns the message of `datagram` if the session's terminal sent it.
-    pub fn open_datagram<'a>(
-        &self,
-        datagram: &'a mut [u8],
-        source: SocketAddr,
-    ) -> Option<&'a [u8]> {
+    /// Returns the content of `datagram` if the session's terminal sent it.
+    pub fn open_datagram(&self, datagram: &[u8], source: SocketAddr) -> Option<TerminalDatagram> {
         if source.ip() != self.terminal_ip {
             return None;
         }
         let mut state = self.state.lock();
-        let message = state.cipher.open_datagram(datagram)?;
-        state.address = source;
-        state.credit_count =
-            MAX_CREDIT_COUNT.min(state.credit_count + u32::from(message != PATH_PROBE));
-        Some(message)
+        let content = state.endpoint.open_datagram(datagram)?;
+        // A handshake can be replayed.
+        if !matches!(content, TerminalDatagram::Handshake(_)) {
+            state.address = source;
+        }
+        Some(content)
     }
 
-    /// Returns the datagram of a message and its destination.
-    pub fn seal_message(
-        &self,
-        append_message: impl FnOnce(&mut Vec<u8>),
-    ) -> Option<(Vec<u8>, SocketAddr)> {
-        let mut state = self.state.lock();
-        Some((state.cipher.seal_message(append_message)?, state.address))
+    /// Makes the replies to the request `digest` use the stream.
+    pub fn remove_request(&self, digest: &Digest) {
+        self.state.lock().endpoint.remove_request(digest);
     }
 
-    /// Queues `delivery` as a datagram, or returns it for the stream.
+    pub fn queue_poll_answer(&self, poll: Poll) {
+        self.replies.try_send((self.session.clone(), DatagramReply::PollAnswer(poll))).ok();
+    }
+
+    /// Queues `delivery` as a datagram if its request came in one, or returns it for the stream.
     pub fn queue_delivery(&self, delivery: Delivery) -> Option<Delivery> {
         let mut state = self.state.lock();
-        if state.credit_count == 0 {
-            return Some(delivery);
+        let digest = delivery.get_digest()?;
+        // The connection's task must see an invalid signature, to close the connection.
+        let is_eligible = state.endpoint.is_pending(&digest)
+            && !matches!(
+                delivery,
+                Delivery::Message(ServerMessage::Refusal { reason: Refusal::InvalidSignature, .. })
+            );
+        if delivery.is_final_reply() {
+            state.endpoint.remove_request(&digest);
         }
-        let (cost, is_eligible) = match &delivery {
-            Delivery::Message(notice @ ServerMessage::Notice { .. }) => {
-                (notice.is_final_reply().into(), true)
-            }
-            Delivery::Message(ServerMessage::Refusal { reason, .. }) => {
-                (1, *reason == Refusal::Busy)
-            }
-            Delivery::Message(ServerMessage::Answer { .. }) => (0, false),
-            Delivery::Message(_) | Delivery::Receipt { .. } => (1, true),
-        };
-        state.credit_count -= cost;
         let permit = is_eligible.then(|| self.replies.try_reserve().ok());
         let Some(permit) = permit.flatten() else { return Some(delivery) };
-        permit.send((self.session.clone(), delivery));
+        permit.send((self.session.clone(), DatagramReply::Delivery(delivery)));
         None
     }
 }
 
-/// Sends `replies`, and returns those that fit no datagram to their streams.
+/// Returns the datagram of `reply` and its destination. A reply that fits none moves to the stream.
+fn seal_reply(session: &Session, reply: DatagramReply) -> Option<(Vec<u8>, SocketAddr)> {
+    let mut state = session.datagram_path.get()?.state.lock();
+    let datagram = match reply {
+        DatagramReply::PollAnswer(poll) => state.endpoint.seal_poll_answer(poll),
+        DatagramReply::Delivery(delivery) => {
+            let datagram = state.endpoint.seal_message(delivery.clone().create_message(&mut None)?);
+            if datagram.is_none() {
+                session.push_stream_delivery(delivery);
+            }
+            datagram
+        }
+    };
+    Some((datagram?, state.address))
+}
+
+/// Sends `replies` in order.
 pub(super) async fn send_replies(
     socket: Arc<UdpSocket>,
     mut replies: mpsc::Receiver<QueuedReply>,
@@ -114,20 +123,16 @@ pub(super) async fn send_replies(
     // Half of the port's packets are replies, so this is 1.5 times their highest mean rate.
     let rate = (u64::from(max_packets_per_s) * 3 / 4).max(MIN_REPLIES_PER_S);
     let (clock, mut limiter) = (Clock::new(), RateLimiter::new(MAX_BURST_COUNT * SECOND / rate));
-    while let Some((session, delivery)) = replies.recv().await {
+    while let Some((session, reply)) = replies.recv().await {
         let now = clock.get_time();
         limiter.charge_cost(now, compute_cost(1, rate));
         if !limiter.is_ready(now) {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        let Some((session, message)) = session.upgrade().zip(delivery.create_message(&mut None))
-        else {
-            continue;
-        };
-        let path = session.datagram_path.get();
-        match path.and_then(|path| path.seal_message(|buffer| encode_into(buffer, &message))) {
-            Some((datagram, address)) if socket.send_to(&datagram, address).await.is_ok() => {}
-            _ => session.push_stream_delivery(Delivery::Message(message)),
+        if let Some((datagram, address)) =
+            session.upgrade().and_then(|session| seal_reply(&session, reply))
+        {
+            socket.send_to(&datagram, address).await.ok();
         }
     }
 }

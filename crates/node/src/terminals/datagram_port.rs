@@ -5,14 +5,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use wulan_network::client_datagram::{
-    DatagramCipher, DatagramReceiver, PATH_PROBE, SessionId, bind_socket, parse_session_id,
+    DatagramReceiver, SessionId, SessionSecret, TerminalDatagram, bind_socket, parse_session_id,
 };
-use wulan_types::{ClientMessage, Micros, decode_client_message};
+use wulan_types::{ClientMessage, Micros};
 
 use super::Session;
 use super::datagram_path::{DatagramPath, QueuedReply, send_replies};
@@ -49,13 +48,13 @@ impl DatagramPort {
     pub fn register_session(
         &self,
         session: &Arc<Session>,
-        cipher: DatagramCipher,
+        secret: &SessionSecret,
         address: SocketAddr,
     ) -> PathRegistration<'_> {
-        let session_id = cipher.get_session_id();
+        let session_id = secret.get_session_id();
         session
             .datagram_path
-            .get_or_init(|| DatagramPath::new(cipher, address, session, self.replies.clone()));
+            .get_or_init(|| DatagramPath::new(secret, address, session, self.replies.clone()));
         self.sessions.write().insert(session_id, session.clone());
         PathRegistration(self, session_id)
     }
@@ -64,23 +63,26 @@ impl DatagramPort {
         DatagramReceiver::new(self.socket.clone())
     }
 
-    /// Returns the request of `datagram`, unless it is a path probe or is dropped.
+    /// Returns the request of `datagram`, unless it is dropped. Answers a handshake or a poll.
     pub fn open_request(
         &self,
-        datagram: &mut [u8],
+        datagram: &[u8],
         source: SocketAddr,
     ) -> Option<(Arc<Session>, ClientMessage, Option<Micros>)> {
         let session = self.sessions.read().get(parse_session_id(datagram)?)?.clone();
         let path = session.datagram_path.get()?;
-        let message = path.open_datagram(datagram, source)?;
-        if message == PATH_PROBE {
-            let (echo, address) = path.seal_message(|buffer| buffer.extend(PATH_PROBE))?;
-            self.socket.try_send_to(&echo, address).ok();
-            return None;
+        match path.open_datagram(datagram, source)? {
+            TerminalDatagram::Handshake(response) => {
+                drop(self.socket.try_send_to(&response, source))
+            }
+            TerminalDatagram::Poll(poll) => path.queue_poll_answer(poll),
+            TerminalDatagram::Request(request, hedge_age) => {
+                if session.can_read() && !session.has_exceeded_invalid_signatures() {
+                    return Some((session, ClientMessage::Request(request), hedge_age));
+                }
+                path.remove_request(&request.digest);
+            }
         }
-        let (message, hedge_age) = decode_client_message(Bytes::copy_from_slice(message)).ok()?;
-        let is_request = matches!(message, ClientMessage::Request(_));
-        (is_request && session.can_read() && !session.has_exceeded_invalid_signatures())
-            .then_some((session, message, hedge_age))
+        None
     }
 }

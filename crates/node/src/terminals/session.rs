@@ -26,6 +26,7 @@ const GUARANTEED_OUTBOX_BYTES: usize = 16 * 1024;
 const SHORT_RECEIPT_BYTES: usize = 512;
 
 /// A queued reply. The connection's own task builds a receipt from its block.
+#[derive(Clone)]
 pub(crate) enum Delivery {
     Message(ServerMessage),
     Receipt { block: Arc<CertifiedBlock>, index: u32 },
@@ -52,10 +53,14 @@ impl Delivery {
         Some(message)
     }
 
-    /// Returns the digest of the message that it answers, unless more replies to that follow.
-    fn get_answered_digest(&self) -> Option<Digest> {
+    pub(super) fn is_final_reply(&self) -> bool {
+        !matches!(self, Self::Message(message) if !message.is_final_reply())
+    }
+
+    /// Returns the digest of the message that it concerns.
+    pub(super) fn get_digest(&self) -> Option<Digest> {
         match self {
-            Self::Message(message) => message.is_final_reply().then(|| message.get_digest()),
+            Self::Message(message) => Some(message.get_digest()),
             Self::Receipt { block, index } => {
                 Some(block.block.entries.get(*index as usize)?.request_digest)
             }
@@ -173,7 +178,9 @@ impl Session {
         if let Delivery::Message(ServerMessage::Refusal { reason, .. }) = &delivery {
             self.counters.count_refusal(*reason);
         }
-        if let Some((monitor, digest)) = self.monitor.get().zip(delivery.get_answered_digest()) {
+        if let Some((monitor, digest)) = self.monitor.get().zip(delivery.get_digest())
+            && delivery.is_final_reply()
+        {
             monitor.record_reply(&digest);
         }
         let unsent = match self.datagram_path.get() {

@@ -6,8 +6,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::Side;
-use wulan_network::client_datagram::{DatagramCipher, PATH_PROBE};
+use wulan_network::client_datagram::{SessionSecret, TerminalEndpoint, Transmission};
 use wulan_network::tls;
 use wulan_replica::ConnectionId;
 
@@ -277,21 +276,24 @@ async fn a_port_above_its_rate_serves_all_and_redirects_terminals_that_accept_no
     }
 }
 
-fn start_datagram_port() -> Port {
-    Port::start_port(ClientPortConfig { accepts_datagrams: true, ..ClientPortConfig::default() })
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn default_port_selects_no_datagrams() {
-    let port = Port::start_port(ClientPortConfig::default());
-    let names = [DATAGRAM_CLIENT_PROTOCOL, CLIENT_PROTOCOL].map(Vec::from);
-    let connection = port.open_connection_with(names.into()).await;
-    assert_eq!(connection.0.get_ref().1.alpn_protocol(), Some(CLIENT_PROTOCOL));
+async fn datagrams_need_the_setting_and_a_terminal_that_offers_noise() {
+    for (accepts_datagrams, offered, expected) in [
+        (true, DATAGRAM_CLIENT_PROTOCOL, DATAGRAM_CLIENT_PROTOCOL),
+        (false, DATAGRAM_CLIENT_PROTOCOL, CLIENT_PROTOCOL),
+        // The offer of release 0.2.0.
+        (true, b"wulan-client/2+datagrams", CLIENT_PROTOCOL),
+    ] {
+        let port = Port::start_port(ClientPortConfig { accepts_datagrams, ..Default::default() });
+        let connection =
+            port.open_connection_with(vec![offered.into(), CLIENT_PROTOCOL.into()]).await;
+        assert_eq!(connection.0.get_ref().1.alpn_protocol(), Some(expected));
+    }
 }
 
 struct DatagramTerminal {
     connection: Connection,
-    cipher: DatagramCipher,
+    endpoint: TerminalEndpoint,
     socket: UdpSocket,
 }
 
@@ -299,55 +301,88 @@ impl DatagramTerminal {
     async fn open_terminal(port: &Port) -> Self {
         let mut connection =
             port.open_connection_with(vec![DATAGRAM_CLIENT_PROTOCOL.to_vec()]).await;
-        // The port reads this request after it has registered the session's keys.
+        // The port reads this request after it has registered the session's secret.
         connection.send_requests(&[port.fixture.sign_request(1, 0)]).await;
         port.wait_for_requests(1);
-        let cipher = DatagramCipher::from_session(connection.0.get_ref().1, Side::Client).unwrap();
+        let secret = SessionSecret::export_secret(connection.0.get_ref().1).unwrap();
         let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         socket.connect(port.address).await.unwrap();
-        Self { connection, cipher, socket }
+        let mut terminal =
+            Self { connection, endpoint: TerminalEndpoint::new(0, &secret).unwrap(), socket };
+        let handshake = terminal.take_datagram();
+        terminal.socket.send(&handshake).await.unwrap();
+        assert_eq!(terminal.receive_message().await, None);
+        terminal
+    }
+
+    fn take_datagram(&mut self) -> Vec<u8> {
+        match self.endpoint.drain_transmissions().next() {
+            Some(Transmission::Datagram(datagram)) => datagram,
+            _ => panic!("the endpoint has queued no datagram"),
+        }
     }
 
     fn seal_request(&mut self, request: &Request) -> Vec<u8> {
-        let message = ClientMessage::Request(request.clone());
-        self.cipher.seal_message(|buffer| encode_into(buffer, &message)).unwrap()
+        assert!(self.endpoint.try_send_message(0, &ClientMessage::Request(request.clone()), None));
+        self.take_datagram()
     }
 
-    async fn receive_message(&mut self) -> Vec<u8> {
+    async fn send_request(&mut self, request: &Request) {
+        let datagram = self.seal_request(request);
+        self.socket.send(&datagram).await.unwrap();
+    }
+
+    async fn receive_message(&mut self) -> Option<ServerMessage> {
         let mut buffer = [0; 2_000];
         let length = timeout(TEST_TIMEOUT, self.socket.recv(&mut buffer)).await.unwrap().unwrap();
-        self.cipher.open_datagram(&mut buffer[..length]).unwrap().to_vec()
+        self.endpoint.handle_datagram(0, &buffer[..length])
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_datagram_earns_one_reply_in_a_datagram() {
-    let port = start_datagram_port();
+async fn a_reply_uses_the_transport_of_the_last_copy_of_its_request() {
+    let port = Port::start_port(ClientPortConfig::default());
     let mut terminal = DatagramTerminal::open_terminal(&port).await;
-    let probe = terminal.cipher.seal_message(|buffer| buffer.extend(PATH_PROBE)).unwrap();
-    terminal.socket.send(&probe).await.unwrap();
-    assert_eq!(terminal.receive_message().await, PATH_PROBE);
-
-    let datagram = terminal.seal_request(&port.fixture.sign_request(2, 900));
-    terminal.socket.send(&datagram).await.unwrap();
-    let (id, request) = port.wait_for_requests(1).remove(0);
-    let requests = [request.clone(), request];
-    port.send_receipts(id, 7, &requests);
+    let requests = [2, 3].map(|created_at| port.fixture.sign_request(created_at, 900));
+    for request in &requests {
+        terminal.send_request(request).await;
+    }
+    port.wait_for_requests(2);
+    terminal.connection.send_requests(&requests[1..]).await;
+    port.send_receipts(port.wait_for_requests(1)[0].0, 7, &requests);
     let [first, second] = [0, 1].map(|index| {
         ServerMessage::Receipt(Box::new(create_block(7, &requests).create_receipt(index).unwrap()))
     });
-    assert_eq!(terminal.receive_message().await, encode(&first));
+    assert_eq!(terminal.receive_message().await, Some(first));
     // The datagram may be lost, so the stream repeats its certificate.
     assert_eq!(terminal.connection.read_message().await, Some(second));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_poll_distinguishes_a_lost_request_from_a_pending_one() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let mut terminal = DatagramTerminal::open_terminal(&port).await;
+    let [lost, pending] = [2, 3].map(|created_at| port.fixture.sign_request(created_at, 0));
+    terminal.seal_request(&lost);
+    terminal.send_request(&pending).await;
+    port.wait_for_requests(1);
+    terminal.endpoint.handle_timeout(SECOND);
+    let poll = terminal.take_datagram();
+    terminal.socket.send(&poll).await.unwrap();
+    assert_eq!(terminal.receive_message().await, None);
+    let transmissions = Vec::from_iter(terminal.endpoint.drain_transmissions());
+    assert!(
+        matches!(&transmissions[..], [Transmission::Stream(request, None)] if *request == lost)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replayed_and_malformed_datagrams_are_dropped() {
-    let port = start_datagram_port();
+    let port = Port::start_port(ClientPortConfig::default());
     let mut terminal = DatagramTerminal::open_terminal(&port).await;
     let requests = [2, 3].map(|created_at| port.fixture.sign_request(created_at, 0));
     let [first, second] = requests.each_ref().map(|request| terminal.seal_request(request));
-    let malformed = terminal.cipher.seal_message(|buffer| buffer.push(9)).unwrap();
+    let malformed = [&second[..], &[9]].concat();
     for datagram in [&first, &first, &first[..10], &[], &[1; 3_000], &malformed, &second] {
         terminal.socket.send(datagram).await.unwrap();
     }
@@ -359,7 +394,7 @@ async fn replayed_and_malformed_datagrams_are_dropped() {
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_datagram_from_another_address_than_the_connection_is_dropped() {
-    let port = start_datagram_port();
+    let port = Port::start_port(ClientPortConfig::default());
     let mut terminal = DatagramTerminal::open_terminal(&port).await;
     let requests = [2, 3].map(|created_at| port.fixture.sign_request(created_at, 0));
     let [first, second] = requests.each_ref().map(|request| terminal.seal_request(request));
