@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use strum::EnumDiscriminants;
 use wulan_types::{
     BatchId, BlockCertificate, Cut, Digest, Micros, ReplicaId, ReplicaSet, Signable, SignatureSet,
     Signed, Slot, View, Vote, VoteKind, hash_value,
 };
 
 /// A message between the instances of one epoch.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
+#[strum_discriminants(name(MessageKind), derive(strum::EnumIter))]
 pub enum Message {
     /// From the leader, flooded, or in answer to `Fetch`.
     Proposal(Proposal),

@@ -152,6 +152,7 @@ impl Learner {
         };
         let current_leader = self.find_current_leader(input);
         let mut random = Random::new(&self.cluster_id, Stream::Leaders, input.epoch);
+        wulan_types::mark_coverage("repeated_fallback_replaces_leader", is_repeated_fallback);
         // A leader that serves only the end of each epoch is never watched long enough for a complaint.
         let leader = match is_repeated_fallback {
             true => ranking.sample_successor(current_leader, &mut random),

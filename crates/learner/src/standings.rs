@@ -92,10 +92,14 @@ impl Standings {
                 Alarm::Equivocation(leader) => (leader, LeaderFailure::Equivocation),
             })
             .collect();
-        let replaced_leaders = configuration
-            .list_replaced_leaders(input.last_proposer)
-            .iter()
-            .chain(&input.deposed_leader);
+        let logged_leaders = configuration.list_replaced_leaders(input.last_proposer);
+        let replaced_leaders =
+            logged_leaders.iter().chain(&input.deposed_leader).inspect(|leader| {
+                wulan_types::mark_coverage(
+                    "view_lost_after_decision_bars_leader",
+                    !logged_leaders.contains(leader),
+                );
+            });
         failures.extend(replaced_leaders.map(|&leader| (leader, LeaderFailure::ViewChange)));
         failures.sort_by_key(|&(leader, _)| leader);
         failures.dedup_by_key(|&mut (leader, _)| leader);
@@ -172,6 +176,7 @@ impl Standings {
             } else if record.barred_until > input.epoch
                 && record.failure_count >= REPEATED_FAILURE_COUNT
             {
+                wulan_types::mark_coverage("leader_ranks_as_repeatedly_failed", true);
                 Standing::RepeatedlyFailedLeader { barred_until: record.barred_until }
             } else if is_live.is_some_and(|is_live| !is_live[member]) {
                 Standing::Silent

@@ -274,6 +274,7 @@ impl Forwarder {
         for (sequence_number, peer, lag) in overdue {
             self.get_target_mut(peer).record_overdue(lag);
             if lag > max_lag {
+                wulan_types::mark_coverage("unexecuted_forward_is_withdrawn", true);
                 self.withdraw_forward(peer, sequence_number, self.due_sent_at);
             }
         }

@@ -35,7 +35,7 @@ use wulan_types::{Batch, Evidence, Observation, Recipients, ReplicaId, Request, 
 pub use admission::AdmissionState;
 pub use config::MempoolConfig;
 pub use mempool::Mempool;
-pub use message::{DeliveryTag, FetchRange, LaneStatus, Message};
+pub use message::{DeliveryTag, FetchRange, LaneStatus, Message, MessageKind};
 
 /// The state of one lane after the replica's executed prefix.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -1,10 +1,12 @@
 //! Messages between mempools. Batches travel beside them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use strum::EnumDiscriminants;
 use wulan_types::{Batch, BatchId, ReplicaId, Request};
 
 /// A message on an authenticated link. Loss, duplication and reordering cost only time.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
+#[strum_discriminants(name(MessageKind), derive(strum::EnumIter))]
 pub enum Message {
     Acks {
         /// Each ack also counts for the ancestors of its batch.

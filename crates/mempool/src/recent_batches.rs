@@ -79,6 +79,7 @@ impl RecentBatches {
         let oldest = self
             .insertions
             .pop_front_if(|(_, generation, _)| self.generation - *generation >= self.pinned_count);
+        wulan_types::mark_coverage("uncertified_block_pins_batch", oldest.is_none());
         let evicted = oldest.and_then(|(.., id)| self.batches.remove(&id));
         evicted.map(|(batch, _)| self.memory_bytes -= compute_form_memory(&batch)).is_some()
     }

@@ -160,6 +160,10 @@ impl Epochs {
                 Some(protocol) => self.timeout_level = protocol.get_timeout_level(),
                 None if voting_epochs.contains(&epoch) => {
                     instance.protocol = Some(instance.create_protocol(context, self.timeout_level));
+                    wulan_types::mark_coverage(
+                        "retired_key_resumes_voting",
+                        voting_epochs.end < Epoch::MAX,
+                    );
                     instance.records = Vec::new();
                     instance.started_at = context.now;
                     instance.first_slot = instance.slots.get_executed_slot() + 1;
@@ -212,7 +216,9 @@ impl Epochs {
         slot: Slot,
     ) -> Option<Arc<Cut>> {
         let (cut, record_count) = self.instances.get(&epoch)?.slots.get_commit(slot)?;
-        context.is_synced(*record_count).then(|| cut.clone())
+        let is_synced = context.is_synced(*record_count);
+        wulan_types::mark_coverage("commit_waits_for_sync_of_own_vote", !is_synced);
+        is_synced.then(|| cut.clone())
     }
 
     /// Returns the cut of `header` at least if this replica has voted for it.
@@ -344,9 +350,15 @@ impl Epochs {
             let leader = Some(instance.get_leader());
             if leader != blocking_leader {
                 let is_closed = instance.slots.record_proposals(now, mempool);
-                let has_led_decision = instance.decision_view == Some(instance.get_view())
-                    && instance.configuration.protocol.get_leadership() != Leadership::Rotating;
-                blocking_leader = leader.filter(|_| has_led_decision && !is_closed);
+                let has_led_decision = instance.decision_view == Some(instance.get_view());
+                let is_blocking = has_led_decision && !is_closed;
+                let is_rotating =
+                    instance.configuration.protocol.get_leadership() == Leadership::Rotating;
+                wulan_types::mark_coverage(
+                    "rotating_leader_owes_no_closing_cut",
+                    is_blocking && is_rotating,
+                );
+                blocking_leader = leader.filter(|_| is_blocking && !is_rotating);
             }
         }
     }
@@ -436,6 +448,10 @@ impl Epochs {
                     mempool.has_unproposed_payload(&cut.tips),
                 );
                 instance.slots.add_proposal(slot, cut);
+                wulan_types::mark_coverage(
+                    "proposal_precedes_its_epoch",
+                    proposed_at < instance.started_at,
+                );
                 self.record_proposals(proposed_at, mempool);
             }
             Output::Speculate { slot, cut } if instance.slots.is_open(slot) => {

@@ -233,6 +233,7 @@ impl Gateway {
                 && inputs.ledger.find_execution(&request.id).is_none()
                 && let Some(bank) = inputs.ledger.get_owner(&request.id.terminal)
             {
+                wulan_types::mark_coverage("deferred_retry_is_ordered_again", true);
                 pending.submitted_at = now;
                 let signer = Signer { terminal: request.id.terminal, bank };
                 let submit = || mempool.submit_request(now, bank, request);
@@ -265,6 +266,7 @@ impl Gateway {
 
     /// Refuses every pending request as `NotReady`, in order of arrival.
     pub fn refuse_all_pending(&mut self, context: &mut Context) {
+        wulan_types::mark_coverage("snapshot_refuses_pending_requests", !self.pending.is_empty());
         while let Some((_, digest)) = self.arrivals.pop_front() {
             self.refuse_pending(context, digest, Refusal::NotReady);
         }

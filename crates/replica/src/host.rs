@@ -111,7 +111,10 @@ impl InstanceHost<'_> {
         let due_before =
             self.started_at.saturating_sub(self.configuration.view_timeout_us + CENSORSHIP_MARGIN);
         let omits_tip = |time| self.mempool.omits_tip_due_before(cut, time);
-        omits_tip(due_before) && omits_tip(due_before.saturating_sub(8 * round_trip()))
+        let is_censoring =
+            omits_tip(due_before) && omits_tip(due_before.saturating_sub(8 * round_trip()));
+        wulan_types::mark_coverage("cut_without_overdue_tip_is_refused", is_censoring);
+        is_censoring
     }
 }
 

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use wulan_mempool::Mempool;
 use wulan_types::{
-    Author, Digest, Epoch, MILLISECOND, Micros, Recipients, Record, Rejoin, Tally, Threshold,
-    get_incarnation, hash_value,
+    Author, Digest, Epoch, Generations, MILLISECOND, Micros, Recipients, Record, Rejoin, Tally,
+    Threshold, get_incarnation, hash_value,
 };
 
 use crate::chain::{ChainState, is_incarnation_start};
@@ -23,6 +23,9 @@ pub(crate) struct Membership {
     nonce: Digest,
     /// `has_legacy_history` of each answer, until the handshake ends.
     answered_peers: Option<Tally<bool>>,
+    /// The keys that the links accept. A key whose replacement is executed but not certified must
+    /// still count, since the certificate may need this replica to start.
+    link_generations: Generations,
     /// Whether a correct peer knows the cluster to have begun under legacy rules.
     pub has_legacy_history: bool,
     is_rejoining: bool,
@@ -39,10 +42,11 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    pub fn new(nonce: Digest) -> Self {
+    pub fn new(nonce: Digest, replica_count: usize) -> Self {
         Self {
             nonce,
             answered_peers: Some(Tally::default()),
+            link_generations: Generations::new(replica_count),
             has_legacy_history: false,
             is_rejoining: false,
             has_current_key: true,
@@ -101,6 +105,13 @@ impl Membership {
         }
     }
 
+    fn follow_link_keys(&mut self, context: &Context) {
+        let committee = context.key_history.get_committee();
+        for peer in context.keyring.get_peers() {
+            self.link_generations.raise_key(peer, committee.get_key_generation(peer));
+        }
+    }
+
     /// Counts an answer. Returns whether it ends the handshake.
     pub fn handle_answer(
         &mut self,
@@ -110,20 +121,29 @@ impl Membership {
         author: Author,
         answer: &HandshakeAnswer,
     ) -> bool {
+        self.follow_link_keys(context);
+        wulan_types::mark_coverage(
+            "outgoing_key_answers_handshake",
+            self.is_starting()
+                && author.key_generation
+                    < context.generations.get_author(author.member).key_generation,
+        );
+        let author = Author { incarnation: 0, ..author };
         let Some(answered_peers) =
             self.answered_peers.as_mut().filter(|_| answer.nonce == self.nonce)
         else {
             return false;
         };
-        if !answered_peers.add_statement(&context.generations, author, answer.has_legacy_history) {
+        if !answered_peers.add_statement(&self.link_generations, author, answer.has_legacy_history)
+        {
             return false;
         }
         self.has_legacy_history = (answered_peers
-            .select_members(&context.generations, |&claim| claim))
-        .reaches_threshold(&context.generations, Threshold::PeerProgress);
+            .select_members(&self.link_generations, |&claim| claim))
+        .reaches_threshold(&self.link_generations, Threshold::PeerProgress);
         let own_id = context.keyring.own_id;
         let is_complete =
-            answered_peers.reaches_threshold(&context.generations, Threshold::Handshake);
+            answered_peers.reaches_threshold(&self.link_generations, Threshold::Handshake);
         let has_lost_batch = answer.batch.as_ref().is_some_and(|batch| {
             batch.signer == own_id
                 && batch.value.position > self.signed_position
@@ -186,9 +206,10 @@ impl Membership {
             return;
         }
         let peers = context.keyring.get_peers();
+        self.follow_link_keys(context);
         if let Some(answered_peers) = &self.answered_peers {
             self.send_at = context.now + HANDSHAKE_INTERVAL;
-            let answered_peers = answered_peers.get_members(&context.generations);
+            let answered_peers = answered_peers.get_members(&self.link_generations);
             let unresponsive_peers = peers.filter(|&peer| !answered_peers.contains(peer)).collect();
             context.send_message(
                 Recipients::Many(unresponsive_peers),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use strum::EnumDiscriminants;
 pub use wulan_types::Priority;
 use wulan_types::{
     Batch, BatchHeader, BatchId, BlockCertificate, BlockDecision, BlockHeader, Cut, DecodeError,
@@ -14,7 +15,8 @@ use wulan_types::{
 use crate::Standing;
 
 /// A message on an authenticated link. Messages may be lost, repeated and reordered.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
+#[strum_discriminants(name(PeerMessageKind), derive(strum::EnumIter))]
 pub enum PeerMessage {
     /// Stays the first variant, which [`PeerMessage::decode`] parses without a copy.
     Batch(Arc<Batch>),
@@ -132,7 +134,8 @@ pub struct HandshakeAnswer {
 }
 
 /// A message of the upgrade from an earlier release.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
+#[strum_discriminants(name(UpgradeMessageKind), derive(strum::EnumIter))]
 pub enum UpgradeMessage {
     Status(Box<UpgradeStatus>),
     /// Asks for a block without a certificate. A member that lacks it does not answer.
@@ -166,7 +169,8 @@ pub struct Ballot {
 }
 
 /// A request for stored data. It gets exactly one response.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
+#[strum_discriminants(name(TransferRequestKind), derive(strum::EnumIter))]
 pub enum TransferRequest {
     Metadata {
         first_height: Height,
@@ -205,7 +209,8 @@ pub struct PayloadKey {
 }
 
 /// Stored data. A list may be only a prefix of what was requested.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
+#[strum_discriminants(name(TransferResponseKind), derive(strum::EnumIter))]
 pub enum TransferResponse {
     Metadata(Vec<BlockMetadata>),
     Batches(Vec<Arc<Batch>>),

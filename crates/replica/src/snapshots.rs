@@ -91,6 +91,10 @@ impl Snapshots {
         let Some(pending) = &mut self.pending else { return };
         let Some((_, digest)) = pending.manifest else { return };
         if pending.record_count.take_if(|count| context.is_synced(*count)).is_none() {
+            wulan_types::mark_coverage(
+                "snapshot_waits_for_certificates",
+                pending.record_count.is_some(),
+            );
             return;
         }
         let signature = context.keyring.signer.sign_digest(&digest);

@@ -117,7 +117,9 @@ fn append_compact_requests(bytes: &mut Vec<u8>, requests: &[CompactRequest]) {
 /// Returns whether the compact form of `requests` decodes to the same requests. Otherwise members
 /// would execute what no holder has verified.
 fn has_compact_form(requests: &[CompactRequest]) -> bool {
-    !requests.is_empty() && requests.iter().all(|request| request.id.has_unambiguous_encoding())
+    let is_unambiguous = requests.iter().all(|request| request.id.has_unambiguous_encoding());
+    crate::mark_coverage("ambiguous_id_prevents_compact_form", !is_unambiguous);
+    !requests.is_empty() && is_unambiguous
 }
 
 fn hash_compact_body(body: &[u8]) -> Digest {

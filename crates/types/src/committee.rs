@@ -202,16 +202,6 @@ impl Committee {
         threshold.get_size(self.get_size())
     }
 
-    /// Returns the size of sets that pairwise share a correct member.
-    pub fn get_quorum(&self) -> usize {
-        get_quorum(self.get_size())
-    }
-
-    /// Returns f + 1, the size of sets that contain a correct member.
-    pub fn get_weak_quorum(&self) -> usize {
-        self.get_fault_bound() + 1
-    }
-
     /// Returns f + 3, the number of holders of a partially replicated batch, its owner included.
     pub fn get_holder_count(&self) -> usize {
         self.get_fault_bound() + 3

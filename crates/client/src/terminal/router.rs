@@ -336,7 +336,10 @@ impl Router {
             .count()
         {
             0 => true,
-            _ if is_overdue && !health.overload.is_ongoing(now) => true,
+            _ if is_overdue && !health.overload.is_ongoing(now) => {
+                wulan_types::mark_coverage("terminal_hedges_overdue_request", true);
+                true
+            }
             1 => {
                 now >= submission.submitted_at
                     + self.get_hedge_delay(health, self.get_home_replica())

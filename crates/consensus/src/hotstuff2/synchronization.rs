@@ -101,6 +101,7 @@ impl HotStuff2 {
         {
             send_after_sync(host, Recipients::AllPeers, Message::Vote(vote.clone()));
             self.is_vote_private = false;
+            wulan_types::mark_coverage("closing_epoch_broadcasts_late_vote", host.is_closing());
         }
     }
 

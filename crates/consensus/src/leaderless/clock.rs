@@ -95,6 +95,10 @@ impl RoundClock {
         // would be empty blocks, whose cost can make the next epoch's rounds overdue again.
         let expected_round = self.next_round.saturating_sub(delay / self.interval);
         if self.count_members_at(expected_round) <= self.fault_bound {
+            wulan_types::mark_coverage(
+                "overdue_rounds_are_skipped",
+                self.due_at + self.interval < now,
+            );
             self.due_at = self.due_at.max(now.saturating_sub(self.interval / 2));
         }
         self.next_round += 1;

@@ -151,7 +151,10 @@ impl ReportCollector {
     ) -> Option<Vec<Arc<ViewChange>>> {
         let candidates = self.reports.select_members(&context.generations, |(message, _)| {
             let report = &message.report.value;
-            report.view == view && self.is_servable(context, report.checkpoint_slot)
+            let is_skipped =
+                report.view == view && !self.is_servable(context, report.checkpoint_slot);
+            wulan_types::mark_coverage("leader_skips_unservable_checkpoint", is_skipped);
+            report.view == view && !is_skipped
         });
         if !candidates.reaches_threshold(&context.generations, Threshold::SafeValue) {
             return None;

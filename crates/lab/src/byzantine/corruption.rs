@@ -103,7 +103,9 @@ impl Corrupter {
 fn corrupt_number(attacker: &mut Attacker, value: u64) -> u64 {
     let (above, below) = (value.wrapping_add(1), value.wrapping_sub(1));
     let candidates = [above, above, below, below, 0, u64::MAX, value.wrapping_add(1 << 40)];
-    candidates[attacker.rng.random_range(0..candidates.len())]
+    let corrupted = candidates[attacker.rng.random_range(0..candidates.len())];
+    wulan_types::mark_coverage("corrupted_number_is_maximal", corrupted == u64::MAX);
+    corrupted
 }
 
 /// Changes one integer of any message. A small integer is a byte that zeros follow.

@@ -1,58 +1,130 @@
 //! Checks that an ack follows the sync of the form that it stands for.
 
-use wulan_types::{BatchId, Cut, Record, ReplicaId, get_fault_bound};
+use std::collections::BTreeMap;
+
+use wulan_types::{
+    Batch, BatchId, Cut, Digest, Record, ReplicaId, ReplicaSet, Tip, get_fault_bound,
+};
 
 use super::check::{CheckResult, require};
 use super::disk::DiskContents;
 
+struct LoggedBatch {
+    parent_digest: Digest,
+    /// The members that have acked it or a descendant, or voted for either, or may have done so
+    /// while they were faulty.
+    supporters: ReplicaSet,
+}
+
 pub(super) struct AckCheck {
-    /// By member and lane, the highest position that the member has acked or voted for.
-    supported_positions: Vec<Vec<u64>>,
+    /// The batches that any replica has logged.
+    lanes: Vec<BTreeMap<Tip, LoggedBatch>>,
+    faulty_members: ReplicaSet,
 }
 
 impl AckCheck {
     pub fn new(replica_count: usize) -> Self {
-        Self { supported_positions: vec![vec![0; replica_count]; replica_count] }
+        let lanes = (0..replica_count).map(|_| BTreeMap::new()).collect();
+        Self { lanes, faulty_members: ReplicaSet::default() }
     }
 
-    pub fn record_vote(&mut self, voter: ReplicaId, cut: &Cut) {
-        let positions = &mut self.supported_positions[usize::from(voter)];
-        for (position, tip) in positions.iter_mut().zip(&cut.tips) {
-            *position = tip.position.max(*position);
+    pub fn mark_faulty(&mut self, member: ReplicaId) {
+        self.faulty_members.insert(member);
+    }
+
+    /// Makes `member` count for later batches only by its own acks and votes.
+    pub fn mark_correct(&mut self, member: ReplicaId) {
+        if self.faulty_members.contains(member) {
+            self.faulty_members.remove(member);
+            let batches = self.lanes.iter_mut().flat_map(BTreeMap::values_mut);
+            batches.for_each(|batch| _ = batch.supporters.insert(member));
         }
     }
 
-    /// Checks the `acks` of the correct member `sender`. A synced compact form suffices only if
-    /// the ack is a repetition, or if f + 1 others may have supported the batch.
+    pub fn record_batch(&mut self, batch: &Batch) {
+        if let Some(lane) = self.lanes.get_mut(usize::from(batch.id.lane)) {
+            let (parent_digest, supporters) = (batch.header.value.parent, ReplicaSet::default());
+            lane.entry(batch.id.get_tip()).or_insert(LoggedBatch { parent_digest, supporters });
+        }
+    }
+
+    pub fn record_vote(&mut self, voter: ReplicaId, cut: &Cut) {
+        (0..).zip(&cut.tips).for_each(|(lane, &tip)| self.record_support(voter, lane, tip));
+    }
+
+    fn record_support(&mut self, member: ReplicaId, lane: ReplicaId, mut tip: Tip) {
+        let Some(lane) = self.lanes.get_mut(usize::from(lane)) else { return };
+        while let Some(batch) = lane.get_mut(&tip)
+            && batch.supporters.insert(member)
+        {
+            tip = Tip { position: tip.position.saturating_sub(1), digest: batch.parent_digest };
+        }
+    }
+
+    /// Returns whether `sender` repeats its support of `id`, or f + 1 members may have supported it.
+    fn is_weakly_certified(&self, sender: ReplicaId, id: &BatchId) -> bool {
+        let batch = self.lanes[usize::from(id.lane)].get(&id.get_tip());
+        let supporters = batch.map(|batch| batch.supporters).unwrap_or_default();
+        let mut possible_supporters = supporters.unite(self.faulty_members);
+        possible_supporters.insert(id.lane);
+        supporters.contains(sender)
+            || possible_supporters.get_count() > get_fault_bound(self.lanes.len())
+    }
+
+    /// Checks the `acks` of the correct member `sender`. A synced compact form suffices only for a
+    /// weakly certified batch.
     pub fn check_acks(
         &mut self,
         sender: ReplicaId,
         disk: &DiskContents,
         acks: &[BatchId],
-        has_been_faulty: impl Fn(ReplicaId) -> bool,
     ) -> CheckResult {
-        let is_weakly_certified = |id: &BatchId| {
-            let has_supported = |member: ReplicaId| {
-                self.supported_positions[usize::from(member)][usize::from(id.lane)] >= id.position
-            };
-            let replica_count = self.supported_positions.len();
-            let supporters = (0..replica_count as ReplicaId).filter(|&member| {
-                member == id.lane || has_been_faulty(member) || has_supported(member)
-            });
-            has_supported(sender) || supporters.count() > get_fault_bound(replica_count)
-        };
         let is_required = |record: &Record| {
             let Record::Batch(batch) = record else { return false };
-            acks.contains(&batch.id)
-                && !(batch.is_full()
-                    && disk.has_synced_compact_form(&batch.id)
-                    && is_weakly_certified(&batch.id))
+            if !acks.contains(&batch.id) {
+                return false;
+            }
+            let is_exempt = batch.is_full()
+                && disk.has_synced_compact_form(&batch.id)
+                && self.is_weakly_certified(sender, &batch.id);
+            wulan_types::mark_coverage("weakly_certified_ack_precedes_full_sync", is_exempt);
+            !is_exempt
         };
         require!(!disk.has_unsynced_record(is_required), "acked one of {acks:?} before its sync");
-        for id in acks {
-            let position = &mut self.supported_positions[usize::from(sender)][usize::from(id.lane)];
-            *position = id.position.max(*position);
-        }
+        acks.iter().for_each(|id| self.record_support(sender, id.lane, id.get_tip()));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::testing::TestCluster;
+
+    use super::*;
+
+    fn log_batch(check: &mut AckCheck, parent: Tip, timestamp: u64) -> BatchId {
+        let keyring = TestCluster::new(4).create_keyring(0);
+        let batch = Batch::sign(&keyring, parent, timestamp, Vec::new(), Vec::new());
+        check.record_batch(&batch);
+        batch.id
+    }
+
+    #[test]
+    fn ack_supports_the_ancestors_of_its_batch_and_no_fork() {
+        let mut check = AckCheck::new(4);
+        let [first, fork] = [1, 2].map(|time| log_batch(&mut check, Tip::default(), time));
+        let child = log_batch(&mut check, first.get_tip(), 3);
+        check.check_acks(1, &DiskContents::default(), &[child]).unwrap();
+        assert_eq!([first, fork].map(|id| check.is_weakly_certified(2, &id)), [true, false]);
+    }
+
+    #[test]
+    fn repaired_member_supports_only_the_batches_from_before_its_repair() {
+        let mut check = AckCheck::new(4);
+        check.mark_faulty(1);
+        let earlier = log_batch(&mut check, Tip::default(), 1);
+        check.mark_correct(1);
+        let later = log_batch(&mut check, earlier.get_tip(), 2);
+        assert_eq!([earlier, later].map(|id| check.is_weakly_certified(2, &id)), [true, false]);
     }
 }

@@ -1,10 +1,13 @@
 //! Applies the adversary's changes of the faulty set.
 
 use rand::seq::SliceRandom;
-use wulan_types::ReplicaId;
+use wulan_types::{Height, ReplicaId};
 
 use super::adversary::{Adversary, StepAction, Target};
 use super::disruptions::Disruptions;
+use super::machine::Machine;
+use super::operator::Operator;
+use super::queue::MachineIndex;
 use super::stage::Stage;
 use super::world::World;
 
@@ -13,20 +16,41 @@ pub(super) fn change_faulty_set(
     world: &mut World,
     adversary: &mut Adversary,
     disruptions: &mut Disruptions,
+    operator: &mut Operator,
 ) {
     if matches!(world.stage, Stage::Startup) {
         return;
     }
-    for machine in world.machines.iter_mut().filter(|machine| machine.is_recovering) {
-        if !machine.has_state_loss
-            && machine.get_status(world.queue.now).is_some_and(|status| status.is_ready)
-        {
-            (machine.is_recovering, machine.has_voted_after_state_loss) = (false, false);
-            world.invariants.choices.mark_correct(machine.id);
-            world.counts.recovered_member_count += 1;
+    (0..world.machines.len()).for_each(|index| finish_repair(world, index));
+    while take_step(world, adversary, disruptions, operator).is_some() {}
+}
+
+/// A repaired member counts as faulty until it is ready and every correct replica has certified its
+/// repair. The operators then distribute the changes, so that no loss of a disk revives a stolen key.
+fn finish_repair(world: &mut World, index: MachineIndex) {
+    let machine = &mut world.machines[index];
+    let is_ready = machine.is_under_repair()
+        && !machine.is_byzantine
+        && !machine.has_state_loss
+        && machine.get_status(world.queue.now).is_some_and(|status| status.is_ready);
+    let Some(repair) = machine.repair.as_mut().filter(|_| is_ready) else { return };
+    let height = *repair.ready_height.get_or_insert(world.invariants.chain.len() as Height);
+    let is_informed = |machine: &Machine| {
+        let disk = machine.disk.lock_contents();
+        machine.is_byzantine
+            || disk.has_durable_certificate(height)
+            || disk.get_snapshot_height() >= height
+    };
+    if world.machines.iter().all(is_informed) {
+        let machine = &mut world.machines[index];
+        (machine.repair, machine.has_voted_after_state_loss) = (None, false);
+        world.invariants.mark_correct(machine.id);
+        if world.stolen_keys.iter().any(|key| key.member == machine.id) {
+            world.distributed_change_file.clone_from(&world.change_file);
         }
+        world.counts.recovered_member_count += 1;
+        world.trace_event(index, format_args!("is repaired"));
     }
-    while take_step(world, adversary, disruptions).is_some() {}
 }
 
 /// Takes or skips the next step, or returns `None` if it must wait.
@@ -34,6 +58,7 @@ fn take_step(
     world: &mut World,
     adversary: &mut Adversary,
     disruptions: &mut Disruptions,
+    operator: &mut Operator,
 ) -> Option<()> {
     let step = adversary.get_next_step()?;
     let is_compromise = matches!(step.action, StepAction::Compromise(_));
@@ -42,13 +67,12 @@ fn take_step(
         Stage::Stable(_) => is_compromise,
         _ => false,
     };
-    let faulty =
-        world.machines.iter().filter(|machine| machine.is_byzantine || machine.is_recovering);
-    let is_within_bound = faulty.count() < world.keys.committee.get_fault_bound();
+    let is_within_bound =
+        world.list_faulty_members().get_count() < world.keys.committee.get_fault_bound();
     let candidates = match step.action {
         _ if !is_compromise && !matches!(world.stage, Stage::Phases) => Vec::new(),
         _ if !is_due => return None,
-        StepAction::Repair => adversary.get_controlled().to_vec(),
+        StepAction::Repair | StepAction::ReplaceKeys => adversary.get_controlled().to_vec(),
         _ if !is_within_bound => return None,
         StepAction::Compromise(target) | StepAction::Wipe(target) => list_targets(world, target),
     };
@@ -60,10 +84,15 @@ fn take_step(
     adversary.finish_step(step.action, target);
     if let Some(target) = target {
         world.trace_event(target.into(), format_args!("suffers {:?}", step.action));
-        if is_compromise {
-            world.mark_byzantine(target)
-        } else {
-            replace_disk(world, target)
+        match step.action {
+            StepAction::Compromise(_) => world.mark_byzantine(target),
+            StepAction::ReplaceKeys => operator.report_theft(target),
+            StepAction::Wipe(_) | StepAction::Repair => {
+                world.restart_process(target.into(), |world| {
+                    world.replace_disk(target.into());
+                    world.machines[usize::from(target)].is_byzantine = false;
+                })
+            }
         }
         disruptions.set_controlled(world, adversary.get_controlled());
     }
@@ -81,23 +110,7 @@ fn list_targets(world: &mut World, target: Target) -> Vec<ReplicaId> {
         }
         Target::Random => order.shuffle(&mut world.rng),
     }
-    order.retain(|&member| {
-        let machine = &world.machines[usize::from(member)];
-        !machine.is_byzantine && !machine.is_recovering
-    });
+    let faulty_members = world.list_faulty_members();
+    order.retain(|&member| !faulty_members.contains(member));
     order
-}
-
-/// Restarts `member` as a correct replica with an empty disk.
-fn replace_disk(world: &mut World, member: ReplicaId) {
-    let index = usize::from(member);
-    world.kill_process(index, true);
-    world.custody.record_disk_loss(world.queue.now, index);
-    let machine = &mut world.machines[index];
-    *machine.disk.lock_contents() = Default::default();
-    (machine.has_lost_disk, machine.has_state_loss, machine.is_recovering) = (true, true, true);
-    machine.is_byzantine = false;
-    if machine.stop_count == 0 {
-        world.start_process(index);
-    }
 }

@@ -9,7 +9,8 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use wulan_types::{MAX_REPLICAS, MILLISECOND, MIN_REPLICAS, Policy};
 
-use super::{Hardware, Plan, SampleOptions, Sweep, run_plan, run_sweep, sample_plan};
+use super::stored_plans::refresh_plans;
+use super::{Hardware, Plan, RunOutcome, SampleOptions, Sweep, run_plan, run_sweep, sample_plan};
 use crate::report::publish_summary;
 use crate::scenario::{Scenario, ScenarioOptions};
 use crate::summary::{Summary, convert_to_seconds};
@@ -20,8 +21,11 @@ pub struct SimulateArguments {
     /// The scenario file; without one, each seed samples its own
     pub scenario: Option<PathBuf>,
     /// Runs the plan.json that a run of one seed wrote
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["scenario", "seeds", "policy", "rate_scale", "replicas", "terminals", "all_liars"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["scenario", "seeds", "policy", "rate_scale", "replicas", "terminals", "all_byzantine"])]
     pub plan: Option<PathBuf>,
+    /// Replaces each stored plan that misses a coverage mark with the next seed that reaches it
+    #[arg(long, value_name = "D", conflicts_with_all = ["scenario", "plan", "seeds"])]
+    pub refresh_plans: Option<PathBuf>,
     /// The seeds to run; B is excluded
     #[arg(long, value_name = "A..B", default_value = "0..1", value_parser = parse_seeds)]
     pub seeds: Range<u64>,
@@ -47,8 +51,8 @@ pub struct SimulateArguments {
     #[arg(long, value_name = "FILE", requires = "scenario")]
     pub hardware: Option<PathBuf>,
     /// Makes f replicas collude in every sampled run, and never heals them
-    #[arg(long, conflicts_with = "scenario")]
-    pub all_liars: bool,
+    #[arg(long, alias = "all-liars", conflicts_with = "scenario")]
+    pub all_byzantine: bool,
     /// Gives every sampled run the adversary
     #[arg(long, conflicts_with_all = ["scenario", "plan"])]
     pub adversary: bool,
@@ -86,7 +90,7 @@ impl SimulateArguments {
         let sample_options = SampleOptions {
             replica_count: replicas,
             policy: self.policy,
-            has_max_byzantine: self.all_liars,
+            has_max_byzantine: self.all_byzantine,
             has_adversary: self.adversary,
         };
         options.apply_overrides(sample_plan(0, sample_options).scenario)?;
@@ -123,7 +127,7 @@ impl SimulateArguments {
             self.terminals.map(|count| format!("--terminals {count}")),
             self.epoch_duration_ms.map(|duration| format!("--epoch-duration-ms {duration}")),
             self.hardware.as_ref().map(|path| format!("--hardware {path:?}")),
-            self.all_liars.then(|| "--all-liars".into()),
+            self.all_byzantine.then(|| "--all-byzantine".into()),
             self.adversary.then(|| "--adversary".into()),
         ];
         format!("wulan lab simulate {}", words.into_iter().flatten().collect::<Vec<_>>().join(" "))
@@ -139,6 +143,8 @@ impl SimulateArguments {
         }
         let counts = sweep.coverage.counts.iter().map(|(name, count)| format!("{name}={count} "));
         println!("{}protocol_pairs={}", counts.collect::<String>(), sweep.coverage.switches.len());
+        let marks = sweep.coverage.marks.iter().map(|(name, count)| format!(" {name}={count}"));
+        println!("runs by coverage mark:{}", marks.collect::<String>());
         for (name, (duration, seed)) in [
             ("recovery", sweep.slowest_recovery),
             ("request on a stable network", sweep.slowest_settlement),
@@ -171,6 +177,11 @@ pub fn simulate_scenario(
 
 /// Runs the seeds. Returns success only if every one passed.
 pub fn run_simulate(arguments: SimulateArguments) -> Result<ExitCode> {
+    let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+    if let Some(directory) = &arguments.refresh_plans {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count.get()).build()?;
+        return pool.install(|| refresh_plans(directory)).map(|()| ExitCode::SUCCESS);
+    }
     let (create_plan, seeds) = (arguments.create_planner()?, arguments.seeds.clone());
     if seeds.end - seeds.start == 1 {
         let plan = arguments.plan.as_deref().map(Plan::read_file).transpose()?;
@@ -182,7 +193,8 @@ pub fn run_simulate(arguments: SimulateArguments) -> Result<ExitCode> {
         if arguments.trace {
             eprintln!("{plan:?}");
         }
-        let mut summary = run_plan(&plan, arguments.trace).summary;
+        let RunOutcome { mut summary, missed_marks, .. } = run_plan(&plan, arguments.trace);
+        missed_marks.iter().for_each(|name| println!("missed the coverage mark {name}"));
         summary.rate_scale = arguments.rate_scale;
         if !summary.check.passed && arguments.plan.is_none() {
             println!("repeat with: {}", arguments.format_command(seeds.start));
@@ -190,7 +202,6 @@ pub fn run_simulate(arguments: SimulateArguments) -> Result<ExitCode> {
         return publish_summary(&summary, output_directory);
     }
     ensure!(!arguments.trace, "--trace needs one seed, but --seeds is {seeds:?}");
-    let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?;
     let started_at = Instant::now();
     let sweep = run_sweep(seeds, thread_count.get(), arguments.max_failures.get(), create_plan)?;
     arguments.print_sweep(&sweep, started_at.elapsed().as_secs_f64());

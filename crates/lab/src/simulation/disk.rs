@@ -16,7 +16,7 @@ use wulan_types::{
 /// A certified block with its batches, in the form that every member stores.
 pub(super) struct StoredBlock {
     pub block: Arc<Block>,
-    certificate: BlockCertificate,
+    pub certificate: BlockCertificate,
     pub batches: Vec<Arc<Batch>>,
 }
 
@@ -214,7 +214,7 @@ impl DiskContents {
         self.open_batches.get(id).or_else(find_executed)
     }
 
-    fn get_snapshot_height(&self) -> Height {
+    pub fn get_snapshot_height(&self) -> Height {
         self.snapshot.as_ref().map_or(0, |snapshot| snapshot.manifest.height)
     }
 }

@@ -9,8 +9,8 @@ use wulan_types::{ClientMessage, Record, ServerMessage, decode, encode};
 
 use super::check::{CheckResult, require};
 use super::cpu::{EVENT_COST, JOB_COST, PACKET_COST};
-use super::key_changes::apply_key_history;
 use super::machine::PendingCrash;
+use super::operator::apply_key_history;
 use super::queue::{MachineIndex, ProcessEvent, TerminalEvent};
 use super::routing::Router;
 use super::world::World;
@@ -205,6 +205,7 @@ fn finish_verification(world: &mut World, index: MachineIndex, work: MemberWork)
 fn append_record(world: &mut World, index: MachineIndex, mut record: Record) -> CheckResult {
     if let Record::Batch(batch) = &record {
         world.custody.check_logged_batch(&world.machines, &world.archive, index, batch)?;
+        world.invariants.acks.record_batch(batch);
     }
     let machine = &mut world.machines[index];
     match &mut record {

@@ -8,7 +8,7 @@ use super::attack::change_faulty_set;
 use super::check::CheckResult;
 use super::disruptions::Disruptions;
 use super::driver::{handle_process_event, poll_replica};
-use super::key_changes::KeyChanges;
+use super::operator::Operator;
 use super::plan::Plan;
 use super::progress::{Progress, record_recoveries, start_phase};
 use super::queue::{MachineIndex, WorldEvent};
@@ -28,7 +28,7 @@ pub(super) struct Simulation<'a> {
     pub schedule_hasher: DefaultHasher,
     router: Router<'a>,
     disruptions: Disruptions,
-    key_changes: KeyChanges,
+    operator: Operator,
 }
 
 impl<'a> Simulation<'a> {
@@ -40,7 +40,7 @@ impl<'a> Simulation<'a> {
             schedule_hasher: DefaultHasher::new(),
             router: Router::new(plan, script),
             disruptions: Disruptions::new(plan.disruptions.len()),
-            key_changes: KeyChanges::default(),
+            operator: Operator::new(plan),
             world,
         }
     }
@@ -114,10 +114,16 @@ impl<'a> Simulation<'a> {
                 self.world.queue.schedule_after(CHECK_INTERVAL, WorldEvent::CheckProgress);
                 record_recoveries(&mut self.world);
                 if let Some(adversary) = self.router.get_adversary_mut() {
-                    change_faulty_set(&mut self.world, adversary, &mut self.disruptions);
+                    change_faulty_set(
+                        &mut self.world,
+                        adversary,
+                        &mut self.disruptions,
+                        &mut self.operator,
+                    );
                 }
-                self.key_changes.advance_changes(&mut self.world);
-                let open_count = self.key_changes.count_open_changes(&self.world);
+                self.operator.advance_changes(&mut self.world)?;
+                self.router.thief.run_round(&mut self.world);
+                let open_count = self.operator.count_open_changes(&self.world);
                 self.progress.check_progress(&mut self.world, &mut self.terminals, open_count)?
             }
         }

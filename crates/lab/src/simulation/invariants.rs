@@ -9,8 +9,8 @@ use wulan_learner::Learner;
 use wulan_replica::PeerMessage;
 use wulan_types::{
     Batch, Block, Committee, Control, Cut, Digest, EntryPosition, Epoch, EpochConfiguration,
-    Genesis, Height, Leadership, Micros, Record, ReplicaId, RequestId, Signable, Slot, View, Vote,
-    VoteKind,
+    Genesis, Height, KeyChange, Leadership, MemberChange, Micros, Outcome, Record, ReplicaId,
+    RequestId, Signable, Slot, View, Vote, VoteKind,
 };
 
 use super::acks::AckCheck;
@@ -46,6 +46,11 @@ pub(super) struct Invariants {
     pub executions: HashMap<RequestId, EntryPosition>,
     pub proposals: BTreeMap<(Epoch, Slot), FirstProposal>,
     pub choices: Choices,
+    pub acks: AckCheck,
+    /// The changes of `chain`, each with its height.
+    pub key_changes: Vec<(Height, KeyChange)>,
+    /// The index of each member's keys, by the number of changes before.
+    key_indexes: Vec<Vec<u32>>,
     /// When each member last drew a complaint, or a correct replica left its view.
     pub suspected_at: Vec<Option<Micros>>,
     /// By epoch.
@@ -53,7 +58,6 @@ pub(super) struct Invariants {
     /// The decision slot of the chain's last epoch.
     decision_slot: Option<Slot>,
     statements: Vec<Statements>,
-    acks: AckCheck,
     /// The members that may ever have signed conflicting or invalid statements.
     past_faulty_members: ReplicaSet,
 }
@@ -80,6 +84,8 @@ impl Invariants {
             suspected_at: vec![None; committee.get_size()],
             acks: AckCheck::new(committee.get_size()),
             choices: Choices::new(committee.get_size()),
+            key_changes: Vec::new(),
+            key_indexes: vec![vec![0; committee.get_size()]],
             committee,
             chain: Vec::new(),
             executions: HashMap::new(),
@@ -93,6 +99,16 @@ impl Invariants {
 
     pub fn get_committee(&self) -> &Arc<Committee> {
         &self.committee
+    }
+
+    /// Returns the index of the keys of `member` after the first `change_count` changes.
+    pub fn get_key_index(&self, member: ReplicaId, change_count: usize) -> u32 {
+        self.key_indexes[change_count][usize::from(member)]
+    }
+
+    pub fn find_outcome(&self, id: &RequestId) -> Option<Outcome> {
+        let EntryPosition { height, index } = *self.executions.get(id)?;
+        Some(self.get_block(height)?.0.entries[index as usize].outcome)
     }
 
     pub fn get_block(&self, height: Height) -> Option<&(Arc<Block>, Digest)> {
@@ -123,10 +139,16 @@ impl Invariants {
         executed.or_else(|| self.choices.find_chosen_cut(epoch, slot))
     }
 
-    /// Counts `member` among the f faults until [`Choices::mark_correct`].
+    /// Counts `member` among the f faults until [`Self::mark_correct`].
     pub fn mark_faulty(&mut self, member: ReplicaId) {
         self.choices.mark_faulty(member);
+        self.acks.mark_faulty(member);
         self.allow_evidence(member);
+    }
+
+    pub fn mark_correct(&mut self, member: ReplicaId) {
+        self.choices.mark_correct(member);
+        self.acks.mark_correct(member);
     }
 
     pub fn allow_evidence(&mut self, member: ReplicaId) {
@@ -184,6 +206,12 @@ impl Invariants {
             must_end |= !record.input.alarms.is_empty() || record.input.key_change.is_some();
             if let Some(change) = &record.input.key_change {
                 self.committee = self.committee.create_successor(header, change).into();
+                self.key_changes.push((header.height, change.clone()));
+                let mut key_indexes = self.key_indexes[self.key_indexes.len() - 1].clone();
+                for MemberChange::Update { bank, lane_position, .. } in &change.members {
+                    key_indexes[usize::from(*bank)] += u32::from(*lane_position > 0);
+                }
+                self.key_indexes.push(key_indexes);
             }
         }
         must_end |= header.slot
@@ -294,8 +322,7 @@ impl Invariants {
                 Ok(())
             }
             PeerMessage::Mempool(wulan_mempool::Message::Acks { acks, .. }) => {
-                let faulty_members = self.past_faulty_members;
-                self.acks.check_acks(sender, disk, acks, |member| faulty_members >> member & 1 == 1)
+                self.acks.check_acks(sender, disk, acks)
             }
             PeerMessage::SnapshotSignature(signature) => {
                 let height = signature.height;

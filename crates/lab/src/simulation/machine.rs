@@ -6,7 +6,7 @@ use std::sync::Arc;
 use wulan_node::Offenders;
 use wulan_node::trace::{RequestTrace, Tracer};
 use wulan_replica::{Action, Core, ReplicaStatus};
-use wulan_types::{Block, LinkMeasurement, Micros, ReplicaId};
+use wulan_types::{Block, Height, LinkMeasurement, Micros, ReplicaId};
 
 use super::cpu::Cpu;
 use super::disk::Disk;
@@ -61,6 +61,12 @@ pub(super) struct PendingCrash {
 }
 
 #[derive(Default)]
+pub(super) struct Repair {
+    /// The chain's height when the member was first ready again.
+    pub ready_height: Option<Height>,
+}
+
+#[derive(Default)]
 pub(super) struct Machine {
     pub id: ReplicaId,
     pub process: Option<Process>,
@@ -90,8 +96,8 @@ pub(super) struct Machine {
     pub has_state_loss: bool,
     /// Whether it has voted in that state, which makes it one of the f faults.
     pub has_voted_after_state_loss: bool,
-    /// Whether the adversary has wiped it, and it has not caught up since.
-    pub is_recovering: bool,
+    /// Set from the replacement of its disk or its stolen keys until it stops counting as faulty.
+    pub repair: Option<Repair>,
     /// The events of the current tick.
     pub inbox: Vec<ProcessEvent>,
     pub needs_poll: bool,
@@ -104,6 +110,14 @@ pub(super) struct Machine {
 }
 
 impl Machine {
+    pub fn begin_repair(&mut self) {
+        self.repair = Some(Repair::default());
+    }
+
+    pub fn is_under_repair(&self) -> bool {
+        self.repair.is_some()
+    }
+
     /// Returns whether the machine sends and answers packets.
     pub fn is_reachable(&self) -> bool {
         self.process.is_some() && self.pause_count == 0 && self.isolation_count == 0

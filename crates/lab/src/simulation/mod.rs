@@ -16,9 +16,9 @@ mod driver;
 mod event_loop;
 mod hardware;
 mod invariants;
-mod key_changes;
 mod links;
 mod machine;
+mod operator;
 mod outcome;
 mod plan;
 mod progress;
@@ -29,8 +29,10 @@ mod script;
 mod stability;
 mod stage;
 mod statements;
+mod stored_plans;
 mod sweep;
 mod terminals;
+mod thief;
 mod wire;
 mod world;
 
@@ -39,10 +41,12 @@ pub use hardware::Hardware;
 pub use invariants::FirstProposal;
 pub use outcome::{Coverage, RunOutcome, run_plan, run_scripted_plan};
 pub use plan::{
-    ChangeKind, Disruption, DisruptionKind, NEVER, Noise, Plan, PlannedChange, Traffic,
+    ChangeKind, Disruption, DisruptionKind, NEVER, Noise, OperatorOptions, Plan, PlannedChange,
+    Traffic,
 };
 pub(crate) use queue::UNIX_START;
 pub use sampling::{SampleOptions, sample_plan};
 pub use script::Transit;
 pub use stability::Bounds;
 pub use sweep::{Sweep, run_sweep};
+pub use thief::ThiefStrategy;

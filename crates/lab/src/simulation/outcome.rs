@@ -6,7 +6,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use wulan_replica::ReplicaStatus;
-use wulan_types::{Block, Control, Entry, Epoch, Micros, Outcome, ProtocolKind, Rejection, Slot};
+use wulan_types::{
+    Block, Control, Entry, Epoch, MarkCounts, Micros, Outcome, ProtocolKind, Rejection, Slot,
+    collect_marks,
+};
 
 use super::event_loop::Simulation;
 use super::invariants::FirstProposal;
@@ -23,6 +26,8 @@ use crate::summary::{Summary, convert_to_seconds};
 pub struct Coverage {
     /// Counts by name.
     pub counts: BTreeMap<&'static str, u64>,
+    /// How many runs reached each coverage mark.
+    pub marks: MarkCounts,
     /// The protocols of consecutive epochs.
     pub switches: BTreeSet<(ProtocolKind, ProtocolKind)>,
 }
@@ -30,10 +35,9 @@ pub struct Coverage {
 impl Coverage {
     /// Adds all of `other`.
     pub fn merge_coverage(&mut self, other: &Self) {
-        other
-            .counts
-            .iter()
-            .for_each(|(name, count)| *self.counts.entry(name).or_default() += count);
+        for (own, added) in [(&mut self.counts, &other.counts), (&mut self.marks, &other.marks)] {
+            added.iter().for_each(|(name, count)| *own.entry(name).or_default() += count);
+        }
         self.switches.extend(&other.switches);
     }
 }
@@ -43,6 +47,8 @@ pub struct RunOutcome {
     /// `summary.check` holds the result of the invariants, the progress check and the checker.
     pub summary: Summary,
     pub coverage: Coverage,
+    /// The required marks of the plan that the run did not reach.
+    pub missed_marks: Vec<String>,
     /// Equal for two runs of one plan.
     pub fingerprint: u64,
     /// The start of the first phase, since the start of the simulation.
@@ -71,7 +77,8 @@ pub fn run_scripted_plan(plan: &Plan, mut script: impl FnMut(&mut Transit)) -> R
 }
 
 fn run_simulation(mut simulation: Simulation) -> RunOutcome {
-    let result = catch_unwind(AssertUnwindSafe(|| simulation.run_events()));
+    let (result, marks) =
+        collect_marks(|| catch_unwind(AssertUnwindSafe(|| simulation.run_events())));
     let Simulation { mut world, terminals, progress, mut schedule_hasher, .. } = simulation;
     let result = result.unwrap_or_else(|panic| {
         // A replica that has panicked may do so again when it is asked for its status.
@@ -88,9 +95,12 @@ fn run_simulation(mut simulation: Simulation) -> RunOutcome {
         summary.check.passed = false;
     }
     world.invariants.chain.last().map(|(_, digest)| digest).hash(&mut schedule_hasher);
+    let mut missed_marks = world.plan.required_marks.clone();
+    missed_marks.retain(|name| !marks.contains_key(name.as_str()));
     RunOutcome {
         summary,
-        coverage: measure_coverage(&world, &terminals),
+        missed_marks,
+        coverage: measure_coverage(&world, &terminals, marks),
         fingerprint: schedule_hasher.finish(),
         started_at: world.started_at,
         recovery_time: progress.recovery_time.unwrap_or(world.get_recovery_time()),
@@ -163,7 +173,7 @@ fn list_histories<'a>(world: &'a World) -> Vec<ReplicaHistory<'a>> {
     histories.collect()
 }
 
-fn measure_coverage(world: &World, terminals: &Terminals) -> Coverage {
+fn measure_coverage(world: &World, terminals: &Terminals, marks: MarkCounts) -> Coverage {
     let blocks = || world.invariants.chain.iter().map(|(block, _)| &**block);
     let controls = || {
         let batches = world.archive.values().flat_map(|stored| &stored.batches);
@@ -181,6 +191,7 @@ fn measure_coverage(world: &World, terminals: &Terminals) -> Coverage {
     let counts = [
         ("events", world.counts.event_count as usize),
         ("hedges", world.counts.hedge_count),
+        ("forgeries", world.counts.forgery_count),
         ("forwards", world.counts.forward_count),
         ("adversary_proposals", world.counts.adversary_proposal_count),
         ("adversary_requests", world.counts.adversary_request_count),
@@ -242,6 +253,7 @@ fn measure_coverage(world: &World, terminals: &Terminals) -> Coverage {
     let boundaries = blocks().zip(blocks().skip(1)).filter(|(last, _)| last.header.ends_epoch);
     Coverage {
         counts: counts.into_iter().map(|(name, count)| (name, count as u64)).collect(),
+        marks: marks.into_keys().map(|name| (name, 1)).collect(),
         switches: boundaries
             .map(|(last, first)| (last.get_ordering_protocol(), first.get_ordering_protocol()))
             .collect(),

@@ -11,6 +11,7 @@ use wulan_types::{MILLISECOND, Micros, Parameters, Policy, ReplicaId, SECOND, Vo
 
 use super::adversary::Strategy;
 use super::hardware::Hardware;
+use super::thief::ThiefStrategy;
 use crate::scenario::{Fault, Scenario};
 
 /// The end of a disruption that outlasts the healing.
@@ -53,9 +54,26 @@ pub struct Plan {
     /// Changes of keys and addresses, in order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<PlannedChange>,
+    #[serde(default)]
+    pub operator: OperatorOptions,
+    #[serde(default)]
+    pub thief: ThiefStrategy,
+    /// The [coverage marks](wulan_types::mark_coverage) of the mechanism that a stored plan tests.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub required_marks: Vec<String>,
 }
 
-/// One operation of a plan. It starts at `start`, or once the previous one is complete.
+/// The choices that the runbooks leave to the operators.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OperatorOptions {
+    /// Whether a change starts while those of other banks are incomplete.
+    pub overlaps_changes: bool,
+    /// Whether new keys start on an empty data directory.
+    pub replaces_disks: bool,
+}
+
+/// One operation of a plan. It starts at `start`, or once the previous ones permit it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PlannedChange {
@@ -178,6 +196,8 @@ pub enum Traffic {
     Batches,
     Acks,
     HeaderSignatures,
+    /// Blocks, batches and snapshots for a replica that is behind.
+    CatchUp,
 }
 
 impl Traffic {
@@ -188,6 +208,10 @@ impl Traffic {
             | (Self::Consensus, PeerMessage::Consensus { .. })
             | (Self::Batches, PeerMessage::Batch(_))
             | (Self::Acks, PeerMessage::Mempool(_))
+            | (
+                Self::CatchUp,
+                PeerMessage::TransferResponse { .. } | PeerMessage::HandoverBlocks(_),
+            )
             | (Self::HeaderSignatures, PeerMessage::HeaderSignature(_)) => true,
             (_, PeerMessage::Consensus { message, .. }) => match message {
                 Message::Proposal(_) | Message::Block(_) | Message::Round(_) => {
@@ -240,13 +264,6 @@ impl Plan {
         self.scenario.validate_contents()
     }
 
-    /// Returns the index of the keys of `bank` after the first `change_count` changes.
-    pub(super) fn get_key_index(&self, bank: ReplicaId, change_count: usize) -> u32 {
-        let changes = self.changes.iter().take(change_count);
-        changes.filter(|change| change.bank == bank && change.kind != ChangeKind::Addresses).count()
-            as u32
-    }
-
     /// Runs the plan on `hardware`. The replicas' limits shrink by its `request_weight`.
     pub fn set_hardware(&mut self, hardware: Hardware) {
         self.hardware = hardware;
@@ -293,6 +310,9 @@ impl Plan {
             skips_suspension: false,
             next_rules: Vec::new(),
             changes: Vec::new(),
+            operator: OperatorOptions::default(),
+            thief: ThiefStrategy::default(),
+            required_marks: Vec::new(),
             scenario,
         }
     }

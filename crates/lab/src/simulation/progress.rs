@@ -19,11 +19,10 @@ pub const PROGRESS_TIMEOUT: Micros = 60 * SECOND;
 const MAX_LOOKUP_COUNT: usize = 6;
 
 fn describe_status(status: &ReplicaStatus) -> String {
-    let ReplicaStatus { replica_id, standing, is_ready, epoch, protocol, view, leader, .. } =
-        status;
+    let ReplicaStatus { replica_id, standing, problem, epoch, protocol, view, leader, .. } = status;
     let (executed, certified) = (status.executed_height, status.certified_height);
     format!(
-        "\n  replica {replica_id}: {standing:?}, is_ready {is_ready}, epoch {epoch} ({protocol}), view {view}, leader {leader}, executed {executed}, certified {certified}"
+        "\n  replica {replica_id}: {standing:?}, problem {problem:?}, epoch {epoch} ({protocol}), view {view}, leader {leader}, executed {executed}, certified {certified}"
     )
 }
 
@@ -188,9 +187,12 @@ fn has_suspended_link(world: &World, statuses: &[ReplicaStatus]) -> bool {
 fn has_exported(world: &World, member: ReplicaId, records: &[RequestRecord]) -> bool {
     let history = &world.machines[usize::from(member)].history;
     let exported_height = history.last().map_or(0, |(_, block)| block.header.height);
-    records.iter().all(|record| {
-            !matches!(record.answer, Answer::Receipt { position, .. } if position.height > exported_height)
-        })
+    let is_behind = records.iter().any(|record| match record.answer {
+        Answer::Receipt { position, .. } => position.height > exported_height,
+        _ => false,
+    });
+    wulan_types::mark_coverage("run_waits_for_exported_block", is_behind);
+    !is_behind
 }
 
 fn start_probing(

@@ -117,7 +117,11 @@ impl EventQueue {
                 WorldEvent::Process {
                     event: ProcessEvent::Deliver { from, departs_at, .. },
                     ..
-                } => *from != sender || *departs_at <= self.now,
+                } => {
+                    let is_unsent = *from == sender && *departs_at > self.now;
+                    wulan_types::mark_coverage("crash_drops_egress_queue", is_unsent);
+                    !is_unsent
+                }
                 _ => true,
             });
         }

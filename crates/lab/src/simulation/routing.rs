@@ -9,18 +9,20 @@ use wulan_types::{ClientMessage, Micros, Recipients, ReplicaId, SECOND, encode};
 use super::adversary::Adversary;
 use super::adversary::context::{Context, Injection};
 use super::check::CheckResult;
-use super::key_changes::has_replaced_signer;
 use super::links::MessageDelay;
+use super::operator::has_replaced_signer;
 use super::plan::Plan;
 use super::queue::{MachineIndex, ProcessEvent, UNIX_START, WorldEvent};
 use super::script::{Script, Transit};
 use super::stage::Stage;
+use super::thief::Thief;
 use super::wire::Transcoder;
 use super::world::World;
 
 const MAX_STRAGGLER_DELAY: Micros = SECOND / 2;
 
 pub(super) struct Router<'a> {
+    pub thief: Thief,
     script: Option<Script<'a>>,
     adversary: Option<Adversary<'a>>,
     adversary_wakes_at: Micros,
@@ -31,6 +33,7 @@ impl<'a> Router<'a> {
     pub fn new(plan: &'a Plan, script: Option<Script<'a>>) -> Self {
         let create_adversary = |strategy| Adversary::new(strategy, plan.scenario.replicas);
         Self {
+            thief: Thief::new(plan),
             script,
             adversary: plan.adversary.as_ref().map(create_adversary),
             adversary_wakes_at: 0,
@@ -52,10 +55,17 @@ impl<'a> Router<'a> {
         let Some(message) = self.filter_message(world, world.machines[index].id, message) else {
             return Ok(());
         };
+        if !self.thief.filter_message(world, index, to, &message) {
+            return Ok(());
+        }
         world.trace_event(index, format_args!("sends to {to:?}: {message:?}"));
         let is_relayed = has_replaced_signer(world, index, &message);
         let machine = &mut world.machines[index];
         let from = machine.id;
+        wulan_types::mark_coverage(
+            "new_key_relays_batch_of_replaced_key",
+            is_relayed && !machine.is_byzantine,
+        );
         world.invariants.observe_message(world.queue.now, &message);
         // No peer that answered the handshake could prove the loss.
         if machine.has_state_loss && matches!(message, PeerMessage::Consensus { .. }) {
@@ -74,6 +84,7 @@ impl<'a> Router<'a> {
         }
         // A rejoining replica acks what it has verified and synced, and its peers count those acks.
         let is_ack = matches!(message, PeerMessage::Mempool(wulan_mempool::Message::Acks { .. }));
+        wulan_types::mark_coverage("rejoining_member_acks", is_ack && machine.has_state_loss);
         if (!is_faulty && !is_relayed) || (is_ack && !machine.is_byzantine) {
             world.invariants.check_message(from, &machine.disk.lock_contents(), &message)?;
         }

@@ -13,7 +13,7 @@ use wulan_types::{
     SECOND, TRANSFER_OVERHEAD_BYTES, VoteKind, get_fault_bound,
 };
 
-use super::plan::{Disruption, DisruptionKind, NEVER, Noise, Plan, Traffic};
+use super::plan::{Disruption, DisruptionKind, NEVER, Noise, OperatorOptions, Plan, Traffic};
 use crate::scenario::{
     FalsificationStrategy, Fault, FaultKind, FaultTargets, LinkOverride, Phase, Rate, Scenario,
     WorkloadMix,
@@ -23,6 +23,8 @@ use crate::scenario::{
 const ADVERSARY_FRACTION: f64 = 0.4;
 /// The share of the other runs that check the bounds of a stable network.
 const STABLE_FRACTION: f64 = 1.0 / 3.0;
+/// The share of runs with an incident.
+const INCIDENT_FRACTION: f64 = 0.3;
 
 const BYZANTINE_FAULTS: [FaultKind; 17] = [
     FaultKind::Equivocate,
@@ -73,6 +75,9 @@ struct PlanSampler {
     replica_count: usize,
     duration: Micros,
     has_clock_jump: bool,
+    /// The members that may be faulty in a run without the adversary, and those of them that lie.
+    faulty: Vec<ReplicaId>,
+    byzantine: Vec<ReplicaId>,
     disruptions: Vec<Disruption>,
 }
 
@@ -84,6 +89,8 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         replica_count: 0,
         duration: 0,
         has_clock_jump: false,
+        faulty: Vec::new(),
+        byzantine: Vec::new(),
         disruptions: Vec::new(),
     };
     sampler.replica_count = options.replica_count.unwrap_or(sampler.choose_item(&[4, 4, 4, 5, 7]));
@@ -125,6 +132,10 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     if has_view_storm {
         sampler.add_view_storm();
     }
+    let changes = sampler.sample_changes();
+    if sampler.rng.random_bool(INCIDENT_FRACTION) {
+        sampler.add_incident(&changes);
+    }
     Plan {
         idle_start_us: 0,
         hardware: super::Hardware::default(),
@@ -145,7 +156,13 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         skips_startup: sampler.rng.random_bool(0.2) && !sampler.has_clock_jump,
         skips_suspension: sampler.rng.random_bool(0.5),
         next_rules: Vec::new(),
-        changes: sampler.sample_changes(&twins),
+        changes,
+        operator: OperatorOptions {
+            overlaps_changes: sampler.rng.random(),
+            replaces_disks: sampler.rng.random(),
+        },
+        thief: sampler.sample_thief(),
+        required_marks: Vec::new(),
         disruptions: sampler.disruptions,
         adversary,
         stable_duration_us,
@@ -327,11 +344,14 @@ impl PlanSampler {
         let roles: &[usize] =
             if has_max_byzantine { &[0, 0, 0, 1] } else { &[0, 0, 0, 0, 1, 1, 2, 2, 3, 4] };
         let (common_role, is_mixed) = (self.choose_item(roles), self.rng.random_bool(0.3));
-        for id in faulty {
+        for &id in &faulty {
             let role = if is_mixed { self.choose_item(roles) } else { common_role };
             groups.get_mut(role).into_iter().for_each(|group| group.push(id));
         }
         let [attackers, twins, wiped, dead] = groups;
+        self.byzantine = [&twins[..], &attackers].concat();
+        // The colluders of `has_max_byzantine` must not crash for good.
+        self.faulty = if has_max_byzantine { Vec::new() } else { faulty };
         if !attackers.is_empty() {
             self.add_byzantine_faults(&attackers, has_max_byzantine);
         }

@@ -72,7 +72,7 @@ pub(super) struct StabilityCheck {
     request_interval: Micros,
     ends_at: Micros,
     /// For each member, until when a complaint or a lost view from before the recovery can bar it.
-    excused_until: Vec<Micros>,
+    exempt_until: Vec<Micros>,
     checked_block_count: usize,
     banks: Vec<BankState>,
     open_requests: Vec<OpenRequest>,
@@ -98,7 +98,7 @@ impl StabilityCheck {
             bounds: Bounds::from_plan(plan),
             request_interval,
             ends_at: now + duration,
-            excused_until: (invariants.suspected_at.iter())
+            exempt_until: (invariants.suspected_at.iter())
                 .map(|time| time.map_or(0, |time| time + memory))
                 .collect(),
             checked_block_count: invariants.chain.len(),
@@ -192,7 +192,7 @@ impl StabilityCheck {
                 if let Reason::LeaderFailed { leader, failure } = reason {
                     require!(
                         !correct.contains(leader)
-                            || now <= self.excused_until[usize::from(*leader)]
+                            || now <= self.exempt_until[usize::from(*leader)]
                             || *failure == LeaderFailure::Equivocation,
                         "correct member {leader} was barred for {failure:?} in epoch {} on a stable network",
                         record.input.epoch

@@ -11,7 +11,7 @@ use wulan_replica::{Core, Event, Recovery, Setup};
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
     Digest, Environment, KeyHistory, Keyring, LinkMeasurement, MILLISECOND, Micros, ReplicaId,
-    SECOND,
+    ReplicaSet, SECOND,
 };
 
 use super::custody::CustodyCheck;
@@ -19,9 +19,11 @@ use super::disk::Archive;
 use super::invariants::Invariants;
 use super::links::Links;
 use super::machine::{Machine, Process};
+use super::operator::keep_longer_history;
 use super::plan::{DisruptionKind, Plan};
 use super::queue::{EventQueue, MachineIndex, ProcessEvent, TerminalEvent, UNIX_START, WorldEvent};
 use super::stage::Stage;
+use super::thief::MemberKey;
 use crate::byzantine::{ByzantineReplica, FloodRate};
 use crate::records::Observations;
 use crate::workload::{TerminalIndex, Workload};
@@ -40,6 +42,7 @@ pub(super) struct Counts {
     pub stops: Vec<(ReplicaId, String)>,
     pub forward_count: usize,
     pub hedge_count: usize,
+    pub forgery_count: usize,
     pub suspension_count: usize,
     pub adversary_proposal_count: usize,
     pub adversary_request_count: usize,
@@ -61,6 +64,12 @@ pub(super) struct World<'a> {
     pub invariants: Invariants,
     /// The replicas that talk to the second copy of every twin.
     pub twin_partition: &'a [ReplicaId],
+    /// The keys that the thief keeps after their replacement.
+    pub stolen_keys: Vec<MemberKey>,
+    /// The changes that the operators have completed.
+    pub change_file: Option<Arc<KeyHistory>>,
+    /// The copy of `change_file` in every home directory, which outlasts a loss of the disk.
+    pub distributed_change_file: Option<Arc<KeyHistory>>,
     pub stage: Stage,
     /// The start of the first phase.
     pub started_at: Micros,
@@ -104,6 +113,9 @@ impl<'a> World<'a> {
             invariants: Invariants::new(&keys.genesis, keys.committee.clone()),
 
             twin_partition: &[],
+            stolen_keys: Vec::new(),
+            change_file: None,
+            distributed_change_file: None,
             stage: Stage::Startup,
             started_at: 0,
 
@@ -154,10 +166,21 @@ impl<'a> World<'a> {
 
     /// Returns the index of the transport key that the links of `machine` require of `peer`.
     pub fn get_pinned_index(&self, machine: MachineIndex, peer: ReplicaId) -> u32 {
-        self.plan.get_key_index(peer, self.machines[machine].known_change_count)
+        self.invariants.get_key_index(peer, self.machines[machine].known_change_count)
     }
 
-    fn is_link_authenticated(&self, first: MachineIndex, second: MachineIndex) -> bool {
+    /// Returns the index of the keys that the chain has for `member`.
+    pub fn get_key_index(&self, member: ReplicaId) -> u32 {
+        self.invariants.get_key_index(member, self.invariants.key_changes.len())
+    }
+
+    /// Returns the members that count among the f faults.
+    pub fn list_faulty_members(&self) -> ReplicaSet {
+        let faulty = self.machines.iter().filter(|own| own.is_byzantine || own.is_under_repair());
+        faulty.map(|machine| machine.id).collect()
+    }
+
+    pub fn is_link_authenticated(&self, first: MachineIndex, second: MachineIndex) -> bool {
         [(first, second), (second, first)].into_iter().all(|(verifier, prover)| {
             let prover = &self.machines[prover];
             self.get_pinned_index(verifier, prover.id) == prover.key_index
@@ -203,7 +226,10 @@ impl<'a> World<'a> {
         let mut config = self.plan.config.clone();
         config.rehearses_next_rules |= (self.plan.next_rules.iter())
             .any(|(id, interval)| *id == machine.id && interval.contains(&time));
-        let history = machine.disk.lock_contents().key_history.clone().unwrap_or_else(|| {
+        let mut history = machine.disk.lock_contents().key_history.clone();
+        keep_longer_history(&mut history, self.distributed_change_file.clone());
+        machine.disk.lock_contents().key_history.clone_from(&history);
+        let history = history.unwrap_or_else(|| {
             KeyHistory::new(&self.keys.genesis, self.keys.committee.scheme.clone()).into()
         });
         machine.known_change_count = history.get_changes().len();
@@ -268,6 +294,25 @@ impl<'a> World<'a> {
         for terminal in process.connections.into_keys() {
             self.send_to_terminal(from, terminal, TerminalEvent::Disconnect { from, failure });
         }
+    }
+
+    /// Ends the process and runs `maintain`. The next process starts unless a disruption prevents it.
+    pub fn restart_process(&mut self, index: MachineIndex, maintain: impl FnOnce(&mut Self)) {
+        self.kill_process(index, false);
+        maintain(self);
+        if self.machines[index].stop_count == 0 {
+            self.start_process(index);
+        }
+    }
+
+    /// Gives a stopped machine an empty disk.
+    pub fn replace_disk(&mut self, index: MachineIndex) {
+        self.trace_event(index, format_args!("gets an empty disk"));
+        self.custody.record_disk_loss(self.queue.now, index);
+        let machine = &mut self.machines[index];
+        *machine.disk.lock_contents() = Default::default();
+        (machine.has_lost_disk, machine.has_state_loss) = (true, true);
+        machine.begin_repair();
     }
 
     /// Reports new links between `index` and all its reachable peers.

@@ -19,10 +19,19 @@ fn plans_that_once_failed_pass() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/simulation/plans");
     let paths: Vec<_> = read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!paths.is_empty());
+    let mut misses = Vec::new();
     for path in paths {
-        let check = run_plan(&Plan::read_file(&path).unwrap(), false).summary.check;
-        assert!(check.passed, "{path:?}: {:?}", check.violations);
+        let plan = Plan::read_file(&path).unwrap();
+        assert!(!plan.required_marks.is_empty(), "{path:?} has no required_marks");
+        let outcome = run_plan(&plan, false);
+        assert!(outcome.summary.check.passed, "{path:?}: {:?}", outcome.summary.check.violations);
+        misses.extend(outcome.missed_marks.iter().map(|name| format!("{path:?} misses {name}\n")));
     }
+    assert!(
+        misses.is_empty(),
+        "{}If only timing has changed, run: cargo run -p wulan -- lab simulate --refresh-plans {directory}",
+        misses.concat()
+    );
 }
 
 #[test]

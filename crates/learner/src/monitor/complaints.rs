@@ -154,6 +154,7 @@ impl LeaderWatch {
         // The log shows which stable leaders lost a view, but not which rotating ones.
         if Arm::from_configuration(progress.configuration).has_stable_leader() {
             leaders.retain(|&leader| self.record_stable_loss(leader, progress.configuration));
+            wulan_types::mark_coverage("hidden_lost_view_draws_complaint", !leaders.is_empty());
         }
         leaders.extend(self.find_slow_leaders(now, progress, environment));
         let epoch = progress.configuration.epoch;

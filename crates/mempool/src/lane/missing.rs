@@ -101,6 +101,8 @@ impl Lane {
     pub fn shorten_fetch_timeouts(&mut self, context: &Context) {
         for missing in self.missing.values_mut().filter(|missing| missing.need.is_some()) {
             let timeout = context.timing.get_fetch_timeout(missing.fetch.attempt_count.max(1));
+            let is_stale = missing.fetch.due_at > context.now + 2 * timeout;
+            wulan_types::mark_coverage("stale_fetch_timeout_is_shortened", is_stale);
             missing.fetch.due_at = missing.fetch.due_at.min(context.now + timeout);
             self.fetch_at = self.fetch_at.min(missing.fetch.due_at);
         }
@@ -119,6 +121,7 @@ impl Lane {
         // The attempts that have failed say nothing about a new source, so their back-off ends.
         if missing.fetch.attempt_count > 0 {
             let due_at = context.now + context.timing.get_fetch_timeout(1);
+            wulan_types::mark_coverage("new_ack_ends_fetch_backoff", due_at < missing.fetch.due_at);
             missing.fetch.due_at = missing.fetch.due_at.min(due_at);
         }
         let (acks, due_at) = (missing.acks.clone(), missing.fetch.due_at);
@@ -152,6 +155,10 @@ impl Lane {
                 // No correct replica need hold it any more, but an owner that has acked it still may.
                 let ackers = missing.acks.get_members(&context.generations);
                 missing.need = ackers.contains(self.owner).then_some(Need::Announced);
+                wulan_types::mark_coverage(
+                    "retracted_ack_resets_fetch",
+                    missing.fetch.attempt_count > 0,
+                );
                 // The next need must start a new fetch.
                 missing.fetch.attempt_count = 0;
                 if missing.need.is_none() {

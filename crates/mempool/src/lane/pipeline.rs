@@ -74,6 +74,10 @@ impl PendingBatch {
         if batch.get_form() > self.batch.get_form() {
             self.batch = batch;
             if self.durability.has_record {
+                wulan_types::mark_coverage(
+                    "full_form_replaces_unacked_compact_form",
+                    !self.is_weakly_certified,
+                );
                 self.durability.require_rewrite();
                 self.start_write(context);
             }
@@ -271,6 +275,7 @@ impl Lane {
             } else {
                 0
             };
+            wulan_types::mark_coverage("stalled_lane_repeats_middle_acks", skipped_count > 0);
             acks.extend(acked.skip(skipped_count).take(REPEATED_LOWEST_COUNT));
             self.repeated_ack_count = skipped_count + REPEATED_LOWEST_COUNT;
             // A proposal may wait for acks of a fork that is neither the highest nor the lowest.

@@ -374,7 +374,9 @@ impl Cluster {
                     == wulan_types::Availability::Stored
             {
                 slot.voters.insert(id);
-                if slot.voters.len() == self.keys.committee.get_quorum() {
+                if slot.voters.len()
+                    == self.keys.committee.get_threshold(wulan_types::Threshold::Commit)
+                {
                     slot.committed_at = Some(self.now + self.round_trip);
                 }
             }

@@ -104,7 +104,7 @@ impl Replica {
     fn new(setup: Setup, executor: Executor) -> Self {
         let (state, nonce, context) = (&executor.state, setup.nonce, Context::new(setup));
         let mut replica = Self {
-            membership: Membership::new(nonce),
+            membership: Membership::new(nonce, context.get_committee().get_size()),
             mempool: create_mempool(&context, state),
             upgrade: None,
             advertisement_limit: IntervalLimit::default(),

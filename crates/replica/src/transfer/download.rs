@@ -222,6 +222,7 @@ impl Downloader {
             (false, true) => SHORT_METADATA_COUNT,
             (false, false) => return None,
         };
+        wulan_types::mark_coverage("metadata_request_is_hedged", is_long_due && !long.is_empty());
         let asked_peers = pending.iter().chain(&long).map(|&(peer, _)| peer).collect();
         Some((self.requests.choose_peer(context, peers.subtract(asked_peers))?, count))
     }

@@ -136,9 +136,14 @@ impl<T: Clone> Requests<T> {
         });
         let slow_peers = LazyCell::new(|| self.find_slow_peers(context));
         candidates.min_by_key(|id| {
+            let has_timed_out = self.sources.get(id).is_some_and(|source| source.has_timed_out);
+            wulan_types::mark_coverage(
+                "timed_out_peer_ranks_last",
+                has_timed_out && find_backoff(*id).is_none(),
+            );
             (
                 find_backoff(*id).map(|source| source.failed_at),
-                self.sources.get(id).is_some_and(|source| source.has_timed_out),
+                has_timed_out,
                 slow_peers.contains(id),
             )
         })

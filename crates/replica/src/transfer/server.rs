@@ -86,6 +86,7 @@ impl TransferServer {
             TransferRequest::Metadata { first_height, count, with_results: false }
                 if let Some(metadata_list) = sources.list_metadata(first_height, count) =>
             {
+                wulan_types::mark_coverage("metadata_is_served_from_memory", true);
                 self.charge_request(context, peer, RECENT_METADATA_BYTES * metadata_list.len());
                 Some(TransferResponse::Metadata(metadata_list))
             }

@@ -193,9 +193,13 @@ impl SnapshotFetch {
                 let ledger_time = certificate.block.header.ledger_time;
                 let interval = context.genesis.parameters.snapshot_interval_us;
                 let min_gap = if self.has_finished_fetch { MIN_REFETCH_GAP } else { 0 };
-                let is_worthwhile = ledger_time.saturating_sub(state.ledger_time)
-                    > min_gap.max(interval / 2)
-                    || now >= certified_at + STALL_TIMEOUT;
+                let gap = ledger_time.saturating_sub(state.ledger_time);
+                let is_worthwhile =
+                    gap > min_gap.max(interval / 2) || now >= certified_at + STALL_TIMEOUT;
+                wulan_types::mark_coverage(
+                    "gap_after_snapshot_is_closed_with_blocks",
+                    gap > interval / 2 && !is_worthwhile,
+                );
                 // Peers keep two snapshots, and those that are leased.
                 let is_deleted = |fetch: &Fetch| {
                     let age =

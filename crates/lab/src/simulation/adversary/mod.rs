@@ -62,7 +62,9 @@ impl<'a> Adversary<'a> {
     pub fn finish_step(&mut self, action: StepAction, target: Option<ReplicaId>) {
         match action {
             StepAction::Compromise(_) => self.controlled.extend(target),
-            StepAction::Repair => self.controlled.retain(|&member| Some(member) != target),
+            StepAction::Repair | StepAction::ReplaceKeys => {
+                self.controlled.retain(|&member| Some(member) != target)
+            }
             StepAction::Wipe(_) => {}
         }
         (self.next_step_index, self.target) = (self.next_step_index + 1, None);

@@ -45,6 +45,8 @@ pub enum StepAction {
     Wipe(Target),
     /// Wipes the member that was compromised first, and gives up its keys.
     Repair,
+    /// The operators replace the keys of that member instead. The thief keeps the old ones.
+    ReplaceKeys,
 }
 
 /// A correct member.

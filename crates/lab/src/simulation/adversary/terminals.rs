@@ -9,7 +9,7 @@ use wulan_replica::PeerMessage;
 use wulan_types::{
     AccountId, Approval, BankAction, ConsortiumAction, ConsortiumProposal, ConsortiumRequest,
     Enrolment, Micros, Operation, Permissions, ProtocolKind, ProtocolRules, Reference, ReplicaId,
-    Request, SECOND, Signable, Signer,
+    Request, SECOND, Signable, Signer, Threshold,
 };
 
 use super::context::Context;
@@ -227,10 +227,14 @@ impl Sampler<'_, '_> {
             true => keys.committee.get_ids().collect(),
             false => self.context.list_controlled(),
         };
-        let approvals = banks.into_iter().cycle().take(keys.committee.get_quorum()).map(|bank| {
-            let signer = keys.create_signer("admin", bank, 0);
-            Approval { key: signer.get_public_key(), signature: signer.sign_digest(&digest) }
-        });
+        let approvals = banks
+            .into_iter()
+            .cycle()
+            .take(keys.committee.get_threshold(Threshold::Consent))
+            .map(|bank| {
+                let signer = keys.create_signer("admin", bank, 0);
+                Approval { key: signer.get_public_key(), signature: signer.sign_digest(&digest) }
+            });
         ConsortiumRequest { approvals: approvals.collect(), proposal }
     }
 }

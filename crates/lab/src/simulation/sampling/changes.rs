@@ -1,43 +1,74 @@
-//! Samples changes of keys and addresses.
+//! Samples changes of keys and addresses, and incidents that may coincide with them.
 
 use rand::RngExt;
-use wulan_types::ReplicaId;
+use rand::seq::IndexedRandom;
+use wulan_types::{MILLISECOND, VoteKind, get_fault_bound};
 
 use super::PlanSampler;
-use crate::scenario::FaultTargets;
-use crate::simulation::{ChangeKind, DisruptionKind, PlannedChange};
+use crate::scenario::{FaultKind, FaultTargets};
+use crate::simulation::{ChangeKind, Disruption, DisruptionKind, NEVER, PlannedChange, Traffic};
 
 impl PlanSampler {
-    /// One member's keys change, so that every replica shares a valid key with a correct peer. They
-    /// are stolen if the plan has a Byzantine member.
-    pub(super) fn sample_changes(&mut self, twins: &[ReplicaId]) -> Vec<PlannedChange> {
-        let attacker = self.disruptions.iter().find_map(|disruption| match &disruption.kind {
-            DisruptionKind::Fault { fault, .. } if fault.kind.is_byzantine() => {
-                let FaultTargets::List(ids) = &fault.replicas else { return None };
-                ids.first().copied()
-            }
-            _ => None,
-        });
-        let replacement = match twins.first().copied().or(attacker) {
-            Some(bank) => (bank, ChangeKind::Theft),
-            None => (self.sample_replicas(1)[0], ChangeKind::Rotation),
-        };
-        let mut changes = Vec::new();
-        for _ in 0..self.choose_item(&[0, 0, 0, 0, 1, 1, 3]) {
-            let relocation = (self.sample_replicas(1)[0], ChangeKind::Addresses);
-            let (bank, kind) = self.choose_item(&[replacement, replacement, relocation]);
+    /// Any member moves or rotates its keys. Those of a Byzantine member count as stolen.
+    pub(super) fn sample_changes(&mut self) -> Vec<PlannedChange> {
+        let mut changes: Vec<PlannedChange> = Vec::new();
+        for _ in 0..self.choose_item(&[0, 0, 0, 0, 1, 1, 2, 3]) {
+            let (any_bank, previous) = (self.sample_replicas(1)[0], changes.last().copied());
+            let byzantine_bank = self.byzantine.first().copied().unwrap_or(any_bank);
+            let previous_bank = previous.map_or(any_bank, |change| change.bank);
+            let bank = self.choose_item(&[any_bank, byzantine_bank, previous_bank]);
+            let is_stolen = self.byzantine.contains(&bank);
+            let replacement = if is_stolen { ChangeKind::Theft } else { ChangeKind::Rotation };
+            let kind = self.choose_item(&[replacement, replacement, ChangeKind::Addresses]);
+            let any_start = self.rng.random_range(0..self.duration);
+            let previous_start = previous.map_or(any_start, |change| change.start);
             changes.push(PlannedChange {
-                start: self.rng.random_range(0..self.duration),
+                start: self.choose_item(&[any_start, previous_start]),
                 bank,
                 kind,
             });
         }
         changes.sort_by_key(|change| change.start);
-        // A late resubmission of a bank's first address change would undo its second one.
-        let mut moved_banks = std::collections::BTreeSet::new();
-        changes.retain(|change| {
-            change.kind != ChangeKind::Addresses || moved_banks.insert(change.bank)
-        });
         changes
+    }
+
+    /// Adds faults with a common cause, which independent times would rarely combine. Some replicas
+    /// miss some classes of messages. Then faulty members crash for good, and replicas restart.
+    pub(super) fn add_incident(&mut self, changes: &[PlannedChange]) {
+        let (count, any_start) = (self.replica_count, self.rng.random_range(0..self.duration));
+        let change = changes.choose(&mut self.rng);
+        let start = change.map_or(any_start, |change| change.start);
+        let end = (start + self.rng.random_range(50..600) * MILLISECOND).min(self.duration);
+        let mut sources = self.sample_replicas(count);
+        // The members that stay ahead are those that may crash or lose their disks.
+        sources.sort_by_key(|&id| {
+            (self.faulty.contains(&id), change.is_some_and(|change| change.bank == id))
+        });
+        let correct_count = count - get_fault_bound(count);
+        let sample_targets = |sampler: &mut Self| {
+            let any_count = sampler.rng.random_range(1..=count);
+            sources[..sampler.choose_item(&[any_count, correct_count - 1])].to_vec()
+        };
+        let targets = sample_targets(self);
+        let ordering = self.choose_item(&[Traffic::Consensus, Traffic::Votes(VoteKind::Commit)]);
+        for (traffic, probability) in
+            [(ordering, 0.9), (Traffic::CatchUp, 0.7), (Traffic::HeaderSignatures, 0.3)]
+        {
+            if self.rng.random_bool(probability) {
+                let (sources, targets) = (sources.clone(), targets.clone());
+                let kind = DisruptionKind::Partition { sources, targets, traffic };
+                self.disruptions.push(Disruption { start, end, kind });
+            }
+        }
+        if !self.faulty.is_empty() && self.rng.random_bool(0.7) {
+            let crashed = FaultTargets::List(self.faulty.clone());
+            let kind = self.sample_fault_disruption(FaultKind::Crash, crashed);
+            self.disruptions.push(Disruption { start: end, end: NEVER, kind });
+        }
+        if self.rng.random_bool(0.6) {
+            let kind = DisruptionKind::PowerLoss { replicas: sample_targets(self) };
+            let restart_at = (end + self.sample_length() / 4).min(self.duration);
+            self.disruptions.push(Disruption { start: end, end: restart_at, kind });
+        }
     }
 }

@@ -5,11 +5,11 @@ use wulan_types::{MILLISECOND, Micros, ReplicaId, get_fault_bound, get_quorum};
 
 use super::{BYZANTINE_FAULTS, PlanSampler, TRAFFIC_CLASSES};
 use crate::scenario::{FaultKind, FaultTargets, Rate, Scenario};
-use crate::simulation::Traffic;
 use crate::simulation::adversary::{
     Closing, DeliveryRule, Group, LeaderStrategy, RoundAttack, RoundStrategy, Step, StepAction,
     Strategy, Target, TipChoice, VoteAttack,
 };
+use crate::simulation::{ThiefStrategy, Traffic};
 
 /// About the time in which a wiped member rejoins on a fast network.
 const REJOIN_DURATION_S: f64 = 1.5;
@@ -40,6 +40,16 @@ impl PlanSampler {
         strategy
     }
 
+    pub(super) fn sample_thief(&mut self) -> ThiefStrategy {
+        let fault_bound = get_fault_bound(self.replica_count);
+        ThiefStrategy {
+            holds_all_faulty_keys: self.rng.random_bool(0.5),
+            kind_fraction: self.choose_item(&[0.25, 0.5, 0.75, 1.0]),
+            messages_per_round: self.choose_item(&[0, 1, 4]),
+            full_form_count: self.choose_item(&[None, None, Some(1), Some(fault_bound)]),
+        }
+    }
+
     /// Appends a phase of light load in which the wiped members of `strategy` can rejoin in turn.
     pub(super) fn extend_for_steps(&mut self, scenario: &mut Scenario, strategy: &Strategy) {
         let steps = strategy.steps.iter();
@@ -67,7 +77,7 @@ impl PlanSampler {
         let mut controlled_count = initial_count;
         for _ in 0..self.choose_item(&[0, 0, 1, 2, 3]) {
             if controlled_count == fault_bound {
-                actions.push(StepAction::Repair);
+                actions.push(self.choose_item(&[StepAction::Repair, StepAction::ReplaceKeys]));
                 controlled_count -= 1;
             } else if self.rng.random_bool(0.7) {
                 actions.push(StepAction::Wipe(self.sample_target()));

@@ -1,0 +1,213 @@
+//! The values that the thief forges. Each is a function of its position alone, so the statements
+//! of different keys at different times agree.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use wulan_replica::{PeerMessage, TransferRequest};
+use wulan_types::{
+    AccountId, Batch, BatchId, BlockCertificate, BlockHeader, Cut, Digest, Epoch, Height, Keyring,
+    Operation, ReplicaId, Request, SEQUENCE_BITS, Signable, SignatureSet, Slot, Tip, View,
+    compute_summary_digest, get_incarnation, testing,
+};
+
+use super::MemberKey;
+use crate::simulation::queue::{MachineIndex, UNIX_START};
+use crate::simulation::world::World;
+
+/// Forged batches have positions that are multiples of this.
+pub(super) const FORGED_POSITION_STRIDE: u64 = 32;
+
+/// What a forged message is about.
+#[derive(Clone)]
+pub(super) struct Subject {
+    pub epoch: Epoch,
+    pub view: View,
+    pub slot: Slot,
+    pub height: Height,
+    /// The executed position of each lane.
+    pub lane_positions: Rc<[u64]>,
+    /// How many incarnations the sender claims beyond its own.
+    incarnation_lead: u64,
+    /// The message that is being answered.
+    pub request: Option<Rc<PeerMessage>>,
+}
+
+impl Subject {
+    /// Returns what the replica on machine `index` is about to order and execute.
+    pub fn from_machine(world: &World, index: MachineIndex) -> Option<Self> {
+        let status = world.machines[index].get_status(world.queue.now)?;
+        let height = status.executed_height + 1;
+        let (epoch, slot) = match world.invariants.get_block(height) {
+            Some((block, _)) => (block.header.epoch, block.header.slot),
+            None => world.invariants.get_next_slot(),
+        };
+        let lane_positions = status.members.iter().map(|member| member.lane_position).collect();
+        let view = status.view;
+        Some(Self { epoch, view, slot, height, lane_positions, incarnation_lead: 0, request: None })
+    }
+
+    /// Returns a subject that is `lead` epochs, heights and incarnations later.
+    pub fn sample_later(&self, rng: &mut ChaCha8Rng, lead: u64) -> Self {
+        let (view, slot) = if lead == 0 { (self.view, self.slot) } else { (0, 1) };
+        Self {
+            epoch: self.epoch + lead,
+            view: view + rng.random_range(0..2),
+            slot: slot + rng.random_range(0..4),
+            height: self.height + lead,
+            incarnation_lead: lead,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the subject of an answer to `request`.
+    pub fn adopt_request(mut self, request: &PeerMessage) -> Self {
+        use wulan_consensus::Message::Fetch;
+        match *request {
+            PeerMessage::Consensus { epoch, message: Fetch { slot, .. } } => {
+                (self.epoch, self.slot) = (epoch, slot)
+            }
+            PeerMessage::HandoverRequest { height }
+            | PeerMessage::TransferRequest {
+                request:
+                    TransferRequest::Metadata { first_height: height, .. }
+                    | TransferRequest::Headers { last_height: height, .. },
+                ..
+            } => self.height = height,
+            _ => {}
+        }
+        Self { request: Some(Rc::new(request.clone())), ..self }
+    }
+}
+
+/// Creates the parts of one message.
+pub(super) struct Forger<'a> {
+    pub world: &'a World<'a>,
+    pub keyring: Keyring,
+    pub subject: &'a Subject,
+    active_keys: &'a [MemberKey],
+    receivers: &'a [MachineIndex],
+}
+
+pub(super) fn create_keyring(world: &World, key: MemberKey) -> Keyring {
+    let signer = world.keys.create_signer("signing", key.member, key.index);
+    Keyring { committee: world.keys.committee.clone(), own_id: key.member, signer }
+}
+
+impl<'a> Forger<'a> {
+    pub fn new(
+        world: &'a World<'a>,
+        key: MemberKey,
+        active_keys: &'a [MemberKey],
+        receivers: &'a [MachineIndex],
+        subject: &'a Subject,
+    ) -> Self {
+        Self { world, keyring: create_keyring(world, key), subject, active_keys, receivers }
+    }
+
+    /// Returns whether the thief may sign with `key`. A retired key is no fault only for a replica
+    /// that knows of its retirement.
+    pub fn holds_key(&self, key: MemberKey) -> bool {
+        let knows_retirement = |&receiver: &MachineIndex| {
+            self.world.get_pinned_index(receiver, key.member) > key.index
+        };
+        self.active_keys.contains(&key)
+            || (self.world.plan.thief.holds_all_faulty_keys
+                && self.receivers.iter().all(knows_retirement))
+    }
+
+    /// Signs with every key of `epoch` that the thief holds.
+    pub fn collect_signatures<T: Signable>(
+        &self,
+        epoch: Epoch,
+        create_value: impl Fn(ReplicaId) -> T,
+    ) -> SignatureSet {
+        let committee = self.keyring.committee.get_at_epoch(epoch);
+        let change_count = committee.get_change_count() as usize;
+        let keys = committee.get_ids().map(|member| MemberKey {
+            member,
+            index: self.world.invariants.get_key_index(member, change_count),
+        });
+        let sign_value = |key: MemberKey| {
+            let signed = create_keyring(self.world, key).sign_value(create_value(key.member));
+            (key.member, signed.signature)
+        };
+        keys.filter(|&key| self.holds_key(key)).map(sign_value).collect()
+    }
+
+    pub fn get_own_position(&self) -> u64 {
+        self.subject.lane_positions[usize::from(self.keyring.own_id)]
+    }
+
+    pub fn get_claimed_incarnation(&self) -> u64 {
+        get_incarnation(self.get_own_position()) + self.subject.incarnation_lead
+    }
+
+    /// Returns a transfer whose terminal signature is zero.
+    pub fn forge_request(&self) -> Request {
+        let [from, to] = [0, 1].map(|bank| AccountId { bank, number: 0 });
+        let request = self.sign_request(0, Operation::Transfer { from, to, amount: 1 });
+        let mut bytes = request.get_bytes().to_vec();
+        bytes.last_chunk_mut::<64>().expect("a request ends with its signature").fill(0);
+        Request::decode(bytes.into()).expect("only the signature has changed")
+    }
+
+    pub fn sign_request(&self, bank: ReplicaId, operation: Operation) -> Request {
+        let terminal = self.world.keys.create_signer("terminal", bank, u32::MAX);
+        Request::sign(&*terminal, &self.keyring.committee.cluster_id, UNIX_START, operation, &[])
+            .expect("a request without remittance is within the size limit")
+    }
+
+    /// Returns the compact form of a batch with [`Self::forge_request`]. Its header's signature is
+    /// valid only in the sender's lane, and its id is the same for every sender.
+    pub fn forge_batch(&self, lane: ReplicaId, position: u64) -> Arc<Batch> {
+        let keyring = Keyring { own_id: lane, ..self.keyring.clone() };
+        let parent = Tip { position: position.saturating_sub(1), digest: Digest::default() };
+        let (requests, holders) =
+            (vec![self.forge_request()], Some(keyring.committee.get_ids().collect()));
+        let batch = Batch::sign_with_holders(&keyring, parent, 0, Vec::new(), requests, holders);
+        Arc::new(batch.create_compact_form().unwrap_or(batch))
+    }
+
+    /// Returns an empty fork of the sender's lane, or the first batch of a later incarnation.
+    pub fn fork_own_lane(&self, rng: &mut ChaCha8Rng) -> Batch {
+        let position = self.get_own_position().max(self.get_claimed_incarnation() << SEQUENCE_BITS);
+        let parent = Tip { position, digest: Digest::default() };
+        let timestamp = UNIX_START + self.world.queue.now + rng.random_range(0..2);
+        Batch::sign(&self.keyring, parent, timestamp, Vec::new(), Vec::new())
+    }
+
+    /// Lists the forged batch of each lane that is `stride_count` strides ahead.
+    pub fn list_forged_ids(&self, stride_count: u64) -> Vec<BatchId> {
+        let forge_id = |(lane, position): (ReplicaId, &u64)| {
+            let stride_index = position / FORGED_POSITION_STRIDE + stride_count;
+            self.forge_batch(lane, stride_index * FORGED_POSITION_STRIDE).id
+        };
+        (0..).zip(&*self.subject.lane_positions).map(forge_id).collect()
+    }
+
+    /// Returns the empty cut, or one of forged batches.
+    pub fn sample_cut(&self, rng: &mut ChaCha8Rng) -> Cut {
+        if rng.random() {
+            return Cut::default();
+        }
+        let tips = self.list_forged_ids(1).iter().map(BatchId::get_tip).collect();
+        Cut { proposer: self.keyring.own_id, tips, closes_epoch: false }
+    }
+
+    /// Returns the chain's header at `height`, or one of the subject's epoch, with `cut` in place
+    /// of its own, no batches and no net positions.
+    pub fn forge_certificate(&self, height: Height, cut: &Cut) -> BlockCertificate {
+        let Subject { epoch, slot, .. } = *self.subject;
+        let mut header = match self.world.invariants.get_block(height) {
+            Some((block, _)) => block.header.clone(),
+            None => BlockHeader { epoch, slot, ..testing::create_header(height, &[]) },
+        };
+        header.cut_digest = cut.compute_digest();
+        header.summary_digest = compute_summary_digest(&[], &[]);
+        let signatures = self.collect_signatures(header.epoch, |_| header.clone());
+        BlockCertificate { header, signatures }
+    }
+}
