@@ -214,7 +214,20 @@ def check_payment_file(cluster: Cluster, amounts: range) -> None:
     print("the payment file paid each row once:", result["rows"])
 
 
+def check_refusal(old: Cluster, new: Cluster) -> None:
+    """Runs bank 0 and bank 1 on the new release, and bank 4 on the old one."""
+    releases = {BANKS[4]: old, BANKS[0]: new, BANKS[1]: new}
+    replicas = [own.start_process(f"start --home {bank}", bank) for bank, own in releases.items()]
+    time.sleep(3)
+    members = new.run_command("status --home bank-0", None)["members"]
+    is_connected = [members[index]["link"]["is_connected"] for index in (1, 4)]
+    if is_connected != [True, False] or replicas[0].poll() is not None:
+        raise RuntimeError(f"bank 4 exited, or the links to banks 1 and 4 are {is_connected}")
+    kill_processes(*replicas)
+
+
 def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
+    check_refusal(old, new)
     started_at = time.monotonic()
     replicas = new.start_replicas()
     print(f"all replicas are ready after {time.monotonic() - started_at:.1f} s")

@@ -227,16 +227,17 @@ fn audit_replays_the_retained_decisions_of_a_pruned_history() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     create_testnet(path);
-    set_storage_key(path, 0, "retention_bytes", 1_500_000.into());
+    set_storage_key(path, 0, "retention_bytes", 800_000.into());
     let testnet = Testnet::start_cluster(path);
     wait_until("decisions before the two stored snapshots are replayed after a gap", || {
         run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 1", 0);
         let output = create_command(path, "audit").output().unwrap();
         let audit: Value = serde_json::from_slice(&output.stdout).unwrap();
         assert_ne!(audit["status"], "invalid", "{audit}");
-        audit["first_missing_height"] == 1
+        // Pruning must not reach the next bucket's chain state before the cluster stops.
+        let pruned_height = audit["missing_heights"][0]["end"].as_u64();
+        pruned_height.is_some_and(|height| height % 256 < 128)
             && audit["decision_count"].as_u64() > Some(4)
-            && find_files(&path.join("bank-0"), "state").len() > 2
     });
     testnet.stop_cluster();
     for state_path in find_files(&path.join("bank-0"), "state") {

@@ -22,6 +22,8 @@ mod checks;
 mod cluster;
 mod invented_blocks;
 
+use std::sync::Arc;
+
 use wulan_ledger::Ledger;
 use wulan_types::*;
 
@@ -66,6 +68,7 @@ test_each_sample!(
     the_upgrade_waits_for_a_member_until_it_is_declared_absent,
     a_member_that_returns_after_a_new_snapshot_catches_up,
     different_proposals_converge_in_a_later_round,
+    a_long_run_of_blocks_in_a_single_log_is_verified_and_kept,
     empty_disk_fetches_the_legacy_state_and_history,
     the_upgrade_waits_while_more_than_f_logs_are_lost,
     disk_that_is_lost_after_the_upgrade_rejoins,
@@ -194,6 +197,47 @@ fn different_proposals_converge_in_a_later_round(sample: Sample) {
     cluster.absent_members.clear();
     cluster.start_all();
     check_history(&mut cluster, &old_blocks);
+}
+
+/// Rewrites the logs without a snapshot. Only bank 0 keeps the last 30 blocks, which include decisions
+/// and the version 2 sample's second key change. Only bank 1 keeps the full form of their partial batches.
+fn a_long_run_of_blocks_in_a_single_log_is_verified_and_kept(sample: Sample) {
+    let mut cluster = Cluster::extract_sample(sample);
+    let (old_history, banks) = (cluster.read_history(0), sample.list_banks_except(3));
+    let mut disks: Vec<_> = banks.iter().map(|&bank| cluster.open_disk(bank)).collect();
+    disks.iter_mut().for_each(|disk| _ = disk.replay_records(&mut drop).unwrap());
+    let mut logs = vec![Vec::new(); banks.len()];
+    for (height, block) in (1..).zip(&old_history) {
+        let is_certified = height + 30 <= sample.certified_height;
+        for id in &block.batches {
+            let copies = disks.iter().filter_map(|disk| disk.get_store().read_batch(height, id));
+            let batch = copies.max_by_key(|batch| batch.get_form()).unwrap();
+            logs[0]
+                .push(Record::Batch(batch.create_compact_form().map_or(batch.clone(), Arc::new)));
+            let holders = if is_certified { &mut logs[1..] } else { &mut logs[1..2] };
+            holders.iter_mut().for_each(|log| log.push(Record::Batch(batch.clone())));
+        }
+        let (_, certificate) = disks[0].get_store().read_block(height).unwrap();
+        let records = [Record::Block(block.clone()), Record::Certificate(certificate)];
+        if is_certified {
+            logs.iter_mut().for_each(|log| log.extend(records.clone()));
+        } else {
+            logs[0].push(records[0].clone());
+        }
+    }
+    drop(disks);
+    for (&bank, records) in banks.iter().zip(logs) {
+        cluster.wipe_disk(bank);
+        std::fs::remove_file(cluster.get_path().join(format!("bank-{bank}/genesis.changes.json")))
+            .ok();
+        cluster.append_records(bank, records);
+    }
+    // Bank 3 has keys that only those blocks introduce.
+    cluster.absent_members = vec![3];
+    cluster.start_replicas(&banks);
+    cluster.run_until_ready(&banks);
+    cluster.start_replicas(&[3]);
+    check_history(&mut cluster, &old_history);
 }
 
 fn empty_disk_fetches_the_legacy_state_and_history(sample: Sample) {

@@ -58,7 +58,8 @@ pub(super) struct Tail {
     fetch: Option<(Tip, Option<(ReplicaId, BlockMetadata)>)>,
     invalid_sources: ReplicaSet,
     fetched_bytes: usize,
-    attempt_count: usize,
+    has_response: bool,
+    failed_attempt_count: usize,
 }
 
 impl Tail {
@@ -173,7 +174,7 @@ impl Tail {
     }
 
     /// Requests the highest missing block between `base` and `tip`, or the full forms of its batches.
-    /// Any member may be the only correct holder, so each attempt asks the next ones.
+    /// Any member may be the only correct holder, so an attempt without a response moves to the next.
     pub fn send_requests(&mut self, context: &mut Context, base: Tip, tip: Tip) {
         let (_, missing) = self.list_chain(base, tip);
         if missing.position <= base.position || tip.position - base.position > MAX_BLOCK_COUNT {
@@ -185,7 +186,7 @@ impl Tail {
             ));
         }
         self.fetch.take_if(|(tip, _)| *tip != missing);
-        self.attempt_count += 1;
+        self.failed_attempt_count += usize::from(!std::mem::take(&mut self.has_response));
         let requests = match self.fetch.get_or_insert((missing, None)) {
             (_, None) => vec![UpgradeMessage::BlockRequest(missing)],
             (_, Some((_, metadata))) => {
@@ -196,7 +197,7 @@ impl Tail {
             }
         };
         let mut peers: Vec<_> = context.keyring.get_peers().collect();
-        let first_index = self.attempt_count % peers.len();
+        let first_index = self.failed_attempt_count % peers.len();
         peers.rotate_left(first_index);
         for (peer, request) in peers.into_iter().zip(requests) {
             context.send_to_peer(peer, PeerMessage::Upgrade(request));
@@ -250,6 +251,7 @@ impl Tail {
     }
 
     fn try_finish_fetch(&mut self) -> Option<()> {
+        self.has_response = true;
         let ids = &self.fetch.as_ref()?.1.as_ref()?.1.batches;
         let batches: Vec<_> =
             ids.iter().map(|id| self.get_full_batch(id).cloned()).collect::<Option<_>>()?;
