@@ -45,6 +45,12 @@ differs from version 2 in two places (an enrolment needs no proof, and the payee
 
 The first sample had four replicas, where all are holders and no compact batch exists. The stored one has six.
 
+## Runs
+
+Once for each earlier release, 31 replicas were killed while paying 3,000 rows. All were ready 2.2 s (from 0.1.0) and 3.6 s (from
+0.2.0) after the start of a debug build, on a shared machine. With a quorum in place of a unanimous round, the randomized test of the
+agreement finds two accepted boundaries at seed 111.
+
 ## Audit after pruning
 
 Replaying from the oldest stored snapshot would cover two snapshot intervals of a retention of days. The learner's state is

@@ -8,6 +8,7 @@ import argparse
 import csv
 import json
 import random
+import re
 import socket
 import subprocess
 import tempfile
@@ -45,7 +46,7 @@ class Cluster:
             raise RuntimeError(f"{arguments}: exit code {result.returncode}: {result}")
         return json.loads(result.stdout.splitlines()[-1]) if result.stdout else result.stderr
 
-    def send_request(self, arguments: str, key: str, expected_code: int = 0) -> Any:
+    def send_request(self, arguments: str, key: str, expected_code: int | None = 0) -> Any:
         return self.run_command(f"{arguments} --genesis genesis.json --key {key}", expected_code)
 
     def start_process(self, arguments: str, log_name: str) -> subprocess.Popen[bytes]:
@@ -201,7 +202,12 @@ def kill_under_load(
 def check_payment_file(cluster: Cluster, amounts: range) -> None:
     """Continues the killed run. The rows of all runs have distinct amounts and no remittance."""
     arguments = f"transfer --file payments.{amounts.start}.csv --batch-id {amounts.start}"
-    result = cluster.send_request(arguments, "terminal.key")
+    # A batch of release 0.2.0 that was killed before it wrote results needs this confirmation.
+    error = cluster.send_request(arguments, "terminal.key", None).get("error", "")
+    if confirmation := re.search(r" --new-list [0-9a-f]{16}", error):
+        arguments += confirmation[0]
+    # Its paid rows are then reported as `batch_conflict`.
+    result = cluster.send_request(arguments, "terminal.key", 3 if confirmation else 0)
     paid_amounts, page = [], {"next": "0:0", "is_complete": False}
     while not page["is_complete"]:
         page = cluster.send_request(f"feed 0 --start {page['next']}", "terminal.key")
