@@ -22,7 +22,7 @@ from typing import Any
 BANKS = [f"bank-{index}" for index in range(6)]
 QUORUM = 4
 ACCOUNT_COUNT = 10
-BALANCE = 1_000_000
+BALANCE = 100_000_000
 LOG_TAIL_CHARACTERS = 1_000
 # Below the kernel's ephemeral ports, which any connection can take while a replica is stopped.
 PORTS = iter(random.sample(range(8_000, 9_900), 1_000))
