@@ -18,8 +18,6 @@ use crate::{BalanceCheckpoint, CommittedView};
 
 /// Few enough requests that their state stays in the first-level cache.
 const PREFETCH_LENGTH: usize = 64;
-/// The most extents that stay loaded after a block, which is 3.4 MB.
-const MAX_CACHED_EXTENTS: usize = 1_024;
 
 /// The result of one block.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -151,9 +149,7 @@ impl Ledger {
             self.revert_block(height, undo_log, previous_totals);
             return Err(std::mem::take(&mut self.state.missing_reads));
         }
-        if self.state.loaded_extents.count_extents() > MAX_CACHED_EXTENTS {
-            self.state.loaded_extents = ReferenceExtents::default();
-        }
+        self.state.loaded_extents.evict_extents();
         let net_positions = self.state.totals.banks.iter().map(|bank| bank.net_position).collect();
         let checkpoint = self.state.is_day_end(height).then(|| {
             self.state.reset_net_positions();

@@ -6,7 +6,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_ledger::{
-    BalanceCheckpoint, ReferenceEviction, ReferenceExtents, ReferenceReads, StoredReferences,
+    BalanceCheckpoint, PrefetchedReferences, ReferenceEviction, ReferenceExtents,
+    ReferencePrefetch, ReferenceReads, StoredReferences,
 };
 use wulan_types::{
     Chunk, Digest, Genesis, Height, Keyring, ReplicaId, RulesVersion, ServerMessage,
@@ -37,6 +38,7 @@ pub(crate) enum Task {
         request: TransferRequest,
         recent_blocks: RecentBlocks,
     },
+    PrefetchReferences(ReferencePrefetch, Vec<Arc<wulan_types::Batch>>),
     /// With the executed height.
     ReadReferences(Height, ReferenceReads),
     WriteCheckpoint(Box<BalanceCheckpoint>),
@@ -62,6 +64,7 @@ pub(crate) enum TaskResult {
     Read { connection: ConnectionId, message: ServerMessage },
     Served { peer: ReplicaId, id: u64, response: TransferResponse, byte_count: usize },
     CheckpointWritten,
+    ReferencesPrefetched(Box<PrefetchedReferences>),
     ReferencesRead(Height, Option<ReferenceExtents>),
     SnapshotWritten(SnapshotManifest, Vec<ReferenceEviction>),
     SnapshotCommitted(Arc<SnapshotCertificate>),
@@ -110,6 +113,12 @@ impl Job {
             Task::WriteCheckpoint(checkpoint) => {
                 store.write_checkpoint(checkpoint.height, &mut checkpoint.iterate_pages());
                 TaskResult::CheckpointWritten
+            }
+            Task::PrefetchReferences(prefetch, batches) => {
+                let requests = batches.iter().flat_map(|batch| &batch.requests);
+                let prefetched =
+                    prefetch.look_up_requests(requests, |ranges| store.read_chunk_ranges(ranges));
+                TaskResult::ReferencesPrefetched(prefetched.into())
             }
             Task::ReadReferences(height, reads) => TaskResult::ReferencesRead(
                 height,

@@ -27,6 +27,7 @@ mod ledger_time;
 mod membership;
 mod message;
 mod peers;
+mod prefetcher;
 mod queries;
 mod replica;
 mod slots;

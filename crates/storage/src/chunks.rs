@@ -21,6 +21,8 @@ use crate::layout::Layout;
 /// A shared chunk is never written again, so it is read back once in this many snapshots.
 const SCRUB_PERIOD: u8 = 64;
 const MAX_READER_COUNT: usize = 8;
+/// Fewer reads do not repay the start of threads.
+const MIN_PARALLEL_READS: usize = 4;
 
 /// The stored chunks by digest. A chunk that it lacks is only written again.
 #[derive(Default)]
@@ -58,8 +60,8 @@ pub(crate) fn read_in_parallel<I: Sync, T: Send>(
     inputs: &[I],
     read: impl Fn(&I) -> T + Sync,
 ) -> Vec<T> {
-    if let [input] = inputs {
-        return vec![read(input)];
+    if inputs.len() < MIN_PARALLEL_READS {
+        return inputs.iter().map(read).collect();
     }
     let thread_count = thread::available_parallelism().map_or(1, usize::from).min(MAX_READER_COUNT);
     thread::scope(|scope| {
@@ -92,6 +94,20 @@ impl ChunkStore {
         self.layout.derive_seed("chunk").to_le_bytes()
     }
 
+    /// Version 0.1.0 bound the marker to the chunk's position.
+    fn find_positional_marker(&self, file: &File, height: Height, index: u32) -> Option<Marker> {
+        let marker = self.layout.derive_seed(("chunk", height, index)).to_le_bytes();
+        read_header(file, marker, 0).is_ok().then_some(marker)
+    }
+
+    /// Lets later snapshots link to a valid chunk, unless its marker is positional.
+    fn index_chunk(&self, height: Height, index: u32, digest: Digest) {
+        let file = File::open(self.get_chunk_path(height, index));
+        if !file.is_ok_and(|file| self.find_positional_marker(&file, height, index).is_some()) {
+            self.chunk_index.lock().insert_chunk(height, index, digest);
+        }
+    }
+
     pub fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
         if self.link_chunk(height, index, &chunk.digest) {
             return Ok(());
@@ -112,7 +128,7 @@ impl ChunkStore {
         };
         // The file is missing if a commit of a newer snapshot has deleted the directory.
         if allow_missing(result)?.is_some() {
-            self.chunk_index.lock().insert_chunk(height, index, chunk.digest);
+            self.index_chunk(height, index, chunk.digest);
         }
         Ok(())
     }
@@ -126,8 +142,7 @@ impl ChunkStore {
         let Some((source_height, source_index)) = source else { return false };
         let source_path = self.get_chunk_path(source_height, source_index);
         let path = self.get_chunk_path(height, index);
-        let is_linked = File::open(&source_path)
-            .is_ok_and(|file| read_header(&file, self.get_chunk_marker(), 0).is_ok())
+        let is_linked = source_path.is_file()
             && (!is_scrub_due || self.read_chunk(source_height, source_index).is_ok())
             && (source_path == path
                 || create_parents(&path).and_then(|()| fs::hard_link(&source_path, &path)).is_ok());
@@ -140,10 +155,8 @@ impl ChunkStore {
     pub fn read_chunk(&self, height: Height, index: u32) -> io::Result<Bytes> {
         let path = self.get_chunk_path(height, index);
         let file = File::open(&path).with_path(&path)?;
-        // Version 0.1.0 bound the marker to the chunk's position, so its files are never linked.
-        let positional_marker = self.layout.derive_seed(("chunk", height, index)).to_le_bytes();
-        let is_positional = read_header(&file, positional_marker, 0).is_ok();
-        let marker = if is_positional { positional_marker } else { self.get_chunk_marker() };
+        let marker =
+            self.find_positional_marker(&file, height, index).unwrap_or(self.get_chunk_marker());
         read_frame(&file, marker, 0, FrameKind::Chunk)
             .with_path(&path)
             .inspect_err(|_| self.chunk_index.lock().remove_chunk(height, index))
@@ -166,7 +179,7 @@ impl ChunkStore {
             (manifest.height, Vec::from_iter((0..).zip(&manifest.chunk_digests)));
         let results = read_in_parallel(&digests, |&(index, digest)| {
             self.read_chunk(height, index)?;
-            self.chunk_index.lock().insert_chunk(height, index, *digest);
+            self.index_chunk(height, index, *digest);
             Ok(())
         });
         results.into_iter().collect()

@@ -4,6 +4,7 @@
 mod filter;
 mod key_usage;
 pub(crate) mod log;
+mod prefetch;
 mod reads;
 mod rules;
 mod snapshot;
@@ -20,6 +21,7 @@ use wulan_types::{
 pub(crate) use self::key_usage::KeyUsage;
 pub use self::log::{REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH};
 use self::log::{Record, ReferenceKey, ReferenceLog};
+pub use self::prefetch::{PrefetchedReferences, ReferencePrefetch};
 use self::reads::EXTENT_LENGTH;
 pub use self::reads::{ReferenceExtents, ReferenceLookup, ReferenceReads};
 pub use self::snapshot::ReferenceEviction;
@@ -59,6 +61,8 @@ pub(crate) struct ReferenceTable {
     /// The full pages of synthetic references, until the first snapshot creates and stores them.
     synthetic_page_count: usize,
     pub stored: Arc<StoredPages>,
+    /// Keys of pending requests that `stored` is known to lack.
+    absent_keys: ahash::AHashSet<ReferenceKey>,
     /// The records after `stored`.
     log: ReferenceLog,
     /// Each eviction rebuilds it, so removals leave no tombstones that would make it grow.
@@ -74,6 +78,7 @@ impl ReferenceTable {
             highest_key_usage: KeyUsage::default(),
             synthetic_page_count: 0,
             stored: Arc::default(),
+            absent_keys: ahash::AHashSet::new(),
             log: ReferenceLog::new(bank),
             index: HashIndex::default(),
             hasher: ahash::RandomState::new(),
@@ -94,7 +99,11 @@ impl ReferenceTable {
             Some(self.log.get_record(row as usize))
                 .filter(|record| record.holds_key(key, ledger_time))
         });
-        let candidates = self.stored.list_candidates(&key, ledger_time);
+        let candidates = if self.absent_keys.contains(&key) {
+            Vec::new()
+        } else {
+            self.stored.list_candidates(&key, ledger_time)
+        };
         ReferenceLookup { key, ledger_time, record, candidates }
     }
 
@@ -170,6 +179,7 @@ impl ReferenceTable {
         let expires_at =
             ledger_time.saturating_add(self.limits.window_us).max(self.get_last_expiry());
         self.push_record(Record { key, content, position, expires_at });
+        self.absent_keys.remove(&key);
         expires_at
     }
 

@@ -12,6 +12,8 @@ use crate::duplicates::Fingerprint;
 /// The records of one extent, which is the unit of a read and is shorter than 4 KiB.
 pub(super) const EXTENT_LENGTH: usize = 64;
 const EXTENT_BYTES: usize = EXTENT_LENGTH * RECORD_BYTES;
+/// The extents in one generation of the cache, which take 14 MB.
+const GENERATION_EXTENTS: usize = 4_096;
 
 /// Names an extent by its content, so that a loaded one is never stale.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,7 +25,7 @@ pub(super) struct ExtentAddress {
 
 /// Extents without which an outcome is unknown.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct ReferenceReads(BTreeSet<ExtentAddress>);
+pub struct ReferenceReads(pub(super) BTreeSet<ExtentAddress>);
 
 impl ReferenceReads {
     pub fn is_empty(&self) -> bool {
@@ -49,31 +51,52 @@ impl ReferenceReads {
             let bytes = results.next()??;
             (crc32fast::hash(&bytes) == address.checksum).then_some((address, bytes))
         });
-        extents.collect::<Option<_>>().map(ReferenceExtents)
+        Some(ReferenceExtents {
+            current: extents.collect::<Option<_>>()?,
+            previous: BTreeMap::new(),
+        })
     }
 }
 
 /// Extents that are loaded and verified.
 #[derive(Default)]
-pub struct ReferenceExtents(BTreeMap<ExtentAddress, Bytes>);
+pub struct ReferenceExtents {
+    current: BTreeMap<ExtentAddress, Bytes>,
+    previous: BTreeMap<ExtentAddress, Bytes>,
+}
 
 impl ReferenceExtents {
-    pub(crate) fn count_extents(&self) -> usize {
-        self.0.len()
+    pub(super) fn is_full(&self) -> bool {
+        self.current.len() >= GENERATION_EXTENTS
+    }
+
+    /// Due only after a block has executed, so that a waiting block loses no extent.
+    pub(crate) fn evict_extents(&mut self) {
+        if self.is_full() {
+            self.previous = std::mem::take(&mut self.current);
+        }
     }
 
     pub(crate) fn add_extents(&mut self, other: Self) {
-        self.0.extend(other.0);
+        self.current.extend(other.current);
+    }
+
+    fn find_extent(&self, address: &ExtentAddress) -> Option<&Bytes> {
+        self.current.get(address).or_else(|| self.previous.get(address))
     }
 
     pub(super) fn iterate_records(
         &self,
         addresses: &[ExtentAddress],
     ) -> Result<impl Iterator<Item = Record>, ReferenceReads> {
-        if !addresses.iter().all(|address| self.0.contains_key(address)) {
+        if !addresses.iter().all(|address| self.find_extent(address).is_some()) {
             return Err(ReferenceReads(addresses.iter().copied().collect()));
         }
-        Ok(addresses.iter().flat_map(|address| self.0[address].as_chunks().0).map(decode_record))
+        Ok(addresses
+            .iter()
+            .filter_map(|address| self.find_extent(address))
+            .flat_map(|bytes| bytes.as_chunks().0)
+            .map(decode_record))
     }
 }
 

@@ -29,7 +29,7 @@ pub(crate) struct StoredPages {
 }
 
 impl StoredPages {
-    fn count_extents(&self) -> usize {
+    pub(super) fn count_extents(&self) -> usize {
         self.pages.len() * PAGE_EXTENTS
     }
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use wulan_ledger::{
-    BlockExecution, Ledger, REFERENCE_PAGE_LENGTH, ReferenceExtents, ReferenceReads,
-    StoredReferences,
+    BlockExecution, Ledger, PrefetchedReferences, REFERENCE_PAGE_LENGTH, ReferenceExtents,
+    ReferenceReads, StoredReferences,
 };
 use wulan_types::*;
 
@@ -37,11 +37,23 @@ impl Disk {
         Ledger::restore_stored(genesis, known, chunks.cloned()).unwrap()
     }
 
-    fn load_extents(&self, reads: ReferenceReads) -> Option<ReferenceExtents> {
+    fn read_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>> {
         let read_range = |(digest, range): &ChunkRange| {
             Some(self.0.iter().find(|chunk| chunk.digest == *digest)?.bytes.slice(range.clone()))
         };
-        reads.load_extents(|ranges| ranges.iter().map(read_range).collect())
+        ranges.iter().map(read_range).collect()
+    }
+
+    fn load_extents(&self, reads: ReferenceReads) -> Option<ReferenceExtents> {
+        reads.load_extents(|ranges| self.read_ranges(ranges))
+    }
+
+    fn prefetch_requests(&self, ledger: &Ledger, requests: &[Request]) -> PrefetchedReferences {
+        let requests = requests.iter().map(std::borrow::Borrow::borrow);
+        ledger
+            .create_prefetch()
+            .unwrap()
+            .look_up_requests(requests, |ranges| self.read_ranges(ranges))
     }
 
     /// Also returns whether the block needed a read.
@@ -164,4 +176,35 @@ fn a_false_positive_of_the_filter_settles_after_a_read() {
     let requests = create_payments(&fixture, [("INV-2090683", 1)]);
     let (execution, has_read) = disk.execute_block(&mut fixture.ledger, 3, fixture.time, &requests);
     assert_eq!((execution.entries[0].outcome, has_read), (Outcome::Settled, true));
+}
+
+#[test]
+fn a_prefetched_block_needs_no_read() {
+    let (mut fixture, disk) = create_evicted_page("A");
+    let requests = create_payments(&fixture, [("B", 1), ("A", 1), ("B", 1)]);
+    fixture.ledger.add_prefetched_references(disk.prefetch_requests(&fixture.ledger, &requests));
+    let entries = fixture.commit_requests(&requests).entries;
+    let [first, second] = [1, 3].map(|height| Outcome::AlreadySettled { height, index: 0 });
+    assert!(entries.iter().map(|entry| entry.outcome).eq([Outcome::Settled, first, second]));
+}
+
+/// The reference settles before the lookup, and moves to the disk after it.
+#[test]
+fn a_prefetch_that_precedes_an_eviction_hides_no_reference() {
+    for is_result_late in [false, true] {
+        let (mut fixture, mut disk) = create_evicted_page("A");
+        let numbers = PAGE_LENGTH..2 * PAGE_LENGTH;
+        fixture.commit_requests(&create_payments(&fixture, numbers.map(|number| (number, 1))));
+        fixture.time += SECOND;
+        let requests = create_payments(&fixture, [(PAGE_LENGTH, 1)]);
+        let prefetched = disk.prefetch_requests(&fixture.ledger, &requests);
+        disk.write_snapshot(&mut fixture.ledger);
+        if is_result_late {
+            fixture.commit_requests(&[]);
+        }
+        fixture.ledger.add_prefetched_references(prefetched);
+        fixture.commit_requests(&[]);
+        let (execution, _) = disk.execute_block(&mut fixture.ledger, 6, fixture.time, &requests);
+        assert_eq!(execution.entries[0].outcome, Outcome::AlreadySettled { height: 3, index: 0 });
+    }
 }

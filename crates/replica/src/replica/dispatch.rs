@@ -344,6 +344,10 @@ impl Replica {
                 self.transfer_server.handle_served(context, peer, id, response, byte_count)
             }
             TaskResult::CheckpointWritten => {}
+            TaskResult::ReferencesPrefetched(prefetched) => {
+                self.prefetcher.finish_job();
+                self.executor.ledger.add_prefetched_references(*prefetched)
+            }
             TaskResult::ReferencesRead(height, extents) => {
                 self.handle_references_read(height, extents)
             }

@@ -33,6 +33,7 @@ use crate::health::{HealthMonitor, is_silent};
 use crate::idle::{Activity, IdleDetector};
 use crate::membership::Membership;
 use crate::peers::{IDLE_PROGRESS_INTERVAL, PROGRESS_INTERVAL};
+use crate::prefetcher::Prefetcher;
 use crate::replica::upgrade::Upgrade;
 use crate::snapshots::Snapshots;
 use crate::transfer::{Downloader, HistoryFill, Purpose, SnapshotFetch, TransferServer};
@@ -60,6 +61,7 @@ pub struct Replica {
     mempool: Mempool,
     epochs: Epochs,
     executor: Executor,
+    prefetcher: Prefetcher,
     certifier: Certifier,
     gateway: Gateway,
     monitor: Monitor,
@@ -109,6 +111,7 @@ impl Replica {
             upgrade: None,
             advertisement_limit: IntervalLimit::default(),
             epochs: Epochs::new(state),
+            prefetcher: Prefetcher::default(),
             certifier: Certifier::new(state.height, 0),
             gateway: Gateway::default(),
             monitor: Monitor::new(context.keyring.own_id, state.members.len()),
@@ -432,6 +435,7 @@ impl Core for Replica {
         let is_running = !self.membership.is_starting() && self.upgrade.is_none();
         if is_running {
             self.advance_parts();
+            self.prefetcher.prefetch_batches(&mut self.context, &self.executor);
         }
         if self.timers.is_due(Timer::Maintenance, now) {
             self.timers.set_timer(Timer::Maintenance, Some(now + MAINTENANCE_INTERVAL));
