@@ -344,7 +344,7 @@ pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -
             None,
             "the entry is not in the block that the header names",
         )
-    } else if !receipt.verify_entry(&committee.cluster_id) {
+    } else if !receipt.verify_entry(&committee) {
         let message = "the remittance is not that of the entry's request in this cluster";
         RequestResult::new(Status::Invalid, None, message)
     } else if !receipt.certificate.verify_signatures(&committee) {

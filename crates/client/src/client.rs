@@ -227,7 +227,7 @@ impl Client {
     ) -> Result<Request, ClientError> {
         let created_at = self.0.state.lock().terminal.allocate_creation_time(get_unix_time());
         let id = RequestId { terminal: self.0.signer.get_verifying_key(), created_at, nonce };
-        Request::create_signed(self.0.cluster.get_id(), id, operation, remittance, |digest| {
+        Request::create_signed(self.0.cluster.get_id(), None, id, operation, remittance, |digest| {
             Ok(self.0.signer.request_signature(digest)?)
         })
     }

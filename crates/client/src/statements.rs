@@ -139,8 +139,7 @@ impl Client {
                 remaining_time: timeout.saturating_mul(factor),
             };
             let mut pages = reader.stream_pages(with_remittances);
-            let mut verifier =
-                PostingVerifier::new(self.0.cluster.get_committee().cluster_id, summary);
+            let mut verifier = PostingVerifier::new(&self.0.cluster.get_committee(), summary);
             let mut output = create_output()?;
             last_error = loop {
                 match verify_page(&mut verifier, pages.next().await) {

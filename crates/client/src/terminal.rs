@@ -140,7 +140,7 @@ impl Terminal {
     ) -> Result<Request, crate::ClientError> {
         let created_at = self.allocate_creation_time(unix_time);
         let id = wulan_types::RequestId::new(self.signer.get_verifying_key(), created_at);
-        Request::create_signed(self.get_cluster_id(), id, operation, remittance, |digest| {
+        Request::create_signed(self.get_cluster_id(), None, id, operation, remittance, |digest| {
             Ok(self.signer.request_signature(digest)?)
         })
     }

@@ -62,7 +62,7 @@ impl Verifier {
 
     pub(crate) fn verify_receipt(&self, receipt: &Receipt) -> bool {
         let committee = self.get_committee();
-        receipt.verify_entry(&self.cluster_id)
+        receipt.verify_entry(&committee)
             && !committee.is_backdated(&receipt.proof.entry, &receipt.certificate.header)
             && self.verify_certificate(&committee, &receipt.certificate)
     }
@@ -81,7 +81,7 @@ impl Verifier {
                 && proofs.iter().all(|(proof, remittance)| {
                     expected.contains(&EntryPosition { height: header.height, index: proof.index })
                         && proof.verify_inclusion(header)
-                        && proof.verify_remittance(&self.cluster_id, remittance)
+                        && proof.verify_remittance(&committee, remittance)
                         && !committee.is_backdated(&proof.entry, header)
                 })
                 && self.verify_certificate(&committee, certificate)

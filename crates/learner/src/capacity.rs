@@ -193,7 +193,9 @@ impl Capacity {
         let limit = self.get_limit(arm);
         let is_full = match self.mode {
             Replication::Full => self.load <= limit,
-            Replication::Partial => self.has_headroom && 100 * self.load <= RETURN_PERCENT * limit,
+            Replication::Partial | Replication::Coded => {
+                self.has_headroom && 100 * self.load <= RETURN_PERCENT * limit
+            }
         };
         if is_full { Replication::Full } else { Replication::Partial }
     }

@@ -226,12 +226,14 @@ impl Model<'_> {
         match (arm.replication, arm.tip_mode) {
             (Replication::Full, _) => 0,
             // The acks travel while the proposal does.
-            (Replication::Partial, TipMode::Optimistic)
+            (Replication::Partial | Replication::Coded, TipMode::Optimistic)
                 if arm.protocol.get_leadership() == Leadership::Stable && is_leader_holder =>
             {
                 processing_us
             }
-            (Replication::Partial, _) => processing_us + self.conditions.least_round_trip_us / 2,
+            (Replication::Partial | Replication::Coded, _) => {
+                processing_us + self.conditions.least_round_trip_us / 2
+            }
         }
     }
 

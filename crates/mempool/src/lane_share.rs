@@ -22,7 +22,7 @@ fn count_copies(context: &Context) -> u64 {
     let replica_count = context.get_replica_count();
     let holder_count = match context.replication.get_mode() {
         Replication::Full => replica_count,
-        Replication::Partial => context.keyring.committee.get_holder_count(),
+        Replication::Partial | Replication::Coded => context.keyring.committee.get_holder_count(),
     };
     (holder_count - 1 + (replica_count - holder_count).div_ceil(COMPACT_COPIES_PER_COPY)) as u64
 }

@@ -14,7 +14,8 @@ use crate::send_window::SendWindow;
 
 /// Returns `batch` in `form`, or as it is if it has no other form to offer.
 pub fn convert_to_form(batch: &Arc<Batch>, form: BatchForm) -> Arc<Batch> {
-    let compact = (form < batch.get_form()).then(|| batch.create_compact_form()).flatten();
+    let compact =
+        (!form.contains_form(batch.get_form())).then(|| batch.create_compact_form()).flatten();
     compact.map_or_else(|| batch.clone(), Arc::new)
 }
 

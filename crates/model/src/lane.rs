@@ -101,7 +101,7 @@ impl State {
 
     fn store_batch(&mut self, id: ReplicaId, form: BatchForm) {
         let replica = &mut self.replicas[usize::from(id)];
-        replica.form = replica.form.max(Some(form));
+        replica.form = replica.form.filter(|stored| stored.contains_form(form)).or(Some(form));
         self.process_batch(id);
     }
 

@@ -4,18 +4,12 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use stateright::{Model, Property};
-use wulan_types::{ReplicaId, Threshold, get_fault_bound};
+use wulan_types::{ReplicaId, Threshold, get_data_shard_count, get_fault_bound};
 
 use crate::Defect;
 use crate::membership::{Membership, RepairKind, RepairStep};
 
 pub const RETENTION: &str = "correct members can prove a committed request until it expires";
-
-/// Returns how many shards decode a remittance: the f + 1 that a quorum leaves, less a fifth.
-pub fn get_data_shard_count(replica_count: usize) -> usize {
-    let correct_count = get_fault_bound(replica_count) + 1;
-    correct_count - correct_count / 5
-}
 
 #[derive(Debug, Clone, Copy)]
 pub struct ShardModel {

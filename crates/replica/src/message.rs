@@ -71,7 +71,11 @@ impl PeerMessage {
     pub fn get_traffic_class(&self, sender: ReplicaId, recipient: ReplicaId) -> &'static str {
         use wulan_mempool::Message::{Acks, Forward};
         match self {
-            Self::Batch(batch) if batch.get_form() > batch.get_assigned_form(recipient) => "hedges",
+            Self::Batch(batch)
+                if !batch.get_assigned_form(recipient).contains_form(batch.get_form()) =>
+            {
+                "hedges"
+            }
             Self::Batch(batch) if batch.id.lane != sender => "relayed_batches",
             Self::Batch(_) => "own_batches",
             Self::Mempool(Acks { .. }) => "acks",

@@ -1,32 +1,38 @@
 //! Batches: the links of a lane's hash chain.
 //!
 //! ```text
-//! signed header | form, if the header is partial | controls | requests
+//! packed = signed header | 0x80 | form | controls | records
+//! plain  = signed header | form, if the header is partial | controls | requests
 //! ```
 //!
-//! In the full form a request is its length and its bytes. In the compact form it is a
-//! [`CompactRequest`].
+//! A batch with requests is written packed. Releases 0.1.0 and 0.2.0 stored plain ones, where a
+//! request is its length and its bytes, or a [`CompactRequest`]. No digest depends on the layout.
+
+mod decoding;
+mod forms;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::implement_borsh_as_bytes;
-use crate::request::{SIGNATURE_BYTES, get_signature};
+use crate::packed_request::RecordWriter;
+use crate::request_record::RequestRecord;
 use crate::{
-    BatchHeader, Committee, CompactRequest, Control, DecodeError, Digest, Hasher, Keyring, Micros,
-    PartialReplication, ReplicaId, ReplicaSet, Request, SignatureCheck, Signed, Tip, encode,
-    encode_into, hash_bytes, hash_value,
+    BatchHeader, Committee, CompactRequest, Control, Digest, Hasher, Keyring, Micros,
+    PartialReplication, ReplicaId, ReplicaSet, Request, ShardCode, SignatureCheck, Signed, Tip,
+    encode, encode_into, hash_bytes, hash_value,
 };
 
 /// The largest encoded batch.
 pub const MAX_BATCH_BYTES: usize = 1024 * 1024;
 /// The most control records in one batch. Execution verifies them, so their number is small.
 pub const MAX_BATCH_CONTROLS: usize = 4;
-/// The compact form of a transfer with a nonce and without a reference.
+/// The [`CompactRequest`] of a transfer with a nonce and without a reference.
 pub const COMPACT_TRANSFER_BYTES: usize = 101;
 
-const LENGTH_PREFIX_BYTES: usize = 4;
+/// Follows the header of a packed batch. In a plain one, that byte is a form or a control count.
+const PACKED_MARKER: u8 = 0x80;
 
 /// Names one batch. The digest covers the header and its signature.
 #[derive(
@@ -57,19 +63,25 @@ impl BatchId {
 }
 
 /// How much of its requests a copy of a batch has.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum BatchForm {
-    /// What execution reads. Only a partially replicated batch has this form.
+    /// What execution reads. A fully replicated batch does not have this form.
     Compact,
     /// The requests as their terminals signed them.
     Full,
+    /// The signed requests of a coded batch, with this shard of each version 3 remittance.
+    Shard(u8),
 }
 
-/// One form of a parsed batch, which matches its header. A full form also matches the header's
-/// compact digest. Its signatures are not necessarily verified. The public fields are equal in
-/// both forms.
+impl BatchForm {
+    /// Returns whether this form has all the data of `other`.
+    pub fn contains_form(self, other: Self) -> bool {
+        self == other || self == Self::Full || other == Self::Compact
+    }
+}
+
+/// One form of a parsed batch, which matches its header. Its signatures are not necessarily
+/// verified. The public fields are equal in all forms.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Batch {
     pub id: BatchId,
@@ -77,8 +89,10 @@ pub struct Batch {
     pub controls: Vec<Control>,
     pub requests: Vec<CompactRequest>,
     form: BatchForm,
+    is_packed: bool,
     bytes: Bytes,
     requests_offset: usize,
+    full_length: usize,
 }
 
 implement_borsh_as_bytes!(Batch);
@@ -97,21 +111,17 @@ impl std::fmt::Debug for Batch {
 }
 
 // Request digests stand in for their bytes, so that a payload is hashed once.
-fn hash_payload<'a>(
+fn hash_payload(
     controls: &[Control],
-    requests: impl Iterator<Item = (&'a CompactRequest, &'a [u8])>,
+    requests: &[CompactRequest],
+    records: &[RequestRecord],
 ) -> Digest {
     let mut hasher = Hasher::new("payload");
     hasher.add_value(controls);
-    for (request, encoding) in requests {
-        hasher.add_bytes(&request.digest.0).add_bytes(&get_signature(encoding).0);
+    for (request, record) in requests.iter().zip(records) {
+        hasher.add_bytes(&request.digest.0).add_bytes(&record.signature.0);
     }
     hasher.finish()
-}
-
-fn append_compact_requests(bytes: &mut Vec<u8>, requests: &[CompactRequest]) {
-    bytes.reserve_exact(requests.len() * COMPACT_TRANSFER_BYTES);
-    requests.iter().for_each(|request| encode_into(bytes, request));
 }
 
 /// Returns whether the compact form of `requests` decodes to the same requests. Otherwise members
@@ -122,20 +132,39 @@ fn has_compact_form(requests: &[CompactRequest]) -> bool {
     !requests.is_empty() && is_unambiguous
 }
 
-fn hash_compact_body(body: &[u8]) -> Digest {
-    hash_bytes("compact-payload", body)
+fn hash_compact_payload(controls: &[Control], requests: &[CompactRequest]) -> Digest {
+    let mut body = encode(controls);
+    body.reserve_exact(requests.len() * COMPACT_TRANSFER_BYTES);
+    requests.iter().for_each(|request| encode_into(&mut body, request));
+    hash_bytes("compact-payload", &body)
 }
 
-fn describe_partial_replication(
-    holders: ReplicaSet,
+fn count_request_bytes(records: &[RequestRecord]) -> usize {
+    records.iter().map(RequestRecord::get_plain_length).sum()
+}
+
+/// Returns the length of the plain full form whose requests take `request_bytes`.
+fn compute_full_length(
+    header: &Signed<BatchHeader>,
     controls: &[Control],
-    requests: &[CompactRequest],
     request_bytes: usize,
-) -> PartialReplication {
-    let mut body = encode(controls);
-    append_compact_requests(&mut body, requests);
-    let compact_digest = hash_compact_body(&body);
-    PartialReplication { holders, compact_digest, request_bytes: request_bytes as u32 }
+) -> usize {
+    let form_bytes = usize::from(header.value.partial.is_some());
+    borsh::object_length(&(header, controls)).expect("a length fits usize")
+        + form_bytes
+        + request_bytes
+}
+
+/// Encodes what precedes the requests. Without a `form` the layout is plain.
+fn encode_preamble(
+    header: &Signed<BatchHeader>,
+    form: Option<BatchForm>,
+    controls: &[Control],
+) -> Vec<u8> {
+    match form {
+        Some(form) => encode(&(header, PACKED_MARKER, form, controls)),
+        None => encode(&(header, controls)),
+    }
 }
 
 fn compute_batch_id(header: &Signed<BatchHeader>) -> BatchId {
@@ -144,81 +173,6 @@ fn compute_batch_id(header: &Signed<BatchHeader>) -> BatchId {
         position: header.value.position,
         digest: hash_value("batch-id", header),
     }
-}
-
-fn parse_controls(rest: &mut &[u8]) -> Result<Vec<Control>, DecodeError> {
-    // The count is checked first, because a control is far larger in memory than encoded.
-    let control_count = u32::deserialize_reader(rest)?;
-    if control_count as usize > MAX_BATCH_CONTROLS {
-        return Err(DecodeError(format!(
-            "batch has {control_count} controls, the limit is {MAX_BATCH_CONTROLS}"
-        )));
-    }
-    (0..control_count).map(|_| Ok(Control::deserialize_reader(rest)?)).collect()
-}
-
-/// Removes the first request of a full form from `rest`.
-fn split_request<'a>(rest: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
-    let length = u32::deserialize_reader(rest)? as usize;
-    // This bounds the memory of a batch that consists of empty requests.
-    if length < SIGNATURE_BYTES {
-        return Err(DecodeError(format!("request length {length} is below a signature's")));
-    }
-    rest.split_off(..length)
-        .ok_or_else(|| DecodeError(format!("request length {length} exceeds the batch")))
-}
-
-fn parse_full_requests(
-    header: &BatchHeader,
-    controls: &[Control],
-    mut rest: &[u8],
-) -> Result<Vec<CompactRequest>, DecodeError> {
-    let request_bytes = rest.len();
-    let mut encodings = Vec::with_capacity(request_bytes / 1024);
-    while !rest.is_empty() {
-        encodings.push(split_request(&mut rest)?);
-    }
-    let requests = CompactRequest::parse_each(&encodings)?;
-    if hash_payload(controls, requests.iter().zip(encodings)) != header.payload_digest {
-        return Err(DecodeError("batch payload does not match payload_digest".into()));
-    }
-    if header.partial.is_some() && !has_compact_form(&requests) {
-        return Err(DecodeError(
-            "a partially replicated batch has a request whose created_at has the nonce flag".into(),
-        ));
-    }
-    if header.partial.is_some_and(|partial| {
-        partial != describe_partial_replication(partial.holders, controls, &requests, request_bytes)
-    }) {
-        return Err(DecodeError(
-            "batch payload does not match compact_digest and request_bytes".into(),
-        ));
-    }
-    Ok(requests)
-}
-
-/// `body` is the controls followed by `rest`.
-fn parse_compact_requests(
-    partial: &PartialReplication,
-    body: &[u8],
-    mut rest: &[u8],
-) -> Result<Vec<CompactRequest>, DecodeError> {
-    // Rate limits and windows charge the full length, so it must cover the compact one.
-    let expected = rest.len()..=MAX_BATCH_BYTES;
-    if !expected.contains(&(partial.request_bytes as usize)) {
-        return Err(DecodeError(format!(
-            "request_bytes is {}, expected {expected:?}",
-            partial.request_bytes
-        )));
-    }
-    if hash_compact_body(body) != partial.compact_digest {
-        return Err(DecodeError("batch payload does not match compact_digest".into()));
-    }
-    let mut requests = Vec::with_capacity(rest.len().div_ceil(COMPACT_TRANSFER_BYTES));
-    while !rest.is_empty() {
-        requests.push(CompactRequest::deserialize_reader(&mut rest)?);
-    }
-    Ok(requests)
 }
 
 impl Batch {
@@ -241,86 +195,73 @@ impl Batch {
         parent: Tip,
         timestamp: Micros,
         controls: Vec<Control>,
-        full_requests: Vec<Request>,
+        requests: Vec<Request>,
         holders: Option<ReplicaSet>,
     ) -> Self {
-        let encodings = full_requests.iter().map(|request| &request.get_bytes()[..]);
-        let request_bytes = encodings.clone().map(|bytes| LENGTH_PREFIX_BYTES + bytes.len()).sum();
+        let assignment = holders.map(|holders| (holders, None));
+        Self::sign_with_assignment(keyring, parent, timestamp, controls, &requests, assignment)
+    }
+
+    /// Like [`Self::sign`], but coded if its requests have a compact form. Returns the full form.
+    /// The caller counts each request with [`Request::get_max_record_length`].
+    pub fn sign_coded(
+        keyring: &Keyring,
+        parent: Tip,
+        timestamp: Micros,
+        controls: Vec<Control>,
+        requests: Vec<Request>,
+    ) -> Self {
+        let assignment = Some((ReplicaSet::default(), Some(keyring.committee.get_shard_code())));
+        Self::sign_with_assignment(keyring, parent, timestamp, controls, &requests, assignment)
+    }
+
+    fn sign_with_assignment(
+        keyring: &Keyring,
+        parent: Tip,
+        timestamp: Micros,
+        controls: Vec<Control>,
+        full_requests: &[Request],
+        assignment: Option<(ReplicaSet, Option<ShardCode>)>,
+    ) -> Self {
+        let records: Vec<_> = full_requests.iter().map(Request::get_record).collect();
+        let request_bytes = count_request_bytes(&records);
         let requests: Vec<_> =
             full_requests.iter().map(|request| CompactRequest::clone(request)).collect();
+        let partial = assignment.filter(|_| has_compact_form(&requests)).map(|(holders, code)| {
+            let compact_digest = hash_compact_payload(&controls, &requests);
+            PartialReplication {
+                holders,
+                code,
+                compact_digest,
+                request_bytes: request_bytes as u32,
+            }
+        });
         let header = keyring.sign_value(BatchHeader {
             position: parent.position + 1,
             parent: parent.digest,
             timestamp,
-            payload_digest: hash_payload(&controls, requests.iter().zip(encodings)),
-            partial: holders.filter(|_| has_compact_form(&requests)).map(|holders| {
-                describe_partial_replication(holders, &controls, &requests, request_bytes)
-            }),
+            payload_digest: hash_payload(&controls, &requests, &records),
+            partial,
         });
-        Self::encode_form(header, BatchForm::Full, controls, requests, |bytes| {
-            bytes.reserve_exact(request_bytes);
-            full_requests.iter().for_each(|request| encode_into(bytes, request));
-        })
-    }
-
-    /// Returns the compact form, or `None` if the batch is fully replicated.
-    pub fn create_compact_form(&self) -> Option<Self> {
-        self.header.value.partial?;
-        Some(Self::encode_form(
-            self.header.clone(),
-            BatchForm::Compact,
-            self.controls.clone(),
-            self.requests.clone(),
-            |bytes| append_compact_requests(bytes, &self.requests),
-        ))
-    }
-
-    fn encode_form(
-        header: Signed<BatchHeader>,
-        form: BatchForm,
-        controls: Vec<Control>,
-        requests: Vec<CompactRequest>,
-        append_requests: impl FnOnce(&mut Vec<u8>),
-    ) -> Self {
-        let mut bytes = encode(&header);
-        if header.value.partial.is_some() {
-            encode_into(&mut bytes, &form);
-        }
-        encode_into(&mut bytes, &controls);
+        let (form, is_packed) = (BatchForm::Full, !requests.is_empty());
+        let mut bytes = encode_preamble(&header, is_packed.then_some(form), &controls);
         let requests_offset = bytes.len();
-        append_requests(&mut bytes);
-        let id = compute_batch_id(&header);
-        Self { id, header, controls, requests, form, bytes: bytes.into(), requests_offset }
-    }
-
-    /// Parses and hashes either form without copying it.
-    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
-        if bytes.len() > MAX_BATCH_BYTES {
-            return Err(DecodeError(format!(
-                "batch has {} bytes, the limit is {MAX_BATCH_BYTES}",
-                bytes.len()
-            )));
+        bytes.reserve_exact(request_bytes);
+        let mut writer = RecordWriter::new(timestamp);
+        records.iter().for_each(|record| writer.append_record(&mut bytes, record));
+        let (id, bytes) = (compute_batch_id(&header), bytes.into());
+        let full_length = compute_full_length(&header, &controls, request_bytes);
+        Self {
+            id,
+            header,
+            controls,
+            requests,
+            form,
+            is_packed,
+            bytes,
+            requests_offset,
+            full_length,
         }
-        let mut rest = &bytes[..];
-        let header = Signed::<BatchHeader>::deserialize_reader(&mut rest)?;
-        let form = match header.value.partial {
-            Some(_) => BatchForm::deserialize_reader(&mut rest)?,
-            None => BatchForm::Full,
-        };
-        let body = rest;
-        let controls = parse_controls(&mut rest)?;
-        let requests_offset = bytes.len() - rest.len();
-        let requests = match &header.value.partial {
-            Some(_) if rest.is_empty() => {
-                return Err(DecodeError("a partially replicated batch has no requests".into()));
-            }
-            Some(partial) if form == BatchForm::Compact => {
-                parse_compact_requests(partial, body, rest)?
-            }
-            _ => parse_full_requests(&header.value, &controls, rest)?,
-        };
-        let id = compute_batch_id(&header);
-        Ok(Self { id, header, controls, requests, form, bytes, requests_offset })
     }
 
     /// Returns the encoding of this form.
@@ -336,51 +277,53 @@ impl Batch {
         self.form == BatchForm::Full
     }
 
-    /// Returns the encoded length of the full form, whichever form this is.
-    pub fn get_full_length(&self) -> usize {
-        (self.header.value.partial).map_or(self.bytes.len(), |partial| {
-            self.requests_offset + partial.request_bytes as usize
-        })
+    pub fn is_coded(&self) -> bool {
+        self.header.value.get_code().is_some()
     }
 
-    /// Returns the holders that the header names. A fully replicated batch names none.
+    /// Returns the length of the full form in the plain layout, whichever form this is.
+    pub fn get_full_length(&self) -> usize {
+        self.full_length
+    }
+
+    /// Returns the holders that the header names, or the owner of a coded batch. A fully
+    /// replicated batch has none.
     pub fn get_holders(&self) -> ReplicaSet {
+        if self.is_coded() {
+            return [self.id.lane].into_iter().collect();
+        }
         self.header.value.partial.map(|partial| partial.holders).unwrap_or_default()
     }
 
     /// Returns the form that the header assigns to `member`.
     pub fn get_assigned_form(&self, member: ReplicaId) -> BatchForm {
         match self.header.value.partial {
+            Some(_) if self.is_coded() => BatchForm::Shard(member as u8),
             Some(partial) if !partial.holders.contains(member) => BatchForm::Compact,
             _ => BatchForm::Full,
         }
     }
 
-    /// Lists each request with its encoding. The compact form yields nothing.
-    fn list_encodings(&self) -> impl Iterator<Item = (&CompactRequest, &[u8])> {
-        let requests = if self.is_full() { &self.requests[..] } else { &[] };
-        let mut rest = &self.bytes[self.requests_offset..];
-        requests.iter().map_while(move |request| Some((request, split_request(&mut rest).ok()?)))
+    /// Lists the records of the ascending `indexes`, with their request digests.
+    fn select_records(&self, indexes: &[u32]) -> impl Iterator<Item = (RequestRecord<'_>, Digest)> {
+        let end = indexes.last().map_or(0, |last| last.saturating_add(1));
+        let mut indexes = indexes.iter().peekable();
+        (0..end)
+            .zip(self.list_records().zip(self.requests.iter()))
+            .filter(move |(index, _)| indexes.next_if_eq(&index).is_some())
+            .map(|(_, (record, request))| (record, request.digest))
     }
 
-    /// Lists the signed requests without copying or hashing them. The compact form yields nothing.
+    /// Lists copies of the signed requests, without hashing them. Only the full form yields any.
     pub fn list_full_requests(&self) -> impl Iterator<Item = Request> {
-        self.list_encodings().map(|(request, encoding)| {
-            Request::from_parts(request.clone(), self.bytes.slice_ref(encoding))
-        })
+        let records = self.list_records().zip(self.requests.iter()).take_while(|_| self.is_full());
+        records.filter_map(|(record, request)| record.create_request(request.digest))
     }
 
     /// Like [`Self::list_full_requests`], for the ascending `indexes` only.
     pub fn select_requests(&self, indexes: &[u32]) -> Vec<Request> {
-        let mut indexes = indexes.iter().peekable();
-        let selected = (0..)
-            .zip(self.list_encodings())
-            .filter(|(index, _)| indexes.next_if_eq(&index).is_some());
-        selected
-            .map(|(_, (request, encoding))| {
-                Request::from_parts(request.clone(), self.bytes.slice_ref(encoding))
-            })
-            .collect()
+        let records = self.select_records(indexes).take_while(|_| self.is_full());
+        records.filter_map(|(record, digest)| record.create_request(digest)).collect()
     }
 
     /// Appends the owner's and the requests' signatures. Returns false if the batch is invalid
@@ -389,15 +332,19 @@ impl Batch {
     pub fn add_checks(&self, committee: &Committee, checks: &mut Vec<SignatureCheck>) -> bool {
         let Some(check) = committee.create_signed_check(&self.header) else { return false };
         checks.push(check);
-        self.is_full()
-            && self.has_valid_holders(committee)
-            && (self.list_encodings()).all(|(request, encoding)| {
-                request.add_signature_checks(encoding, &committee.cluster_id, checks)
+        self.form != BatchForm::Compact
+            && self.has_valid_assignment(committee)
+            && self.list_records().zip(self.requests.iter()).all(|(record, request)| {
+                request.add_signature_checks(record.signature, &committee.cluster_id, checks);
+                record.fields.cluster_id == committee.cluster_id
             })
     }
 
-    fn has_valid_holders(&self, committee: &Committee) -> bool {
-        self.header.value.partial.is_none_or(|PartialReplication { holders, .. }| {
+    fn has_valid_assignment(&self, committee: &Committee) -> bool {
+        self.header.value.partial.is_none_or(|PartialReplication { holders, code, .. }| {
+            if let Some(code) = code {
+                return code == committee.get_shard_code();
+            }
             holders.contains(self.id.lane)
                 && holders.get_count() == committee.get_holder_count()
                 && holders.list_members().all(|holder| committee.get_ids().contains(&holder))

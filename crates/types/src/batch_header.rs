@@ -5,10 +5,14 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Micros, ReplicaSet, Signable};
+use crate::{BatchForm, Digest, Micros, ReplicaSet, ShardCode, Signable};
 
 /// Precedes the encoding of a header that has optional fields. No batch has this position.
 const EXTENSION_MARKER: u64 = 0;
+
+const FULL_TAG: u8 = 0;
+const PARTIAL_TAG: u8 = 1;
+const CODED_TAG: u8 = 2;
 
 /// Without `partial` it has the encoding of [`crate::version_1::BatchHeader`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +21,7 @@ pub struct BatchHeader {
     pub parent: Digest,
     /// The owner's clock, in microseconds since the Unix epoch.
     pub timestamp: Micros,
-    /// Commits to the full form.
+    /// Commits to the full form and to every shard form.
     pub payload_digest: Digest,
     /// `None` under full replication: the batch then has no compact form.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -25,15 +29,16 @@ pub struct BatchHeader {
 }
 
 /// The header fields of a batch that only some members store in full.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartialReplication {
-    /// The members that are to store the full form: the owner and f + 2 peers.
+    /// The members that are to store the full form: the owner and f + 2 peers. Empty if coded.
     pub holders: ReplicaSet,
+    /// The code of a coded batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code: Option<ShardCode>,
     /// Commits to the compact form.
     pub compact_digest: Digest,
-    /// The length of the requests in the full form, with their length prefixes.
+    /// The length of the requests as their terminals sent them, plus 4 for each.
     pub request_bytes: u32,
 }
 
@@ -46,6 +51,22 @@ impl Signable for BatchHeader {
 }
 
 impl BatchHeader {
+    /// Returns the code of a coded batch.
+    pub fn get_code(&self) -> Option<ShardCode> {
+        self.partial?.code
+    }
+
+    /// Returns whether a batch with this header can be encoded in `form`.
+    pub fn has_form(&self, form: BatchForm) -> bool {
+        match form {
+            BatchForm::Compact => self.partial.is_some(),
+            BatchForm::Full => true,
+            BatchForm::Shard(index) => {
+                self.get_code().is_some_and(|code| usize::from(index) < code.get_shard_count())
+            }
+        }
+    }
+
     fn is_extended(&self) -> bool {
         self.partial.is_some() || self.position == EXTENSION_MARKER
     }
@@ -55,12 +76,31 @@ impl BorshSerialize for BatchHeader {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { position, parent, timestamp, payload_digest, partial } = self;
         let fields = (position, parent, timestamp, payload_digest);
-        if self.is_extended() {
-            BorshSerialize::serialize(&(EXTENSION_MARKER, fields, partial), writer)
-        } else {
-            BorshSerialize::serialize(&fields, writer)
+        if !self.is_extended() {
+            return BorshSerialize::serialize(&fields, writer);
         }
+        BorshSerialize::serialize(&(EXTENSION_MARKER, fields), writer)?;
+        let Some(PartialReplication { holders, code, compact_digest, request_bytes }) = partial
+        else {
+            return BorshSerialize::serialize(&FULL_TAG, writer);
+        };
+        match code {
+            Some(code) => BorshSerialize::serialize(&(CODED_TAG, code), writer)?,
+            None => BorshSerialize::serialize(&(PARTIAL_TAG, holders), writer)?,
+        }
+        BorshSerialize::serialize(&(compact_digest, request_bytes), writer)
     }
+}
+
+fn parse_replication(reader: &mut impl io::Read) -> io::Result<Option<PartialReplication>> {
+    let (holders, code) = match u8::deserialize_reader(reader)? {
+        FULL_TAG => return Ok(None),
+        PARTIAL_TAG => (ReplicaSet::deserialize_reader(reader)?, None),
+        CODED_TAG => (ReplicaSet::default(), Some(ShardCode::deserialize_reader(reader)?)),
+        tag => return Err(io::Error::other(format!("replication tag is {tag}, expected 0 to 2"))),
+    };
+    let (compact_digest, request_bytes) = BorshDeserialize::deserialize_reader(reader)?;
+    Ok(Some(PartialReplication { holders, code, compact_digest, request_bytes }))
 }
 
 impl BorshDeserialize for BatchHeader {
@@ -69,7 +109,7 @@ impl BorshDeserialize for BatchHeader {
         let is_extended = first_word == EXTENSION_MARKER;
         let position = if is_extended { u64::deserialize_reader(reader)? } else { first_word };
         let (parent, timestamp, payload_digest) = BorshDeserialize::deserialize_reader(reader)?;
-        let partial = if is_extended { Option::deserialize_reader(reader)? } else { None };
+        let partial = if is_extended { parse_replication(reader)? } else { None };
         let header = Self { position, parent, timestamp, payload_digest, partial };
         if header.is_extended() != is_extended {
             return Err(io::Error::other("an extended batch header has no optional field"));

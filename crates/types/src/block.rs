@@ -161,7 +161,7 @@ impl Receipt {
 
     /// Verifies the entry and f + 1 signatures. The caller compares the entry with its request.
     pub fn verify_proof(&self, committee: &Committee) -> bool {
-        self.verify_entry(&committee.cluster_id)
+        self.verify_entry(committee)
             && !committee.is_backdated(&self.proof.entry, &self.certificate.header)
             && self.certificate.verify_signatures(committee)
     }

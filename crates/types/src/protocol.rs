@@ -143,6 +143,8 @@ pub enum Replication {
     Full,
     /// A few holders get the full form, and all others only what execution reads.
     Partial,
+    /// Every member gets every signature, and one shard of each remittance.
+    Coded,
 }
 
 impl Replication {

@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::request_record::RequestRecord;
 use crate::{
-    BlockCertificate, Digest, EntryPosition, EntryProof, Outcome, Receipt, Request,
-    compute_request_digest,
+    BlockCertificate, Committee, Digest, EntryPosition, EntryProof, Operation, Outcome, Receipt,
+    Request, RequestId,
 };
 
 /// The opaque bytes that travel with a request. In JSON they are a string if they are UTF-8, and
@@ -18,6 +19,21 @@ impl Remittance {
     /// Returns the text, if the bytes are UTF-8.
     pub fn get_text(&self) -> Option<&str> {
         str::from_utf8(&self.0).ok()
+    }
+
+    /// Returns whether a request of any version with this remittance has the `expected` digest.
+    pub(crate) fn matches_request(
+        &self,
+        committee: &Committee,
+        id: RequestId,
+        operation: &Operation,
+        expected: Digest,
+    ) -> bool {
+        [None, Some(committee.get_shard_code())].into_iter().any(|code| {
+            let record =
+                RequestRecord::new(&committee.cluster_id, id, operation.clone(), &self.0, code);
+            record.compute_digest() == Ok(expected)
+        })
     }
 }
 
@@ -67,10 +83,9 @@ impl BlockReceipts {
 
 impl EntryProof {
     /// Returns whether the entry's request carried `remittance`.
-    pub fn verify_remittance(&self, cluster_id: &Digest, remittance: &Remittance) -> bool {
+    pub fn verify_remittance(&self, committee: &Committee, remittance: &Remittance) -> bool {
         let entry = &self.entry;
-        compute_request_digest(cluster_id, &entry.id, &entry.operation, &remittance.0)
-            == entry.request_digest
+        remittance.matches_request(committee, entry.id, &entry.operation, entry.request_digest)
     }
 }
 
@@ -96,10 +111,10 @@ impl Receipt {
     }
 
     /// Verifies all but the certificate: the Merkle path, and the remittance if there is one.
-    pub fn verify_entry(&self, cluster_id: &Digest) -> bool {
+    pub fn verify_entry(&self, committee: &Committee) -> bool {
         self.proof.verify_inclusion(&self.certificate.header)
             && (self.remittance.as_ref())
-                .is_none_or(|remittance| self.proof.verify_remittance(cluster_id, remittance))
+                .is_none_or(|remittance| self.proof.verify_remittance(committee, remittance))
     }
 
     /// Returns whether this is the receipt of `request`, or of the settlement that it repeats.

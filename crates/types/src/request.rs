@@ -10,11 +10,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::implement_borsh_as_bytes;
+use crate::request_record::{Content, RequestRecord};
 use crate::{
-    BankAction, ConsortiumRequest, CreditReturn, DecodeError, Digest, MAX_REFERENCE_BYTES, Micros,
-    NONCE_BYTES, PublicKey, Reference, ReferencedTransfer, ReplicaId, RequestId, Signable,
-    Signature, SignatureCheck, Signer, encode, encode_into, hash_bytes, hash_each, hash_remittance,
-    hash_value,
+    BankAction, Committee, ConsortiumRequest, CreditReturn, DecodeError, Digest,
+    MAX_REFERENCE_BYTES, Micros, NONCE_BYTES, Reference, ReferencedTransfer, ReplicaId, RequestId,
+    SHARD_ROOT_BYTES, ShardCode, Signable, Signature, SignatureCheck, Signer,
 };
 
 /// The largest encoded request.
@@ -180,10 +180,17 @@ impl Operation {
         }
     }
 
+    pub(crate) fn get_remittance_digest(&self) -> Option<&Digest> {
+        Some(&self.get_referenced_transfer()?.remittance_digest)
+    }
+
     /// Execution trusts `remittance_digest`, so no `Request` exists without this check.
-    fn check_remittance(&self, remittance: &[u8]) -> Result<(), DecodeError> {
-        let Some(transfer) = self.get_referenced_transfer() else { return Ok(()) };
-        let (actual, expected) = (transfer.remittance_digest, hash_remittance(remittance));
+    pub(crate) fn check_remittance_digest(
+        &self,
+        compute_expected: impl FnOnce() -> Digest,
+    ) -> Result<(), DecodeError> {
+        let Some(&actual) = self.get_remittance_digest() else { return Ok(()) };
+        let expected = compute_expected();
         if actual != expected {
             return Err(DecodeError(format!("remittance_digest is {actual}, expected {expected}")));
         }
@@ -201,44 +208,6 @@ pub struct CompactRequest {
 }
 
 impl CompactRequest {
-    /// Parses and hashes the encodings of whole requests.
-    pub(crate) fn parse_each(encodings: &[&[u8]]) -> Result<Vec<Self>, DecodeError> {
-        encodings.iter().try_for_each(|encoding| check_size(encoding.len()))?;
-        let bodies: Vec<_> = encodings.iter().map(|encoding| get_body(encoding)).collect();
-        let mut requests = Vec::with_capacity(encodings.len());
-        for (body, digest) in bodies.iter().zip(hash_each("request", &bodies)) {
-            requests.push(Self::parse_body(body, digest)?);
-        }
-        Ok(requests)
-    }
-
-    fn parse_body(mut rest: &[u8], digest: Digest) -> Result<Self, DecodeError> {
-        let (version, _): (u8, Digest) = BorshDeserialize::deserialize(&mut rest)?;
-        let id = if version == 1 {
-            // Stored batches may hold any creation time, so none of its bits is a flag here.
-            let (terminal, created_at): (PublicKey, Micros) =
-                BorshDeserialize::deserialize(&mut rest)?;
-            RequestId::new(terminal, created_at)
-        } else {
-            BorshDeserialize::deserialize(&mut rest)?
-        };
-        if version != get_version(&id) {
-            return Err(DecodeError(format!(
-                "request version is {version}, expected 1 without a nonce or 2 with one"
-            )));
-        }
-        let (operation, remittance_length): (Operation, u32) =
-            BorshDeserialize::deserialize(&mut rest)?;
-        if rest.len() != remittance_length as usize {
-            return Err(DecodeError(format!(
-                "remittance has {} bytes, expected {remittance_length}",
-                rest.len()
-            )));
-        }
-        operation.check_remittance(rest)?;
-        Ok(Self { id, digest, operation })
-    }
-
     /// Returns how many signatures [`Request::add_checks`] appends.
     pub fn count_signatures(&self) -> usize {
         match &self.operation {
@@ -251,21 +220,14 @@ impl CompactRequest {
         }
     }
 
-    /// See [`Request::add_checks`]. `encoding` is that of the whole request.
+    /// See [`Request::add_checks`]. `signature` is the terminal's.
     pub(crate) fn add_signature_checks(
         &self,
-        encoding: &[u8],
+        signature: Signature,
         cluster_id: &Digest,
         checks: &mut Vec<SignatureCheck>,
-    ) -> bool {
-        if encoding[CLUSTER_ID_RANGE] != cluster_id.0 {
-            return false;
-        }
-        checks.push(SignatureCheck {
-            key: self.id.terminal,
-            digest: self.digest,
-            signature: get_signature(encoding),
-        });
+    ) {
+        checks.push(SignatureCheck { key: self.id.terminal, digest: self.digest, signature });
         if let Operation::Consortium(request) = &self.operation {
             let digest = request.proposal.compute_digest(cluster_id);
             checks.extend(request.approvals.iter().map(|approval| SignatureCheck {
@@ -283,7 +245,6 @@ impl CompactRequest {
         if let Some(enrolment) = self.operation.get_enrolment() {
             checks.push(enrolment.create_check(cluster_id));
         }
-        true
     }
 }
 
@@ -328,7 +289,7 @@ impl Request {
         Self::sign_with_nonce(signer, cluster_id, created_at, 0, operation, remittance)
     }
 
-    /// Creates and signs a request.
+    /// Creates and signs a request of version 1 or 2, which no batch splits into shards.
     pub fn sign_with_nonce(
         signer: &dyn Signer,
         cluster_id: &Digest,
@@ -338,34 +299,75 @@ impl Request {
         remittance: &[u8],
     ) -> Result<Self, DecodeError> {
         let id = RequestId { terminal: signer.get_public_key(), created_at, nonce };
-        Self::create_signed(cluster_id, id, operation, remittance, |digest| {
+        Self::create_signed(cluster_id, None, id, operation, remittance, |digest| {
             Ok(signer.sign_digest(digest))
         })
     }
 
-    /// Creates a request. `sign_digest` uses the key `id.terminal`.
+    /// Creates and signs a request, of version 3 if shards of its remittance save bytes.
+    pub fn sign_for_committee(
+        signer: &dyn Signer,
+        committee: &Committee,
+        created_at: Micros,
+        nonce: u64,
+        operation: Operation,
+        remittance: &[u8],
+    ) -> Result<Self, DecodeError> {
+        let id = RequestId { terminal: signer.get_public_key(), created_at, nonce };
+        let code = Some(committee.get_shard_code());
+        Self::create_signed(&committee.cluster_id, code, id, operation, remittance, |digest| {
+            Ok(signer.sign_digest(digest))
+        })
+    }
+
+    /// Creates a request, of version 3 if shards under `code` save bytes and its root fits the size
+    /// limit. `sign_digest` uses the key `id.terminal`.
     pub fn create_signed<E: From<DecodeError>>(
         cluster_id: &Digest,
+        code: Option<ShardCode>,
         id: RequestId,
         operation: Operation,
         remittance: &[u8],
         sign_digest: impl FnOnce(&Digest) -> Result<Signature, E>,
     ) -> Result<Self, E> {
-        operation.check_remittance(remittance)?;
-        let mut bytes =
-            Vec::with_capacity(TRANSFER_OVERHEAD_BYTES + NONCE_BYTES + remittance.len());
-        encode_into(&mut bytes, &create_body(cluster_id, &id, &operation, remittance));
-        check_size(bytes.len() + SIGNATURE_BYTES)?;
-        let digest = hash_bytes("request", &bytes);
-        bytes.extend_from_slice(&sign_digest(&digest)?.0);
-        Ok(Self { compact: CompactRequest { id, digest, operation }, bytes: bytes.into() })
+        let mut record = RequestRecord::new(cluster_id, id, operation, remittance, None);
+        if code.is_some_and(|code| code.saves_bytes(remittance.len()))
+            && record.get_request_length() + SHARD_ROOT_BYTES <= MAX_REQUEST_BYTES
+        {
+            record = RequestRecord::new(cluster_id, id, record.fields.operation, remittance, code);
+        }
+        check_size(record.get_request_length())?;
+        record.check_id()?;
+        let digest = record.compute_digest()?;
+        record.signature = sign_digest(&digest)?;
+        Ok(record.create_request(digest).expect("a new record is whole"))
     }
 
-    /// Parses and hashes a request without copying it.
+    /// Parses and hashes a request without copying it. See also [`Self::has_valid_root`].
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
-        check_size(bytes.len())?;
-        let body = get_body(&bytes);
-        Ok(Self { compact: CompactRequest::parse_body(body, hash_bytes("request", body))?, bytes })
+        let record = RequestRecord::parse_request(&bytes)?;
+        Ok(Self { compact: record.create_compact_request(record.compute_digest()?), bytes })
+    }
+
+    pub(crate) fn get_record(&self) -> RequestRecord<'_> {
+        RequestRecord::parse_request(&self.bytes).expect("a request's own encoding is valid")
+    }
+
+    /// Returns false if the request has a root other than that of its remittance under `code`.
+    /// This encodes the remittance, so only admission checks it.
+    pub fn has_valid_root(&self, code: ShardCode) -> bool {
+        let record = self.get_record();
+        record.get_code().is_none() || record.create_tree(code).is_some()
+    }
+
+    /// Returns what this request counts towards [`crate::MAX_BATCH_BYTES`] in a coded batch.
+    pub fn get_max_record_length(&self) -> usize {
+        self.get_record().get_max_record_length()
+    }
+
+    /// Returns the length of this request in a shard form, before its fields are compressed.
+    pub fn get_shard_record_length(&self) -> usize {
+        self.get_record().get_shard_record_length()
     }
 
     /// Requires that `compact` was parsed from `bytes`.
@@ -380,58 +382,30 @@ impl Request {
 
     /// Returns the opaque remittance information.
     pub fn get_remittance(&self) -> &[u8] {
-        let fields = encode(&create_body(&Digest::default(), &self.id, &self.operation, &[]));
-        &get_body(&self.bytes)[fields.len()..]
+        match self.get_record().content {
+            Content::Whole { remittance, .. } => remittance,
+            Content::Shard { .. } | Content::Proof { .. } => unreachable!("a request is whole"),
+        }
     }
 
     /// Returns the terminal's signature.
     pub fn get_signature(&self) -> Signature {
-        get_signature(&self.bytes)
+        Signature(*self.bytes.last_chunk().expect("a request ends with a signature"))
     }
 
     /// Appends every signature that makes this request valid, approvals and proofs of possession
     /// included, so that execution verifies none. Returns false if the request names another cluster.
     #[must_use]
     pub fn add_checks(&self, cluster_id: &Digest, checks: &mut Vec<SignatureCheck>) -> bool {
-        self.compact.add_signature_checks(&self.bytes, cluster_id, checks)
+        let names_cluster = self.bytes[CLUSTER_ID_RANGE] == cluster_id.0;
+        if names_cluster {
+            self.compact.add_signature_checks(self.get_signature(), cluster_id, checks);
+        }
+        names_cluster
     }
 }
 
-/// Version 2 has a nonce in its id.
-fn get_version(id: &RequestId) -> u8 {
-    if id.nonce == 0 { 1 } else { 2 }
-}
-
-fn create_body<'a>(
-    cluster_id: &'a Digest,
-    id: &'a RequestId,
-    operation: &'a Operation,
-    remittance: &'a [u8],
-) -> impl BorshSerialize + 'a {
-    (get_version(id), cluster_id, id, operation, remittance)
-}
-
-/// Returns the [`Request::digest`] of the request with these fields.
-pub fn compute_request_digest(
-    cluster_id: &Digest,
-    id: &RequestId,
-    operation: &Operation,
-    remittance: &[u8],
-) -> Digest {
-    hash_value("request", &create_body(cluster_id, id, operation, remittance))
-}
-
-/// Returns the part of an encoded request that its digest covers.
-fn get_body(encoding: &[u8]) -> &[u8] {
-    &encoding[..encoding.len().saturating_sub(SIGNATURE_BYTES)]
-}
-
-/// Requires that `encoding` has been parsed.
-pub(crate) fn get_signature(encoding: &[u8]) -> Signature {
-    Signature(*encoding.last_chunk().expect("a decoded request ends with a signature"))
-}
-
-fn check_size(byte_count: usize) -> Result<(), DecodeError> {
+pub(crate) fn check_size(byte_count: usize) -> Result<(), DecodeError> {
     if byte_count > MAX_REQUEST_BYTES {
         return Err(DecodeError(format!(
             "request has {byte_count} bytes, the limit is {MAX_REQUEST_BYTES}"

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountId, CertifiedCurrency, Committee, Day, Digest, EntryPosition, Height, Micros, Movement,
     Operation, PageScope, Reference, Remittance, RequestId, ReturnLink, Signable, SignatureSet,
-    StatementRow, Threshold, compute_request_digest, hash_remittance, hash_value,
+    StatementRow, Threshold, hash_remittance, hash_value,
 };
 
 /// Selects consecutive blocks.
@@ -87,16 +87,15 @@ impl Posting {
         i128::from(credit) - i128::from(debit)
     }
 
-    fn verify_remittance(&self, cluster_id: &Digest) -> bool {
-        let Some(Remittance(bytes)) = &self.remittance else { return true };
+    fn verify_remittance(&self, committee: &Committee) -> bool {
+        let Some(remittance @ Remittance(bytes)) = &self.remittance else { return true };
         if let Some(link) = &self.return_link {
             return hash_remittance(bytes) == link.remittance_digest;
         }
         let Some((from, to)) = self.from.zip(self.to) else { return false };
         let operation =
             Operation::create_transfer(from, to, self.amount, self.reference.clone(), bytes);
-        compute_request_digest(cluster_id, &self.request_id, &operation, bytes)
-            == self.request_digest
+        remittance.matches_request(committee, self.request_id, &operation, self.request_digest)
     }
 }
 
@@ -207,7 +206,7 @@ impl Statement {
         if self.currency.as_ref().is_some_and(|currency| !currency.verify_proof(committee)) {
             return Err(StatementError::InvalidCurrency);
         }
-        let mut verifier = PostingVerifier::new(committee.cluster_id, &self.certificate.summary);
+        let mut verifier = PostingVerifier::new(committee, &self.certificate.summary);
         self.rows.iter().try_for_each(|posting| verifier.add_posting(posting))?;
         verifier.verify_totals()
     }
@@ -232,22 +231,22 @@ pub enum StatementError {
 
 /// Checks a statement's rows against a verified summary, in constant memory.
 pub struct PostingVerifier {
-    cluster_id: Digest,
+    committee: Committee,
     expected: StatementSummary,
     actual: StatementSummary,
 }
 
 impl PostingVerifier {
-    pub fn new(cluster_id: Digest, expected: &StatementSummary) -> Self {
+    pub fn new(committee: &Committee, expected: &StatementSummary) -> Self {
         let StatementSummary { scope, period, opening_balance, .. } = *expected;
         let heights = (expected.opening_height, expected.closing_height);
         let actual = StatementSummary::new(scope, period, heights, opening_balance);
-        Self { cluster_id, expected: expected.clone(), actual }
+        Self { committee: committee.clone(), expected: expected.clone(), actual }
     }
 
     /// Adds the next row. No row is proven until [`Self::verify_totals`] succeeds.
     pub fn add_posting(&mut self, posting: &Posting) -> Result<(), StatementError> {
-        if !posting.verify_remittance(&self.cluster_id) {
+        if !posting.verify_remittance(&self.committee) {
             return Err(StatementError::WrongRemittance(posting.position));
         }
         self.actual.append_posting(posting);

@@ -115,10 +115,17 @@ fn both_forms_of_a_batch_have_the_same_execution_input() {
     let cluster = TestCluster::new(7);
     let full = sign_batch(&cluster, &[7; 862], assign_holders(0..5));
     let compact = Batch::decode(full.create_compact_form().unwrap().get_bytes().clone()).unwrap();
-    assert_eq!((compact.id, compact.get_full_length()), (full.id, full.get_bytes().len()));
-    assert_eq!((&compact.controls, &compact.requests), (&full.controls, &full.requests));
-    let saved_bytes = 3 * (4 + 1_024 - (COMPACT_TRANSFER_BYTES - NONCE_BYTES));
-    assert_eq!(compact.get_bytes().len(), full.get_full_length() - saved_bytes);
+    let requests: [Request; 3] = Vec::from_iter(full.list_full_requests()).try_into().unwrap();
+    let plain_full = encode(&(&full.header, BatchForm::Full, &full.controls, &requests));
+    let requests = requests.map(|request| CompactRequest::clone(&request));
+    let plain_compact = encode(&(&full.header, BatchForm::Compact, &full.controls, requests));
+    let full_length = plain_full.len();
+    let plain_forms = [plain_full, plain_compact].map(|bytes| Batch::decode(bytes.into()).unwrap());
+    for form in plain_forms.iter().chain([&full, &compact]) {
+        assert_eq!((form.id, form.get_full_length()), (full.id, full_length));
+        assert_eq!((&form.controls, &form.requests), (&full.controls, &full.requests));
+    }
+    assert!(plain_forms[0].list_full_requests().eq(full.list_full_requests()));
     assert_eq!(compact.list_full_requests().count(), 0);
     let expected = (0..3).flat_map(|created_at| sign_transfer(&cluster, created_at, &[7; 862]));
     assert!(full.list_full_requests().eq(expected));
@@ -165,6 +172,7 @@ fn partial_batch_with_an_ambiguous_request_id_does_not_decode() {
     ] {
         let compact_body = encode(&(Vec::<Control>::new(), &*request));
         let partial = Some(PartialReplication {
+            code: None,
             holders: (0..5).collect(),
             compact_digest: hash_bytes("compact-payload", &compact_body),
             request_bytes: encode(&request).len() as u32,

@@ -42,7 +42,7 @@ fn shared_enums_keep_their_variants() {
     assert_variants::<Alarm>("SlowLeader:3 Equivocation:3");
     assert_variants::<VoteKind>("Proposal:1 Prepare:1 Commit:1");
     assert_variants::<Replication>("Full:1 Partial:1");
-    assert_variants::<BatchForm>("Compact:1 Full:1");
+    assert_variants::<BatchForm>("Compact:1 Full:1 Shard:2");
     assert_variants::<MemberChange>("Update:115");
 }
 
@@ -52,5 +52,6 @@ fn shared_structs_keep_their_lengths() {
     assert_variants::<Cut>("Cut:7");
     assert_variants::<KeyChange>("KeyChange:12");
     assert_variants::<ClockReading>("ClockReading:16");
-    assert_variants::<PartialReplication>("PartialReplication:52");
+    let partial_header = encode(&(0u64, 1u64, [0u8; 72], Some([0u8; 52])));
+    assert_eq!(encode(&decode::<BatchHeader>(&partial_header).unwrap()), partial_header);
 }

@@ -92,7 +92,8 @@ pub(super) struct StatementCheck {
 
 impl StatementCheck {
     pub fn new(genesis: &Genesis, certificate: StatementCertificate) -> Self {
-        let verifier = PostingVerifier::new(genesis.compute_cluster_id(), &certificate.summary);
+        let committee = genesis.create_committee(std::sync::Arc::new(wulan_types::Ed25519));
+        let verifier = PostingVerifier::new(&committee, &certificate.summary);
         Self { certificate, currency: None, verifier, turnover: Turnover::default() }
     }
 

@@ -232,7 +232,7 @@ impl Replay<'_> {
         summary: &StatementSummary,
         mut write_posting: impl FnMut(&Posting) -> Result<()>,
     ) -> Result<()> {
-        let mut verifier = PostingVerifier::new(self.history.get_committee().cluster_id, summary);
+        let mut verifier = PostingVerifier::new(self.history.get_committee(), summary);
         for height in summary.opening_height + 1..=summary.closing_height {
             for posting in self.read_block(height)?.0.list_postings(summary.scope) {
                 verifier.add_posting(&posting).context(InvalidHistory)?;

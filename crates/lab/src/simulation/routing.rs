@@ -157,7 +157,7 @@ impl<'a> Router<'a> {
         extra_delay: Micros,
     ) {
         let (from, noise) = (world.machines[index].id, &world.plan.noise);
-        let is_hedge = matches!(&**message, PeerMessage::Batch(batch) if batch.get_form() > batch.get_assigned_form(peer));
+        let is_hedge = matches!(&**message, PeerMessage::Batch(batch) if !batch.get_assigned_form(peer).contains_form(batch.get_form()));
         world.counts.hedge_count += usize::from(is_hedge && !world.machines[index].is_byzantine);
         let is_listening = |&target: &MachineIndex| {
             world.machines[target].process.is_some()

@@ -105,7 +105,7 @@ impl Fixture {
         sorted_round_trips.sort_unstable();
         let (share_permille, holder_wait_us) = match configuration.replication {
             Replication::Full => (1_000, 0),
-            Replication::Partial => (460, 5_000),
+            Replication::Partial | Replication::Coded => (460, 5_000),
         };
         let link_permille =
             (self.requests_per_s * share_permille / self.link_capacity_per_s).min(1_000);
@@ -153,7 +153,7 @@ impl Fixture {
             request_bytes: self.requests_per_s / 2 * 1_024,
             partial_request_bytes: match self.get_configuration().replication {
                 Replication::Full => 0,
-                Replication::Partial => self.requests_per_s / 2 * 1_024,
+                Replication::Partial | Replication::Coded => self.requests_per_s / 2 * 1_024,
             },
             lane_request_counts: vec![self.requests_per_s as u32 / 62; REPLICA_COUNT],
             protocol_rules: ProtocolRules { pinned: None, barred: self.barred_protocols.clone() },

@@ -71,7 +71,7 @@ impl PendingBatch {
     /// Replaces the compact form if `batch` is the full one. If the compact form is logged, the full
     /// one is logged at once, so that the log has whichever form executes.
     pub fn upgrade_form(&mut self, context: &mut Context, batch: Arc<Batch>) {
-        if batch.get_form() > self.batch.get_form() {
+        if batch.is_full() && !self.batch.is_full() {
             self.batch = batch;
             if self.durability.has_record {
                 wulan_types::mark_coverage(

@@ -69,7 +69,7 @@ impl Mempool {
                 == BatchForm::Full
                 || (pending.needs_full_form(&self.context)
                     && (from == id.lane || pending.full_form_fetch.attempt_count > 0));
-            if is_expected && batch.get_form() > pending.batch.get_form() {
+            if is_expected && batch.is_full() && !pending.batch.is_full() {
                 if from != id.lane {
                     self.fetcher.record_delivery(&mut self.context, from, &batch);
                 }

@@ -459,7 +459,10 @@ impl Cluster {
             Output::SendBatch { to, batch } => (to, Packet::Batch(batch)),
             Output::Persist(batch) => {
                 let previous_form = replica.persisted.insert(batch.id, batch.get_form());
-                assert!(previous_form < Some(batch.get_form()), "{batch:?} was persisted twice");
+                assert!(
+                    previous_form.is_none_or(|form| !form.contains_form(batch.get_form())),
+                    "{batch:?} was persisted twice"
+                );
                 return self.schedule_event(id, SYNC_DURATION, Event::Synced(batch));
             }
             Output::Verify(batch) => {

@@ -4,12 +4,11 @@
 //! cut omits that lane. The attacker acks the batch, and serves no shard.
 
 use stateright::Property;
-use wulan_types::{Threshold, get_fault_bound};
+use wulan_types::{Threshold, get_data_shard_count, get_fault_bound};
 
 use super::{Replica, SlotModel, State};
 use crate::Defect;
 use crate::safe_value::{Ballot, Cut, Report, find_forced_cut};
-use crate::shards::get_data_shard_count;
 
 const CODED_CUT: Cut = Cut::First;
 

@@ -1,6 +1,7 @@
 use wulan_model::Defect;
-use wulan_model::shards::{RETENTION, ShardModel, get_data_shard_count};
+use wulan_model::shards::{RETENTION, ShardModel};
 use wulan_model::slot::{AGREEMENT, AVAILABILITY, SlotModel, TAKEOVER};
+use wulan_types::get_data_shard_count;
 use wulan_types::{MAX_REPLICAS, Threshold, get_fault_bound};
 
 use crate::slot::FIXED_FAULTS;

@@ -118,7 +118,7 @@ pub(crate) fn read_response(
                 read_prefix(ids.into_iter().take(MAX_ITEM_COUNT), |(height, id)| {
                     let batch = store.read_batch(height, &id)?;
                     let size = batch.get_bytes().len();
-                    let is_compact = batch.get_assigned_form(peer) < batch.get_form();
+                    let is_compact = !batch.get_assigned_form(peer).contains_form(batch.get_form());
                     Some((
                         if is_compact { batch.create_compact_form()?.into() } else { batch },
                         size,

@@ -180,7 +180,7 @@ impl Search {
         let replica_count = self.true_reports.len();
         let count_copies = |mode| match mode {
             Replication::Full => replica_count - 1,
-            Replication::Partial => get_fault_bound(replica_count) + 2,
+            Replication::Partial | Replication::Coded => get_fault_bound(replica_count) + 2,
         };
         let measured_count = count_copies(self.learner.get_configuration().replication);
         (usize::from(report.egress_permille) * count_copies(mode) / measured_count) as u16
@@ -219,7 +219,7 @@ impl Search {
             request_bytes,
             partial_request_bytes: match configuration.replication {
                 Replication::Full => 0,
-                Replication::Partial => request_bytes,
+                Replication::Partial | Replication::Coded => request_bytes,
             },
             ..DecisionInput::default()
         }

@@ -1,0 +1,263 @@
+//! A signed request with all or part of its remittance, whichever encoding it was parsed from.
+
+use borsh::BorshDeserialize;
+
+use crate::coding::{Salt, ShardRoot, ShardTree, get_first_half};
+use crate::request::{SIGNATURE_BYTES, check_size};
+use crate::{
+    CompactRequest, DecodeError, Digest, Hasher, Micros, Operation, PublicKey, Request, RequestId,
+    SHARD_ROOT_BYTES, ShardCode, Signature, encode_into, hash_remittance,
+};
+
+/// What a record has of its remittance.
+#[derive(Clone, Copy)]
+pub(crate) enum Content<'a> {
+    /// The remittance, and the root of a version 3 request.
+    Whole {
+        remittance: &'a [u8],
+        root: Option<ShardRoot>,
+    },
+    Shard {
+        code: ShardCode,
+        salt: Salt,
+        index: u8,
+        branch: &'a [u8],
+    },
+    /// Enough shards to decode, each an index and a branch, which yield another remittance.
+    Proof {
+        code: ShardCode,
+        salt: Salt,
+        branches: &'a [u8],
+    },
+}
+
+/// The fields that every version of a request starts with, except the version.
+#[derive(Clone, borsh::BorshSerialize)]
+pub(crate) struct RequestFields {
+    pub cluster_id: Digest,
+    pub id: RequestId,
+    pub operation: Operation,
+    pub remittance_length: u32,
+}
+
+#[derive(Clone)]
+pub(crate) struct RequestRecord<'a> {
+    pub fields: RequestFields,
+    pub content: Content<'a>,
+    pub signature: Signature,
+}
+
+/// Removes the first `length` bytes from `rest`.
+pub(crate) fn split_field<'a>(
+    rest: &mut &'a [u8],
+    name: &str,
+    length: usize,
+) -> Result<&'a [u8], DecodeError> {
+    let actual = rest.len();
+    rest.split_off(..length)
+        .ok_or_else(|| DecodeError(format!("{name} has {actual} bytes, expected {length}")))
+}
+
+fn list_branches(code: ShardCode, branches: &[u8]) -> Vec<(u8, &[u8])> {
+    let chunks = branches.chunks(branches.len() / code.get_data_shard_count());
+    chunks.map(|chunk| (chunk[0], &chunk[1..])).collect()
+}
+
+impl<'a> RequestRecord<'a> {
+    /// Returns the record of an unsigned request, which has version 3 if there is a `code`.
+    pub fn new(
+        cluster_id: &Digest,
+        id: RequestId,
+        operation: Operation,
+        remittance: &'a [u8],
+        code: Option<ShardCode>,
+    ) -> Self {
+        let remittance_length = remittance.len() as u32;
+        let root = code.map(|code| ShardTree::new(code, remittance).get_root());
+        Self {
+            fields: RequestFields { cluster_id: *cluster_id, id, operation, remittance_length },
+            content: Content::Whole { remittance, root },
+            signature: Signature::default(),
+        }
+    }
+
+    /// Parses a request as its terminal sends it.
+    pub fn parse_request(encoding: &'a [u8]) -> Result<Self, DecodeError> {
+        check_size(encoding.len())?;
+        let (mut rest, mut signature) =
+            encoding.split_at(encoding.len().saturating_sub(SIGNATURE_BYTES));
+        let (version, cluster_id): (u8, Digest) = BorshDeserialize::deserialize(&mut rest)?;
+        let id = if version == 1 {
+            // Stored batches may hold any creation time, so none of its bits is a flag here.
+            let (terminal, created_at) = <(PublicKey, Micros)>::deserialize(&mut rest)?;
+            RequestId::new(terminal, created_at)
+        } else {
+            RequestId::deserialize(&mut rest)?
+        };
+        if !matches!((version, id.nonce), (1 | 3, _) | (2, 1..)) {
+            return Err(DecodeError(format!(
+                "request version is {version}, expected 1 without a nonce, 2 with one, or 3"
+            )));
+        }
+        let (operation, remittance_length) = <(Operation, u32)>::deserialize(&mut rest)?;
+        let root_length = if version == 3 { SHARD_ROOT_BYTES } else { 0 };
+        let (remittance, mut root) = rest.split_at(rest.len().saturating_sub(root_length));
+        if remittance.len() != remittance_length as usize {
+            return Err(DecodeError(format!(
+                "remittance has {} bytes, expected {remittance_length}",
+                remittance.len()
+            )));
+        }
+        let root = (version == 3).then(|| ShardRoot::deserialize(&mut root)).transpose()?;
+        Ok(Self {
+            fields: RequestFields { cluster_id, id, operation, remittance_length },
+            content: Content::Whole { remittance, root },
+            signature: Signature::deserialize(&mut signature)?,
+        })
+    }
+
+    /// Returns the code of a version 3 request.
+    pub fn get_code(&self) -> Option<ShardCode> {
+        match self.content {
+            Content::Whole { root, .. } => root.map(|root| root.code),
+            Content::Shard { code, .. } | Content::Proof { code, .. } => Some(code),
+        }
+    }
+
+    fn get_version(&self) -> u8 {
+        match (self.get_code(), self.fields.id.nonce) {
+            (None, 0) => 1,
+            (None, _) => 2,
+            (Some(_), _) => 3,
+        }
+    }
+
+    /// Returns the length of the request as its terminal sends it.
+    pub fn get_request_length(&self) -> usize {
+        let field_bytes = borsh::object_length(&self.fields).expect("a length fits usize");
+        let root_bytes = self.get_code().map_or(0, |_| SHARD_ROOT_BYTES);
+        1 + field_bytes + self.fields.remittance_length as usize + root_bytes + SIGNATURE_BYTES
+    }
+
+    /// Returns the length in a plain full form, which has a length prefix.
+    pub fn get_plain_length(&self) -> usize {
+        size_of::<u32>() + self.get_request_length()
+    }
+
+    /// Returns the plain length with the remittance replaced by `content_length(code, branch_length)` bytes.
+    fn get_coded_length(&self, content_length: impl Fn(ShardCode, usize) -> usize) -> usize {
+        let length = self.fields.remittance_length as usize;
+        let coded_length =
+            self.get_code().map(|code| content_length(code, code.get_branch_length(length)));
+        self.get_plain_length() - length + coded_length.unwrap_or(length)
+    }
+
+    /// See [`Request::get_shard_record_length`].
+    pub fn get_shard_record_length(&self) -> usize {
+        self.get_coded_length(|_, branch_length| branch_length)
+    }
+
+    /// Returns an upper bound for the record in any form. A proof is the longest.
+    pub fn get_max_record_length(&self) -> usize {
+        self.get_coded_length(|code, branch_length| {
+            code.get_data_shard_count() * (1 + branch_length)
+        })
+    }
+
+    /// Only version 1 can encode every creation time.
+    pub fn check_id(&self) -> Result<(), DecodeError> {
+        let id = self.fields.id;
+        if self.get_version() != 1 && !id.has_unambiguous_encoding() {
+            return Err(DecodeError(format!(
+                "created_at is {}, expected less than 2^56",
+                id.created_at
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the request of a whole record, whose request digest is `digest`.
+    pub fn create_request(&self, digest: Digest) -> Option<Request> {
+        let Content::Whole { remittance, root } = self.content else { return None };
+        let mut bytes = Vec::with_capacity(self.get_request_length());
+        encode_into(&mut bytes, &(self.get_version(), &self.fields));
+        bytes.extend_from_slice(remittance);
+        root.iter().for_each(|root| encode_into(&mut bytes, root));
+        bytes.extend_from_slice(&self.signature.0);
+        Some(Request::from_parts(self.create_compact_request(digest), bytes.into()))
+    }
+
+    pub fn create_compact_request(&self, digest: Digest) -> CompactRequest {
+        CompactRequest { id: self.fields.id, digest, operation: self.fields.operation.clone() }
+    }
+
+    /// Returns the shards of a whole record, if its terminal has signed their root under `code`.
+    pub fn create_tree(&self, code: ShardCode) -> Option<ShardTree> {
+        let Content::Whole { remittance, root: Some(root) } = self.content else { return None };
+        Some(ShardTree::new(code, remittance)).filter(|tree| tree.get_root() == root)
+    }
+
+    /// Returns the remittance that `branches` yield, if it is the one that the terminal has signed.
+    pub fn decode_remittance(
+        &self,
+        code: ShardCode,
+        salt: &Salt,
+        branches: &[(u8, &[u8])],
+    ) -> Option<Vec<u8>> {
+        let remittance = code.decode_remittance(branches, self.fields.remittance_length as usize);
+        let digest = hash_remittance(&remittance);
+        (get_first_half(&digest) == *salt
+            && self.fields.operation.check_remittance_digest(|| digest).is_ok())
+        .then_some(remittance)
+    }
+
+    fn verify_proof(
+        &self,
+        code: ShardCode,
+        salt: &Salt,
+        branches: &[u8],
+    ) -> Result<ShardRoot, DecodeError> {
+        let branches = list_branches(code, branches);
+        if !branches.is_sorted_by(|left, right| left.0 < right.0)
+            || branches.iter().any(|&(index, _)| usize::from(index) >= code.get_shard_count())
+        {
+            return Err(DecodeError("a proof's indexes must ascend below shard_count".into()));
+        }
+        let compute_root = |&(index, branch)| code.compute_root(salt, index, branch);
+        let root = compute_root(&branches[0]);
+        if branches[1..].iter().any(|branch| compute_root(branch) != root) {
+            return Err(DecodeError("the shards of a proof have different roots".into()));
+        }
+        match self.decode_remittance(code, salt, &branches) {
+            Some(_) => Err(DecodeError("the shards of a proof yield the remittance".into())),
+            None => Ok(root),
+        }
+    }
+
+    /// Returns the request digest. Fails if the content contradicts the fields.
+    pub fn compute_digest(&self) -> Result<Digest, DecodeError> {
+        let fields = (self.get_version(), &self.fields);
+        let operation = &self.fields.operation;
+        let (salt, root) = match self.content {
+            Content::Whole { remittance, root: None } => {
+                operation.check_remittance_digest(|| hash_remittance(remittance))?;
+                return Ok(Hasher::new("request")
+                    .add_value(&fields)
+                    .add_bytes(remittance)
+                    .finish());
+            }
+            Content::Whole { remittance, root: Some(root) } => {
+                let digest = hash_remittance(remittance);
+                operation.check_remittance_digest(|| digest)?;
+                (get_first_half(&digest), root)
+            }
+            Content::Shard { code, salt, index, branch } => {
+                (salt, code.compute_root(&salt, index, branch))
+            }
+            Content::Proof { code, salt, branches } => {
+                (salt, self.verify_proof(code, &salt, branches)?)
+            }
+        };
+        Ok(crate::hash_value("coded-request", &(fields, salt, root)))
+    }
+}

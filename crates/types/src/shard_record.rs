@@ -1,0 +1,139 @@
+//! What one member stores of one request, and decoding the request from several members' records.
+
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::encoding::implement_borsh_as_bytes;
+use crate::packed_request::{RecordReader, RecordWriter};
+use crate::request_record::{Content, RequestRecord};
+use crate::{CompactRequest, DecodeError, Digest, Request, ShardCode, encode};
+
+/// A request's record from a shard form, which stands alone. Decoding computes its `digest`, so
+/// a record with the expected digest is authentic but for its signature.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ShardRecord {
+    compact: CompactRequest,
+    /// `shard_count | index | record`
+    bytes: Bytes,
+}
+
+implement_borsh_as_bytes!(ShardRecord);
+
+impl Deref for ShardRecord {
+    type Target = CompactRequest;
+
+    fn deref(&self) -> &CompactRequest {
+        &self.compact
+    }
+}
+
+fn parse_record(mut rest: &[u8]) -> Result<RequestRecord<'_>, DecodeError> {
+    let shard = BorshDeserialize::deserialize(&mut rest)?;
+    let record = RecordReader::new(0, Some(shard)).parse_record(&mut rest)?;
+    if !rest.is_empty() {
+        return Err(DecodeError(format!("{} bytes follow a shard record", rest.len())));
+    }
+    Ok(record)
+}
+
+impl ShardRecord {
+    pub(crate) fn new(code: ShardCode, record: &RequestRecord, digest: Digest) -> Self {
+        let index = if let Content::Shard { index, .. } = record.content { index } else { 0 };
+        let mut bytes = encode(&(code, index));
+        RecordWriter::new(0).append_record(&mut bytes, record);
+        Self { compact: record.create_compact_request(digest), bytes: bytes.into() }
+    }
+
+    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+        let record = parse_record(&bytes)?;
+        Ok(Self { compact: record.create_compact_request(record.compute_digest()?), bytes })
+    }
+
+    pub fn get_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    fn get_record(&self) -> RequestRecord<'_> {
+        parse_record(&self.bytes).expect("the constructors have parsed or encoded these bytes")
+    }
+}
+
+/// Shows that the request with this `digest` has a root that is not its remittance's. It holds
+/// either the remittance, or shards under the root that yield other bytes.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
+pub struct InconsistencyProof(ShardRecord);
+
+impl Deref for InconsistencyProof {
+    type Target = ShardRecord;
+
+    fn deref(&self) -> &ShardRecord {
+        &self.0
+    }
+}
+
+impl BorshDeserialize for InconsistencyProof {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let record = ShardRecord::deserialize_reader(reader)?;
+        find_inconsistency(&record.get_record(), record.digest)
+            .ok_or_else(|| std::io::Error::other("the record proves no inconsistency"))
+    }
+}
+
+fn find_inconsistency(record: &RequestRecord, digest: Digest) -> Option<InconsistencyProof> {
+    let code = record.get_code()?;
+    let is_inconsistent = match record.content {
+        Content::Whole { .. } => record.create_tree(code).is_none(),
+        Content::Shard { .. } => false,
+        Content::Proof { .. } => true,
+    };
+    is_inconsistent.then(|| InconsistencyProof(ShardRecord::new(code, record, digest)))
+}
+
+impl Request {
+    /// Returns the proof, if this request has a root that is not its remittance's.
+    pub fn find_inconsistency(&self) -> Option<InconsistencyProof> {
+        find_inconsistency(&self.get_record(), self.digest)
+    }
+}
+
+/// Combines `records` of one request into a whole record or a proof, whose content is in `buffer`.
+/// Returns `None` if they have too few distinct shards.
+pub(crate) fn combine_records<'a>(
+    records: &[RequestRecord<'a>],
+    buffer: &'a mut Vec<u8>,
+) -> Option<RequestRecord<'a>> {
+    let first = records.first()?.clone();
+    let Content::Shard { code, salt, index, branch } = first.content else { return Some(first) };
+    let mut branches = Vec::with_capacity(records.len());
+    for record in records {
+        match record.content {
+            Content::Shard { index, branch, .. } => branches.push((index, branch)),
+            content => return Some(RequestRecord { content, ..first }),
+        }
+    }
+    branches.sort_unstable_by_key(|&(index, _)| index);
+    branches.dedup_by_key(|&mut (index, _)| index);
+    let branches = branches.get(..code.get_data_shard_count())?;
+    let content = if let Some(remittance) = first.decode_remittance(code, &salt, branches) {
+        *buffer = remittance;
+        Content::Whole { remittance: buffer, root: Some(code.compute_root(&salt, index, branch)) }
+    } else {
+        *buffer =
+            branches.iter().flat_map(|(index, branch)| [&[*index], *branch].concat()).collect();
+        Content::Proof { code, salt, branches: buffer }
+    };
+    Some(RequestRecord { content, ..first })
+}
+
+/// Decodes the request of the first record, with that record's signature. Ignores records of other
+/// requests. Returns `None` if there are too few distinct shards.
+pub fn decode_request(records: &[ShardRecord]) -> Option<Result<Request, InconsistencyProof>> {
+    let digest = records.first()?.digest;
+    let records = records.iter().filter(|record| record.digest == digest);
+    let records: Vec<_> = records.map(ShardRecord::get_record).collect();
+    let mut buffer = Vec::new();
+    let record = combine_records(&records, &mut buffer)?;
+    find_inconsistency(&record, digest).map(Err).or_else(|| record.create_request(digest).map(Ok))
+}
