@@ -82,7 +82,7 @@ impl BatchForm {
 
 /// One form of a parsed batch, which matches its header. Its signatures are not necessarily
 /// verified. The public fields are equal in all forms.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Eq)]
 pub struct Batch {
     pub id: BatchId,
     pub header: Signed<BatchHeader>,
@@ -96,6 +96,13 @@ pub struct Batch {
 }
 
 implement_borsh_as_bytes!(Batch);
+
+/// The id commits to the content, whatever the layout.
+impl PartialEq for Batch {
+    fn eq(&self, other: &Self) -> bool {
+        (self.id, self.form) == (other.id, other.form)
+    }
+}
 
 impl std::fmt::Debug for Batch {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
