@@ -227,9 +227,14 @@ impl Client {
     ) -> Result<Request, ClientError> {
         let created_at = self.0.state.lock().terminal.allocate_creation_time(get_unix_time());
         let id = RequestId { terminal: self.0.signer.get_verifying_key(), created_at, nonce };
-        Request::create_signed(self.0.cluster.get_id(), None, id, operation, remittance, |digest| {
-            Ok(self.0.signer.request_signature(digest)?)
-        })
+        Request::create_signed(
+            self.0.cluster.get_id(),
+            Some(self.0.cluster.get_committee().get_shard_code()),
+            id,
+            operation,
+            remittance,
+            |digest| Ok(self.0.signer.request_signature(digest)?),
+        )
     }
 
     /// Returns whether a request that became due `age` ago ends as `Busy` without being sent, because

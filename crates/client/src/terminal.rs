@@ -140,9 +140,14 @@ impl Terminal {
     ) -> Result<Request, crate::ClientError> {
         let created_at = self.allocate_creation_time(unix_time);
         let id = wulan_types::RequestId::new(self.signer.get_verifying_key(), created_at);
-        Request::create_signed(self.get_cluster_id(), None, id, operation, remittance, |digest| {
-            Ok(self.signer.request_signature(digest)?)
-        })
+        Request::create_signed(
+            self.get_cluster_id(),
+            Some(self.cluster.get_committee().get_shard_code()),
+            id,
+            operation,
+            remittance,
+            |digest| Ok(self.signer.request_signature(digest)?),
+        )
     }
 
     /// Returns whether the next request ends as `Busy` without being sent, and then counts it.
