@@ -211,7 +211,7 @@ fn a_long_run_of_blocks_in_a_single_log_is_verified_and_kept(sample: Sample) {
         let is_certified = height + 30 <= sample.certified_height;
         for id in &block.batches {
             let copies = disks.iter().filter_map(|disk| disk.get_store().read_batch(height, id));
-            let batch = copies.max_by_key(|batch| batch.get_form()).unwrap();
+            let batch = copies.max_by_key(|batch| batch.is_full()).unwrap();
             logs[0]
                 .push(Record::Batch(batch.create_compact_form().map_or(batch.clone(), Arc::new)));
             let holders = if is_certified { &mut logs[1..] } else { &mut logs[1..2] };

@@ -149,7 +149,8 @@ impl Sampler<'_, '_> {
         let (signer, operation) = (self.sample_signer(), self.sample_operation());
         let low_bits = self.choose_item(&[0, UNIX_START + self.context.now]);
         let created_at = self.choose_item(&EXTREME_VALUES) | low_bits;
-        let nonce = self.choose_item(&EXTREME_VALUES) * self.choose_item(&[0, u64::from(created_at < 1 << 56)]);
+        let nonce = self.choose_item(&EXTREME_VALUES)
+            * self.choose_item(&[0, u64::from(created_at < 1 << 56)]);
         let cluster_id = &self.context.keys.committee.cluster_id;
         Request::sign_with_nonce(&*signer, cluster_id, created_at, nonce, operation, &[])
             .expect("a request without remittance is within the size limit")
