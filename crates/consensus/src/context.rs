@@ -60,6 +60,8 @@ pub struct Context {
     /// All slots up to this one are delivered or certified.
     pub committed_slot: Slot,
     pub last_slot: Slot,
+    /// Whether a view of this epoch has failed.
+    pub has_failed_view: bool,
     /// How many entries of `leader_order` take turns as leader.
     leader_count: usize,
     peers: Vec<Peer>,
@@ -80,6 +82,7 @@ impl Context {
             checkpoint: setup.checkpoint.clone().map(Arc::new),
             committed_slot: setup.executed_slot.max(checkpoint_slot),
             last_slot: setup.configuration.block_count,
+            has_failed_view: false,
             leader_count: leader_count.max(1),
             peers: vec![Peer::default(); replica_count],
             bans_end_at: setup.now + BAN_PERIOD,
@@ -111,6 +114,11 @@ impl Context {
 
     pub fn get_checkpoint_slot(&self) -> Slot {
         get_certified_slot(self.checkpoint.as_deref())
+    }
+
+    /// Returns whether `slot` is neither certified nor void.
+    pub fn is_open_slot(&self, slot: Slot) -> bool {
+        slot > self.get_checkpoint_slot() && slot <= self.last_slot
     }
 
     /// Returns entry `rotation_index` of a rotation through the first `length` entries of `leader_order`.
@@ -348,11 +356,6 @@ impl Context {
             slot: ballot.slot,
             leader: self.get_leader(ballot.view),
         }));
-    }
-
-    pub fn observe_view_change(&self, host: &mut dyn Host, replaced_leader: ReplicaId) {
-        let epoch = self.configuration.epoch;
-        host.emit(Output::Observation(Observation::ViewChange { epoch, replaced_leader }));
     }
 
     /// Delivers `cut` in the slot after `committed_slot`.

@@ -77,8 +77,9 @@ pub trait Host {
         false
     }
     /// Returns the cut to propose now, if any. The instance calls this on each poll in which it
-    /// may propose. The host paces the cuts and sets the timer for the next one.
-    fn create_cut(&mut self) -> Option<Cut>;
+    /// may propose. The host paces the cuts and sets the timer for the next one. If
+    /// `has_failed_view`, the cut is [available](Self::is_cut_available).
+    fn create_cut(&mut self, has_failed_view: bool) -> Option<Cut>;
     /// Returns whether a leaderless view has anything to order. If not, later polls ask again.
     fn needs_round(&mut self) -> bool;
     /// Seals the queued requests, for a round that the instance signs now. `timely_lanes` order
@@ -92,6 +93,12 @@ pub trait Host {
     /// Returns where the cut's batches are. The host fetches those that it lacks, and later polls
     /// ask again.
     fn check_batches(&mut self, cut: &Cut, status: CutStatus) -> Availability;
+    /// Returns whether every correct member can get what it needs to vote for `cut`, if this replica
+    /// is correct. The own shard of a coded batch does not show that.
+    fn is_cut_available(&self, cut: &Cut) -> bool;
+    /// Lists the undelayed lanes in which `cut` covers a coded batch that its owner has signed, and
+    /// that is uncertified although a batch proposed `proposal_age` ago should be certified.
+    fn list_withheld_lanes(&self, cut: &Cut, proposal_age: Micros) -> ReplicaSet;
     /// Returns when the oldest tip that no committed cut covers was certified.
     fn get_oldest_uncommitted_at(&self) -> Option<Micros>;
     /// Returns when the oldest tip with payload that no proposal covers was certified.

@@ -15,6 +15,7 @@ mod prime;
 mod sbft;
 mod stable;
 mod timeouts;
+mod view_failure;
 mod votes;
 mod zyzzyva;
 

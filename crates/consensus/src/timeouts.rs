@@ -1,6 +1,8 @@
 //! Timeouts and the failure detector, both computed from the host's measurements.
 
-use wulan_types::{EpochConfiguration, Keyring, MILLISECOND, Micros, ReplicaId, SECOND, Threshold};
+use wulan_types::{
+    EpochConfiguration, Keyring, MILLISECOND, Micros, ReplicaId, Replication, SECOND, Threshold,
+};
 
 use crate::{Host, IDLE_INTERVAL};
 
@@ -66,7 +68,13 @@ impl Timeouts {
         let configured_timeout = configuration.view_timeout_us.min(MAX_INPUT);
         self.progress_timeout =
             measured_timeout.max(configured_timeout).max(MIN_PROGRESS_TIMEOUT) + IDLE_INTERVAL;
-        self.takeover_timeout = configured_timeout.max(measured_timeout + IDLE_INTERVAL);
+        // The leader may wait one synchronization delay for reports, and then fetch twice.
+        let recovery_duration = match configuration.replication {
+            Replication::Full | Replication::Partial => 0,
+            Replication::Coded => 3 * self.round_trip + 2 * self.sync_duration + PROCESSING_MARGIN,
+        };
+        self.takeover_timeout =
+            configured_timeout.max(measured_timeout + IDLE_INTERVAL + recovery_duration);
         self.proposal_timeout = configured_timeout.max(self.slot_timeout + self.block_interval);
         self.unresponsive_peers = self.find_unresponsive_peers(host, keyring);
     }

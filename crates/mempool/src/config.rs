@@ -9,6 +9,8 @@ use wulan_types::{
 };
 
 const MEBIBYTE: usize = 1024 * 1024;
+/// The margin holds the request that crosses this limit, the header and the controls.
+pub(crate) const MAX_PAYLOAD_BYTES: usize = MAX_BATCH_BYTES - 3 * MAX_REQUEST_BYTES;
 /// The response to one fetch range ends with the batch that crosses this memory size.
 pub(crate) const MAX_RESPONSE_MEMORY: usize = 2 * MEBIBYTE;
 /// The memory size that a lane's window may hold at any delay. The entry queue may hold its cost.
@@ -104,8 +106,7 @@ impl Limits {
         let send_window = (config.cluster_window_bytes / lane_count).max(MAX_BATCH_BYTES);
         let bytes_per_s = config.cluster_bytes_per_s / lane_count as u64;
         Self {
-            // The margin holds the request that crosses the limit, the header and the controls.
-            batch_bytes: config.batch_bytes.clamp(1, MAX_BATCH_BYTES - 3 * MAX_REQUEST_BYTES),
+            batch_bytes: config.batch_bytes.clamp(1, MAX_PAYLOAD_BYTES),
             send_window,
             receive_window: send_window.saturating_mul(3) / 2,
             fetch_window: send_window.saturating_mul(3),

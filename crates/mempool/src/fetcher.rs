@@ -1,5 +1,7 @@
 //! Chooses the peers to fetch from, and buffers batches that cannot be stored yet.
 
+mod shards;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -10,7 +12,7 @@ use wulan_types::{
 
 use crate::config::MAX_RESPONSE_MEMORY;
 use crate::context::Context;
-use crate::lane::{FetchAttempts, Lane, Need, Response};
+use crate::lane::{FetchAttempts, Lane, Need, Response, is_partial};
 use crate::recent_batches::RecentBatches;
 use crate::{FetchRange, Message, Output};
 
@@ -37,6 +39,8 @@ struct Source {
     throttle: RateLimiter,
     /// Batches that a digest does not link to a needed one yet, or that exceeded a window.
     staged: RecentBatches,
+    /// The peer's own shard forms, from which this replica decodes its own.
+    shards: RecentBatches,
 }
 
 pub struct Fetcher {
@@ -44,6 +48,8 @@ pub struct Fetcher {
     requests: BTreeMap<ReplicaId, Vec<FetchRange>>,
     request_count: u64,
     hedging: RateLimiter,
+    /// Covers the recovery of shards that may only be queued.
+    early_recovery: RateLimiter,
 }
 
 impl Fetcher {
@@ -53,17 +59,20 @@ impl Fetcher {
             request_number: 0,
             throttle: RateLimiter::new(FETCH_BURST / 2),
             staged: RecentBatches::new(STAGING_MEMORY),
+            shards: RecentBatches::new(STAGING_MEMORY),
         });
         Self {
             sources: sources.collect(),
             requests: BTreeMap::new(),
             request_count: 0,
             hedging: RateLimiter::new(HEDGING_BURST),
+            early_recovery: RateLimiter::new(HEDGING_BURST),
         }
     }
 
     pub fn get_staged_memory(&self) -> usize {
-        self.sources.iter().map(|source| source.staged.get_memory_bytes()).sum()
+        let buffers = self.sources.iter().flat_map(|source| [&source.staged, &source.shards]);
+        buffers.map(RecentBatches::get_memory_bytes).sum()
     }
 
     pub fn stage_batch(&mut self, now: Micros, from: ReplicaId, batch: Arc<Batch>) {
@@ -80,12 +89,22 @@ impl Fetcher {
     pub fn evict_expired(&mut self, now: Micros) {
         for source in &mut self.sources {
             source.staged.evict_expired(now, STAGING_DURATION);
+            source.shards.evict_expired(now, STAGING_DURATION);
         }
     }
 
     /// Credits `peer` with a needed batch of another lane.
     pub fn record_delivery(&mut self, context: &mut Context, peer: ReplicaId, batch: &Batch) {
         context.outputs.push(Output::Observation(Observation::LaneFetch { lane: batch.id.lane }));
+        self.credit_source(context, peer, batch);
+    }
+
+    fn penalize_source(&mut self, peer: ReplicaId) {
+        let source = &mut self.sources[usize::from(peer)];
+        source.reliability = (source.reliability.min(0) - 1).max(MIN_RELIABILITY);
+    }
+
+    fn credit_source(&mut self, context: &Context, peer: ReplicaId, batch: &Batch) {
         let source = &mut self.sources[usize::from(peer)];
         source.reliability = (source.reliability + 1).min(1);
         let cost = compute_cost(batch.get_bytes().len(), context.config.fetch_bytes_per_s);
@@ -104,17 +123,19 @@ impl Fetcher {
             });
             self.update_missing(context, lane, tip, range);
         }
-        let full_form_at = self.request_full_forms(context, lane);
+        let payload_at =
+            self.request_full_forms(context, lane).min(self.request_shards(context, lane));
         lane.fetch_at =
-            lane.missing.values().map(|entry| entry.fetch.due_at).fold(full_form_at, Micros::min);
+            lane.missing.values().map(|entry| entry.fetch.due_at).fold(payload_at, Micros::min);
     }
 
     /// Fetches the full forms that are needed. Returns when the next is due.
     fn request_full_forms(&mut self, context: &Context, lane: &mut Lane) -> Micros {
         let mut next_due_at = Micros::MAX;
-        for pending in lane.batches.values_mut().filter(|pending| pending.needs_full_form(context))
-        {
-            let (id, fetch) = (pending.batch.id, &mut pending.full_form_fetch);
+        let partial_batches =
+            lane.batches.values_mut().filter(|pending| is_partial(&pending.batch));
+        for pending in partial_batches.filter(|pending| pending.needs_payload(context)) {
+            let (id, fetch) = (pending.batch.id, &mut pending.payload_fetch);
             if fetch.due_at <= context.now {
                 let holders = pending.batch.header.value.partial.map(|partial| partial.holders);
                 let holders = holders.unwrap_or_default();
@@ -128,9 +149,7 @@ impl Fetcher {
                     true => self.choose_sources(context, id.lane, &pending.acks, fetch),
                     false => Vec::new(),
                 };
-                let range =
-                    FetchRange { tip: id, above_position: id.position - 1, needs_full_form: true };
-                self.start_attempt(context, fetch, sources, range);
+                self.start_attempt(context, fetch, sources, create_payload_range(id));
             }
             next_due_at = next_due_at.min(fetch.due_at);
         }
@@ -157,10 +176,7 @@ impl Fetcher {
         };
         // Only a batch that certainly exists can count against a source.
         if missing.fetch.attempt_count > 0 && missing.need >= Some(Need::WeaklyCertified) {
-            for &peer in &missing.fetch.sources {
-                let source = &mut self.sources[usize::from(peer)];
-                source.reliability = (source.reliability.min(0) - 1).max(MIN_RELIABILITY);
-            }
+            missing.fetch.sources.iter().for_each(|&peer| self.penalize_source(peer));
         }
         let sources = if missing.need == Some(Need::Announced) {
             context.is_peer(lane.owner).then_some(lane.owner).into_iter().collect()
@@ -242,6 +258,10 @@ impl Fetcher {
             }
         }
     }
+}
+
+fn create_payload_range(id: BatchId) -> FetchRange {
+    FetchRange { tip: id, above_position: id.position - 1, needs_full_form: true }
 }
 
 /// Returns how many members outside `holders` lie between `owner` and this replica in the ring of

@@ -147,7 +147,6 @@ impl HolderSelector {
         }
         let members = [own_id].into_iter().chain(self.ranking.iter().copied());
         let holders = members.take(context.keyring.committee.get_holder_count()).collect();
-        context.holders =
-            (context.replication.get_mode() == Replication::Partial).then_some(holders);
+        context.holders = (context.replication.get_mode() != Replication::Full).then_some(holders);
     }
 }

@@ -12,8 +12,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use wulan_types::{
-    Author, Availability, Batch, BatchHeader, BatchId, Digest, Evidence, Micros, RateLimiter,
-    ReplicaId, SECOND, Signed, Tally, Threshold, Tip, get_incarnation,
+    Author, Availability, Batch, BatchForm, BatchHeader, BatchId, Digest, Evidence, Micros,
+    RateLimiter, ReplicaId, SECOND, Signed, Tally, Threshold, Tip, get_incarnation,
 };
 
 pub use self::missing::FetchAttempts;
@@ -47,13 +47,16 @@ pub struct PendingBatch {
     pub is_logged: bool,
     pub is_acked: bool,
     /// Whether it has passed the rate limits, as have all its pending ancestors.
-    is_admitted: bool,
+    pub is_admitted: bool,
     /// Whether a vote waits for it.
     is_awaited: bool,
     /// Whether a member has lost its disk since the batch was weakly certified.
     has_outlived_disk: bool,
-    /// Runs while [`Self::needs_full_form`] holds.
-    pub full_form_fetch: FetchAttempts,
+    /// Runs while [`Self::needs_payload`] holds. For a coded batch it asks only the owner.
+    pub payload_fetch: FetchAttempts,
+    /// Asks for other members' shards, until k have arrived.
+    pub shard_fetch: FetchAttempts,
+    pub has_enough_shards: bool,
     acked_at: Option<Micros>,
     /// When its acks last reached a quorum.
     pub certified_at: Option<Micros>,
@@ -82,8 +85,10 @@ pub struct Lane {
     pub latest_header: Option<Signed<BatchHeader>>,
     /// When [`Self::process_batches`] has work.
     pub process_at: Micros,
-    /// When a missing batch or full form is next due to be fetched.
+    /// When a missing batch or payload is next due to be fetched.
     pub fetch_at: Micros,
+    /// When the latest batch or message of the owner arrived.
+    pub owner_heard_at: Micros,
     admitted_memory: usize,
     /// Beyond this admitted memory size, batches wait unacked unless a vote needs them.
     memory_limit: Option<usize>,
@@ -106,12 +111,45 @@ pub fn has_payload(batch: &Batch) -> bool {
     !batch.requests.is_empty() || !batch.controls.is_empty()
 }
 
+/// Returns whether only the holders that `batch` names can verify it.
+pub fn is_partial(batch: &Batch) -> bool {
+    batch.header.value.partial.is_some() && !batch.is_coded()
+}
+
+/// Returns whether `batch` is the full form, or the shard form of `member`.
+pub fn contains_share(batch: &Batch, member: ReplicaId) -> bool {
+    batch.contains_form(BatchForm::Shard(member as u8))
+}
+
+/// Returns whether `batch` is the compact form of a coded batch, which no acks make votable.
+pub fn lacks_shard(batch: &Batch) -> bool {
+    batch.get_form() == BatchForm::Compact && batch.is_coded()
+}
+
+/// Returns the compact form of `batch`, or `batch` if it is fully replicated.
+pub fn convert_to_compact(batch: &Arc<Batch>) -> Arc<Batch> {
+    let compact = (batch.get_form() != BatchForm::Compact).then(|| batch.create_compact_form());
+    compact.flatten().map_or_else(|| batch.clone(), Arc::new)
+}
+
 /// Returns the keys of all forks at positions `first` to `last`. Requires `first <= last`.
 pub fn get_tip_range(first: u64, last: u64) -> RangeInclusive<Tip> {
     Tip { position: first, digest: Digest([0; 32]) }..=Tip {
         position: last,
         digest: Digest([u8::MAX; 32]),
     }
+}
+
+fn find_acks<'a>(
+    batches: &'a BTreeMap<Tip, PendingBatch>,
+    missing: &'a BTreeMap<Tip, MissingBatch>,
+    tip: Tip,
+) -> Option<&'a Tally> {
+    batches.get(&tip).map(|pending| &pending.acks).or_else(|| Some(&missing.get(&tip)?.acks))
+}
+
+fn is_quorum(context: &Context, acks: &Tally) -> bool {
+    acks.reaches_threshold(&context.generations, Threshold::BatchAvailability)
 }
 
 impl Lane {
@@ -129,6 +167,7 @@ impl Lane {
             latest_header: None,
             process_at: Micros::MAX,
             fetch_at: Micros::MAX,
+            owner_heard_at: 0,
             admitted_memory: 0,
             memory_limit: None,
             unacked: BTreeSet::new(),
@@ -197,7 +236,10 @@ impl Lane {
     ) -> Option<&mut PendingBatch> {
         let tip = batch.id.get_tip();
         if self.is_pending(tip) && !self.batches.contains_key(&tip) {
-            self.store_batch(context.now, batch.clone());
+            // Another member's shard adds nothing to what this one stores.
+            let is_foreign = batch.is_coded() && !contains_share(&batch, context.keyring.own_id);
+            let stored = if is_foreign { convert_to_compact(&batch) } else { batch.clone() };
+            self.store_batch(context.now, stored);
             self.resolve_missing(context, &batch);
         }
         self.batches.get_mut(&tip)
@@ -223,7 +265,9 @@ impl Lane {
             is_admitted: false,
             is_awaited: false,
             has_outlived_disk: false,
-            full_form_fetch: FetchAttempts::default(),
+            payload_fetch: FetchAttempts::default(),
+            shard_fetch: FetchAttempts { due_at: now, ..FetchAttempts::default() },
+            has_enough_shards: false,
             acked_at: None,
             certified_at: None,
         };
@@ -277,6 +321,9 @@ impl Lane {
                 return;
             }
             let parent = Tip { position: tip.position - 1, digest: pending.parent_digest };
+            if !pending.is_logged && lacks_shard(&pending.batch) {
+                self.fetch_at = context.now;
+            }
             if acks.equals_threshold(generations, Threshold::BatchValidity) {
                 self.mark_weakly_certified(context, tip);
             } else if acks.equals_threshold(generations, Threshold::BatchAvailability) {
@@ -295,10 +342,8 @@ impl Lane {
         }
         self.revise_missing_batches(context, acker);
         self.ordering.retain_certified(|tip| {
-            let acks = self.batches.get(&tip).map(|pending| &pending.acks);
-            acks.or_else(|| Some(&self.missing.get(&tip)?.acks)).is_some_and(|acks| {
-                acks.reaches_threshold(&context.generations, Threshold::BatchAvailability)
-            })
+            find_acks(&self.batches, &self.missing, tip)
+                .is_some_and(|acks| is_quorum(context, acks))
         });
     }
 
@@ -313,6 +358,9 @@ impl Lane {
             }
             if !pending.is_acked {
                 self.process_at = 0;
+            }
+            if lacks_shard(&pending.batch) {
+                self.fetch_at = context.now;
             }
             context.replication.record_batch(context.now, pending.batch.get_full_length());
             context.weakly_certified_batches.push(pending.batch.clone());
@@ -337,11 +385,42 @@ impl Lane {
             self.batches.get(&next).filter(|pending| !pending.is_weakly_certified)
         {
             next = get_parent_tip(&pending.batch);
-            if pending.batch.header.value.partial.is_some() {
+            if is_partial(&pending.batch) {
                 tip = next;
             }
         }
         tip
+    }
+
+    /// Lists the held batches from `tip` down to the first certified one, without that.
+    fn list_uncertified_chain<'a>(
+        &'a self,
+        context: &'a Context,
+        tip: Tip,
+    ) -> impl Iterator<Item = &'a Batch> {
+        let get_parent =
+            |pending: &&PendingBatch| self.batches.get(&get_parent_tip(&pending.batch));
+        std::iter::successors(self.batches.get(&tip), get_parent)
+            .take_while(|pending| !is_quorum(context, &pending.acks))
+            .map(|pending| &*pending.batch)
+    }
+
+    /// Returns the lowest held batch of the chain of `tip` that may be undecodable: it is coded, and
+    /// neither certified nor held in full.
+    pub fn find_unavailable_batch<'a>(
+        &'a self,
+        context: &'a Context,
+        tip: Tip,
+    ) -> Option<&'a Batch> {
+        let chain = self.list_uncertified_chain(context, tip);
+        chain.filter(|batch| batch.is_coded() && !batch.is_full()).last()
+    }
+
+    /// Returns whether every correct member can get its share of the chain of `tip`.
+    pub fn is_tip_available(&self, context: &Context, tip: Tip) -> bool {
+        find_acks(&self.batches, &self.missing, tip).is_some_and(|acks| is_quorum(context, acks))
+            || (self.get_availability(tip) == Availability::Stored
+                && self.find_unavailable_batch(context, tip).is_none())
     }
 
     /// `Stored` means that the whole pending chain of `tip` is in the log here, and is valid.

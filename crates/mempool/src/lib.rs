@@ -6,6 +6,7 @@
 
 mod ack_queue;
 mod admission;
+mod coding;
 mod config;
 mod context;
 mod fetcher;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 use wulan_types::{Batch, Evidence, Observation, Recipients, ReplicaId, Request, Tip};
 
 pub use admission::AdmissionState;
+pub use coding::{CodingResult, CodingTask};
 pub use config::MempoolConfig;
 pub use mempool::Mempool;
 pub use message::{DeliveryTag, FetchRange, LaneStatus, Message, MessageKind};
@@ -57,8 +59,8 @@ pub enum Output {
         to: Recipients,
         batch: Arc<Batch>,
     },
-    /// Answered by [`Mempool::handle_batch_synced`]. The full form of a batch may follow its
-    /// compact one.
+    /// Answered by [`Mempool::handle_batch_synced`]. The full or shard form of a batch may follow
+    /// its compact one.
     Persist(Arc<Batch>),
     /// Answered by [`Mempool::handle_batch_verified`].
     Verify(Arc<Batch>),
@@ -67,6 +69,8 @@ pub enum Output {
         from: ReplicaId,
         requests: Vec<Request>,
     },
+    /// Answered by [`Mempool::handle_coding_result`].
+    Code(CodingTask),
     /// An own batch was just created.
     Sealed(Arc<Batch>),
     /// Verified proof that a lane has forked.

@@ -106,7 +106,7 @@ impl Mempool {
             }
             let batches = self.lanes[self.get_own_index()].batches.values();
             for pending in batches.filter(|pending| pending.is_acked) {
-                self.sender.add_own_batch(&self.context, pending);
+                self.sender.add_own_batch(&mut self.context, pending);
             }
         }
     }
@@ -196,6 +196,7 @@ impl Mempool {
         if !self.context.is_peer(from) {
             return;
         }
+        self.lanes[usize::from(from)].owner_heard_at = self.context.now;
         match message {
             Message::Acks { acks, incarnation, deliveries, lane_status } => {
                 if !self.charge_ack_quota(from, acks.len()) {
@@ -262,11 +263,19 @@ impl Mempool {
         let own_index = self.get_own_index();
         self.producer.record_backlog(&self.context, self.get_backlog_request_count());
         self.producer.seal_batches(&mut self.context, &mut self.lanes[own_index]);
+        self.encode_sealed_batches();
         self.router.record_stages(now, &self.lanes[own_index], self.producer.get_tip());
         self.process_lanes(now);
         self.sender.send_own_batches(&mut self.context, &self.lanes[own_index]);
         if now >= self.context.ack_queue.get_deadline() {
             self.broadcast_acks();
+        }
+    }
+
+    /// Encodes the new own batches while they are synced.
+    fn encode_sealed_batches(&mut self) {
+        for batch in std::mem::take(&mut self.producer.sealed_batches) {
+            self.sender.start_encoding(&mut self.context, &batch);
         }
     }
 

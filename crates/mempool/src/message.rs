@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use strum::EnumDiscriminants;
-use wulan_types::{Batch, BatchId, ReplicaId, Request};
+use wulan_types::{Batch, BatchForm, BatchId, ReplicaId, Request};
 
 /// A message on an authenticated link. Loss, duplication and reordering cost only time.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
@@ -54,7 +54,8 @@ impl Message {
 pub struct FetchRange {
     pub tip: BatchId,
     pub above_position: u64,
-    /// Whether the requester has the compact form, but too few acks for it.
+    /// Whether the requester has the compact form, and cannot ack it. For a coded batch, a shard form
+    /// is an answer too.
     pub needs_full_form: bool,
 }
 
@@ -65,6 +66,11 @@ pub struct DeliveryTag([u8; 4]);
 impl DeliveryTag {
     pub fn new(batch: &Batch) -> Self {
         let [first, second, third, fourth, ..] = batch.id.digest.0;
-        Self([first ^ u8::from(batch.is_full()), second, third, fourth])
+        let form = match batch.get_form() {
+            BatchForm::Compact => 0,
+            BatchForm::Full => 1,
+            BatchForm::Shard(index) => index.wrapping_add(2),
+        };
+        Self([first ^ form, second, third, fourth])
     }
 }

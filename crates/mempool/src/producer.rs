@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, Control, MAX_BATCH_CONTROLS, MILLISECOND, Micros, NANOS_PER_MICRO, RateLimiter, Request,
-    SECOND, Tip,
+    Batch, COMPACT_TRANSFER_BYTES, Control, MAX_BATCH_CONTROLS, MILLISECOND, Micros,
+    NANOS_PER_MICRO, RateLimiter, Replication, Request, SECOND, Tip,
 };
 
 use crate::Output;
-use crate::config::compute_request_memory;
+use crate::config::{MAX_PAYLOAD_BYTES, compute_request_memory};
 use crate::context::Context;
 use crate::lane::{Lane, Validity};
 
@@ -27,8 +27,25 @@ const STALLED_HEARTBEAT_INTERVAL: Micros = 2 * SECOND;
 /// Well below the step of a clock that ledger time takes for a jump.
 const IDLE_HEARTBEAT_INTERVAL: Micros = 30 * SECOND;
 
+/// Returns whether to code a batch of `requests`. Requests without a long remittance or of an
+/// old version are whole in every shard form, so partial replication sends fewer bytes for them.
+fn should_code(context: &Context, requests: &[Request]) -> bool {
+    let replica_count = context.get_replica_count();
+    let holder_count = context.keyring.committee.get_holder_count();
+    let coded_bytes =
+        requests.iter().map(|request| (replica_count - 1) * request.get_shard_record_length());
+    let partial_bytes = requests.iter().map(|request| {
+        (holder_count - 1) * request.get_bytes().len()
+            + (replica_count - holder_count) * COMPACT_TRANSFER_BYTES
+    });
+    context.replication.get_mode() == Replication::Coded
+        && coded_bytes.sum::<usize>() < partial_bytes.sum()
+}
+
 pub struct Producer {
     pub is_producing: bool,
+    /// The new batches that the sender has not seen.
+    pub sealed_batches: Vec<Arc<Batch>>,
     /// The latest batch that this replica has sealed, restored or executed in its own lane.
     tip: Tip,
     requests: VecDeque<Request>,
@@ -50,6 +67,7 @@ impl Producer {
     pub fn new(tip: Tip) -> Self {
         Self {
             is_producing: false,
+            sealed_batches: Vec::new(),
             tip,
             requests: VecDeque::new(),
             queued_memory: 0,
@@ -214,14 +232,12 @@ impl Producer {
         };
         let controls = self.controls.drain(..self.controls.len().min(MAX_BATCH_CONTROLS)).collect();
         let timestamp = context.environment.get_unix_time(now);
-        let batch = Arc::new(Batch::sign_with_holders(
-            &context.keyring,
-            self.tip,
-            timestamp,
-            controls,
-            requests,
-            context.holders,
-        ));
+        let (keyring, holders) = (&context.keyring, context.holders);
+        let batch = Arc::new(if should_code(context, &requests) {
+            Batch::sign_coded(keyring, self.tip, timestamp, controls, requests)
+        } else {
+            Batch::sign_with_holders(keyring, self.tip, timestamp, controls, requests, holders)
+        });
         self.tip = batch.id.get_tip();
         self.seal_times.push_back((self.tip, now));
         self.quiet_batch_count += u64::from(!batch.requests.is_empty());
@@ -231,6 +247,7 @@ impl Producer {
         self.heartbeat_at = now + self.compute_heartbeat_delay(context, timestamp);
         self.throttle.charge_cost(now, context.limits.compute_batch_cost(&batch));
         context.outputs.push(Output::Sealed(batch.clone()));
+        self.sealed_batches.push(batch.clone());
         if let Some(pending) = lane.insert_batch(context, batch) {
             pending.validity = Validity::Valid;
             pending.start_write(context);
@@ -239,11 +256,13 @@ impl Producer {
 
     fn take_requests(&mut self, batch_bytes: usize) -> Vec<Request> {
         let mut requests = Vec::with_capacity(self.requests.len().min(1024));
-        let mut byte_count = 0;
+        let (mut byte_count, mut max_form_bytes) = (0, 0);
         while byte_count < batch_bytes
+            && max_form_bytes < MAX_PAYLOAD_BYTES
             && let Some(request) = self.requests.pop_front()
         {
             byte_count += request.get_bytes().len();
+            max_form_bytes += request.get_max_record_length();
             self.queued_memory -= compute_request_memory(&request);
             requests.push(request);
         }

@@ -42,7 +42,7 @@ impl RequestIndex {
                 lane.batches.range(get_tip_range(indexed_position.saturating_add(1), u64::MAX));
             // A lying owner could show a batch to this replica alone, to make it swallow retries.
             let spreading = new_batches.take_while(|(_, pending)| {
-                pending.is_acked && (pending.is_weakly_certified || lane.owner == own_id)
+                pending.is_acked && (pending.is_retrievable() || lane.owner == own_id)
             });
             for (tip, pending) in spreading {
                 let fingerprints = pending.batch.requests.iter().map(compute_fingerprint);

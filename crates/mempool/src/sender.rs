@@ -1,23 +1,17 @@
 //! Sends batches through the peers' windows, and replaces the late holders of own batches.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchForm, Micros, Recipients, ReplicaId, ReplicaSet, Threshold, Tip};
+use wulan_types::{Batch, Micros, Recipients, ReplicaId, ReplicaSet, Threshold, Tip};
 
-use crate::Output;
 use crate::context::Context;
 use crate::holders::HolderSelector;
-use crate::lane::{Lane, PendingBatch, get_tip_range};
+use crate::lane::{Lane, PendingBatch, convert_to_compact, get_tip_range};
 use crate::message::DeliveryTag;
 use crate::send_window::SendWindow;
-
-/// Returns `batch` in `form`, or as it is if it has no other form to offer.
-pub fn convert_to_form(batch: &Arc<Batch>, form: BatchForm) -> Arc<Batch> {
-    let compact =
-        (!form.contains_form(batch.get_form())).then(|| batch.create_compact_form()).flatten();
-    compact.map_or_else(|| batch.clone(), Arc::new)
-}
+use crate::{CodingTask, Output};
 
 /// After how many holder timeouts an uncertified batch is hedged although its holders are alive.
 /// They may be congested, and more copies would then congest the others.
@@ -85,21 +79,42 @@ impl OwnBatch {
         &mut self,
         context: &mut Context,
         windows: &mut [SendWindow],
+        shard_forms: &ShardForms,
         peers: ReplicaSet,
     ) {
         let peers = peers.intersect(self.unsent);
-        let groups = [
-            (BatchForm::Full, peers.intersect(self.full_recipients)),
-            (BatchForm::Compact, peers.subtract(self.full_recipients)),
-        ];
-        for (form, group) in groups.into_iter().filter(|(_, group)| !group.is_empty()) {
-            let batch = convert_to_form(&self.batch, form);
+        let mut send_form = |group: ReplicaSet, form: Arc<Batch>| {
             let recipients = (group.list_members())
-                .filter(|&peer| windows[usize::from(peer)].try_reserve(context, &batch))
+                .filter(|&peer| windows[usize::from(peer)].try_reserve(context, &form))
                 .collect();
             self.unsent = self.unsent.subtract(recipients);
-            send_batch(context, recipients, batch);
+            send_batch(context, recipients, form);
+        };
+        if self.batch.is_coded() {
+            for peer in peers.list_members() {
+                if let Some(share) = shard_forms.find_share(&self.batch, peer) {
+                    send_form(ReplicaSet::from_iter([peer]), share);
+                }
+            }
+            return;
         }
+        send_form(peers.intersect(self.full_recipients), self.batch.clone());
+        let compact_recipients = peers.subtract(self.full_recipients);
+        if !compact_recipients.is_empty() {
+            send_form(compact_recipients, convert_to_compact(&self.batch));
+        }
+    }
+}
+
+/// Each member's shard form of the pending own batches. An entry is `None` during its encoding.
+#[derive(Default)]
+struct ShardForms(BTreeMap<Tip, Option<Vec<Arc<Batch>>>>);
+
+impl ShardForms {
+    /// Returns the shard form of `peer`, `None` during the encoding, or `batch` if there is none.
+    fn find_share(&self, batch: &Arc<Batch>, peer: ReplicaId) -> Option<Arc<Batch>> {
+        let Some(forms) = self.0.get(&batch.id.get_tip()) else { return Some(batch.clone()) };
+        Some(forms.as_ref()?.get(usize::from(peer)).unwrap_or(batch).clone())
     }
 }
 
@@ -116,7 +131,8 @@ pub struct Sender {
     windows: Vec<SendWindow>,
     selector: HolderSelector,
     own_batches: BTreeMap<Tip, OwnBatch>,
-    /// Includes every peer for which an own batch is unsent.
+    shard_forms: ShardForms,
+    /// Includes every peer for which an own batch is unsent, unless that is being encoded.
     waiting_peers: ReplicaSet,
     /// When [`Self::check_holders`] has work.
     check_at: Micros,
@@ -128,6 +144,7 @@ impl Sender {
             windows: context.keyring.committee.get_ids().map(SendWindow::new).collect(),
             selector: HolderSelector::new(context.get_replica_count()),
             own_batches: BTreeMap::new(),
+            shard_forms: ShardForms::default(),
             waiting_peers: ReplicaSet::default(),
             check_at: Micros::MAX,
         }
@@ -147,12 +164,37 @@ impl Sender {
         self.selector.select_holders(context, &self.windows);
     }
 
+    /// Starts to encode an own batch, unless it needs no shard forms or has them.
+    pub fn start_encoding(&mut self, context: &mut Context, batch: &Arc<Batch>) {
+        if batch.is_coded()
+            && batch.is_full()
+            && let Entry::Vacant(entry) = self.shard_forms.0.entry(batch.id.get_tip())
+        {
+            entry.insert(None);
+            let (batch, replica_count) = (batch.clone(), context.get_replica_count());
+            context.outputs.push(Output::Code(CodingTask::Encode { batch, replica_count }));
+        }
+    }
+
+    pub fn add_shard_forms(&mut self, tip: Tip, forms: Vec<Arc<Batch>>) {
+        self.shard_forms.0.entry(tip).and_modify(|entry| *entry = Some(forms));
+        if let Some(own) = self.own_batches.get(&tip) {
+            self.waiting_peers = self.waiting_peers.unite(own.unsent);
+        }
+    }
+
+    /// Returns the form of the own coded `batch` for `peer`, unless it is being encoded.
+    pub fn find_share(&self, batch: &Arc<Batch>, peer: ReplicaId) -> Option<Arc<Batch>> {
+        self.shard_forms.find_share(batch, peer)
+    }
+
     /// Queues a synced own batch for the peers that have not acked it.
-    pub fn add_own_batch(&mut self, context: &Context, pending: &PendingBatch) {
+    pub fn add_own_batch(&mut self, context: &mut Context, pending: &PendingBatch) {
         let batch = pending.batch.clone();
+        self.start_encoding(context, &batch);
         let peers: ReplicaSet = context.keyring.get_peers().collect();
         let (full_recipients, timer) = match batch.header.value.partial {
-            Some(partial) if batch.is_full() => {
+            Some(partial) if batch.is_full() && !batch.is_coded() => {
                 (partial.holders.intersect(peers), HedgeTimer::Suspended)
             }
             _ => (peers, HedgeTimer::Stopped),
@@ -227,7 +269,8 @@ impl Sender {
     /// Sends the queued own batches that the windows allow, and replaces late holders.
     pub fn send_own_batches(&mut self, context: &mut Context, own_lane: &Lane) {
         let executed = get_tip_range(0, own_lane.executed.position);
-        self.own_batches.extract_if(executed, |_, _| true).for_each(drop);
+        self.own_batches.extract_if(executed.clone(), |_, _| true).for_each(drop);
+        self.shard_forms.0.extract_if(executed, |_, _| true).for_each(drop);
         let ready_peers: ReplicaSet = (self.waiting_peers.list_members())
             .filter(|&peer| self.windows[usize::from(peer)].get_ready_at(context) <= context.now)
             .collect();
@@ -242,7 +285,10 @@ impl Sender {
                         .get(tip)
                         .map_or(own.unsent, |pending| pending.get_ackers(context)),
                 );
-                own.send_copies(context, &mut self.windows, ready_peers);
+                if matches!(self.shard_forms.0.get(tip), Some(None)) {
+                    continue;
+                }
+                own.send_copies(context, &mut self.windows, &self.shard_forms, ready_peers);
                 self.waiting_peers = self.waiting_peers.unite(own.unsent);
             }
         }

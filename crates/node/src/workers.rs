@@ -19,6 +19,7 @@ use crate::process::{lower_thread_priority, spawn_thread, stop_process};
 
 const SHORT_JOB_THREADS: usize = 3;
 const READ_JOB_THREADS: usize = 2;
+const CODING_JOB_THREADS: usize = 2;
 /// On a busy machine, snapshots and reads then get a third of the core thread's share.
 const BACKGROUND_NICENESS: i32 = 5;
 /// A bulk message has a few megabytes at most.
@@ -30,6 +31,7 @@ pub(crate) struct JobQueues {
     short_jobs: Sender<Job>,
     long_jobs: Sender<Job>,
     read_jobs: Sender<Job>,
+    coding_jobs: Sender<Job>,
 }
 
 impl JobQueues {
@@ -49,6 +51,7 @@ impl JobQueues {
             short_jobs: start_queue("job", SHORT_JOB_THREADS, 0)?,
             long_jobs: start_queue("job-long", 1, BACKGROUND_NICENESS)?,
             read_jobs: start_queue("job-read", READ_JOB_THREADS, BACKGROUND_NICENESS)?,
+            coding_jobs: start_queue("job-coding", CODING_JOB_THREADS, 0)?,
         })
     }
 
@@ -57,6 +60,8 @@ impl JobQueues {
             &self.long_jobs
         } else if job.is_for_terminal() {
             &self.read_jobs
+        } else if job.get_coded_request_count().is_some() {
+            &self.coding_jobs
         } else {
             &self.short_jobs
         };

@@ -146,14 +146,15 @@ impl Host for InstanceHost<'_> {
         self.is_closing
     }
 
-    fn create_cut(&mut self) -> Option<Cut> {
+    fn create_cut(&mut self, has_failed_view: bool) -> Option<Cut> {
         let now = self.context.now;
         // The next epoch's blocks wait for the closing cut, so it is not paced.
         let interval = if self.is_closing { 0 } else { self.configuration.block_interval_us };
         if !self.pacer.wait_for_interval(now, interval) {
             return None;
         }
-        let tips = self.mempool.get_proposal_tips(now, self.configuration.tip_mode);
+        let tips =
+            self.mempool.get_proposal_tips(now, self.configuration.tip_mode, has_failed_view);
         let is_needed = self.is_closing
             || self.previous_leader.is_some_and(|leader| leader != self.context.keyring.own_id)
             || self.pacer.missing_successor_count > 0
@@ -219,6 +220,14 @@ impl Host for InstanceHost<'_> {
             self.mempool.require_cut(now, cut);
         }
         availability
+    }
+
+    fn is_cut_available(&self, cut: &Cut) -> bool {
+        self.mempool.is_cut_available(cut)
+    }
+
+    fn list_withheld_lanes(&self, cut: &Cut, proposal_age: Micros) -> ReplicaSet {
+        self.mempool.list_withheld_lanes(cut, proposal_age)
     }
 
     fn get_oldest_uncommitted_at(&self) -> Option<Micros> {

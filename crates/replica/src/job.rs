@@ -9,6 +9,7 @@ use wulan_ledger::{
     BalanceCheckpoint, PrefetchedReferences, ReferenceEviction, ReferenceExtents,
     ReferencePrefetch, ReferenceReads, StoredReferences,
 };
+use wulan_mempool::{CodingResult, CodingTask};
 use wulan_types::{
     Chunk, Digest, Genesis, Height, Keyring, ReplicaId, RulesVersion, ServerMessage,
     SnapshotCertificate, SnapshotManifest, Store,
@@ -58,6 +59,7 @@ pub(crate) enum Task {
     FindMissingHeights(Option<RangeInclusive<Height>>),
     FillHistory(Vec<DownloadedBlock>, Arc<wulan_types::Committee>),
     Custody(Box<CustodyTask>, Keyring),
+    Code(CodingTask),
 }
 
 pub(crate) enum TaskResult {
@@ -75,6 +77,7 @@ pub(crate) enum TaskResult {
     HistoryFilled(FillResult),
     IncompleteRead(Box<IncompleteReceipts>),
     Custody(Box<CustodyResult>),
+    Coded(CodingResult),
 }
 
 impl Job {
@@ -94,6 +97,12 @@ impl Job {
         matches!(self.0, Task::Read(..))
     }
 
+    /// Returns how many requests the job encodes or decodes, if it is such a job. A vote waits for
+    /// it, so it must not queue behind the disk.
+    pub fn get_coded_request_count(&self) -> Option<usize> {
+        if let Task::Code(task) = &self.0 { Some(task.get_request_count()) } else { None }
+    }
+
     /// Does the work. An error is a failed write, after which the replica must stop.
     pub fn run(self, store: &dyn Store) -> io::Result<JobResult> {
         Ok(JobResult(match self.0 {
@@ -106,6 +115,7 @@ impl Job {
             Task::Custody(task, keyring) => {
                 TaskResult::Custody(task.run_task(store, &keyring)?.into())
             }
+            Task::Code(task) => TaskResult::Coded(task.run_task()),
             Task::Serve { peer, id, request, recent_blocks } => {
                 let (response, byte_count) = read_response(store, &recent_blocks, peer, request);
                 TaskResult::Served { peer, id, response, byte_count }

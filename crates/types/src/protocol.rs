@@ -148,7 +148,7 @@ pub enum Replication {
 }
 
 impl Replication {
-    pub const ALL: [Self; 2] = [Self::Full, Self::Partial];
+    pub const ALL: [Self; 3] = [Self::Full, Self::Partial, Self::Coded];
 }
 
 impl fmt::Display for Replication {

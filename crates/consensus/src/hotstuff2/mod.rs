@@ -52,6 +52,8 @@ pub struct HotStuff2 {
     tallies: BTreeMap<View, Votes>,
     /// When the blocks since the previous poll arrived.
     arrival_times: BTreeMap<View, Micros>,
+    /// When a block was last stored during its own view.
+    proposal_stored_at: Micros,
     /// The latest own votes, oldest first.
     own_votes: VecDeque<Signed<Vote>>,
     /// The highest view of a parent of a block that this replica has voted for.
@@ -77,6 +79,7 @@ impl HotStuff2 {
             chain: Chain::default(),
             tallies: BTreeMap::new(),
             arrival_times: BTreeMap::new(),
+            proposal_stored_at: setup.now,
             own_votes: VecDeque::new(),
             locked_view: None,
             voted_at: setup.now,
@@ -265,6 +268,7 @@ impl HotStuff2 {
         {
             if ballot.view == self.get_view() {
                 self.context.observe_proposal(host, &ballot);
+                self.proposal_stored_at = now;
                 if self.timed_view == Some(ballot.view) {
                     let delay_us =
                         self.pacemaker.measure_wait(now, host.get_oldest_unproposed_at());
@@ -337,7 +341,7 @@ impl HotStuff2 {
             return None;
         }
         if slot <= last_slot {
-            return host.create_cut();
+            return host.create_cut(self.context.has_failed_view);
         }
         // The other replicas learn of a commit from the second block after the committed one.
         let is_needed = self.context.committed_slot < last_slot || slot - last_slot <= 2;
@@ -358,6 +362,7 @@ impl HotStuff2 {
         let vote = self.context.sign_vote(VoteKind::Prepare, &ballot);
         let block = Arc::new(ChainBlock { vote, parent, cut: Arc::new(cut) });
         self.context.observe_proposal(host, &ballot);
+        self.proposal_stored_at = host.get_time();
         self.cast_vote(host, &block);
         send_after_sync(host, Recipients::AllPeers, Message::Block(block.clone()));
         self.chain.add_block(block);

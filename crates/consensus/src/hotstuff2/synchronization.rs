@@ -6,6 +6,7 @@ use wulan_types::{Recipients, ReplicaId, View, VoteKind};
 
 use super::{HotStuff2, REPEATED_VOTE_COUNT, VIEW_WINDOW};
 use crate::context::{LARGE_COST, send_after_sync};
+use crate::view_failure::{OpenProposal, report_failed_view};
 use crate::{ChainStatus, Host, Message, Protocol};
 
 impl HotStuff2 {
@@ -54,6 +55,12 @@ impl HotStuff2 {
         }
     }
 
+    fn find_open_proposal(&self) -> Option<OpenProposal> {
+        let cut = self.chain.get_proposal(self.get_view())?.cut.clone();
+        let stored_at = self.proposal_stored_at.max(self.pacemaker.get_view_start());
+        Some(OpenProposal { cut, stored_at })
+    }
+
     /// Requests a later view if the awaited leader has timed out or is suspected. Returns whether
     /// that raised the own request.
     fn check_leader(&mut self, host: &dyn Host) -> bool {
@@ -70,7 +77,11 @@ impl HotStuff2 {
         if should_skip(context.get_leader(awaited_view)) {
             self.pacemaker.request_successor(context, awaited_view, should_skip)
         } else {
-            (is_proposal_overdue || waiting_time > context.timeouts.get_progress_timeout())
+            let is_unrecoverable = (self.find_open_proposal())
+                .is_some_and(|proposal| proposal.is_unrecoverable(context, host));
+            (is_proposal_overdue
+                || is_unrecoverable
+                || waiting_time > context.timeouts.get_progress_timeout())
                 && self.pacemaker.request_successor(context, view, should_skip)
         }
     }
@@ -78,12 +89,16 @@ impl HotStuff2 {
     /// Enters a view that a quorum has requested. Skipping a suspected leader costs no back-off.
     fn enter_requested_view(&mut self, host: &mut dyn Host, view: View) {
         let (now, leader) = (host.get_time(), self.get_leader());
-        if self.pacemaker.get_time_without_progress(now)
-            > self.context.timeouts.get_proposal_timeout() / 2
+        let (timeouts, proposal) = (&self.context.timeouts, self.find_open_proposal());
+        let is_withheld =
+            |proposal: &OpenProposal| !proposal.list_withheld_lanes(&self.context, host).is_empty();
+        if self.pacemaker.get_time_without_progress(now) > timeouts.get_proposal_timeout() / 2
+            || (!self.context.has_failed_view && proposal.as_ref().is_some_and(is_withheld))
         {
             self.context.timeouts.raise_level();
-            self.context.observe_view_change(host, leader);
-            self.reputation.record_timeout(&self.context, leader);
+            if report_failed_view(&mut self.context, host, leader, proposal) {
+                self.reputation.record_timeout(&self.context, leader);
+            }
         }
         self.pacemaker.enter_view(&self.context, now, view);
         self.tallies = self.tallies.split_off(&view.saturating_sub(VIEW_WINDOW));

@@ -379,24 +379,15 @@ impl Rounds {
             || context.configuration.active_lanes.iter().any(|&lane| context.is_offender(lane))
     }
 
-    /// Reports the end of view 0, and the lanes that this replica has seen cause it. Half of the
-    /// allowance suffices, because a lane that was just in time here may have been late elsewhere.
-    pub fn report_fallback(
-        &self,
-        context: &Context,
-        host: &mut dyn Host,
-        blocked_round: Option<Slot>,
-    ) {
-        let epoch = context.configuration.epoch;
-        host.emit(Output::Observation(Observation::Fallback { epoch }));
+    /// Lists the lanes that this replica has seen cause the end of view 0. Half of the allowance
+    /// suffices, because a lane that was just in time here may have been late elsewhere.
+    pub fn list_failed_lanes(&self, context: &Context, blocked_round: Option<Slot>) -> ReplicaSet {
         let max_lag = context.timeouts.get_round_allowance() / 2;
         let late_lanes =
             blocked_round.map(|round| self.lag_monitor.find_late_lanes(context, round, max_lag));
-        for &lane in &context.configuration.active_lanes {
-            if context.has_failed(lane) || late_lanes.is_some_and(|lanes| lanes.contains(lane)) {
-                host.emit(Output::Observation(Observation::LaneFailure { epoch, lane }));
-            }
-        }
+        let active_lanes = context.configuration.active_lanes.iter().copied();
+        let failed_lanes = active_lanes.filter(|&lane| context.has_failed(lane)).collect();
+        late_lanes.unwrap_or_default().unite(failed_lanes)
     }
 
     /// Returns when round 1 of the next epoch is due without a lead, if `decision_slot` has decided it.

@@ -43,12 +43,18 @@ const VOTING_WINDOW: Slot = 3 * PROPOSAL_WINDOW;
 /// How many certified slots still report the lag of late votes.
 const LAG_SLOT_COUNT: usize = 64;
 
+/// In increasing order of slot.
+type ForcedCuts = Vec<(Slot, Arc<Cut>)>;
+
 /// A view whose plan is known.
 #[derive(Default)]
 struct ActiveView {
     plan: ViewPlan,
     /// `None` in view 0.
     new_view: Option<Arc<NewView>>,
+    /// The cuts of `plan` that this replica, as the leader, has yet to propose. A restart loses
+    /// them, and the view then times out.
+    forced_cuts: ForcedCuts,
     /// The highest slot with a proposal.
     proposed_slot: Slot,
     /// The lowest slot with a fresh cut that closes the epoch. A correct leader stops there.
@@ -75,6 +81,8 @@ pub struct StableLeader {
     /// The view of the latest decision since the previous tick.
     decided_view: Option<View>,
     reports: ReportCollector,
+    /// Until when this leader may wait for further reports, once it has a quorum.
+    report_deadline: Option<Micros>,
     /// Slots above the checkpoint.
     slots: BTreeMap<Slot, SlotState>,
     /// Slots that the next poll advances.
@@ -95,6 +103,7 @@ impl StableLeader {
             active_view: Some(ActiveView::default()),
             decided_view: None,
             reports: ReportCollector::default(),
+            report_deadline: None,
             slots: BTreeMap::new(),
             marked_slots: BTreeSet::new(),
             fast_path_deadlines: BTreeSet::new(),
@@ -115,8 +124,7 @@ impl StableLeader {
     }
 
     fn is_in_window(&self, slot: Slot) -> bool {
-        slot > self.context.get_checkpoint_slot()
-            && slot <= self.context.last_slot
+        self.context.is_open_slot(slot)
             && slot <= self.get_window_start().saturating_add(VOTING_WINDOW)
     }
 
@@ -137,19 +145,24 @@ impl StableLeader {
         persist_record(host, &Record::Vote(proposal.clone()));
         send_after_sync(host, Recipients::AllPeers, Message::Proposal(proposal.clone()));
         context.observe_proposal(host, &ballot);
+        state.proposal_stored_at = host.get_time();
         state.prepares.add_timed_vote(context, host, &proposal.vote, true);
         state.set_prepare(proposal.vote.clone(), proposal);
     }
 
-    fn propose_fresh_cut(&mut self, host: &mut dyn Host) {
+    fn propose_cuts(&mut self, host: &mut dyn Host) {
+        self.propose_forced_cuts(host);
         let Some(active_view) = &self.active_view else { return };
-        if active_view.closing_slot.is_some() || !self.context.is_leader(self.get_view()) {
+        if active_view.closing_slot.is_some()
+            || !active_view.forced_cuts.is_empty()
+            || !self.context.is_leader(self.get_view())
+        {
             return;
         }
         let slot = (active_view.proposed_slot.max(self.context.get_checkpoint_slot()) + 1)
             .max(active_view.plan.get_first_free_slot());
         if slot <= self.get_last_proposable_slot()
-            && let Some(cut) = host.create_cut()
+            && let Some(cut) = host.create_cut(self.context.has_failed_view)
         {
             self.propose_cut(host, slot, Arc::new(cut));
         }
@@ -250,7 +263,7 @@ impl Protocol for StableLeader {
     fn poll(&mut self, host: &mut dyn Host) {
         let is_tick = self.pacemaker.take_tick(&mut self.context, host);
         self.advance_rounds(host);
-        self.propose_fresh_cut(host);
+        self.propose_cuts(host);
         self.advance_marked_slots(host);
         self.deliver_decisions(host);
         if is_tick {
@@ -265,7 +278,7 @@ impl Protocol for StableLeader {
             self.advance_marked_slots(host);
         }
         if has_changed_view {
-            self.propose_fresh_cut(host);
+            self.propose_cuts(host);
             self.advance_marked_slots(host);
         }
         self.deliver_decisions(host);

@@ -81,6 +81,7 @@ impl StableLeader {
                 if ballot.view == view {
                     context.observe_proposal(host, &ballot);
                     state.proposal_received_at = Some(received_at);
+                    state.proposal_stored_at = now;
                 }
                 if floods_proposal {
                     let backups = context

@@ -29,6 +29,7 @@ impl StableLeader {
                 }
                 Record::EnterView(view) => {
                     self.pacemaker.enter_view(&self.context, setup.now, view);
+                    self.context.has_failed_view = true;
                     self.active_view = None;
                 }
                 Record::ActivateView(new_view) => {

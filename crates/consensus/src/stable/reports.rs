@@ -41,7 +41,8 @@ pub fn verify_new_view(
     let NewView { view, reports, checkpoint, certificates } = new_view;
     let committee = context.get_committee();
     let base_slot = get_certified_slot(checkpoint.as_ref());
-    let has_valid_shape = reports.len() == context.get_threshold(Threshold::SafeValue)
+    let has_valid_shape = (context.get_threshold(Threshold::SafeValue)..=committee.get_size())
+        .contains(&reports.len())
         && reports.is_sorted_by(|left, right| left.signer < right.signer)
         && reports.iter().all(|report| {
             is_well_formed(context, &report.value, *view)
@@ -143,11 +144,13 @@ impl ReportCollector {
                 .reaches_threshold(generations, Threshold::PeerProgress)
     }
 
-    /// Returns a quorum of verified reports for `view`, and bans the senders of invalid ones.
+    /// Returns from a quorum to `max_count` verified reports for `view`, and bans the senders of
+    /// invalid ones.
     fn select_reports(
         &mut self,
         context: &mut Context,
         view: View,
+        max_count: usize,
     ) -> Option<Vec<Arc<ViewChange>>> {
         let candidates = self.reports.select_members(&context.generations, |(message, _)| {
             let report = &message.report.value;
@@ -170,11 +173,11 @@ impl ReportCollector {
                 self.reports.remove_statement(signer);
                 context.ban_peer(signer);
             }
-            if selected.len() == context.get_threshold(Threshold::SafeValue) {
-                return Some(selected);
+            if selected.len() == max_count {
+                break;
             }
         }
-        None
+        (selected.len() >= context.get_threshold(Threshold::SafeValue)).then_some(selected)
     }
 
     /// Returns the `NewView` for `view` with its plan and the cuts of the forced slots.
@@ -182,8 +185,9 @@ impl ReportCollector {
         &mut self,
         context: &mut Context,
         view: View,
+        max_count: usize,
     ) -> Option<(NewView, ViewPlan, Vec<Arc<Cut>>)> {
-        let selected = self.select_reports(context, view)?;
+        let selected = self.select_reports(context, view, max_count)?;
         let mut new_view = NewView {
             view,
             reports: selected.iter().map(|message| message.report.clone()).collect(),
@@ -197,7 +201,11 @@ impl ReportCollector {
         self.cuts.insert(Cut::default().compute_digest(), Arc::default());
         let cuts = plan.forced_digests.iter().map(|digest| self.cuts.get(digest).cloned());
         let cuts = cuts.collect::<Option<_>>()?;
-        // Reports for later views stay, and are verified again with their own attachments.
+        Some((new_view, plan, cuts))
+    }
+
+    /// Removes the reports up to `view`. Later ones are verified again with their own attachments.
+    pub fn remove_reports(&mut self, context: &Context, view: View) {
         let used = self
             .reports
             .select_members(&context.generations, |(message, _)| message.report.value.view <= view);
@@ -206,6 +214,5 @@ impl ReportCollector {
         }
         self.certificates.clear();
         self.cuts.clear();
-        Some((new_view, plan, cuts))
     }
 }

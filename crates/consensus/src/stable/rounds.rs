@@ -137,6 +137,7 @@ impl StableLeader {
         let (state, context) = self.mark_slot(host.get_time(), ballot.slot);
         state.proposals.entry(NO_LEADER).or_insert_with(|| {
             context.observe_proposal(host, &ballot);
+            state.proposal_stored_at = host.get_time();
             proposal
         });
     }

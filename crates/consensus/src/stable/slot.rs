@@ -78,6 +78,8 @@ pub struct SlotState {
     pub opened_at: Micros,
     /// When the current view's proposal arrived, until the next poll.
     pub proposal_received_at: Option<Micros>,
+    /// When this instance stored that proposal, and began to fetch its batches.
+    pub proposal_stored_at: Micros,
     /// The view whose proposal was output as `Proposed`.
     pub proposed_view: Option<View>,
     /// The view whose proposal passed all checks.

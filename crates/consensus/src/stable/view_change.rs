@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{Recipients, ReplicaId, Slot, Tally, View};
+use wulan_types::{Availability, Recipients, ReplicaId, Slot, Tally, Threshold, View};
 
 use super::reports::verify_new_view;
 use super::safe_value::ViewPlan;
 use super::slot::Record;
 use super::voting::is_replaced;
-use super::{ActiveView, StableLeader};
+use super::{ActiveView, ForcedCuts, StableLeader};
 use crate::context::{persist_record, send_after_sync, send_at_once};
-use crate::{Ballot, Host, Message, NewView, Protocol, ViewChange, ViewReport};
+use crate::view_failure::{OpenProposal, report_failed_lanes, report_failed_view};
+use crate::{Ballot, CutStatus, Host, Message, NewView, Protocol, ViewChange, ViewReport};
 
 impl StableLeader {
     pub(super) fn send_view_request(&self, host: &mut dyn Host, to: Recipients) {
@@ -53,9 +54,18 @@ impl StableLeader {
             || self.context.has_failed(leader)
             || self.pacemaker.get_time_without_progress(now) > progress_timeout
             || tip_age > timeouts.get_censorship_timeout()
+            || (!self.is_leaderless()
+                && (self.find_open_proposal())
+                    .is_some_and(|proposal| proposal.is_unrecoverable(&self.context, host)))
         {
             self.suspect_leader(host);
         }
+    }
+
+    fn find_open_proposal(&self) -> Option<OpenProposal> {
+        let state = self.slots.get(&(self.context.committed_slot + 1))?;
+        let cut = state.get_proposal(&self.context, self.get_view())?.cut.clone();
+        Some(OpenProposal { cut, stored_at: state.proposal_stored_at })
     }
 
     fn has_proposed(&self) -> bool {
@@ -97,14 +107,19 @@ impl StableLeader {
     /// Stops voting in all views below `view`.
     fn enter_view(&mut self, host: &mut dyn Host, view: View) {
         persist_record(host, &Record::EnterView(view));
+        let (leader, proposal) = (self.get_leader(), self.find_open_proposal());
         if let Some(rounds) = self.rounds.as_ref().filter(|_| self.is_leaderless()) {
-            rounds.report_fallback(&self.context, host, self.find_blocked_round());
+            // A cited tip can block a round for which every lane is ready.
+            let withheld_lanes = proposal.map(|open| open.list_withheld_lanes(&self.context, host));
+            let lanes = rounds.list_failed_lanes(&self.context, self.find_blocked_round());
+            let lanes = lanes.unite(withheld_lanes.unwrap_or_default());
+            report_failed_lanes(&mut self.context, host, lanes);
         } else {
-            self.context.observe_view_change(host, self.get_leader());
+            report_failed_view(&mut self.context, host, leader, proposal);
             self.context.timeouts.raise_level();
         }
         self.pacemaker.enter_view(&self.context, host.get_time(), view);
-        self.active_view = None;
+        (self.active_view, self.report_deadline) = (None, None);
     }
 
     fn create_report(&self) -> ViewChange {
@@ -166,22 +181,85 @@ impl StableLeader {
 
     fn start_own_view(&mut self, host: &mut dyn Host) -> bool {
         let view = self.get_view();
-        let Some((new_view, plan, cuts)) = self.reports.create_new_view(&mut self.context, view)
+        // A quorum usually suffices, and keeps the `NewView` small.
+        let max_count = match self.report_deadline {
+            None => self.context.get_threshold(Threshold::SafeValue),
+            Some(_) => usize::MAX,
+        };
+        let Some((new_view, plan, cuts)) =
+            self.reports.create_new_view(&mut self.context, view, max_count)
         else {
             return false;
         };
-        let (new_view, first_slot) = (Arc::new(new_view), plan.base_slot + 1);
+        let new_view = Arc::new(new_view);
+        let mut forced_cuts: ForcedCuts = (plan.base_slot + 1..).zip(cuts).collect();
+        forced_cuts.retain(|&(slot, _)| self.context.is_open_slot(slot));
+        if self.wait_for_reports(host, &new_view, &forced_cuts) {
+            return false;
+        }
+        self.reports.remove_reports(&self.context, view);
         // The report with the highest checkpoint names a peer that can serve its blocks.
         let best_report = new_view.reports.iter().max_by_key(|report| report.value.checkpoint_slot);
         let source = best_report.map_or(self.get_leader(), |report| report.signer);
         self.activate_view(host, source, new_view.clone(), plan);
         send_after_sync(host, Recipients::AllPeers, Message::NewView(new_view));
-        for (slot, cut) in (first_slot..=self.context.last_slot).zip(cuts) {
-            if slot > self.context.get_checkpoint_slot() {
-                self.propose_cut(host, slot, cut);
-            }
+        if let Some(active_view) = &mut self.active_view {
+            active_view.forced_cuts = forced_cuts;
         }
         true
+    }
+
+    /// Returns whether this leader waits for more reports than `new_view` has.
+    ///
+    /// In a quorum of reports, one true vote and f false ones force a cut of which one shard exists.
+    /// With the reports of all correct members, a forced cut has f + 1 true votes, and is decodable.
+    fn wait_for_reports(
+        &mut self,
+        host: &mut dyn Host,
+        new_view: &NewView,
+        forced_cuts: &ForcedCuts,
+    ) -> bool {
+        let (now, context) = (host.get_time(), &self.context);
+        let deadline =
+            *self.report_deadline.get_or_insert(now + context.timeouts.get_synchronization_delay());
+        let is_awaited = |member| {
+            !context.has_failed(member)
+                && new_view.reports.iter().all(|report| report.signer != member)
+        };
+        let is_locked = |slot| new_view.certificates.iter().any(|lock| lock.ballot.slot == slot);
+        self.fetch_forced_cuts(host, forced_cuts);
+        now < deadline
+            && context.get_committee().get_ids().any(is_awaited)
+            && !forced_cuts.iter().all(|(slot, cut)| is_locked(*slot) || host.is_cut_available(cut))
+    }
+
+    /// Fetches the batches of `forced_cuts`, and returns how many cuts at its front this leader may
+    /// propose. A proposal counts as its vote, and so as the promise of its shards.
+    fn fetch_forced_cuts(&self, host: &mut dyn Host, forced_cuts: &ForcedCuts) -> usize {
+        let mut proposable_count = forced_cuts.len();
+        for (index, (slot, cut)) in forced_cuts.iter().enumerate() {
+            let is_next = *slot <= self.context.committed_slot + 1;
+            let status = CutStatus { is_weakly_certified: true, is_next };
+            if host.check_batches(cut, status) != Availability::Stored
+                && !host.is_cut_available(cut)
+            {
+                proposable_count = proposable_count.min(index);
+            }
+        }
+        proposable_count
+    }
+
+    pub(super) fn propose_forced_cuts(&mut self, host: &mut dyn Host) {
+        let Some(active_view) = &mut self.active_view else { return };
+        let mut forced_cuts = std::mem::take(&mut active_view.forced_cuts);
+        forced_cuts.retain(|&(slot, _)| self.context.is_open_slot(slot));
+        let proposable_count = self.fetch_forced_cuts(host, &forced_cuts);
+        for (slot, cut) in forced_cuts.drain(..proposable_count) {
+            self.propose_cut(host, slot, cut);
+        }
+        if let Some(active_view) = &mut self.active_view {
+            active_view.forced_cuts = forced_cuts;
+        }
     }
 
     pub(super) fn handle_new_view(

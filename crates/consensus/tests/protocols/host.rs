@@ -1,12 +1,17 @@
 //! A host whose lanes always have new data.
 
 use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output, RoundInput};
-use wulan_types::{Availability, BatchId, Cut, Digest, Environment, Micros, ReplicaId, Slot, Tip};
+use wulan_types::{
+    Availability, BatchId, Cut, Digest, Environment, Micros, ReplicaId, ReplicaSet, Slot, Tip,
+};
 
 /// No host ever holds a batch at this position.
 pub const UNAVAILABLE_POSITION: u64 = u64::MAX;
 /// A batch at this position is weakly certified, but never stored.
 pub const WEAKLY_CERTIFIED_POSITION: u64 = u64::MAX - 1;
+/// A batch at this position is coded and never certified. Only some hosts have shards of it.
+pub const CODED_POSITION: u64 = u64::MAX - 2;
+const CERTIFICATION_TIMEOUT: Micros = 100_000;
 
 #[derive(Default)]
 pub struct TestHost {
@@ -30,6 +35,12 @@ pub struct TestHost {
     /// A tip of another lane that each round names.
     pub citation: Option<BatchId>,
     pub is_closing: bool,
+    /// Whether the batches at [`CODED_POSITION`] are stored.
+    pub has_shard: bool,
+    /// The lane for which this host proposes [`CODED_POSITION`] until a view has failed.
+    pub coded_lane: Option<usize>,
+    /// Whether it also does so afterwards, as only a faulty leader does.
+    pub ignores_failed_views: bool,
     /// When each round was sealed.
     pub round_times: Vec<Micros>,
     pub outputs: Vec<Output>,
@@ -66,11 +77,17 @@ impl Host for TestHost {
         self.deposed_leader == Some(member)
     }
 
-    fn create_cut(&mut self) -> Option<Cut> {
+    fn create_cut(&mut self, has_failed_view: bool) -> Option<Cut> {
         let interval = self.cut_interval.filter(|_| self.now >= self.next_cut_at)?;
         self.next_cut_at = self.now + interval;
         self.next_position += 1;
-        Some(create_cut(self.silent_since.len(), self.own_id, self.next_position))
+        let mut cut = create_cut(self.silent_since.len(), self.own_id, self.next_position);
+        if let Some(lane) =
+            self.coded_lane.filter(|_| !has_failed_view || self.ignores_failed_views)
+        {
+            cut.tips[lane].position = CODED_POSITION;
+        }
+        Some(cut)
     }
 
     fn needs_round(&mut self) -> bool {
@@ -78,7 +95,7 @@ impl Host for TestHost {
             .is_some_and(|interval| interval < IDLE_INTERVAL || self.now >= self.next_cut_at)
     }
 
-    fn seal_round(&mut self, _timely_lanes: wulan_types::ReplicaSet) -> RoundInput {
+    fn seal_round(&mut self, _timely_lanes: ReplicaSet) -> RoundInput {
         self.next_cut_at = self.now + self.cut_interval.unwrap_or(0);
         self.next_position += 1;
         self.round_times.push(self.now);
@@ -93,6 +110,7 @@ impl Host for TestHost {
             UNAVAILABLE_POSITION => Availability::Unknown,
             WEAKLY_CERTIFIED_POSITION => Availability::WeaklyCertified,
             _ if self.now < self.acks_arrive_at => Availability::Unknown,
+            CODED_POSITION if !self.has_shard => Availability::Unknown,
             _ if self.now < self.batches_arrive_at => Availability::WeaklyCertified,
             _ => Availability::Stored,
         }
@@ -107,6 +125,15 @@ impl Host for TestHost {
             self.get_availability(&BatchId { lane, position, digest })
         };
         (0..).zip(&cut.tips).map(check_tip).min().unwrap_or(Availability::Stored)
+    }
+
+    fn is_cut_available(&self, cut: &Cut) -> bool {
+        cut.tips.iter().all(|tip| tip.position != CODED_POSITION)
+    }
+
+    fn list_withheld_lanes(&self, cut: &Cut, proposal_age: Micros) -> ReplicaSet {
+        let tips = (0..).zip(&cut.tips).filter(|_| proposal_age > CERTIFICATION_TIMEOUT);
+        tips.filter(|(_, tip)| tip.position == CODED_POSITION).map(|(lane, _)| lane).collect()
     }
 
     fn get_oldest_uncommitted_at(&self) -> Option<Micros> {

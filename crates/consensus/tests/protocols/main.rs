@@ -3,6 +3,7 @@
 
 mod attacks;
 mod cluster;
+mod coded;
 mod cost;
 mod forgery;
 mod host;

@@ -87,7 +87,7 @@ impl Cluster {
     }
 
     /// Makes all correct nodes enter the view of `report`, and gives the report to its leader.
-    fn start_view(&mut self, report: ViewChange) {
+    pub fn start_view(&mut self, report: ViewChange) {
         let view = report.report.value.view;
         self.request_view(view);
         self.inject_message(
@@ -115,7 +115,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn assert_commit(&self, slot: Slot, expected: &Cut, node_count: usize) {
+    pub fn assert_commit(&self, slot: Slot, expected: &Cut, node_count: usize) {
         let (cut, times) = &self.commits[&slot];
         assert_eq!(
             (&**cut, times.len()),

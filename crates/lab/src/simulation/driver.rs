@@ -169,8 +169,15 @@ fn perform_action(
             .for_each(|own| own.committee = committee.clone()),
         Action::SetKeyHistory(history) => apply_key_history(world, index, history)?,
         Action::Run(job) => {
-            world.machines[index].cpu.charge_background(JOB_COST);
-            let delay = world.sample_duration(world.plan.noise.mean_job_us);
+            let cpu = &mut world.machines[index].cpu;
+            let delay = if let Some(request_count) = job.get_coded_request_count() {
+                // Coding a request takes about as long as verifying it, and needs no disk.
+                let delay = cpu.charge_verification(world.queue.now, request_count);
+                delay.max(world.sample_duration(world.plan.noise.mean_verification_us))
+            } else {
+                cpu.charge_background(JOB_COST);
+                world.sample_duration(world.plan.noise.mean_job_us)
+            };
             world.schedule_for_process(delay, index, ProcessEvent::FinishJob(Box::new(job)));
         }
     }

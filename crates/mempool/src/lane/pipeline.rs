@@ -3,9 +3,12 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use wulan_types::{Batch, BatchId, Micros, ReplicaSet, Threshold, Tip};
+use wulan_types::{Batch, BatchForm, BatchId, Micros, ReplicaSet, Threshold, Tip};
 
-use super::{Lane, Need, PendingBatch, get_parent_tip, has_payload};
+use super::{
+    Lane, Need, PendingBatch, contains_share, get_parent_tip, has_payload, is_partial, is_quorum,
+    lacks_shard,
+};
 use crate::Output;
 use crate::config::compute_batch_memory;
 use crate::context::Context;
@@ -68,10 +71,10 @@ impl PendingBatch {
         }
     }
 
-    /// Replaces the compact form if `batch` is the full one. If the compact form is logged, the full
-    /// one is logged at once, so that the log has whichever form executes.
+    /// Replaces the compact form if `batch` is the full or the own shard form. If the compact form is
+    /// logged, `batch` is logged at once, so that the log has whichever form executes.
     pub fn upgrade_form(&mut self, context: &mut Context, batch: Arc<Batch>) {
-        if batch.is_full() && !self.batch.is_full() {
+        if self.is_upgrade(context, &batch) {
             self.batch = batch;
             if self.durability.has_record {
                 wulan_types::mark_coverage(
@@ -84,30 +87,42 @@ impl PendingBatch {
         }
     }
 
-    /// Returns whether its ack needs either more acks or the full form.
-    fn is_unverifiable(&self) -> bool {
-        !self.is_weakly_certified && !self.batch.is_full()
+    pub fn is_upgrade(&self, context: &Context, batch: &Batch) -> bool {
+        self.is_compact() && contains_share(batch, context.keyring.own_id)
     }
 
-    /// Returns whether to fetch the full form.
+    fn is_compact(&self) -> bool {
+        self.batch.get_form() == BatchForm::Compact
+    }
+
+    /// Returns whether its ack needs either more acks or the full form.
+    fn is_unverifiable(&self) -> bool {
+        !self.is_weakly_certified && self.is_compact() && is_partial(&self.batch)
+    }
+
+    /// Returns whether the acks have shown that every correct member can fetch what it needs.
+    pub fn is_retrievable(&self) -> bool {
+        if self.batch.is_coded() { self.certified_at.is_some() } else { self.is_weakly_certified }
+    }
+
+    /// Returns whether to fetch the full form or, if the batch is coded, the own shard form.
     ///
     /// The ack of a compact form relies on another member's copy, and custody repairs only executed
     /// batches. A faulty owner could keep one uncertified until all correct holders were wiped in
     /// turn. A certified one soon executes, because f + 1 correct members have acked it to all.
-    pub fn needs_full_form(&self, context: &Context) -> bool {
-        let is_at_risk = self.has_outlived_disk
-            && !self.acks.reaches_threshold(&context.generations, Threshold::BatchAvailability);
-        self.is_unverifiable() || (is_at_risk && !self.batch.is_full())
+    pub fn needs_payload(&self, context: &Context) -> bool {
+        let is_at_risk = self.has_outlived_disk && !is_quorum(context, &self.acks);
+        self.is_unverifiable() || lacks_shard(&self.batch) || (is_at_risk && self.is_compact())
     }
 
     /// Notes that a member may have lost its disk. Returns when to fetch the full form.
     pub(super) fn record_disk_loss(&mut self, context: &Context) -> Micros {
-        if !self.is_weakly_certified {
+        if !self.is_weakly_certified || self.batch.is_coded() {
             return Micros::MAX;
         }
         self.has_outlived_disk = true;
-        self.full_form_fetch.due_at = context.now + context.timing.get_hedge_loss_timeout();
-        self.full_form_fetch.due_at
+        self.payload_fetch.due_at = context.now + context.timing.get_hedge_loss_timeout();
+        self.payload_fetch.due_at
     }
 
     /// Returns whether this replica is one of the two holders beyond f + 1, which take turns.
@@ -127,7 +142,7 @@ impl PendingBatch {
 
     /// Returns when a deferred verification is due.
     fn start_verification(&mut self, context: &mut Context) -> Micros {
-        if self.validity == Validity::Unknown && !self.is_weakly_certified && self.batch.is_full() {
+        if self.validity == Validity::Unknown && !self.is_weakly_certified && !self.is_compact() {
             if let Some(delay) = context.timing.get_spare_holder_delay()
                 && context.now < self.stored_at + delay
                 && self.is_spare_holder(context)
@@ -142,8 +157,8 @@ impl PendingBatch {
 
     fn queue_ack(&self, context: &mut Context) {
         // Members with the compact form cannot vote until it is weakly certified.
-        let is_awaited = !context.timing.is_optimistic
-            || (self.batch.header.value.partial.is_some() && !self.is_weakly_certified);
+        let is_awaited =
+            !context.timing.is_optimistic || (is_partial(&self.batch) && !self.is_weakly_certified);
         // An own batch is its own ack.
         let interval = (self.batch.id.lane != context.keyring.own_id && has_payload(&self.batch))
             .then(|| context.timing.get_ack_interval(is_awaited));
@@ -200,14 +215,16 @@ impl Lane {
             pending.is_admitted = true;
             self.admitted_memory += compute_batch_memory(&pending.batch);
             if pending.is_unverifiable() && !pending.is_awaited {
-                pending.full_form_fetch.due_at =
+                pending.payload_fetch.due_at =
                     context.now + context.timing.get_hedge_loss_timeout();
-                self.fetch_at = self.fetch_at.min(pending.full_form_fetch.due_at);
+                self.fetch_at = self.fetch_at.min(pending.payload_fetch.due_at);
+            } else if lacks_shard(&pending.batch) {
+                (pending.payload_fetch.due_at, self.fetch_at) = (context.now, context.now);
             }
         }
         pending.start_write(context);
         let verify_at = pending.start_verification(context);
-        pending.is_logged = is_parent_logged && pending.is_valid();
+        pending.is_logged = is_parent_logged && pending.is_valid() && !lacks_shard(&pending.batch);
         if is_parent_acked && pending.is_logged && pending.durability.is_synced() {
             pending.is_acked = true;
             pending.acked_at = Some(context.now);
@@ -245,7 +262,7 @@ impl Lane {
                 return;
             }
             if pending.is_unverifiable() {
-                pending.full_form_fetch.due_at = fetch_at;
+                pending.payload_fetch.due_at = fetch_at;
                 self.fetch_at = self.fetch_at.min(fetch_at);
             }
             tip = get_parent_tip(&pending.batch);

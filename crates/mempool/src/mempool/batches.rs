@@ -9,9 +9,8 @@ use wulan_types::{
 use super::Mempool;
 use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory, compute_form_memory};
 use crate::fetcher::MAX_RANGES_PER_MESSAGE;
-use crate::lane::{Durability, Need, OwnerKey, Validity, get_parent_tip};
-use crate::sender::convert_to_form;
-use crate::{DeliveryTag, FetchRange};
+use crate::lane::{Durability, Need, OwnerKey, Validity, convert_to_compact, get_parent_tip};
+use crate::{CodingResult, DeliveryTag, FetchRange};
 
 /// How many headers of forks one owner can make this replica verify.
 const FORK_CHECKS_PER_S: u64 = 100;
@@ -27,7 +26,7 @@ impl Mempool {
         let Some(lane) = self.lanes.get_mut(usize::from(id.lane)) else { return };
         if let Some(pending) = lane.insert_batch(&mut self.context, batch.clone()) {
             pending.durability = Durability::RESTORED;
-            if batch.is_full() {
+            if pending.is_upgrade(&self.context, &batch) {
                 pending.batch = batch;
             }
         }
@@ -57,6 +56,9 @@ impl Mempool {
         }
         let lane = &mut self.lanes[lane_index];
         self.context.ack_queue.push_delivery(self.context.now, from, DeliveryTag::new(&batch));
+        if from == id.lane {
+            lane.owner_heard_at = self.context.now;
+        }
         if !lane.is_pending(tip) {
             if from == id.lane {
                 self.check_owners_fork(&batch);
@@ -66,15 +68,17 @@ impl Mempool {
         if let Some(pending) = lane.batches.get_mut(&tip) {
             // Otherwise faulty holders could make every replica store and verify a correct lane.
             let is_expected = batch.get_assigned_form(self.context.keyring.own_id)
-                == BatchForm::Full
-                || (pending.needs_full_form(&self.context)
-                    && (from == id.lane || pending.full_form_fetch.attempt_count > 0));
-            if is_expected && batch.is_full() && !pending.batch.is_full() {
+                == batch.get_form()
+                || (pending.needs_payload(&self.context)
+                    && (from == id.lane || pending.payload_fetch.attempt_count > 0));
+            if is_expected && pending.is_upgrade(&self.context, &batch) {
                 if from != id.lane {
                     self.fetcher.record_delivery(&mut self.context, from, &batch);
                 }
                 pending.upgrade_form(&mut self.context, batch);
                 lane.process_at = 0;
+            } else if batch.is_coded() && batch.get_form() == batch.get_assigned_form(from) {
+                self.fetcher.add_shard(&mut self.context, pending, from, batch);
             }
         } else if self.accept_batch(from, &batch) {
             self.adopt_staged_chain(id.lane, get_parent_tip(&batch));
@@ -206,6 +210,21 @@ impl Mempool {
         self.context.timing.record_verification(self.context.now - started_at);
     }
 
+    /// Takes the result of an [`crate::Output::Code`].
+    pub fn handle_coding_result(&mut self, now: Micros, result: CodingResult) {
+        self.context.set_time(now);
+        match result {
+            CodingResult::Encoded { id, forms } => self.sender.add_shard_forms(id.get_tip(), forms),
+            CodingResult::Recovered { id, share } => {
+                let lane = &mut self.lanes[usize::from(id.lane)];
+                if let Some((pending, share)) = lane.batches.get_mut(&id.get_tip()).zip(share) {
+                    pending.upgrade_form(&mut self.context, share);
+                    lane.process_at = 0;
+                }
+            }
+        }
+    }
+
     pub(super) fn serve_fetch(&mut self, peer: ReplicaId, ranges: &[FetchRange]) {
         let now = self.context.now;
         let busy_count = self.quotas.iter().filter(|quotas| quotas.fetches.is_busy(now)).count();
@@ -221,7 +240,10 @@ impl Mempool {
                 {
                     return;
                 }
-                let response = self.prepare_response(peer, &id, range.needs_full_form);
+                let response =
+                    self.prepare_response(peer, &id, range.needs_full_form).filter(|(batch, _)| {
+                        !range.needs_full_form || batch.get_form() != BatchForm::Compact
+                    });
                 let memory_bytes = response
                     .as_ref()
                     .map_or(RANGE_OVERHEAD_BYTES, |(batch, _)| compute_form_memory(batch));
@@ -238,7 +260,7 @@ impl Mempool {
         }
     }
 
-    /// Returns the smallest form of the batch `id` with which `peer` can ack it, and a time by
+    /// Returns the smallest form of the batch `id` that helps `peer` to ack it, and a time by
     /// which it was here.
     fn prepare_response(
         &self,
@@ -248,9 +270,13 @@ impl Mempool {
     ) -> Option<(Arc<Batch>, Micros)> {
         let Some(pending) = self.lanes.get(usize::from(id.lane))?.batches.get(&id.get_tip()) else {
             // The cut has committed, so `peer` executes it without verifying its batches.
-            let batch = self.executed_batches.get_batch(id).filter(|_| !needs_full_form)?;
-            let executed_at = self.executed_batches.get_insertion_time(id)?;
-            return Some((convert_to_form(batch, BatchForm::Compact), executed_at));
+            // If it has missed the commit, it needs a shard to vote for that cut again.
+            let batch = self.executed_batches.get_batch(id)?;
+            let response = match needs_full_form {
+                true => batch.is_coded().then(|| batch.clone())?,
+                false => convert_to_compact(batch),
+            };
+            return Some((response, self.executed_batches.get_insertion_time(id)?));
         };
         // An own batch counts as its ack, and before its sync a crash could have it signed again.
         if id.lane == self.context.keyring.own_id && !pending.is_acked {
@@ -261,12 +287,17 @@ impl Mempool {
         let timeout = self.context.timing.get_fetch_timeout(0);
         let has_acks_in_flight =
             pending.certified_at.is_some_and(|time| self.context.now < time + timeout);
-        let form = match needs_full_form {
-            true if has_acks_in_flight => return None,
-            true => BatchForm::Full,
-            false if pending.is_weakly_certified => BatchForm::Compact,
-            false => pending.batch.get_assigned_form(peer),
+        let batch = &pending.batch;
+        let is_holder = batch.get_assigned_form(peer) == BatchForm::Full;
+        let response = match needs_full_form {
+            _ if batch.is_coded() && id.lane == self.context.keyring.own_id => {
+                self.sender.find_share(batch, peer)?
+            }
+            true if has_acks_in_flight && !batch.is_coded() => return None,
+            true => batch.clone(),
+            false if is_holder && !pending.is_weakly_certified => batch.clone(),
+            false => convert_to_compact(batch),
         };
-        Some((convert_to_form(&pending.batch, form), pending.stored_at))
+        Some((response, pending.stored_at))
     }
 }

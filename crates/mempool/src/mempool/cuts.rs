@@ -8,7 +8,7 @@ use wulan_types::{
 };
 
 use super::Mempool;
-use crate::lane::{Lane, Need, PendingBatch};
+use crate::lane::{Lane, Need, PendingBatch, get_parent_tip};
 use crate::lane_window::enforce_window;
 use crate::{LaneProgress, Output};
 
@@ -17,8 +17,14 @@ const OUTAGE_MARGIN: Micros = 300 * MILLISECOND;
 
 impl Mempool {
     /// Returns one tip for each lane. A lane with nothing pending gets the default tip, which
-    /// advances for no voter, however far its prefix lags.
-    pub fn get_proposal_tips(&mut self, now: Micros, mode: TipMode) -> Vec<Tip> {
+    /// advances for no voter, however far its prefix lags. `must_be_available` excludes the
+    /// optimistic tips that only their owners may be able to serve.
+    pub fn get_proposal_tips(
+        &mut self,
+        now: Micros,
+        mode: TipMode,
+        must_be_available: bool,
+    ) -> Vec<Tip> {
         self.context.set_time(now);
         let now = self.context.now;
         let holds_most_lanes =
@@ -29,7 +35,8 @@ impl Mempool {
                 .and_then(|time| lane.ordering.find_certified_tip(time));
             let optimistic = self
                 .find_optimistic_tip(lane, holds_most_lanes)
-                .filter(|_| mode == TipMode::Optimistic);
+                .filter(|_| mode == TipMode::Optimistic)
+                .map(|tip| self.exclude_unavailable_batches(lane, tip, must_be_available));
             // At equal positions the certified fork wins.
             let highest = optimistic.into_iter().chain(certified).max_by_key(|tip| tip.position);
             highest.filter(|&tip| lane.is_pending(tip) && !lane.is_closed).unwrap_or_default()
@@ -37,12 +44,44 @@ impl Mempool {
         self.lanes.iter().map(choose_tip).collect()
     }
 
+    /// Lowers `tip` to an available one if `must_be_available`, or if the lane's acks are overdue:
+    /// its owner may have crashed while it sent the shards.
+    fn exclude_unavailable_batches(&self, lane: &Lane, tip: Tip, must_be_available: bool) -> Tip {
+        let context = &self.context;
+        let is_overdue =
+            lane.get_uncertified_age(context.now) > context.timing.get_certification_timeout();
+        match must_be_available || is_overdue {
+            true => lane.find_unavailable_batch(context, tip).map_or(tip, get_parent_tip),
+            false => tip,
+        }
+    }
+
+    /// Returns whether every correct member can get what it needs to vote for `cut`.
+    pub fn is_cut_available(&self, cut: &Cut) -> bool {
+        self.lanes
+            .iter()
+            .zip(&cut.tips)
+            .all(|(lane, &tip)| lane.is_tip_available(&self.context, tip))
+    }
+
+    /// Lists the lanes whose owners have failed to distribute a coded batch that `cut` has covered
+    /// for `proposal_age`. A correct leader proposes no such batch of a delayed or closed lane.
+    pub fn list_withheld_lanes(&self, cut: &Cut, proposal_age: Micros) -> ReplicaSet {
+        let withheld = self.lanes.iter().zip(&cut.tips).filter(|&(lane, &tip)| {
+            proposal_age > self.context.timing.get_certification_timeout()
+                && !(lane.ordering.is_delayed || lane.is_closed)
+                && lane.find_unavailable_batch(&self.context, tip).is_some()
+        });
+        withheld.map(|(lane, _)| lane.owner).collect()
+    }
+
     /// Returns whether the owners have made this replica a holder because it leads. Its own load
     /// cannot tell, since holding their lanes raises it.
     fn holds_most_lanes(&self) -> bool {
         let keyring = &self.context.keyring;
-        let partial_headers =
-            self.lanes.iter().filter_map(|lane| lane.latest_header.as_ref()?.value.partial);
+        let partial_headers = (self.lanes.iter())
+            .filter_map(|lane| lane.latest_header.as_ref()?.value.partial)
+            .filter(|header| header.code.is_none());
         let compact_count = partial_headers
             .clone()
             .filter(|header| !header.holders.contains(keyring.own_id))

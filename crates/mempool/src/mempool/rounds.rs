@@ -17,6 +17,7 @@ impl Mempool {
         self.context.set_time(now);
         let (now, own_index) = (self.context.now, self.get_own_index());
         self.producer.seal_round(&mut self.context, &mut self.lanes[own_index], is_closing);
+        self.encode_sealed_batches();
         // Every vote would wait for own batches that queue on their way to the peers.
         let is_backlogged = self.get_own_lane().get_uncertified_age(now)
             > self.context.timing.get_certification_timeout();
@@ -36,7 +37,17 @@ impl Mempool {
 
     /// Returns where the chain that ends at the batch `id` is, without fetching it.
     pub fn get_availability(&self, id: &BatchId) -> Availability {
-        let lane = self.lanes.get(usize::from(id.lane));
-        lane.map_or(Availability::Unknown, |lane| lane.get_availability(id.get_tip()))
+        let Some(lane) = self.lanes.get(usize::from(id.lane)) else { return Availability::Unknown };
+        let tip = id.get_tip();
+        match lane.get_availability(tip) {
+            // A delayed lane is not blamed again, so the member that cites such a tip must be.
+            Availability::WeaklyCertified
+                if lane.ordering.is_delayed
+                    && lane.find_unavailable_batch(&self.context, tip).is_some() =>
+            {
+                Availability::Unknown
+            }
+            availability => availability,
+        }
     }
 }

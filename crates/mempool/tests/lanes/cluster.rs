@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use wulan_mempool::{LaneProgress, Mempool, MempoolConfig, Message, Output};
+use wulan_mempool::{
+    CodingResult, CodingTask, LaneProgress, Mempool, MempoolConfig, Message, Output,
+};
 use wulan_types::testing::TestCluster;
 use wulan_types::{
     AccountId, Batch, BatchForm, BatchId, Cut, Digest, Environment, EpochConfiguration, Evidence,
@@ -31,6 +33,7 @@ enum Event {
     Synced(Arc<Batch>),
     Verified(BatchId, bool),
     ForwardVerified(ReplicaId, Vec<Request>),
+    Coded(CodingResult),
 }
 
 /// Decides from the sender, the receiver and the packet whether to drop it.
@@ -50,6 +53,7 @@ pub struct Counters {
     pub sealed_requests: usize,
     pub refused_requests: usize,
     pub fetched_batches: usize,
+    pub recovered_requests: usize,
     pub received_batch_bytes: usize,
     pub received_copies: BTreeMap<BatchId, usize>,
     pub ack_messages: usize,
@@ -192,9 +196,15 @@ impl Cluster {
     pub fn create_request(&mut self) -> Request {
         self.sequence_number += 1;
         let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
-        let cluster_id = &self.keys.committee.cluster_id;
-        Request::sign(&*self.terminal, cluster_id, self.sequence_number, operation, &[0; 876])
-            .expect("the request is small")
+        let (terminal, committee) = (&*self.terminal, &self.keys.committee);
+        let (created_at, remittance) = (self.sequence_number, &[0; 876]);
+        let request = match self.replication {
+            Replication::Coded => Request::sign_for_committee(
+                terminal, committee, created_at, 1, operation, remittance,
+            ),
+            _ => Request::sign(terminal, &committee.cluster_id, created_at, operation, remittance),
+        };
+        request.expect("the request is small")
     }
 
     pub fn sum_counter(&self, get_counter: impl Fn(&Counters) -> usize) -> usize {
@@ -303,7 +313,7 @@ impl Cluster {
         {
             return;
         }
-        let tips = leader.mempool.get_proposal_tips(self.now, self.tip_mode);
+        let tips = leader.mempool.get_proposal_tips(self.now, self.tip_mode, false);
         self.slots.push(Slot {
             cut: Cut { tips, ..Cut::default() },
             visible_at: self.now + self.round_trip / 2,
@@ -473,6 +483,12 @@ impl Cluster {
             Output::VerifyForward { from, requests } => {
                 return self.schedule_event(id, TICK, Event::ForwardVerified(from, requests));
             }
+            Output::Code(task) => {
+                if matches!(task, CodingTask::Recover { .. }) {
+                    replica.counters.recovered_requests += task.get_request_count();
+                }
+                return self.schedule_event(id, TICK, Event::Coded(task.run_task()));
+            }
             Output::Sealed(batch) => {
                 replica.counters.sealed_requests += batch.requests.len();
                 // The cached result also stands for the compact form.
@@ -511,6 +527,7 @@ impl Replica {
                 }
             }
             Event::Verified(id, is_valid) => self.mempool.handle_batch_verified(now, id, is_valid),
+            Event::Coded(result) => self.mempool.handle_coding_result(now, result),
             Event::ForwardVerified(from, requests) => {
                 self.mempool.handle_forward_verified(now, from, requests)
             }

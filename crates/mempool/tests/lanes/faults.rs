@@ -144,7 +144,7 @@ fn weakly_certified_batch_is_fetched_past_silent_ackers_and_certified_everywhere
     cluster.run_for(100 * MILLISECOND);
     for replica in &mut cluster.replicas[..5] {
         assert_eq!(
-            replica.mempool.get_proposal_tips(cluster.now, TipMode::Certified)[6],
+            replica.mempool.get_proposal_tips(cluster.now, TipMode::Certified, false)[6],
             chain[19].id.get_tip()
         );
     }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod cluster;
+mod coded;
 mod faults;
 mod load;
 mod partial;

@@ -12,7 +12,7 @@ const ROUND_TRIP: Micros = 50 * MILLISECOND;
 const BANK_RATE: u64 = 200;
 const FAULTY_OWNER: ReplicaId = 21;
 
-fn create_cluster(replication: Replication, tip_mode: TipMode) -> Cluster {
+pub fn create_cluster(replication: Replication, tip_mode: TipMode) -> Cluster {
     let mut cluster = Cluster::new(31, ROUND_TRIP, MempoolConfig::default());
     (cluster.replication, cluster.tip_mode) = (replication, tip_mode);
     cluster.run_for(300 * MILLISECOND);
@@ -28,7 +28,7 @@ fn create_short_link_config(holding_leader_bytes_per_s: usize) -> MempoolConfig 
 }
 
 /// Resets the counters, and runs the load until all of it has executed.
-fn run_load(cluster: &mut Cluster, duration: Micros) {
+pub fn run_load(cluster: &mut Cluster, duration: Micros) {
     cluster.results = Results::default();
     for replica in &mut cluster.replicas {
         (replica.rate, replica.counters) = (BANK_RATE, Counters::default());

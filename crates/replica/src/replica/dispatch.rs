@@ -67,7 +67,7 @@ impl Replica {
                 self.context.set_environment(environment);
             }
             Event::Request { connection, request } => {
-                if self.mempool.get_replication() == Replication::Partial {
+                if self.mempool.get_replication() != Replication::Full {
                     self.custody.add_submitted_request(&request);
                 }
                 if self.gateway.handle_request(
@@ -343,6 +343,7 @@ impl Replica {
             TaskResult::Served { peer, id, response, byte_count } => {
                 self.transfer_server.handle_served(context, peer, id, response, byte_count)
             }
+            TaskResult::Coded(result) => self.mempool.handle_coding_result(context.now, result),
             TaskResult::CheckpointWritten => {}
             TaskResult::ReferencesPrefetched(prefetched) => {
                 self.prefetcher.finish_job();

@@ -31,6 +31,7 @@ use crate::gateway::{Gateway, ServiceLevel};
 use crate::handover::HandoverFetch;
 use crate::health::{HealthMonitor, is_silent};
 use crate::idle::{Activity, IdleDetector};
+use crate::job::Task;
 use crate::membership::Membership;
 use crate::peers::{IDLE_PROGRESS_INTERVAL, PROGRESS_INTERVAL};
 use crate::prefetcher::Prefetcher;
@@ -203,6 +204,7 @@ impl Replica {
                 Output::VerifyForward { from, requests } => {
                     context.actions.push(Action::VerifyForward { from, requests })
                 }
+                Output::Code(task) => context.run_task(Task::Code(task)),
                 Output::Sealed(batch) => {
                     self.membership.signed_position = batch.id.position;
                     self.sealed_batches.push_back(SealedBatch {

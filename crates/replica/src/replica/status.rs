@@ -51,7 +51,8 @@ impl Replica {
     }
 
     pub(super) fn observe_members(&mut self) {
-        let certified_tips = self.mempool.get_proposal_tips(self.context.now, TipMode::Certified);
+        let certified_tips =
+            self.mempool.get_proposal_tips(self.context.now, TipMode::Certified, true);
         let mut health = std::mem::take(&mut self.health);
         health.observe_members(&self.create_health_inputs(), &certified_tips);
         self.health = health;

@@ -135,7 +135,7 @@ fn closed_lane_is_not_acked_and_resumes_in_its_next_incarnation() {
     fixture.advance_lane(1, start, true);
     assert_eq!(fixture.store_batch(&second).persisted, []);
     assert_eq!(
-        fixture.mempool.get_proposal_tips(fixture.now, TipMode::Optimistic)[1],
+        fixture.mempool.get_proposal_tips(fixture.now, TipMode::Optimistic, false)[1],
         Tip::default()
     );
     fixture.advance_lane(1, start, false);

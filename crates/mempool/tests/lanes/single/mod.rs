@@ -6,6 +6,7 @@ mod fetches;
 mod keys;
 mod production;
 mod proposals;
+mod shards;
 
 use std::sync::Arc;
 
@@ -141,6 +142,7 @@ impl Fixture {
                 Output::Observation(Observation::LaneDelay { delay_us, .. }) => {
                     outputs.lane_delays.push(delay_us)
                 }
+                Output::Code(task) => self.mempool.handle_coding_result(self.now, task.run_task()),
                 _ => {}
             }
         }

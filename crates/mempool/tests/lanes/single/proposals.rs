@@ -70,8 +70,9 @@ fn delayed_lane_waits_one_fetch_after_certification() {
     let batch = fixture.create_batch(1, Tip::default());
     fixture.store_batch(&batch);
     fixture.receive_ack(2, batch.id);
-    let mut get_tip =
-        |delay| fixture.mempool.get_proposal_tips(fixture.now + delay, TipMode::Optimistic)[1];
+    let mut get_tip = |delay| {
+        fixture.mempool.get_proposal_tips(fixture.now + delay, TipMode::Optimistic, false)[1]
+    };
     assert_eq!(get_tip(90 * MILLISECOND), Tip::default());
     assert_eq!(get_tip(110 * MILLISECOND), batch.id.get_tip());
 }
@@ -82,7 +83,7 @@ fn backlog_of_an_outage_is_proposed_as_it_becomes_certified() {
     let first = fixture.create_batch(1, Tip::default());
     let second = fixture.create_batch(1, first.id.get_tip());
     let get_tip = |fixture: &mut Fixture| {
-        fixture.mempool.get_proposal_tips(fixture.now, TipMode::Optimistic)[1]
+        fixture.mempool.get_proposal_tips(fixture.now, TipMode::Optimistic, false)[1]
     };
     fixture.store_batch(&first);
     fixture.store_batch(&second);

@@ -1,0 +1,69 @@
+//! Attributes a failed view to its leader, or to the lanes whose shards its proposal lacked.
+//!
+//! An owner can give shards to the leader and to too few others. Without this distinction, faulty
+//! owners could have every correct leader barred in turn.
+
+use std::sync::Arc;
+
+use wulan_types::{Cut, Micros, Observation, ReplicaId, ReplicaSet};
+
+use crate::context::Context;
+use crate::{Host, Output};
+
+/// The current view's proposal for the lowest slot that lacks a quorum.
+pub struct OpenProposal {
+    pub cut: Arc<Cut>,
+    pub stored_at: Micros,
+}
+
+impl OpenProposal {
+    /// Lists the withheld lanes whose owners have failed, so that no shard is still in flight.
+    fn list_abandoned_lanes(&self, context: &Context, host: &dyn Host) -> ReplicaSet {
+        let lanes = host.list_withheld_lanes(&self.cut, Micros::MAX);
+        lanes.list_members().filter(|&lane| context.has_failed(lane)).collect()
+    }
+
+    pub fn list_withheld_lanes(&self, context: &Context, host: &dyn Host) -> ReplicaSet {
+        host.list_withheld_lanes(&self.cut, host.get_time().saturating_sub(self.stored_at))
+            .unite(self.list_abandoned_lanes(context, host))
+    }
+
+    /// Returns whether the members have had time to decode the batch of a failed owner, in vain.
+    /// Only the next view can omit it, so the progress timeout need not expire.
+    pub fn is_unrecoverable(&self, context: &Context, host: &dyn Host) -> bool {
+        !context.has_failed_view
+            && host.get_time() > self.stored_at + context.timeouts.get_slot_timeout()
+            && !self.list_abandoned_lanes(context, host).is_empty()
+    }
+}
+
+/// Reports the failure of a view of `leader`, and returns whether it is the leader's. After the
+/// epoch's first failure it always is, because a correct leader then proposes only available cuts.
+pub fn report_failed_view(
+    context: &mut Context,
+    host: &mut dyn Host,
+    leader: ReplicaId,
+    proposal: Option<OpenProposal>,
+) -> bool {
+    let is_first = !std::mem::replace(&mut context.has_failed_view, true);
+    let withheld_lanes = (proposal.filter(|_| is_first && !context.has_failed(leader)))
+        .map(|proposal| proposal.list_withheld_lanes(context, host))
+        .unwrap_or_default();
+    let epoch = context.configuration.epoch;
+    if withheld_lanes.is_empty() {
+        host.emit(Output::Observation(Observation::ViewChange { epoch, replaced_leader: leader }));
+    } else {
+        report_failed_lanes(context, host, withheld_lanes);
+    }
+    withheld_lanes.is_empty()
+}
+
+/// Reports a failed view for which no leader is responsible.
+pub fn report_failed_lanes(context: &mut Context, host: &mut dyn Host, lanes: ReplicaSet) {
+    context.has_failed_view = true;
+    let epoch = context.configuration.epoch;
+    host.emit(Output::Observation(Observation::Fallback { epoch }));
+    for lane in lanes.list_members() {
+        host.emit(Output::Observation(Observation::LaneFailure { epoch, lane }));
+    }
+}

@@ -1,0 +1,52 @@
+//! Encoding and decoding of shards, which take too long for the core thread.
+
+use std::sync::Arc;
+
+use wulan_types::{Batch, BatchId, ReplicaId};
+
+/// Work that the driver runs on another thread.
+#[derive(Debug, Clone)]
+pub enum CodingTask {
+    /// Creates each member's shard form from the full form of an own batch.
+    Encode { batch: Arc<Batch>, replica_count: usize },
+    /// Decodes the share of `member` from other members' shard forms of the batch `id`.
+    Recover { id: BatchId, forms: Vec<Arc<Batch>>, member: ReplicaId },
+}
+
+/// The input of [`crate::Mempool::handle_coding_result`].
+#[derive(Debug, Clone)]
+pub enum CodingResult {
+    /// `forms` is indexed by member.
+    Encoded { id: BatchId, forms: Vec<Arc<Batch>> },
+    /// `share` is `None` if the batch names another code than the cluster's.
+    Recovered { id: BatchId, share: Option<Arc<Batch>> },
+}
+
+impl CodingTask {
+    pub fn get_request_count(&self) -> usize {
+        match self {
+            Self::Encode { batch, .. } => batch.requests.len(),
+            Self::Recover { forms, .. } => forms.first().map_or(0, |form| form.requests.len()),
+        }
+    }
+
+    pub fn run_task(self) -> CodingResult {
+        match self {
+            Self::Encode { batch, replica_count } => {
+                let members = 0..replica_count as ReplicaId;
+                let forms: Vec<_> = members.map(|member| batch.get_assigned_form(member)).collect();
+                let forms = batch.create_forms(&forms).into_iter().flatten().map(Arc::new);
+                CodingResult::Encoded { id: batch.id, forms: forms.collect() }
+            }
+            Self::Recover { id, forms, member } => {
+                let share = Batch::recover_share(&forms, member).and_then(|share| {
+                    if !share.is_full() {
+                        return Some(share);
+                    }
+                    share.create_forms(&[share.get_assigned_form(member)])?.pop()
+                });
+                CodingResult::Recovered { id, share: share.map(Arc::new) }
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Gets the own shard of a coded batch: from its owner, or by decoding other members' shards.
+//!
+//! Decoding downloads k shards for one. So it starts at once only if the owner is silent. While
+//! its messages still arrive, the shard is probably queued, and a rate limit applies.
+
+use std::sync::Arc;
+
+use wulan_types::{
+    Batch, BatchId, Micros, ReplicaId, ReplicaSet, Threshold, compute_cost, get_data_shard_count,
+};
+
+use super::{Fetcher, create_payload_range};
+use crate::context::Context;
+use crate::lane::{Lane, PendingBatch, lacks_shard};
+use crate::{CodingTask, Output};
+
+/// After how many fetch timeouts the rate limit no longer delays a recovery. A faulty owner can
+/// pretend that a shard is queued.
+const MAX_TIMEOUT_COUNT: u64 = 4;
+/// The size of k usual shard forms, in multiples of the full form.
+const RECOVERY_SIZE_FACTOR: usize = 3;
+
+impl Fetcher {
+    /// Fetches the shards that `lane` lacks. Returns when the next fetch is due.
+    pub(super) fn request_shards(&mut self, context: &Context, lane: &mut Lane) -> Micros {
+        let mut next_due_at = Micros::MAX;
+        let timeout = context.timing.get_fetch_timeout(0);
+        for pending in lane.batches.values_mut() {
+            if !pending.is_admitted || !lacks_shard(&pending.batch) {
+                continue;
+            }
+            let range = create_payload_range(pending.batch.id);
+            if pending.payload_fetch.due_at <= context.now {
+                let owner = context.is_peer(lane.owner).then_some(lane.owner).into_iter().collect();
+                self.start_attempt(context, &mut pending.payload_fetch, owner, range);
+            }
+            next_due_at = next_due_at.min(pending.payload_fetch.due_at);
+            if pending.has_enough_shards || !may_be_decodable(context, pending) {
+                continue;
+            }
+            let max_timeout_count = match pending.certified_at {
+                _ if lane.ordering.is_delayed => 0,
+                // Unless some of the ackers withhold their votes, the batch has executed by then.
+                Some(_) => 1,
+                None => MAX_TIMEOUT_COUNT,
+            };
+            let recovery_at = (pending.stored_at + timeout)
+                .max(self.early_recovery.get_ready_at())
+                .min(pending.stored_at + max_timeout_count * timeout)
+                .min(lane.owner_heard_at + timeout);
+            if recovery_at.max(pending.shard_fetch.due_at) <= context.now {
+                let byte_count = RECOVERY_SIZE_FACTOR * pending.batch.get_full_length();
+                let cost = compute_cost(byte_count, context.config.fetch_bytes_per_s / 4);
+                self.early_recovery.charge_cost(context.now, cost);
+                let sources = self.choose_shard_sources(context, pending);
+                self.start_attempt(context, &mut pending.shard_fetch, sources, range);
+            }
+            let due_at = pending.shard_fetch.due_at;
+            next_due_at = next_due_at.min(recovery_at.max(due_at));
+        }
+        next_due_at
+    }
+
+    /// Chooses f + 1 ackers, which leaves spares beyond k. If there are fewer, or if they have failed,
+    /// it chooses every peer whose shard is missing: a voter's ack may be lost.
+    fn choose_shard_sources(
+        &mut self,
+        context: &Context,
+        pending: &PendingBatch,
+    ) -> Vec<ReplicaId> {
+        let id = pending.batch.id;
+        let delivered: ReplicaSet = self.list_shards(&id).map(|(peer, _)| peer).collect();
+        for &peer in pending.shard_fetch.sources.iter().filter(|&&peer| !delivered.contains(peer)) {
+            self.penalize_source(peer);
+        }
+        let peers = context.keyring.get_peers();
+        let peers: Vec<_> =
+            peers.filter(|&peer| peer != id.lane && !delivered.contains(peer)).collect();
+        let acks = pending.get_ackers(context);
+        let mut ackers = peers.clone();
+        ackers.retain(|&peer| acks.contains(peer) && context.is_connected(peer));
+        let source_count = context.get_threshold(Threshold::CorrectRecipient);
+        if pending.shard_fetch.attempt_count > 0 || ackers.len() < source_count {
+            return peers;
+        }
+        ackers.sort_by_key(|&peer| {
+            let source = &self.sources[usize::from(peer)];
+            (!source.throttle.is_ready(context.now), -source.reliability, source.request_number)
+        });
+        ackers.truncate(source_count);
+        ackers
+    }
+
+    fn list_shards(&self, id: &BatchId) -> impl Iterator<Item = (ReplicaId, &Arc<Batch>)> {
+        (0..)
+            .zip(&self.sources)
+            .filter_map(|(peer, source)| Some((peer, source.shards.get_batch(id)?)))
+    }
+
+    /// Takes the shard form of `peer` for `pending`, and decodes the own one once there are k.
+    pub fn add_shard(
+        &mut self,
+        context: &mut Context,
+        pending: &mut PendingBatch,
+        peer: ReplicaId,
+        form: Arc<Batch>,
+    ) {
+        // Unrequested shards would let faulty members choose how much this replica decodes.
+        if pending.shard_fetch.attempt_count == 0 {
+            return;
+        }
+        let id = form.id;
+        self.credit_source(context, peer, &form);
+        if pending.has_enough_shards || !lacks_shard(&pending.batch) {
+            return;
+        }
+        self.sources[usize::from(peer)].shards.insert_batch(context.now, form);
+        let forms: Vec<_> = self.list_shards(&id).map(|(_, form)| form.clone()).collect();
+        if forms.len() >= get_data_shard_count(context.get_replica_count()) {
+            pending.has_enough_shards = true;
+            let task = CodingTask::Recover { id, forms, member: context.keyring.own_id };
+            context.outputs.push(Output::Code(task));
+        }
+    }
+}
+
+/// Returns whether k members besides the owner may have shards. Votes that weakly certify a batch
+/// are not among its acks.
+fn may_be_decodable(context: &Context, pending: &PendingBatch) -> bool {
+    let mut ackers = pending.get_ackers(context);
+    ackers.remove(pending.batch.id.lane);
+    pending.is_weakly_certified
+        || ackers.get_count() >= get_data_shard_count(context.get_replica_count())
+}

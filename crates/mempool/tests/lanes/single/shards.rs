@@ -1,0 +1,97 @@
+//! Coded batches, of which any 2 shards decode.
+
+use wulan_types::{BatchForm, ReplicaSet};
+
+use super::*;
+
+/// Returns the four shard forms and the compact form of a batch of lane 1.
+fn create_forms(fixture: &Fixture, parent: Tip) -> Vec<Arc<Batch>> {
+    let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
+    let (signer, committee) =
+        (fixture.keys.create_signer("terminal", 0, 0), &fixture.keys.committee);
+    let request = Request::sign_for_committee(&*signer, committee, 1, 1, operation, &[7; 900]);
+    let keyring = fixture.keys.create_keyring(1);
+    let batch = Batch::sign_coded(&keyring, parent, 0, Vec::new(), Vec::from_iter(request));
+    let forms: Vec<_> = (0..4).map(BatchForm::Shard).chain([BatchForm::Compact]).collect();
+    batch.create_forms(&forms).into_iter().flatten().map(Arc::new).collect()
+}
+
+#[test]
+fn only_the_own_shard_permits_an_ack_or_a_vote_and_two_others_yield_it() {
+    for first_form in [2, 4] {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        let forms = create_forms(&fixture, Tip::default());
+        let child = create_forms(&fixture, forms[0].id.get_tip()).swap_remove(0);
+        let cut = create_cut(child.id);
+        (1..4).for_each(|peer| fixture.receive_ack(peer, child.id));
+        assert!(fixture.store_batch(&forms[first_form]).acked.is_empty());
+        assert!(fixture.store_batch(&child).acked.is_empty());
+        assert!(fixture.run_iteration(SECOND).acked.is_empty());
+        assert!(!fixture.can_vote(&cut));
+
+        for peer in [2, 3] {
+            fixture.mempool.handle_batch(
+                fixture.now,
+                peer.into(),
+                forms[usize::from(peer)].clone(),
+            );
+        }
+        fixture.run_iteration(0);
+        let outputs = fixture.run_iteration(SECOND);
+        assert_eq!((outputs.persisted, outputs.acked), (vec![forms[0].id], Vec::new()));
+        fixture.mempool.handle_batch_synced(fixture.now, forms[0].id);
+        assert!(fixture.run_iteration(SECOND).acked.contains(&child.id));
+        assert!(fixture.can_vote(&cut));
+    }
+}
+
+#[test]
+fn only_a_quorum_of_acks_makes_a_coded_tip_available() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let share = create_forms(&fixture, Tip::default()).swap_remove(0);
+    let (tip, cut) = (share.id.get_tip(), create_cut(share.id));
+    fixture.store_batch(&share);
+    let get_tip = |fixture: &mut Fixture, must_be_available| {
+        fixture.mempool.get_proposal_tips(fixture.now, TipMode::Optimistic, must_be_available)[1]
+    };
+    assert!(!fixture.mempool.is_cut_available(&cut));
+    assert_eq!(get_tip(&mut fixture, false), tip);
+    assert_eq!(get_tip(&mut fixture, true), Tip::default());
+    fixture.run_iteration(100 * MILLISECOND);
+    assert_eq!(get_tip(&mut fixture, false), Tip::default());
+
+    fixture.receive_ack(2, share.id);
+    assert!(fixture.mempool.is_cut_available(&cut));
+    assert_eq!(get_tip(&mut fixture, true), tip);
+    assert!(fixture.mempool.list_withheld_lanes(&cut, SECOND).is_empty());
+}
+
+#[test]
+fn lane_is_withheld_only_with_a_signed_header_an_old_proposal_and_no_delay() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let compact = create_forms(&fixture, Tip::default()).swap_remove(4);
+    let cut = create_cut(compact.id);
+    assert!(fixture.mempool.list_withheld_lanes(&cut, SECOND).is_empty());
+    fixture.store_batch(&compact);
+    assert_eq!(fixture.mempool.list_withheld_lanes(&cut, SECOND), ReplicaSet::from_iter([1]));
+    assert!(fixture.mempool.list_withheld_lanes(&cut, MILLISECOND).is_empty());
+    let configuration = EpochConfiguration { delayed_lanes: vec![1], ..create_configuration(4) };
+    fixture.mempool.set_configuration(&configuration);
+    assert!(fixture.mempool.list_withheld_lanes(&cut, SECOND).is_empty());
+}
+
+#[test]
+fn restored_shard_is_acked_without_other_acks_and_served_after_its_execution() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let forms = create_forms(&fixture, Tip::default());
+    let id = forms[0].id;
+    [4, 0].into_iter().for_each(|index| fixture.mempool.restore_batch(forms[index].clone()));
+    assert_eq!(fixture.run_iteration(0).verified, [id]);
+    fixture.mempool.handle_batch_verified(fixture.now, id, true);
+    assert!(fixture.run_iteration(SECOND).acked.contains(&id));
+
+    fixture.advance_lane(1, id.get_tip(), false);
+    let range = FetchRange { tip: id, above_position: 0, needs_full_form: true };
+    fixture.mempool.handle_message(fixture.now, 2.into(), Message::Fetch(vec![range]));
+    assert_eq!(fixture.run_iteration(0).sent, [id]);
+}
