@@ -9,7 +9,8 @@ use wulan_consensus::{
 };
 use wulan_replica::{Action, PeerMessage};
 use wulan_types::{
-    AccountId, Cut, Digest, Keyring, Operation, Recipients, ReplicaId, Request, Signed, Vote,
+    AccountId, Batch, Control, Cut, Digest, Keyring, Micros, Operation, Recipients, ReplicaId,
+    Request, Signed, Tip, Vote,
 };
 
 use super::FaultSet;
@@ -73,6 +74,22 @@ impl Attacker {
         Request::decode(bytes.into()).expect("only the signature has changed")
     }
 
+    /// Signs the full form of a batch with the replication mode and the holders of `original`.
+    pub fn sign_similar_batch(
+        &self,
+        original: &Batch,
+        parent: Tip,
+        timestamp: Micros,
+        controls: Vec<Control>,
+        requests: Vec<Request>,
+    ) -> Batch {
+        if original.is_coded() {
+            return Batch::sign_coded(&self.keyring, parent, timestamp, controls, requests);
+        }
+        let holders = original.header.value.partial.map(|partial| partial.holders);
+        Batch::sign_with_holders(&self.keyring, parent, timestamp, controls, requests, holders)
+    }
+
     /// Makes the own signatures in `message` valid for its present contents.
     pub fn sign_again(&self, message: &mut Message) {
         let keyring = &self.keyring;
@@ -128,6 +145,12 @@ impl Attacker {
             }
         }
     }
+}
+
+/// Returns `batch` in the form of `original`, if it has that form.
+pub(super) fn convert_to_same_form(batch: &Batch, original: &Batch) -> Arc<Batch> {
+    let converted = batch.create_forms(&[original.get_form()]).filter(|_| !original.is_full());
+    Arc::new(converted.and_then(|mut forms| forms.pop()).unwrap_or_else(|| batch.clone()))
 }
 
 /// Leaves a well-formed report that denies every vote and lock.

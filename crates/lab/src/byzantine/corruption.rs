@@ -9,7 +9,7 @@ use wulan_consensus::{Certificate, ChainBlock, Message, NewView, ViewChange};
 use wulan_replica::{Action, PeerMessage};
 use wulan_types::{Batch, Control, Cut, Evidence, Rejoin, Tip, Vote, VoteKind, decode, encode};
 
-use super::attacker::{Attacker, get_proposal_mut, hide_history};
+use super::attacker::{Attacker, convert_to_same_form, get_proposal_mut, hide_history};
 use super::forms::forge_compact_form;
 
 const CORRUPTION_PROBABILITY: f64 = 0.25;
@@ -67,12 +67,12 @@ impl Corrupter {
     ) -> Option<PeerMessage> {
         let mut corrupted = match (message, attacker.rng.random_range(0..8)) {
             (_, 0) => self.old_messages.make_contiguous().choose(&mut attacker.rng)?.clone(),
-            (PeerMessage::Batch(batch), 1..4) if batch.header.value.partial.is_some() => {
+            (PeerMessage::Batch(batch), 1..4)
+                if batch.header.value.partial.is_some() && !batch.is_coded() =>
+            {
                 PeerMessage::Batch(Arc::new(forge_compact_form(attacker, batch)?))
             }
-            (PeerMessage::Batch(batch), _) => {
-                PeerMessage::Batch(Arc::new(corrupt_batch(attacker, batch)))
-            }
+            (PeerMessage::Batch(batch), _) => PeerMessage::Batch(corrupt_batch(attacker, batch)),
             (PeerMessage::Consensus { epoch, message: Message::Block(block) }, 1..5) => {
                 // Forks the chain below its latest blocks.
                 let parent = self.old_parents.make_contiguous().choose(&mut attacker.rng)?.clone();
@@ -225,7 +225,7 @@ fn create_false_control(attacker: &mut Attacker, batch: &Batch) -> Control {
     }
 }
 
-fn corrupt_batch(attacker: &mut Attacker, batch: &Batch) -> Batch {
+fn corrupt_batch(attacker: &mut Attacker, batch: &Batch) -> Arc<Batch> {
     let header = &batch.header.value;
     let mut parent = Tip { position: header.position.saturating_sub(1), digest: header.parent };
     let (mut timestamp, mut controls, mut requests) =
@@ -238,9 +238,14 @@ fn corrupt_batch(attacker: &mut Attacker, batch: &Batch) -> Batch {
         4 => requests.extend(batch.list_full_requests().next()),
         _ => requests.push(attacker.create_request(0, false)),
     }
+    if batch.is_coded() {
+        let corrupted = attacker.sign_similar_batch(batch, parent, timestamp, controls, requests);
+        return convert_to_same_form(&corrupted, batch);
+    }
     let mut holders = header.partial.map(|partial| partial.holders);
     if holders.is_some() && attacker.rng.random_bool(0.25) {
         holders = Some(attacker.faults.colluders.iter().copied().collect());
     }
     Batch::sign_with_holders(&attacker.keyring, parent, timestamp, controls, requests, holders)
+        .into()
 }

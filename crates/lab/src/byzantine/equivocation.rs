@@ -10,10 +10,11 @@ use rand::RngExt;
 use wulan_consensus::{Message, compute_block_digest};
 use wulan_replica::{Action, PeerMessage};
 use wulan_types::{
-    Batch, Cut, Digest, Epoch, Recipients, ReplicaId, Slot, Tip, View, Vote, VoteKind, hash_value,
+    Batch, Cut, Digest, Epoch, Recipients, Record, ReplicaId, Slot, Tip, View, Vote, VoteKind,
+    hash_value,
 };
 
-use super::attacker::{Attacker, get_proposal_mut, hide_history};
+use super::attacker::{Attacker, convert_to_same_form, get_proposal_mut, hide_history};
 
 const MAX_REMEMBERED_COUNT: usize = 256;
 /// A fork closes the lane once it is noticed, so most batches stay unforked.
@@ -119,8 +120,7 @@ impl Equivocator {
                 if batch.id.lane == attacker.keyring.own_id =>
             {
                 let fork = self.fork_batch(attacker, &batch).unwrap_or(batch.clone());
-                let compact_fork = fork.create_compact_form().filter(|_| !batch.is_full());
-                let fork = compact_fork.map_or(fork, Arc::new);
+                let fork = convert_to_same_form(&fork, &batch);
                 let recipients = choose_recipients(attacker, batch.id.position / 16);
                 attacker.send_split(
                     &to,
@@ -128,6 +128,13 @@ impl Equivocator {
                     [batch, fork].map(PeerMessage::Batch),
                     output,
                 );
+            }
+            // A shard form lacks the requests that its fork needs.
+            Action::Append(Record::Batch(ref batch))
+                if batch.id.lane == attacker.keyring.own_id && batch.is_coded() =>
+            {
+                self.fork_batch(attacker, batch);
+                output.push(action);
             }
             other => output.push(other),
         }
@@ -187,13 +194,12 @@ impl Equivocator {
             if attacker.rng.random_bool(probability) {
                 let mut requests: Vec<_> = batch.list_full_requests().collect();
                 requests.reverse();
-                let fork = Batch::sign_with_holders(
-                    &attacker.keyring,
+                let fork = attacker.sign_similar_batch(
+                    batch,
                     parent,
                     header.timestamp ^ 1,
                     Vec::new(),
                     requests,
-                    header.partial.map(|partial| partial.holders),
                 );
                 insert_bounded(&mut self.forks, header.position, Arc::new(fork));
             }

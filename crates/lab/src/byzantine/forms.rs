@@ -17,8 +17,10 @@ pub(super) fn withhold_full_form(attacker: &Attacker, action: Action, output: &m
         return output.push(action);
     };
     let period = batch.id.position / PERIOD_BATCH_COUNT;
-    let is_attacked =
-        batch.id.lane == attacker.keyring.own_id && batch.is_full() && !period.is_multiple_of(3);
+    let is_attacked = batch.id.lane == attacker.keyring.own_id
+        && batch.is_full()
+        && !batch.is_coded()
+        && !period.is_multiple_of(3);
     let Some(compact) = is_attacked.then(|| batch.create_compact_form()).flatten() else {
         return output.push(action);
     };

@@ -11,6 +11,7 @@ mod forms;
 mod hooks;
 mod metrics;
 mod process;
+mod shards;
 mod vote_delay;
 mod withholding;
 
@@ -23,6 +24,7 @@ use self::corruption::Corrupter;
 use self::equivocation::Equivocator;
 use self::flood::Flooder;
 use self::hooks::ByzantineHooks;
+use self::shards::ShardWithholder;
 use self::vote_delay::VoteDelay;
 use crate::scenario::FaultKind;
 
@@ -39,6 +41,7 @@ pub struct ByzantineReplica {
     vote_delay: VoteDelay,
     equivocator: Equivocator,
     corrupter: Corrupter,
+    shard_withholder: ShardWithholder,
     flooder: Flooder,
     /// Reactions to the events since the last poll.
     reactions: Vec<Action>,
@@ -66,6 +69,7 @@ impl ByzantineReplica {
             vote_delay: VoteDelay::default(),
             equivocator: Equivocator::default(),
             corrupter: Corrupter::default(),
+            shard_withholder: ShardWithholder::default(),
             flooder: Flooder::new(flood_rate),
             reactions: Vec::new(),
         }
@@ -96,6 +100,9 @@ impl Core for ByzantineReplica {
             ];
             if blind_kinds.into_iter().any(|kind| attacker.has_fault(kind)) {
                 withholding::ack_blindly(attacker, message, &mut self.reactions);
+            }
+            if attacker.has_fault(FaultKind::WithholdFullForms) {
+                self.shard_withholder.support_proposal(attacker, message, &mut self.reactions);
             }
             if attacker.has_fault(FaultKind::Equivocate) {
                 self.equivocator.support_proposal(attacker, message, &mut self.reactions);
@@ -129,6 +136,9 @@ impl Core for ByzantineReplica {
         if attacker.has_fault(FaultKind::WithholdFullForms) {
             filter_actions(&mut actions, |action, output| {
                 forms::withhold_full_form(attacker, action, output)
+            });
+            filter_actions(&mut actions, |action, output| {
+                self.shard_withholder.restrict_action(now, attacker, action, output)
             });
         }
         if attacker.has_fault(FaultKind::WithholdData) {

@@ -91,7 +91,13 @@ impl AckCheck {
             !is_exempt
         };
         require!(!disk.has_unsynced_record(is_required), "acked one of {acks:?} before its sync");
-        acks.iter().for_each(|id| self.record_support(sender, id.lane, id.get_tip()));
+        for id in acks {
+            let lacks_share = disk.find_open_batch(id).is_some_and(|batch| {
+                batch.is_coded() && !batch.contains_form(batch.get_assigned_form(sender))
+            });
+            require!(!lacks_share, "acked {id:?} without its shard");
+            self.record_support(sender, id.lane, id.get_tip());
+        }
         Ok(())
     }
 }

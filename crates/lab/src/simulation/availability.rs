@@ -1,8 +1,8 @@
 //! Checks that a correct replica holds every batch of the next committed cut.
 
-use wulan_types::{BatchId, Height, Tip};
+use wulan_types::{BatchForm, BatchId, Height, Tip, get_data_shard_count};
 
-use super::check::CheckResult;
+use super::check::{CheckResult, require};
 use super::world::World;
 
 /// Checks the first block that no correct replica has executed. Each later one follows in turn,
@@ -26,8 +26,29 @@ pub(super) fn check_availability(world: &World) -> CheckResult {
             let digest = parent.ok_or_else(|| {
                 format!("no correct replica holds {id:?}, which block {} commits", height + 1)
             })?;
+            require!(
+                is_decodable(world, height + 1, &id),
+                "too few shards of {id:?} in block {}",
+                height + 1
+            );
             tip = Tip { position: tip.position - 1, digest };
         }
     }
     Ok(())
+}
+
+/// Returns false if the batch `id` is coded, and the correct replicas have fewer than k shards of it.
+fn is_decodable(world: &World, height: Height, id: &BatchId) -> bool {
+    let mut shard_count = 0;
+    for machine in world.machines.iter().filter(|machine| !machine.is_byzantine) {
+        let disk = machine.disk.lock_contents();
+        match disk.find_open_batch(id) {
+            Some(batch) if batch.is_full() || !batch.is_coded() => return true,
+            Some(batch) => shard_count += usize::from(batch.get_form() != BatchForm::Compact),
+            // The block is certified, so the custody check covers it.
+            None if disk.find_batch(height, id).is_some() => return true,
+            None => {}
+        }
+    }
+    shard_count >= get_data_shard_count(world.keys.committee.get_size())
 }

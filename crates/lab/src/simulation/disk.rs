@@ -67,7 +67,9 @@ impl DiskContents {
     fn open_record(&mut self, record: &Record) {
         match record {
             Record::Batch(batch)
-                if batch.is_full() || !self.open_batches.contains_key(&batch.id) =>
+                if self
+                    .find_open_batch(&batch.id)
+                    .is_none_or(|open| batch.contains_form(open.get_form())) =>
             {
                 self.open_batches.insert(batch.id, batch.clone());
             }
@@ -205,6 +207,11 @@ impl DiskContents {
     /// Returns the height up to which the replica needs no batch from a peer.
     pub fn get_executed_height(&self) -> Height {
         self.synced_height.max(self.get_snapshot_height())
+    }
+
+    /// Finds a logged batch that no certified block contains.
+    pub fn find_open_batch(&self, id: &BatchId) -> Option<&Arc<Batch>> {
+        self.open_batches.get(id)
     }
 
     /// Finds a batch that is pending, or that the block at `height` executed.
