@@ -206,7 +206,7 @@ fn list_partial_batches(
     let blocks = archive.range(after_height + 1..);
     let batches = blocks
         .flat_map(|(&height, stored)| stored.batches.iter().map(move |batch| (height, batch)));
-    batches.filter(|(_, batch)| batch.header.value.partial.is_some())
+    batches.filter(|(_, batch)| batch.header.value.partial.is_some() && !batch.is_coded())
 }
 
 fn has_copy(machines: &[Machine], id: &BatchId, must_be_reachable: bool) -> bool {
