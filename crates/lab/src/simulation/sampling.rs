@@ -112,7 +112,12 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     // The last phase's links stay after the healing, and must carry the protocols' own traffic.
     scenario.phases.last_mut().into_iter().for_each(|phase| phase.bandwidth_mbit = None);
     sampler.duration = scenario.get_duration();
-    let mut parameters = sampler.sample_parameters();
+    // Only long remittances are coded, under any policy.
+    let is_coded = seed % 5 < 2;
+    if is_coded {
+        scenario.request_bytes = scenario.request_bytes.max(1_024);
+    }
+    let mut parameters = sampler.sample_parameters(is_coded);
     // Two seeds in three have references that expire, and one of them fills its tables.
     parameters.references = [None, Some(2), Some(100)][(seed % 3) as usize]
         .map(|capacity| ReferenceLimits { window_us: SECOND, capacity });
@@ -253,10 +258,11 @@ impl PlanSampler {
         self.choose_item(&[1, 1, 1, 1, 2, 2, 2, 10]) * SECOND
     }
 
-    fn sample_parameters(&mut self) -> Parameters {
+    fn sample_parameters(&mut self, is_coded: bool) -> Parameters {
         // Among four members every one is a holder.
         let is_partial = self.rng.random_bool(if self.replica_count > 4 { 0.7 } else { 0.2 });
-        let replication = if is_partial { Replication::Partial } else { Replication::Full };
+        let uncoded = if is_partial { Replication::Partial } else { Replication::Full };
+        let replication = if is_coded { Replication::Coded } else { uncoded };
         let fixed = Policy::FixedWith(self.choose_item(&ProtocolKind::ALL), replication);
         let policy = match self.rng.random_range(0..16) {
             0..6 => Policy::Rotate,

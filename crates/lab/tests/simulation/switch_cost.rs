@@ -27,7 +27,8 @@ fn find_max_latency(outcome: &RunOutcome, interval_s: Range<f64>) -> Micros {
 
 #[test]
 fn no_switch_is_slower_than_the_slower_of_its_arms() {
-    let mut plan = create_plan(4, Policy::Rotate, 215 * SECOND);
+    let mut plan = create_plan(4, Policy::Rotate, 465 * SECOND);
+    plan.scenario.request_bytes = 1_024;
     let phase = &mut plan.scenario.phases[0];
     (phase.rtt_ms, phase.rate) = (ROUND_TRIP_MS, Rate::Constant(200.0));
     // A busy terminal would leave its replica under a slow protocol, and then add a round trip.
@@ -40,7 +41,7 @@ fn no_switch_is_slower_than_the_slower_of_its_arms() {
             .summary
             .epochs
             .windows(2)
-            .filter(|pair| pair[0].start_s > 2.0 && pair[1].start_s < 214.0)
+            .filter(|pair| pair[0].start_s > 2.0 && pair[1].start_s < 464.0)
     };
     let mut controls = BTreeMap::new();
     for pair in pairs() {

@@ -24,6 +24,8 @@ const ROTATION: [usize; ProtocolKind::ALL.len().pow(2)] = [
     0, 1, 2, 3, 4, 5, 6, 0, 2, 4, 6, 1, 3, 5, 0, 3, 6, 2, 5, 1, 4, 0, 4, 1, 5, 2, 6, 3, 0, 5, 3, 1,
     6, 4, 2, 0, 6, 6, 5, 5, 4, 4, 3, 3, 2, 2, 1, 1, 0,
 ];
+/// The same for [`Replication::ALL`].
+const MODE_ROTATION: [usize; Replication::ALL.len().pow(2)] = [0, 0, 1, 1, 2, 2, 1, 0, 2];
 
 /// What a policy may use in one decision.
 pub(crate) struct Situation<'a> {
@@ -105,7 +107,8 @@ pub(crate) enum PolicyState {
 fn get_rotation_arm(epoch: Epoch) -> Arm {
     let protocol = ProtocolKind::ALL[ROTATION[(epoch % ROTATION.len() as u64) as usize]];
     // The periods are coprime, so each pair of protocols meets each pair of modes.
-    Arm { replication: Replication::ALL[(epoch / 2 % 2) as usize], ..Arm::from_protocol(protocol) }
+    let mode_index = MODE_ROTATION[(epoch % MODE_ROTATION.len() as u64) as usize];
+    Arm { replication: Replication::ALL[mode_index], ..Arm::from_protocol(protocol) }
 }
 
 impl PolicyState {

@@ -1,0 +1,93 @@
+//! Owners that give shards to too few of 7 members, of which any 3 decode. Member 0 leads first.
+
+use std::collections::BTreeSet;
+
+use wulan_consensus::Message;
+use wulan_lab::scenario::{FaultKind, Rate};
+use wulan_lab::simulation::{NEVER, Plan, Transit};
+use wulan_replica::PeerMessage;
+use wulan_types::{Epoch, MILLISECOND, Micros, Policy, ProtocolKind, Replication, SECOND, View};
+
+use crate::support::{add_disruption, create_fault, create_plan, run_scripted};
+
+const OWNERS: [u16; 2] = [5, 6];
+
+fn create_coded_plan(protocol: ProtocolKind, duration: Micros) -> Plan {
+    let mut plan = create_plan(7, Policy::FixedWith(protocol, Replication::Coded), duration);
+    plan.scenario.request_bytes = 1_024;
+    plan.parameters.epoch_duration_us = SECOND / 2;
+    plan
+}
+
+/// The views that members have entered, and the longest time without a new block.
+#[derive(Default)]
+struct ProgressLog {
+    views: BTreeSet<(Epoch, View)>,
+    height: u64,
+    executed_at: Micros,
+    longest_gap: Micros,
+}
+
+impl ProgressLog {
+    fn record_message(&mut self, transit: &Transit) {
+        match &transit.message {
+            PeerMessage::Consensus { epoch, message: Message::ViewChange(change) } => {
+                self.views.insert((*epoch, change.report.value.view));
+            }
+            PeerMessage::HeaderSignature(signature) if signature.height > self.height => {
+                self.longest_gap = self.longest_gap.max(transit.time - self.executed_at);
+                (self.height, self.executed_at) = (signature.height, transit.time);
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn owners_that_crash_during_a_send_cost_at_most_one_view_change() {
+    const CRASH_AT: Micros = 1_250 * MILLISECOND;
+    for protocol in ProtocolKind::ALL {
+        for receiver_count in [2, 3] {
+            let mut plan = create_coded_plan(protocol, 3 * SECOND);
+            let phase = &mut plan.scenario.phases[0];
+            (phase.rate, phase.rtt_ms) = (Rate::Constant(500.0), 50.0);
+            add_disruption(&mut plan, CRASH_AT..NEVER, create_fault(FaultKind::Crash, &OWNERS));
+            let (mut log, mut lost_count) = (ProgressLog::default(), 0);
+            run_scripted(&plan, |transit| {
+                let is_lost = OWNERS.contains(&transit.from)
+                    && transit.to >= receiver_count
+                    && transit.time > CRASH_AT - 30 * MILLISECOND
+                    && matches!(&transit.message, PeerMessage::Batch(batch) if batch.is_coded());
+                transit.drop_if(is_lost);
+                lost_count += usize::from(is_lost);
+                if transit.time < 3 * SECOND {
+                    log.record_message(transit);
+                }
+            });
+            let ProgressLog { views, longest_gap, .. } = log;
+            println!("{protocol}, {receiver_count} receivers: {views:?}, gap of {longest_gap} µs");
+            let (max_view_count, max_gap_ms) = if receiver_count < 3 { (1, 550) } else { (0, 250) };
+            assert!(lost_count > 0 && views.len() <= max_view_count);
+            assert!(longest_gap < max_gap_ms * MILLISECOND);
+        }
+    }
+}
+
+#[test]
+fn owners_that_withhold_shards_and_report_false_votes_stop_no_protocol() {
+    for protocol in ProtocolKind::ALL {
+        let mut plan = create_coded_plan(protocol, 7 * SECOND);
+        plan.scenario.phases[0].rate = Rate::Constant(50.0);
+        let fault = create_fault(FaultKind::WithholdFullForms, &OWNERS);
+        add_disruption(&mut plan, 0..NEVER, fault);
+        let mut log = ProgressLog::default();
+        run_scripted(&plan, |transit| {
+            if transit.time < 7 * SECOND {
+                log.record_message(transit);
+            }
+        });
+        let ProgressLog { views, longest_gap, .. } = log;
+        assert!(views.iter().all(|&(_, view)| view == 1), "{protocol}: {views:?}");
+        assert!(longest_gap < 600 * MILLISECOND, "{protocol}: {longest_gap}");
+    }
+}
