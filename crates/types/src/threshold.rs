@@ -5,7 +5,7 @@ use crate::{get_fault_bound, get_quorum};
 /// What the statements of enough distinct members prove. [`Self::get_size`] says how many.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Threshold {
-    /// Acks: a correct member has verified the batch, and has its full form.
+    /// Acks: a correct member has verified the batch, and has its full form or one shard.
     BatchValidity,
     /// Prepare votes: a correct member has accepted the cut, and has its batches.
     CutValidity,
