@@ -49,7 +49,7 @@ pub struct PendingBatch {
     /// Whether it has passed the rate limits, as have all its pending ancestors.
     pub is_admitted: bool,
     /// Whether a vote waits for it.
-    is_awaited: bool,
+    pub is_awaited: bool,
     /// Whether a member has lost its disk since the batch was weakly certified.
     has_outlived_disk: bool,
     /// Runs while [`Self::needs_payload`] holds. For a coded batch it asks only the owner.

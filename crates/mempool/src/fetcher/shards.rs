@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BatchId, Micros, ReplicaId, ReplicaSet, Threshold, compute_cost, get_data_shard_count,
+    Batch, BatchId, Micros, ReplicaId, ReplicaSet, SECOND, Threshold, compute_cost,
+    get_data_shard_count,
 };
 
 use super::{Fetcher, create_payload_range};
@@ -19,6 +20,7 @@ use crate::{CodingTask, Output};
 const MAX_TIMEOUT_COUNT: u64 = 4;
 /// The size of k usual shard forms, in multiples of the full form.
 const RECOVERY_SIZE_FACTOR: usize = 3;
+const MAX_BACK_OFF: Micros = 30 * SECOND;
 
 impl Fetcher {
     /// Fetches the shards that `lane` lacks. Returns when the next fetch is due.
@@ -48,15 +50,14 @@ impl Fetcher {
                 .max(self.early_recovery.get_ready_at())
                 .min(pending.stored_at + max_timeout_count * timeout)
                 .min(lane.owner_heard_at + timeout);
-            if recovery_at.max(pending.shard_fetch.due_at) <= context.now {
+            if recovery_at.max(get_retry_time(pending)) <= context.now {
                 let byte_count = RECOVERY_SIZE_FACTOR * pending.batch.get_full_length();
                 let cost = compute_cost(byte_count, context.config.fetch_bytes_per_s / 4);
                 self.early_recovery.charge_cost(context.now, cost);
                 let sources = self.choose_shard_sources(context, pending);
                 self.start_attempt(context, &mut pending.shard_fetch, sources, range);
             }
-            let due_at = pending.shard_fetch.due_at;
-            next_due_at = next_due_at.min(recovery_at.max(due_at));
+            next_due_at = next_due_at.min(recovery_at.max(get_retry_time(pending)));
         }
         next_due_at
     }
@@ -122,6 +123,16 @@ impl Fetcher {
             context.outputs.push(Output::Code(task));
         }
     }
+}
+
+/// Returns when to ask for the shards of `pending` again. If nothing needs it, the interval doubles:
+/// a faulty owner can fill its window with batches that never decode.
+fn get_retry_time(pending: &PendingBatch) -> Micros {
+    let fetch = &pending.shard_fetch;
+    if fetch.attempt_count < 2 || pending.is_awaited || pending.certified_at.is_some() {
+        return fetch.due_at;
+    }
+    fetch.due_at + fetch.due_at.saturating_sub(pending.stored_at).min(MAX_BACK_OFF)
 }
 
 /// Returns whether k members besides the owner may have shards. Votes that weakly certify a batch

@@ -2,7 +2,7 @@
 
 use wulan_types::{Author, Batch, Micros, ReplicaId, Tally, Threshold, Tip};
 
-use super::{Lane, get_parent_tip, get_tip_range};
+use super::{Lane, get_parent_tip, get_tip_range, lacks_shard};
 use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory};
 use crate::context::Context;
 
@@ -105,6 +105,13 @@ impl Lane {
             wulan_types::mark_coverage("stale_fetch_timeout_is_shortened", is_stale);
             missing.fetch.due_at = missing.fetch.due_at.min(context.now + timeout);
             self.fetch_at = self.fetch_at.min(missing.fetch.due_at);
+        }
+        for pending in self.batches.values_mut().filter(|pending| lacks_shard(&pending.batch)) {
+            for fetch in [&mut pending.payload_fetch, &mut pending.shard_fetch] {
+                let timeout = context.timing.get_fetch_timeout(fetch.attempt_count);
+                fetch.due_at = fetch.due_at.min(context.now + timeout);
+            }
+            self.fetch_at = context.now;
         }
     }
 

@@ -264,6 +264,8 @@ impl Lane {
             if pending.is_unverifiable() {
                 pending.payload_fetch.due_at = fetch_at;
                 self.fetch_at = self.fetch_at.min(fetch_at);
+            } else if lacks_shard(&pending.batch) {
+                self.fetch_at = context.now;
             }
             tip = get_parent_tip(&pending.batch);
         }

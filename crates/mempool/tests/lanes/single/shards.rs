@@ -95,3 +95,18 @@ fn restored_shard_is_acked_without_other_acks_and_served_after_its_execution() {
     fixture.mempool.handle_message(fixture.now, 2.into(), Message::Fetch(vec![range]));
     assert_eq!(fixture.run_iteration(0).sent, [id]);
 }
+
+#[test]
+fn shards_of_an_undecodable_batch_are_requested_rarely_until_a_vote_needs_them() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let compact = create_forms(&fixture, Tip::default()).swap_remove(4);
+    fixture.receive_ack(2, compact.id);
+    fixture.store_batch(&compact);
+    // Each iteration also asks the owner.
+    let count_attempts = |fixture: &mut Fixture| {
+        (0..20).filter(|_| fixture.run_iteration(SECOND).fetched.len() > 1).count()
+    };
+    assert_eq!(count_attempts(&mut fixture), 4);
+    assert!(!fixture.can_vote(&create_cut(compact.id)));
+    assert_eq!(count_attempts(&mut fixture), 20);
+}
