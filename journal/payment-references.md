@@ -22,6 +22,8 @@ snapshot is taken every 15 s and the crates that execute do no I/O.
 
 ## The table
 
+The pages have since [moved to disk](reference-store.md).
+
 Each store held 50 million records of 52 bytes. We then looked up and inserted 90,000 new random keys, which is one snapshot
 interval at a tenth of 60,000 transfers a second, and persisted them, three times. The machine was busy, and the files were on
 tmpfs, so no read waited for a disk.

@@ -1,0 +1,68 @@
+# References on disk
+
+## The problem
+
+A reference took 75 bytes of every replica's memory, and 86 once expiry had doubled the hash index. So the default was 64 million,
+or 3.4 a second for each of 31 banks, against a load of 60,000. A key limited to one minor unit could fill its bank's table, and
+nothing showed the use.
+
+## A share for each key
+
+| Rule | Verdict |
+|---|---|
+| A fixed percentage of the capacity | At 50%, two keys fill the table. At 1%, a bank with one gateway key loses 99%. |
+| **A percentage of what the other keys leave free** | At 50%, filling 32 million takes 25 keys. The price: one key can block another that holds over a third of the table. |
+
+Records do not name their key, and their layout is released. So each key has a counter of four time buckets, which counts a
+reference for up to a third of the window too long. The rejection is the existing `reference_table_full`, which released clients decode.
+
+A reference may now have 36 characters, but still only 140 bytes, so the largest remittance is unchanged.
+
+## The store
+
+fjall 3.1 with a 512 MiB cache and otherwise its defaults, 100 million records, on a 4-core virtual machine. redb had
+[lost before](payment-references.md#the-table), by writing 1 GB in each snapshot interval.
+
+| Operation | fjall | Snapshot pages and a filter |
+|---|---|---|
+| Build from a fetched snapshot | 402 s, and 58 GB written. From sorted input 65 s, without the sort | 10 to 13 s with verification, on 8 cores, and nothing written |
+| 600 lookups and insertions every 10 ms, page cache dropped every second: a group's lookups | p50 5.1 ms on one thread and 2.7, 2.6 ms on four; p99 151, 144, 135 ms | Not measured alone |
+| Memory | 0.47 to 0.60 GB, bounded by the cache | 0.55 GB, in proportion to the count |
+| Disk besides the pages | 5.9 GB | None |
+
+fjall has the throughput. We did not trace or tune its stalls. It lost on the rebuild: certificates and state transfer need the
+canonical pages anyway, so it would be a second copy that a wiped replica builds for minutes, and the simulator would need a
+substitute. Beyond a few billion references its bounded memory would win, but a link for each page in each snapshot fails earlier.
+
+- **The filter keeps 42 bits of each key at any size.** A sorted run stores 40 bits for a key and its extent. A run that is twice as
+  long needs one more bit for the extent, and has one more bucket bit. So merges read no page, and run in the snapshot's job.
+- **Execution finds its own reads.** A separate planning pass would repeat the rules, including the count of held references near
+  a limit, which needs one extent. Instead a block that lacks an extent is undone.
+- **An installation reuses the filter.** The second snapshot of a catch-up installs in 0.4 to 1.1 s. At 13 s, a newer one would
+  nearly always be waiting.
+- **The hash index covers only the pages in memory**, and each eviction rebuilds it, so it gathers no tombstones.
+- **A damaged page stops the replica**, since no copy is in memory. Its next start fetches that page. A repair without a restart is not built.
+- **Synthetic pages are created by the first snapshot.** Created at the start, they would give a wiped replica the table without a transfer.
+
+## Runs
+
+Four 8-core replicas at 60,000 a second with 100 million stored. [Performance](../docs/performance.md#100-million-references) has the
+setup and the final table. The first two rows are from different sets of machines.
+
+| Run | Result |
+|---|---|
+| 1 KB transfers, `bank_zipf` 1, reads only on demand | Each second's p99 was about 220 ms until 1% of transfers repeated old payments. Nearly every block then ran twice: the core thread went from 0.60 to 0.77 cores, p50 to 508 ms, and 2% were refused. 1,725 MB. |
+| The same without references | 13% refused. These machines cannot carry that workload, which we should have run first. |
+| 350 bytes, `bank_zipf` 0.5, **lookups when a batch is logged** | The core thread stays at 0.60 cores when the repeats begin, and nothing is refused. |
+
+Each link read its chunk's header, 6,100 reads with a cold cache. Without that, a snapshot's job went from 3.1 to 4.0 s to 1.6 to 2.0 s.
+
+**The p99 target is missed: 22% and 32% above the runs without references.** p50 is 15 to 18 ms higher, and half or more of that appears before
+any repeat, so disk reads are not the main cause. References add 0.08 cores on the core thread, 0.23 for lookups and 0.05 for snapshots,
+beside a user-space tunnel in which the two client hops already take 28 to 33 ms. We did not isolate the stage: the runs were so long
+that their host summaries dropped the traces. The next run should omit the two fault phases.
+
+**State transfer at 60,000 a second did not finish.** In the first run, the three remaining replicas refused 8%, the pages took 223 s, which outlasted the load,
+and the wiped replica was still behind at the end, which fails the check. Memory had reached 2,950 MB during the restart before it. The
+final runs lower the rate to 20,000 for the faults, and fetch about 48 MB/s of the 150 that three peers allow. Each peer has one page of
+0.85 MB in flight; pipelining is untried. A restart reads every page twice, to choose the snapshot and to load it.
