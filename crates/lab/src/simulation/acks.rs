@@ -1,4 +1,4 @@
-//! Checks that an ack follows the sync of the form that it stands for.
+//! Checks that an ack names a valid batch, and follows the sync of the form that it stands for.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +11,8 @@ use super::disk::DiskContents;
 
 struct LoggedBatch {
     parent_digest: Digest,
+    /// Whether it is partially replicated, and no replica has logged a valid full form.
+    is_unverified: bool,
     /// The members that have acked it or a descendant, or voted for either, or may have done so
     /// while they were faulty.
     supporters: ReplicaSet,
@@ -41,10 +43,11 @@ impl AckCheck {
         }
     }
 
-    pub fn record_batch(&mut self, batch: &Batch) {
+    pub fn record_batch(&mut self, batch: &Batch, is_unverified: bool) {
         if let Some(lane) = self.lanes.get_mut(usize::from(batch.id.lane)) {
             let (parent_digest, supporters) = (batch.header.value.parent, ReplicaSet::default());
-            lane.entry(batch.id.get_tip()).or_insert(LoggedBatch { parent_digest, supporters });
+            let logged = LoggedBatch { parent_digest, supporters, is_unverified };
+            lane.entry(batch.id.get_tip()).or_insert(logged).is_unverified &= is_unverified;
         }
     }
 
@@ -96,6 +99,11 @@ impl AckCheck {
                 batch.is_coded() && !batch.contains_form(batch.get_assigned_form(sender))
             });
             require!(!lacks_share, "acked {id:?} without its shard");
+            let batch = self.lanes[usize::from(id.lane)].get(&id.get_tip());
+            require!(
+                batch.is_none_or(|batch| !batch.is_unverified),
+                "acked {id:?}, which no replica has verified"
+            );
             self.record_support(sender, id.lane, id.get_tip());
         }
         Ok(())
@@ -111,7 +119,7 @@ mod tests {
     fn log_batch(check: &mut AckCheck, parent: Tip, timestamp: u64) -> BatchId {
         let keyring = TestCluster::new(4).create_keyring(0);
         let batch = Batch::sign(&keyring, parent, timestamp, Vec::new(), Vec::new());
-        check.record_batch(&batch);
+        check.record_batch(&batch, false);
         batch.id
     }
 

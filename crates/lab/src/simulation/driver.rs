@@ -212,7 +212,10 @@ fn finish_verification(world: &mut World, index: MachineIndex, work: MemberWork)
 fn append_record(world: &mut World, index: MachineIndex, mut record: Record) -> CheckResult {
     if let Record::Batch(batch) = &record {
         world.custody.check_logged_batch(&world.machines, &world.archive, index, batch)?;
-        world.invariants.acks.record_batch(batch);
+        let is_unverified = batch.header.value.partial.is_some()
+            && !batch.is_coded()
+            && !world.custody.is_valid_batch(&batch.id);
+        world.invariants.acks.record_batch(batch, is_unverified);
     }
     let machine = &mut world.machines[index];
     match &mut record {

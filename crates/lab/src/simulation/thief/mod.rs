@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
-use wulan_replica::PeerMessage;
+use wulan_replica::{PeerMessage, PeerMessageKind};
 use wulan_types::{MILLISECOND, Micros, Recipients, ReplicaId};
 
 use self::forger::{Forger, Subject};
@@ -177,7 +177,10 @@ impl Thief {
         // Between the execution of a change and its certificate, links still accept the old keys.
         let has_executed_change = matches!(message, PeerMessage::HeaderSignature(signature)
             if world.invariants.key_changes.iter().any(|(height, _)| *height == signature.height));
-        let answer_kind = Kind::find_answer(message).filter(|kind| self.kinds.contains(kind));
+        // Whoever fetches a forged batch has been made to, so that answer belongs to every run.
+        let answer_kind = Kind::find_answer(message).filter(|kind| {
+            self.kinds.contains(kind) || *kind == Kind::Peer(PeerMessageKind::Batch)
+        });
         if !has_executed_change && answer_kind.is_none() {
             return true;
         }
