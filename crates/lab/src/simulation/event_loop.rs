@@ -18,7 +18,7 @@ use super::stage::Stage;
 use super::terminals::Terminals;
 use super::world::World;
 
-const CHECK_INTERVAL: Micros = 50 * MILLISECOND;
+pub(super) const CHECK_INTERVAL: Micros = 50 * MILLISECOND;
 
 pub(super) struct Simulation<'a> {
     pub world: World<'a>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use wulan_replica::{PeerMessage, Standing};
 use wulan_types::{
     Addresses, BankAction, ClientMessage, ConsortiumAction, KeyHistory, MILLISECOND, MemberChange,
-    Micros, Operation, Outcome, Rejection, ReplicaId, Request, Signable,
+    Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet, Request, Signable,
 };
 
 use super::check::{CheckResult, require};
@@ -89,6 +89,15 @@ impl Operator {
     pub fn report_theft(&mut self, bank: ReplicaId) {
         let planned = PlannedChange { start: 0, bank, kind: ChangeKind::Theft };
         self.changes.insert(self.count_started(), Change::new((self.changes.len(), planned)));
+    }
+
+    /// Returns the members that count as faulty until they run with their new keys.
+    pub fn list_changing_members(&self) -> ReplicaSet {
+        let changes = self
+            .changes
+            .iter()
+            .filter(|change| change.is_running() && change.planned.kind != ChangeKind::Addresses);
+        changes.map(|change| change.planned.bank).collect()
     }
 
     fn count_started(&self) -> usize {

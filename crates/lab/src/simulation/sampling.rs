@@ -23,7 +23,7 @@ use crate::scenario::{
 const ADVERSARY_FRACTION: f64 = 0.4;
 /// The share of the other runs that check the bounds of a stable network.
 const STABLE_FRACTION: f64 = 1.0 / 3.0;
-/// The share of runs with an incident.
+/// The share of runs with an incident. It doubles for runs with changes.
 const INCIDENT_FRACTION: f64 = 0.3;
 
 const BYZANTINE_FAULTS: [FaultKind; 17] = [
@@ -138,7 +138,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         sampler.add_view_storm();
     }
     let changes = sampler.sample_changes();
-    if sampler.rng.random_bool(INCIDENT_FRACTION) {
+    if sampler.rng.random_bool(INCIDENT_FRACTION * if changes.is_empty() { 1.0 } else { 2.0 }) {
         sampler.add_incident(&changes);
     }
     Plan {

@@ -45,6 +45,8 @@ pub fn run_sweep(
                 sweep.slowest_settlement =
                     sweep.slowest_settlement.max((outcome.slowest_settlement, seed));
             } else {
+                // An interrupted sweep prints no summary.
+                eprintln!("failure with seed {seed}");
                 sweep.failures.insert(seed, outcome.summary.check.violations);
             }
         }

@@ -6,6 +6,7 @@ use wulan_types::{MILLISECOND, VoteKind, get_fault_bound};
 
 use super::PlanSampler;
 use crate::scenario::{FaultKind, FaultTargets};
+use crate::simulation::event_loop::CHECK_INTERVAL;
 use crate::simulation::{ChangeKind, Disruption, DisruptionKind, NEVER, PlannedChange, Traffic};
 
 impl PlanSampler {
@@ -20,7 +21,9 @@ impl PlanSampler {
             let is_stolen = self.byzantine.contains(&bank);
             let replacement = if is_stolen { ChangeKind::Theft } else { ChangeKind::Rotation };
             let kind = self.choose_item(&[replacement, replacement, ChangeKind::Addresses]);
-            let any_start = self.rng.random_range(0..self.duration);
+            // The operator acts at these times, so an incident starts with the submission.
+            let any_start =
+                self.rng.random_range(0..self.duration) / CHECK_INTERVAL * CHECK_INTERVAL;
             let previous_start = previous.map_or(any_start, |change| change.start);
             changes.push(PlannedChange {
                 start: self.choose_item(&[any_start, previous_start]),
@@ -50,7 +53,10 @@ impl PlanSampler {
             sources[..sampler.choose_item(&[any_count, correct_count - 1])].to_vec()
         };
         let targets = sample_targets(self);
-        let ordering = self.choose_item(&[Traffic::Consensus, Traffic::Votes(VoteKind::Commit)]);
+        // Replicas that miss only commit votes still vote, so the others can execute a change.
+        let misses_only_commits = self.rng.random_bool(if change.is_some() { 0.7 } else { 0.3 });
+        let ordering =
+            if misses_only_commits { Traffic::Votes(VoteKind::Commit) } else { Traffic::Consensus };
         for (traffic, probability) in
             [(ordering, 0.9), (Traffic::CatchUp, 0.7), (Traffic::HeaderSignatures, 0.3)]
         {

@@ -160,10 +160,10 @@ impl<'a> Forger<'a> {
             .expect("a request without remittance is within the size limit")
     }
 
-    /// Returns the compact form of a batch with [`Self::forge_request`]. Its header's signature is
-    /// valid only in the sender's lane, and its id is the same for every sender.
+    /// Returns the compact form of a batch with [`Self::forge_request`]. No member's key signs its
+    /// header, because the id covers the signature and must be the same for every sender.
     pub fn forge_batch(&self, lane: ReplicaId, position: u64) -> Arc<Batch> {
-        let keyring = Keyring { own_id: lane, ..self.keyring.clone() };
+        let keyring = create_keyring(self.world, MemberKey { member: lane, index: u32::MAX });
         let parent = Tip { position: position.saturating_sub(1), digest: Digest::default() };
         let (requests, holders) =
             (vec![self.forge_request()], Some(keyring.committee.get_ids().collect()));

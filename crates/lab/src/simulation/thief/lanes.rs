@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use wulan_replica::PeerMessage;
 use wulan_types::{
@@ -80,6 +80,8 @@ impl Thief {
             Arc::new(batch)
         };
         let (id, compact_form) = (batch.id, batch.create_compact_form().map(Arc::new));
+        let mut receivers = receivers.to_vec();
+        receivers.shuffle(&mut self.rng);
         let (holders, others) = receivers.split_at(full_form_count.min(receivers.len()));
         self.deliver_message(world, key, holders, PeerMessage::Batch(batch.clone()), 0);
         let compact_form = PeerMessage::Batch(compact_form.unwrap_or(batch));
