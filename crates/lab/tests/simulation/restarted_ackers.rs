@@ -3,6 +3,7 @@
 
 use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, Traffic, Transit, run_scripted_plan};
+use wulan_mempool::Message;
 use wulan_replica::PeerMessage;
 use wulan_types::*;
 
@@ -15,12 +16,15 @@ fn add_restart(plan: &mut Plan, start: Micros, replicas: Vec<ReplicaId>) {
     add_disruption(plan, start..start + 20 * MILLISECOND, DisruptionKind::PowerLoss { replicas });
 }
 
+/// A valid batch names exactly f + 3 holders: here its owner, and the first f + 2 correct members.
 fn create_partial_batch(transit: &Transit, parent: Tip) -> Batch {
     let (keys, time) = (transit.keys, transit.unix_time);
     let operation = Operation::Balance { account: AccountId { bank: 0, number: 0 } };
     let terminal = keys.create_signer("terminal", 0, 0);
     let request = Request::sign(&*terminal, &keys.committee.cluster_id, time, operation, &[]);
-    let (requests, holders) = (vec![request.unwrap()], Some(keys.committee.get_ids().collect()));
+    let correct_members = keys.committee.get_ids().skip(keys.committee.get_fault_bound());
+    let holders = [0].into_iter().chain(correct_members).take(keys.committee.get_holder_count());
+    let (requests, holders) = (vec![request.unwrap()], Some(holders.collect()));
     Batch::sign_with_holders(&keys.create_keyring(0), parent, time, Vec::new(), requests, holders)
 }
 
@@ -44,10 +48,11 @@ fn run_restart_of_ackers(protocol: ProtocolKind, form: BatchForm) {
         add_disruption(&mut plan, PARTITION_START..restart_at, partition);
         add_restart(&mut plan, restart_at, restarting_members.to_vec());
 
-        let (mut tip, mut is_batch_sent) = (Tip::default(), false);
-        assert_no_violation(&run_scripted_plan(&plan, |transit| {
-            if transit.time >= PARTITION_START && !std::mem::replace(&mut is_batch_sent, true) {
+        let (mut tip, mut batch_id, mut ackers) = (Tip::default(), None, ReplicaSet::default());
+        let outcome = run_scripted_plan(&plan, |transit| {
+            if transit.time >= PARTITION_START && batch_id.is_none() {
                 let full = create_partial_batch(transit, tip);
+                batch_id = Some(full.id);
                 for &to in correct_members {
                     let batch = match form == BatchForm::Compact && restarting_members.contains(&to)
                     {
@@ -62,8 +67,20 @@ fn run_restart_of_ackers(protocol: ProtocolKind, form: BatchForm) {
             {
                 tip = batch.id.get_tip();
             }
-            transit.drop_if(is_batch_sent && byzantine_members.contains(&transit.from));
-        }));
+            if let PeerMessage::Mempool(Message::Acks { acks, .. }) = &transit.message
+                && transit.time < restart_at
+                && batch_id.is_some_and(|id| acks.contains(&id))
+            {
+                ackers.insert(transit.from);
+            }
+            transit.drop_if(batch_id.is_some() && byzantine_members.contains(&transit.from));
+        });
+        assert!(
+            correct_members.iter().all(|&member| ackers.contains(member)),
+            "only {ackers:?} of {replica_count} members acked before the restart"
+        );
+        assert_no_violation(&outcome);
+        assert!(outcome.chain.iter().any(|block| block.batches.contains(&batch_id.unwrap())));
     }
 }
 
