@@ -68,6 +68,7 @@ fn forge_block(cluster: &Cluster, parent: &Block, fault: &str) -> (Block, Batch)
     match fault {
         "its epoch" => block.header.epoch += 1,
         "its ledger time" => block.header.ledger_time += 15 * SECOND,
+        "its batches" => block.batches.push(batch.id),
         "its decision" => record.input.reports.push(decode_zeros()),
         "it changes keys" => {
             let identity = cluster.open_home(0).key_history.get_identities()[0].clone();
@@ -87,6 +88,7 @@ fn forge_block(cluster: &Cluster, parent: &Block, fault: &str) -> (Block, Batch)
 
 fn an_invalid_block_stalls_the_upgrade_and_names_its_member(sample: Sample) {
     for fault in [
+        "its batches",
         "its results",
         "it has an invalid batch",
         "its epoch",

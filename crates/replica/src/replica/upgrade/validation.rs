@@ -74,6 +74,12 @@ impl Validator {
                 (self.state.ledger_time..=self.max_ledger_time).contains(&header.ledger_time),
                 "its ledger time precedes its parent's, or is ahead of this replica's clock",
             )?;
+            // The store cannot index a block that lists a batch twice.
+            let positions = block.batches.iter().map(|id| (id.lane, id.position));
+            require(
+                positions.is_sorted_by(|left, right| left < right),
+                "its batches are not in increasing order of lane and position",
+            )?;
             require(
                 batches.iter().all(|batch| {
                     batch.id.position < FIRST_POSITION && batch.verify_signatures(&self.committee)
