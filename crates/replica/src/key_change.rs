@@ -44,6 +44,7 @@ impl ChainState {
             ..MemberState::default()
         };
         member.start_incarnation();
+        self.clocks.reset_lane(bank, self.ledger_time);
         self.custody.apply_rejoin(bank);
         member.executed.position
     }

@@ -60,6 +60,10 @@ struct LaneClock {
 }
 
 impl LaneClock {
+    fn new(timestamp: Micros) -> Self {
+        Self { timestamp, batch_timestamp: timestamp, stepped_to: timestamp, ..Self::default() }
+    }
+
     /// Returns the time that has passed since the previous batch. A step is not elapsed time.
     fn record_batch(&mut self, batch: &Batch) -> Micros {
         let timestamp = batch.header.value.timestamp;
@@ -95,18 +99,18 @@ pub(crate) struct LaneClocks(Vec<LaneClock>);
 impl LaneClocks {
     /// Takes the timestamp of each lane's latest executed batch, or zero if it has none.
     pub fn new(timestamps: impl Iterator<Item = Micros>) -> Self {
-        let create_clock = |timestamp| LaneClock {
-            timestamp,
-            batch_timestamp: timestamp,
-            stepped_to: timestamp,
-            ..LaneClock::default()
-        };
-        Self(timestamps.map(create_clock).collect())
+        Self(timestamps.map(LaneClock::new).collect())
     }
 
     /// Returns the timestamp of the latest executed batch or reading of `lane`.
     pub fn get_timestamp(&self, lane: ReplicaId) -> Micros {
         self.0[usize::from(lane)].timestamp
+    }
+
+    /// Voids what a retired key of `lane` has claimed beyond `ledger_time`. Until the new key's
+    /// first batch, such a timestamp would join those of the next f faulty members.
+    pub fn reset_lane(&mut self, lane: ReplicaId, ledger_time: Micros) {
+        self.0[usize::from(lane)] = LaneClock::new(self.get_timestamp(lane).min(ledger_time));
     }
 
     /// Returns what the owner of `lane` signs when its clock shows `timestamp`.

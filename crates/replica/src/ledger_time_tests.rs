@@ -1,10 +1,12 @@
 //! The rule for ledger time, with 31 lanes of which the first ten lie.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use wulan_types::testing::TestCluster;
-use wulan_types::{Batch, ClockReading, Control, Micros, SECOND, Signed, Tip};
+use wulan_types::*;
 
+use crate::executor::Executor;
 use crate::ledger_time::LaneClocks;
 
 const START_TIME: Micros = 1_800_000_000 * SECOND;
@@ -137,4 +139,40 @@ fn one_early_timestamp_in_the_first_block_does_not_stop_a_new_cluster() {
     lanes.run_block(|lane| [1, START_TIME, 0][usize::from(lane).div_ceil(15)], None);
     lanes.run_block(|lane| if lane == 0 { 1 } else { START_TIME + SECOND }, None);
     assert_eq!(lanes.ledger_time, START_TIME + SECOND);
+}
+
+/// Six members lie, and get new keys. Before those seal a batch, ten others lie: 16 of 31 timestamps.
+#[test]
+fn timestamps_of_retired_keys_do_not_move_ledger_time() {
+    let cluster = TestCluster::new(31);
+    let (committee, genesis) = (&cluster.committee, &cluster.genesis);
+    let mut executor = Executor::from_genesis(genesis, committee.cluster_id);
+    let mut run_block = |lanes: Range<ReplicaId>, time, requests: &[Request]| {
+        let sign_batch = |lane| {
+            let (keyring, tip) =
+                (cluster.create_keyring(lane), executor.state.get_member(lane).executed);
+            Batch::sign(&keyring, tip, time, vec![Control::TerminalTime(time)], requests.into())
+                .into()
+        };
+        let batches = lanes.map(sign_batch).collect();
+        executor.execute_tentatively(committee, Arc::default(), batches).unwrap();
+        executor.commit_block(committee, &genesis.parameters).unwrap().block
+    };
+    let sign_replacement = |bank| {
+        let admins: Vec<_> = (10..31).map(|bank| cluster.create_signer("admin", bank, 0)).collect();
+        let action = ConsortiumAction::ReplaceKeys(cluster.create_key_replacement(bank, 1).into());
+        let operation = cluster.approve_action(action, 0, admins.clone());
+        let admin = &*admins[usize::from(bank)];
+        Request::sign(admin, &committee.cluster_id, START_TIME, operation, &[]).unwrap()
+    };
+    let false_times = [START_TIME + DAY, START_TIME + DAY + 30 * SECOND];
+    run_block(0..31, START_TIME, &[]);
+    for time in false_times {
+        run_block(0..6, time, &[]);
+    }
+    let block = run_block(30..31, START_TIME, &Vec::from_iter((0..6).map(sign_replacement)));
+    assert_eq!(block.decision.get_key_change().unwrap().members.len(), 6);
+    for time in false_times {
+        assert_eq!(run_block(6..6 + BYZANTINE_COUNT, time, &[]).header.ledger_time, START_TIME);
+    }
 }
