@@ -218,7 +218,7 @@ impl Ledger {
         });
         let result = self.state.apply_operation(key_row, authority, request, position);
         Ok(Some(result.unwrap_or_else(|rejection| {
-            let repeat_outcome = self.state.find_repeat_outcome(authority.bank, &request.operation);
+            let repeat_outcome = self.state.apply_repeat(authority, request);
             repeat_outcome.unwrap_or(Outcome::Rejected(rejection))
         })))
     }

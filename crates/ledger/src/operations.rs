@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use wulan_types::{
     AccountId, BankAction, CompactRequest, ConsortiumAction, ConsortiumRequest, Enrolment,
-    EntryPosition, Height, Leadership, Micros, Operation, Outcome, Permissions, ProtocolKind,
+    EntryPosition, Height, Leadership, Operation, Outcome, Permissions, ProtocolKind,
     ProtocolRules, PublicKey, ReferenceStatus, ReferencedTransfer, Rejection, ReplicaId, Setting,
-    Signable, Threshold, hash_value,
+    Signable, Threshold, WriteTime, hash_value,
 };
 
 use crate::accounts::{Account, pack_account};
@@ -89,17 +89,17 @@ impl State {
     }
 
     /// Runs `apply`, unless its `write` is older than the setting's latest one.
-    fn write_setting(
+    pub fn write_setting(
         &mut self,
-        write: Option<(Setting, Micros)>,
+        write: Option<(Setting, WriteTime)>,
         apply: impl FnOnce(&mut Self) -> Result<(), Rejection>,
     ) -> Result<(), Rejection> {
         let Some((setting, time)) = write.filter(|_| self.rules_version >= 3) else {
             return apply(self);
         };
         let digest = hash_value("setting", &setting);
-        let latest_time = self.setting_times.find_row(&digest).map_or(0, |(_, time)| time);
-        require_condition(time >= latest_time, Rejection::Superseded)?;
+        let (_, latest_time) = self.setting_times.find_row(&digest).unwrap_or_default();
+        require_condition(!time.is_superseded_by(latest_time), Rejection::Superseded)?;
         apply(self)?;
         self.undo_log.push(Undo::SettingTime(self.setting_times.set_value(digest, time)));
         Ok(())
@@ -264,7 +264,7 @@ impl State {
     fn apply_consortium_request(
         &mut self,
         request: &ConsortiumRequest,
-        write: Option<(Setting, Micros)>,
+        write: Option<(Setting, WriteTime)>,
         height: Height,
     ) -> Result<(), Rejection> {
         let approving_banks: BTreeSet<_> = (request.approvals.iter())

@@ -1,20 +1,20 @@
 //! An operation that has taken effect is never rejected, whatever has changed since.
 
 use wulan_types::{
-    BankAction, ConsortiumAction, ConsortiumProposal, Enrolment, EntryPosition, Operation, Outcome,
-    Permissions, ReferenceStatus, ReplicaId, Signable,
+    BankAction, CompactRequest, ConsortiumAction, ConsortiumProposal, Enrolment, EntryPosition,
+    Operation, Outcome, Permissions, ReferenceStatus, ReplicaId, Signable,
 };
 
 use crate::accounts::pack_account;
 use crate::references::PaymentDigests;
-use crate::state::{Role, State};
+use crate::state::{Authority, Role, State};
 
 impl State {
-    /// Returns the outcome that replaces the rejection of `operation`, which a key of `bank` signed.
-    pub fn find_repeat_outcome(
+    /// Returns the outcome that replaces the rejection of `operation`, if that is in effect.
+    pub fn apply_repeat(
         &mut self,
-        bank: ReplicaId,
-        operation: &Operation,
+        Authority { bank, role, .. }: Authority,
+        CompactRequest { id, operation, .. }: &CompactRequest,
     ) -> Option<Outcome> {
         if self.rules_version < 3 {
             return None;
@@ -30,9 +30,16 @@ impl State {
                 };
                 return Some(Outcome::AlreadySettled { height, index });
             }
-            Operation::Bank(action) => self.is_bank_action_in_effect(bank, action),
+            // A terminal must not learn the state of accounts that it may not read.
+            Operation::Bank(action)
+                if role == Role::Admin && self.is_bank_action_in_effect(bank, action) =>
+            {
+                // The admin gets a confirmation, which no older request may undo.
+                _ = self.write_setting(operation.get_setting_write(id), |_| Ok(()));
+                true
+            }
             Operation::Consortium(request) => self.is_proposal_applied(&request.proposal),
-            Operation::Transfer { .. } | Operation::Balance { .. } => false,
+            Operation::Bank(_) | Operation::Transfer { .. } | Operation::Balance { .. } => false,
         };
         is_applied.then_some(Outcome::AlreadyApplied)
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use wulan_types::{
     Chunk, DEFAULT_REFERENCE_SHARE_PERCENT, Day, DecodeError, Digest, Genesis, Height,
     MAX_CHUNK_BYTES, Micros, Permissions, PublicKey, ReferenceLimits, ReplicaId, RulesVersion,
-    encode_into,
+    WriteTime, encode_into,
 };
 
 use crate::Ledger;
@@ -48,7 +48,7 @@ enum Item {
     ReferenceShare(ReplicaId, u8),
     /// With the row of its key.
     KeyUsage(u32, KeyUsage),
-    SettingTime(Digest, Micros),
+    SettingTime(Digest, WriteTime),
     Currency(wulan_types::Currency),
     Return((ReplicaId, ReturnItem)),
 }
@@ -75,7 +75,7 @@ pub struct LedgerSnapshot {
     opened: Rows<AccountKey, ()>,
     frozen: Rows<AccountKey, bool>,
     applied_proposals: Rows<Digest, ()>,
-    setting_times: Rows<Digest, Micros>,
+    setting_times: Rows<Digest, WriteTime>,
     closed_days: Rows<Day, Height>,
     balance_offsets: PagedArray<u64>,
     executions: ExecutionLog,

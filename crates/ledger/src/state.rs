@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     Access, Day, Digest, Genesis, Height, Micros, Permissions, ProtocolRules, PublicKey,
-    ReferenceLimits, ReplicaId, RulesVersion,
+    ReferenceLimits, ReplicaId, RulesVersion, WriteTime,
 };
 
 use crate::accounts::{Account, Accounts};
@@ -91,7 +91,7 @@ pub(crate) enum Undo {
     Key(Change<Authority>),
     EnrolmentTime(Change<Micros>),
     Proposal(Change<()>),
-    SettingTime(Change<Micros>),
+    SettingTime(Change<WriteTime>),
     ClosedDay(Change<Height>),
     Reference(ReplicaId),
     ReferenceLimits(ReplicaId, ReferenceLimits),
@@ -111,7 +111,7 @@ pub(crate) struct State {
     /// The digests of consortium proposals that took effect.
     pub applied_proposals: Registry<Digest, ()>,
     /// The time of the latest write of each [`wulan_types::Setting`], by its digest.
-    pub setting_times: Registry<Digest, Micros>,
+    pub setting_times: Registry<Digest, WriteTime>,
     /// An input of each block, and so in no snapshot. See [`crate::Ledger::set_active_keys`].
     pub active_keys: Vec<PublicKey>,
     /// Also an input. See [`crate::Ledger::set_committee`].

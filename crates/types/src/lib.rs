@@ -90,7 +90,7 @@ pub use replica_set::*;
 pub use request::*;
 pub use request_id::*;
 pub use returns::*;
-pub use setting::Setting;
+pub use setting::{Setting, WriteTime};
 pub use shard_record::*;
 pub use signature::*;
 pub use snapshot::*;

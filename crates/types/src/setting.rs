@@ -3,7 +3,7 @@
 //! Requests and approved proposals may execute in any order while they are valid. The ledger
 //! rejects a write that is older than the setting's latest one, so no delay undoes a decision.
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AccountId, BankAction, ConsortiumAction, Micros, Operation, PublicKey, ReplicaId, RequestId,
@@ -24,15 +24,35 @@ pub enum Setting {
     Replication,
 }
 
+/// When a write of a setting was decided.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WriteTime {
+    time: Micros,
+    /// False for a proposal without `created_at`, which may be of any age at `time`.
+    is_exact: bool,
+}
+
+impl WriteTime {
+    /// Returns whether this write could undo the later decision `other`. Proposals without
+    /// `created_at` are ordered by their submission, among themselves only.
+    pub fn is_superseded_by(self, other: Self) -> bool {
+        self.time < other.time || (other.is_exact && !self.is_exact)
+    }
+}
+
 impl Operation {
     /// Returns the setting that this operation of request `id` writes, and when that was decided.
-    pub fn get_setting_write(&self, id: &RequestId) -> Option<(Setting, Micros)> {
+    pub fn get_setting_write(&self, id: &RequestId) -> Option<(Setting, WriteTime)> {
         match self {
-            Self::Bank(action) => Some((action.get_setting(id.terminal)?, id.created_at)),
+            Self::Bank(action) => {
+                let time = WriteTime { time: id.created_at, is_exact: true };
+                Some((action.get_setting(id.terminal)?, time))
+            }
             Self::Consortium(request) => {
                 // Only the request's time is checked against ledger time.
-                let created_at = request.proposal.created_at.unwrap_or(Micros::MAX);
-                Some((request.proposal.action.get_setting()?, created_at.min(id.created_at)))
+                let time = request.proposal.created_at.unwrap_or(Micros::MAX).min(id.created_at);
+                let is_exact = request.proposal.created_at.is_some();
+                Some((request.proposal.action.get_setting()?, WriteTime { time, is_exact }))
             }
             Self::Transfer { .. }
             | Self::ReferencedTransfer(_)

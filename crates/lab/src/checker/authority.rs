@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use wulan_types::{
     AccountId, BankAction, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Day, Genesis,
     KeyReplacement, Micros, Operation, PermissionUpdate, Permissions, PublicKey, Rejection,
-    ReplicaId, get_quorum,
+    ReplicaId, Setting, WriteTime, get_quorum,
 };
 
 use super::members::MemberModel;
@@ -23,7 +23,7 @@ pub(super) struct AuthorityModel {
     /// The banks whose admin keys may not pay.
     barred_banks: HashSet<ReplicaId>,
     enrolment_times: HashMap<PublicKey, Micros>,
-    pub setting_times: HashMap<wulan_types::Setting, Micros>,
+    pub setting_times: HashMap<Setting, WriteTime>,
     pub members: MemberModel,
     currency: Option<wulan_types::Currency>,
     open_day: Day,
@@ -58,6 +58,14 @@ impl AuthorityModel {
     /// Returns the bank of `key`, unless the key is unknown or revoked.
     pub fn get_bank(&self, key: &PublicKey) -> Option<ReplicaId> {
         self.keys.get(key).filter(|(_, role)| *role != Role::Revoked).map(|&(bank, _)| bank)
+    }
+
+    pub fn is_admin(&self, key: &PublicKey) -> bool {
+        matches!(self.keys.get(key), Some((_, Role::Admin)))
+    }
+
+    pub fn is_superseded(&self, (setting, time): &(Setting, WriteTime)) -> bool {
+        self.setting_times.get(setting).is_some_and(|&latest| time.is_superseded_by(latest))
     }
 
     pub fn is_suspended(&self, bank: ReplicaId) -> bool {

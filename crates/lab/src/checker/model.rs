@@ -118,6 +118,11 @@ impl<'a> LedgerModel<'a> {
                         self.find_repeat_outcome(terminal, bank, ledger_time, &entry.operation)
                 {
                     expected_outcomes = [Some(repeat); OUTCOME_COUNT];
+                    if let Operation::Bank(_) = entry.operation {
+                        let write = (entry.operation.get_setting_write(&entry.id))
+                            .filter(|write| !self.authority.is_superseded(write));
+                        self.authority.setting_times.extend(write);
+                    }
                 }
                 if !window.contains(&ledger_time) {
                     return Err(format!("it executed at {ledger_time}, outside {window:?}"));
@@ -147,6 +152,7 @@ impl<'a> LedgerModel<'a> {
                     self.references[usize::from(bank)].find_outcome(ledger_time, key, transfer);
                 return outcome.filter(|outcome| matches!(outcome, Outcome::AlreadySettled { .. }));
             }
+            Operation::Bank(_) if !self.authority.is_admin(&key) => false,
             Operation::Bank(action) => match **action {
                 BankAction::OpenAccount { account } => {
                     account.bank == bank && self.opened_balances.contains_key(&account)
@@ -191,9 +197,7 @@ impl<'a> LedgerModel<'a> {
                 self.get_balance(account)
             });
         let write = operation.get_setting_write(&entry.id);
-        if write
-            .is_some_and(|(setting, time)| self.authority.setting_times.get(&setting) > Some(&time))
-        {
+        if write.is_some_and(|write| self.authority.is_superseded(&write)) {
             rejections.push(Rejection::Superseded);
         }
         if entry.outcome == Outcome::Rejected(Rejection::TooManyKeyChanges)

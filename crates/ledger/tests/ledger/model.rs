@@ -40,7 +40,7 @@ pub struct Model {
     block_times: BTreeMap<Height, Micros>,
     /// By bank, of the reference windows that have applied at the current ledger time.
     shortest_windows: Vec<Micros>,
-    setting_writes: Vec<(Setting, Micros)>,
+    setting_writes: Vec<(Setting, WriteTime)>,
     /// Of the request that is executing.
     max_amount: u64,
     is_superseded: bool,
@@ -140,10 +140,14 @@ impl Model {
             Ok(Some(Outcome::Rejected(Expired)))
         } else {
             self.executions.insert(id, (request.digest, height));
-            let repeat_outcome = self.find_repeat_outcome(bank, &request.operation);
+            let is_bank_action = matches!(request.operation, Operation::Bank(_));
+            let repeat_outcome = (self.find_repeat_outcome(bank, &request.operation))
+                .filter(|_| !is_bank_action || self.admins.contains_key(&id.terminal));
             let write = request.operation.get_setting_write(&id);
             self.is_superseded = write.is_some_and(|(setting, time)| {
-                self.setting_writes.iter().any(|other| other.0 == setting && other.1 > time)
+                self.setting_writes
+                    .iter()
+                    .any(|other| other.0 == setting && time.is_superseded_by(other.1))
             });
             let outcome = self
                 .apply_request(bank, request)
@@ -155,7 +159,9 @@ impl Model {
                 self.credits
                     .insert(self.next_position, (Entry::new(request, outcome), deadline, amount));
             }
-            self.setting_writes.extend(write.filter(|_| outcome == Outcome::Applied));
+            let is_written = outcome == Outcome::Applied
+                || (is_bank_action && outcome == Outcome::AlreadyApplied);
+            self.setting_writes.extend(write.filter(|_| is_written));
             Ok(Some(outcome))
         }
     }

@@ -1,6 +1,6 @@
 //! Administrative changes that execute in another order than they were decided.
 
-use wulan_types::Outcome::{Applied, Rejected};
+use wulan_types::Outcome::{AlreadyApplied, Applied, Rejected};
 use wulan_types::Rejection::Superseded;
 use wulan_types::*;
 
@@ -90,5 +90,56 @@ fn proposal_that_is_submitted_late_undoes_no_later_one() {
                 "{proposal:?}"
             );
         }
+    }
+}
+
+#[test]
+fn delayed_revocation_undoes_no_later_enrolment_that_was_already_applied() {
+    let mut fixture = Fixture::new();
+    let terminal = ("terminal", 1, 0);
+    let enrolment = fixture.create_enrolment(terminal, 1);
+    let revocation = BankAction::RevokeTerminal { terminal: fixture.get_key(terminal) };
+    for (created_at, action, expected) in [
+        (START_TIME, &enrolment, AlreadyApplied),
+        (START_TIME - 2, &enrolment, AlreadyApplied),
+        (START_TIME - 1, &revocation, Rejected(Superseded)),
+        (START_TIME + 1, &revocation, Applied),
+    ] {
+        let operation = Operation::Bank(action.clone().into());
+        assert_eq!(run_after_restore(&mut fixture, created_at, operation), expected);
+    }
+}
+
+/// The outcome would otherwise disclose accounts that the terminal may not read.
+#[test]
+fn bank_action_of_a_terminal_is_rejected_although_it_is_in_effect() {
+    let mut fixture = Fixture::new();
+    let freeze = BankAction::SetFrozen { account: create_account(1, 0), is_frozen: true };
+    let requests = [ADMIN, ("terminal", 1, 0)]
+        .map(|key| fixture.sign_request(key, START_TIME, Operation::Bank(freeze.clone().into())));
+    let entries = fixture.commit_requests(&requests).entries;
+    assert_eq!(
+        [entries[0].outcome, entries[1].outcome],
+        [Applied, Rejected(Rejection::NotAuthorized)]
+    );
+}
+
+#[test]
+fn proposal_without_a_creation_time_undoes_none_that_has_one() {
+    let mut fixture = Fixture::new();
+    let steps = [
+        (None, Applied),
+        (None, Applied),
+        (Some(START_TIME), Rejected(Superseded)),
+        (Some(START_TIME + 2), Applied),
+        (None, Rejected(Superseded)),
+    ];
+    for (nonce, (created_at, expected)) in (0..).zip(steps) {
+        let action = ConsortiumAction::SetSuspended { bank: 0, is_suspended: created_at.is_some() };
+        let proposal = ConsortiumProposal { created_at, action, nonce, expires_at: Micros::MAX };
+        let operation =
+            fixture.approve_proposal(proposal, &[0, 1, 2].map(|bank| ("admin", bank, 0)));
+        let outcome = run_after_restore(&mut fixture, START_TIME + nonce, operation);
+        assert_eq!(outcome, expected, "nonce {nonce}");
     }
 }
