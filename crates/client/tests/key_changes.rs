@@ -171,6 +171,33 @@ fn history_rejects_a_skipped_altered_or_forked_change() {
     }
 }
 
+#[test]
+fn absence_does_not_count_once_its_key_is_retired() {
+    let (generations, changes) = create_changes();
+    for (change_count, expected) in [(0, true), (1, false)] {
+        let (keys, cluster) = (&generations[0], create_cluster(&generations[0], &[]));
+        let mut terminal = Terminal::new(cluster.clone(), keys.create_signer("terminal", 0, 0), 0);
+        let id = sign_request(keys, 1).id;
+        let query = Query { terminal: id.terminal, created_at: 2, kind: QueryKind::Lookup { id } };
+        let digest = query.compute_digest(cluster.get_id());
+        terminal.submit_query(1, query.created_at, query.kind, SECOND);
+        // Member 0 answers first, and the first change retires its key.
+        for known_count in [0, change_count] {
+            cluster.add_key_changes(&changes[..known_count]);
+            let Some(Output::Send { replica, .. }) = terminal.drain_outputs().last() else {
+                panic!("expected a query")
+            };
+            let answer =
+                QueryAnswer::Absence(keys.create_keyring(replica).sign_value(Absence { id }));
+            terminal.handle_message(2, replica, ServerMessage::Answer { digest, answer });
+        }
+        let is_absent = terminal.drain_outputs().any(|output| {
+            matches!(output, Output::Complete { completion: Completion::Absent(_), .. })
+        });
+        assert_eq!(is_absent, expected, "change_count: {change_count}");
+    }
+}
+
 /// The timestamps allow both receipts.
 #[test]
 fn terminal_rejects_retired_keys_for_a_request_that_it_signed_after_the_change() {

@@ -111,6 +111,10 @@ impl Submission {
             }
         }
         if absences.len() >= committee.get_threshold(Threshold::Refusal) {
+            // A key may have been retired since its absence arrived.
+            absences.retain(|absence| committee.verify_signed(absence));
+        }
+        if absences.len() >= committee.get_threshold(Threshold::Refusal) {
             return Some(Completion::Absent(absences));
         }
         let count_reason = |reason: &Refusal| refusals.iter().filter(|&own| own == reason).count();
