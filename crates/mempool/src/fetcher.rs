@@ -44,6 +44,9 @@ struct Source {
 }
 
 pub struct Fetcher {
+    /// Whether this replica catches up. Its pending batches have then executed at its peers, and
+    /// custody rebuilds their shards later.
+    pub is_lagging: bool,
     sources: Vec<Source>,
     requests: BTreeMap<ReplicaId, Vec<FetchRange>>,
     request_count: u64,
@@ -62,6 +65,7 @@ impl Fetcher {
             shards: RecentBatches::new(STAGING_MEMORY),
         });
         Self {
+            is_lagging: false,
             sources: sources.collect(),
             requests: BTreeMap::new(),
             request_count: 0,

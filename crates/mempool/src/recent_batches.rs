@@ -9,7 +9,8 @@ use wulan_types::{Batch, BatchId, Digest, Micros};
 use crate::config::compute_form_memory;
 
 pub struct RecentBatches {
-    batches: BTreeMap<BatchId, (Arc<Batch>, Micros)>,
+    /// Each batch with the time and the generation of its insertion.
+    batches: BTreeMap<BatchId, (Arc<Batch>, Micros, u64)>,
     insertions: VecDeque<(Micros, u64, BatchId)>,
     /// Each insertion belongs to a generation. No limit evicts from the latest `pinned_count` ones.
     generation: u64,
@@ -35,17 +36,17 @@ impl RecentBatches {
     }
 
     pub fn get_batch(&self, id: &BatchId) -> Option<&Arc<Batch>> {
-        self.batches.get(id).map(|(batch, _)| batch)
+        self.batches.get(id).map(|(batch, ..)| batch)
     }
 
     pub fn get_insertion_time(&self, id: &BatchId) -> Option<Micros> {
-        self.batches.get(id).map(|&(_, inserted_at)| inserted_at)
+        self.batches.get(id).map(|&(_, inserted_at, _)| inserted_at)
     }
 
     /// Returns any batch at the lane and position of `id`.
     pub fn find_at_position(&self, id: &BatchId) -> Option<&Arc<Batch>> {
         let first = BatchId { digest: Digest::default(), ..*id };
-        let (found, (batch, _)) = self.batches.range(first..).next()?;
+        let (found, (batch, ..)) = self.batches.range(first..).next()?;
         (found.lane == id.lane && found.position == id.position).then_some(batch)
     }
 
@@ -57,10 +58,15 @@ impl RecentBatches {
         self.pinned_count = generation_count;
     }
 
+    pub fn is_pinned(&self, id: &BatchId) -> bool {
+        (self.batches.get(id))
+            .is_some_and(|(.., generation)| self.generation - generation < self.pinned_count)
+    }
+
     pub fn insert_batch(&mut self, now: Micros, batch: Arc<Batch>) {
         let (id, memory_bytes) = (batch.id, compute_form_memory(&batch));
         if let Entry::Vacant(entry) = self.batches.entry(id) {
-            entry.insert((batch, now));
+            entry.insert((batch, now, self.generation));
             self.insertions.push_back((now, self.generation, id));
             self.memory_bytes += memory_bytes;
         }
@@ -81,6 +87,6 @@ impl RecentBatches {
             .pop_front_if(|(_, generation, _)| self.generation - *generation >= self.pinned_count);
         wulan_types::mark_coverage("uncertified_block_pins_batch", oldest.is_none());
         let evicted = oldest.and_then(|(.., id)| self.batches.remove(&id));
-        evicted.map(|(batch, _)| self.memory_bytes -= compute_form_memory(&batch)).is_some()
+        evicted.map(|(batch, ..)| self.memory_bytes -= compute_form_memory(&batch)).is_some()
     }
 }

@@ -28,7 +28,8 @@ impl Fetcher {
         let mut next_due_at = Micros::MAX;
         let timeout = context.timing.get_fetch_timeout(0);
         for pending in lane.batches.values_mut() {
-            if !pending.is_admitted || !lacks_shard(&pending.batch) {
+            let is_needed = pending.is_admitted && (pending.is_awaited || !self.is_lagging);
+            if !is_needed || !lacks_shard(&pending.batch) {
                 continue;
             }
             let range = create_payload_range(pending.batch.id);

@@ -270,10 +270,11 @@ impl Mempool {
     ) -> Option<(Arc<Batch>, Micros)> {
         let Some(pending) = self.lanes.get(usize::from(id.lane))?.batches.get(&id.get_tip()) else {
             // The cut has committed, so `peer` executes it without verifying its batches.
-            // If it has missed the commit, it needs a shard to vote for that cut again.
+            // Until the block is certified, it may need a shard to vote for that cut again.
             let batch = self.executed_batches.get_batch(id)?;
             let response = match needs_full_form {
-                true => batch.is_coded().then(|| batch.clone())?,
+                true => (batch.is_coded() && self.executed_batches.is_pinned(id))
+                    .then(|| batch.clone())?,
                 false => convert_to_compact(batch),
             };
             return Some((response, self.executed_batches.get_insertion_time(id)?));

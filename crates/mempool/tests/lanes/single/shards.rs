@@ -81,7 +81,7 @@ fn lane_is_withheld_only_with_a_signed_header_an_old_proposal_and_no_delay() {
 }
 
 #[test]
-fn restored_shard_is_acked_without_other_acks_and_served_after_its_execution() {
+fn restored_shard_is_acked_without_other_acks_and_served_until_its_block_is_certified() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let forms = create_forms(&fixture, Tip::default());
     let id = forms[0].id;
@@ -90,10 +90,26 @@ fn restored_shard_is_acked_without_other_acks_and_served_after_its_execution() {
     fixture.mempool.handle_batch_verified(fixture.now, id, true);
     assert!(fixture.run_iteration(SECOND).acked.contains(&id));
 
+    fixture.mempool.set_uncertified_block_count(1);
     fixture.advance_lane(1, id.get_tip(), false);
     let range = FetchRange { tip: id, above_position: 0, needs_full_form: true };
     fixture.mempool.handle_message(fixture.now, 2.into(), Message::Fetch(vec![range]));
     assert_eq!(fixture.run_iteration(0).sent, [id]);
+    fixture.mempool.set_uncertified_block_count(0);
+    fixture.mempool.handle_message(fixture.now, 3.into(), Message::Fetch(vec![range]));
+    assert!(fixture.run_iteration(0).sent.is_empty());
+}
+
+#[test]
+fn lagging_replica_fetches_only_the_shards_that_its_vote_needs() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let compact = create_forms(&fixture, Tip::default()).swap_remove(4);
+    fixture.mempool.set_lagging(true);
+    (2..4).for_each(|peer| fixture.receive_ack(peer, compact.id));
+    assert!(fixture.store_batch(&compact).fetched.is_empty());
+    assert!(fixture.run_iteration(SECOND).fetched.is_empty());
+    assert!(!fixture.can_vote(&create_cut(compact.id)));
+    assert_eq!(fixture.run_iteration(0).fetched.len(), 3);
 }
 
 #[test]
