@@ -50,7 +50,7 @@ pub struct GenesisArguments {
     /// The cluster's name
     #[arg(long)]
     name: String,
-    /// How protocols are chosen: learned, forest, rotate or fixed:PROTOCOL[:full|:partial]
+    /// How protocols are chosen: learned, model, forest, rotate or fixed:PROTOCOL[:full|:partial|:coded|:auto]
     #[arg(long, default_value_t = Policy::DEFAULT)]
     policy: Policy,
     /// The ISO 4217 code and the decimal places of a minor unit, such as EUR:2 [default: a quorum sets it later]

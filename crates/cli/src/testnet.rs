@@ -41,7 +41,7 @@ pub struct TestnetArguments {
     /// The size of a new cluster [default: 4]
     #[arg(long, value_name = "COUNT")]
     replicas: Option<usize>,
-    /// The policy of a new cluster: learned, forest, rotate or fixed:PROTOCOL[:full|:partial]
+    /// The policy of a new cluster: learned, model, forest, rotate or fixed:PROTOCOL[:full|:partial|:coded|:auto]
     #[arg(long)]
     policy: Option<Policy>,
     /// The currency of a new cluster, such as EUR:2 [default: none]

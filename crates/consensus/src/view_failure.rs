@@ -54,6 +54,9 @@ pub fn report_failed_view(
         host.emit(Output::Observation(Observation::ViewChange { epoch, replaced_leader: leader }));
     } else {
         report_failed_lanes(context, host, withheld_lanes);
+        for lane in withheld_lanes.list_members() {
+            host.emit(Output::Observation(Observation::WithheldTip { epoch, leader, lane }));
+        }
     }
     withheld_lanes.is_empty()
 }

@@ -1,4 +1,4 @@
-//! Learns the load up to which full replication is faster than partial replication.
+//! Learns the loads up to which full and coded replication are the fastest modes.
 //!
 //! The log gives the *load*, which is the bytes of requests that the cluster orders each second,
 //! and the *work*, which is the part of them that one replica receives. The reports give the
@@ -6,7 +6,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    DecisionInput, EpochConfiguration, Micros, Reason, Replication, SECOND, get_fault_bound,
+    DecisionInput, EpochConfiguration, Micros, Reason, Replication, SECOND, get_data_shard_count,
+    get_fault_bound,
 };
 
 use crate::arm::Arm;
@@ -15,6 +16,10 @@ use crate::statistics::compute_median;
 
 /// The size of a transfer in a compact batch.
 const COMPACT_REQUEST_BYTES: u64 = 101;
+/// The size of a transfer without its remittance, and of its shard record without shard and path.
+const TRANSFER_BYTES: u64 = 170;
+const SHARD_RECORD_BYTES: u64 = 154;
+const PATH_NODE_BYTES: u64 = 16;
 /// The work of 150,000 transfers a second under partial replication, for which a cluster is sized.
 const INITIAL_LIMIT: u64 = 70_000_000;
 /// The median member's link utilisation at the limit. The busiest member has up to twice as much.
@@ -24,10 +29,10 @@ const MAX_PERMILLE: u64 = 620;
 /// Full replication resumes below this share of the limit, and below this utilisation.
 const RETURN_PERCENT: u64 = 85;
 const RETURN_PERMILLE: u64 = 300;
-/// With a leader, partial replication costs no message delay. On hosts with this much jitter it
+/// Coded replication costs no message delay. On hosts with this much jitter it
 /// is faster from this load on.
 const NOISY_JITTER_US: u32 = 2_000;
-const NOISY_LEADER_LIMIT: u64 = 15_000_000;
+const NOISY_LIMIT: u64 = 15_000_000;
 /// A measurement raises the limit to at most this multiple of its work.
 const MAX_EXTRAPOLATION_FACTOR: u64 = 4;
 /// Reports lag the log, so they match it only if the work changed by less than this.
@@ -41,7 +46,7 @@ const MIN_OVERLOAD_WORK: u64 = 10_000_000;
 /// An overload in this many consecutive epochs caps the limit at this share of its work.
 const OVERLOAD_EPOCH_COUNT: u8 = 2;
 const CEILING_PERCENT: u64 = 80;
-/// Under partial replication a lowered bound rises by one part in this many in each epoch, so an
+/// Above a lowered bound, that bound rises by one part in this many in each epoch, so an
 /// outdated one ends. A failed return to full replication then costs about 0.2% of the epochs.
 const RECOVERY_EPOCHS: u64 = 4_096;
 /// The rate of a shorter epoch is too noisy.
@@ -86,8 +91,12 @@ pub(crate) struct Capacity {
     is_work_steady: bool,
     /// The work at which the links reach [`TARGET_PERMILLE`].
     link_limit: u64,
-    /// The bound from overloads that the links did not show, such as that of the CPU.
+    /// The bound from overloads that neither the links nor the CPU showed.
     ceiling: u64,
+    /// The load up to which every replica has the CPU time to verify every signature.
+    verification_limit: u64,
+    /// Under partial replication, each absent member adds to the share of all others.
+    has_many_absent_members: bool,
     overload_count: u8,
     is_saturated: bool,
     /// Whether the latest reports show capacity to spare.
@@ -98,14 +107,28 @@ pub(crate) struct Capacity {
     mode: Replication,
 }
 
-/// Returns the share of a partially replicated batch that a replica receives on average, in permille.
-fn compute_partial_share(input: &DecisionInput, replica_count: usize) -> u64 {
-    let holder_permille =
-        (1_000 * (get_fault_bound(replica_count) + 2) / (replica_count - 1)) as u64;
-    let request_bytes = input.request_bytes / input.request_count.max(1);
-    holder_permille
-        + (1_000 - holder_permille) * COMPACT_REQUEST_BYTES
-            / request_bytes.max(COMPACT_REQUEST_BYTES)
+/// Returns the share of a request's bytes that a replica receives on average, in permille.
+pub fn compute_received_permille(
+    mode: Replication,
+    request_bytes: u64,
+    replica_count: usize,
+) -> u64 {
+    let request_bytes = request_bytes.clamp(TRANSFER_BYTES, MAX_BYTES_PER_S);
+    let received_bytes = match mode {
+        Replication::Full => request_bytes,
+        Replication::Partial => {
+            let holder_count = get_fault_bound(replica_count) as u64 + 2;
+            COMPACT_REQUEST_BYTES
+                + (request_bytes - COMPACT_REQUEST_BYTES) * holder_count
+                    / (replica_count as u64 - 1)
+        }
+        Replication::Coded => {
+            SHARD_RECORD_BYTES
+                + PATH_NODE_BYTES * u64::from(replica_count.next_power_of_two().ilog2())
+                + (request_bytes - TRANSFER_BYTES) / get_data_shard_count(replica_count) as u64
+        }
+    };
+    (1_000 * received_bytes / request_bytes).min(1_000)
 }
 
 impl Capacity {
@@ -116,6 +139,8 @@ impl Capacity {
             is_work_steady: false,
             link_limit: INITIAL_LIMIT,
             ceiling: MAX_BYTES_PER_S,
+            verification_limit: MAX_BYTES_PER_S,
+            has_many_absent_members: false,
             overload_count: 0,
             is_saturated: false,
             has_headroom: false,
@@ -131,10 +156,18 @@ impl Capacity {
         if input.duration_us < MIN_DURATION_US {
             return;
         }
-        let [load, partial_load] = [input.request_bytes, input.partial_request_bytes]
-            .map(|bytes| (bytes.saturating_mul(SECOND) / input.duration_us).min(MAX_BYTES_PER_S));
-        let saved_permille = 1_000 - compute_partial_share(input, configuration.leader_order.len());
-        let work = load - partial_load.min(load) * saved_permille / 1_000;
+        let compute_rate =
+            |bytes: u64| (bytes.saturating_mul(SECOND) / input.duration_us).min(MAX_BYTES_PER_S);
+        let request_bytes = input.request_bytes / input.request_count.max(1);
+        let compute_saving = |mode, bytes| {
+            let permille =
+                compute_received_permille(mode, request_bytes, configuration.leader_order.len());
+            compute_rate(bytes) * (1_000 - permille) / 1_000
+        };
+        let load = compute_rate(input.request_bytes);
+        let work = load
+            .saturating_sub(compute_saving(Replication::Partial, input.partial_request_bytes))
+            .saturating_sub(compute_saving(Replication::Coded, input.coded_request_bytes));
         self.is_work_steady = 100 * work.abs_diff(self.work) < STEADY_PERCENT * work.min(self.work);
         (self.load, self.work) = (load, work);
     }
@@ -145,10 +178,13 @@ impl Capacity {
         if self.mode == Replication::Full {
             self.are_hosts_noisy = model.compute_host_jitter() >= NOISY_JITTER_US;
         }
+        let absent_count = conditions.is_live.iter().filter(|&&is_live| !is_live).count();
+        self.has_many_absent_members = 2 * absent_count > get_fault_bound(conditions.is_live.len());
         let are_links_saturated = conditions.egress_permille >= SATURATED_PERMILLE
             || conditions.egress_queue_us >= SATURATED_QUEUE_US;
         let is_work_high = self.work >= MIN_OVERLOAD_WORK;
-        let is_cpu_saturated = is_work_high && conditions.cpu_permille >= SATURATED_PERMILLE;
+        let is_cpu_saturated =
+            self.load >= MIN_OVERLOAD_WORK && conditions.cpu_permille >= SATURATED_PERMILLE;
         self.is_saturated = are_links_saturated || is_cpu_saturated;
 
         // Votes cause a part of the utilisation, so proportional scaling gives a lower bound of
@@ -170,34 +206,49 @@ impl Capacity {
         self.overload_count = if is_overloaded { self.overload_count.saturating_add(1) } else { 0 };
         // An overload can lower the load that the log shows.
         self.has_headroom = !is_overloaded && !self.is_saturated && permille <= RETURN_PERMILLE;
-        if self.mode == Replication::Partial {
-            for bound in [&mut self.link_limit, &mut self.ceiling] {
-                *bound = (*bound + *bound / RECOVERY_EPOCHS).min((self.load * 5 / 4).max(*bound));
-            }
-        } else if self.overload_count >= OVERLOAD_EPOCH_COUNT {
-            self.ceiling = self.load * CEILING_PERCENT / 100;
-        }
-    }
-
-    /// Returns the highest load for full replication under the protocol of `arm`.
-    pub fn get_limit(&self, arm: Arm) -> u64 {
-        let limit = self.link_limit.min(self.ceiling);
-        match self.are_hosts_noisy && !arm.is_leaderless() {
-            true => limit.min(NOISY_LEADER_LIMIT),
-            false => limit,
-        }
-    }
-
-    /// Returns the mode in which the protocol of `arm` should run in the next epoch.
-    pub fn choose_mode(&self, arm: Arm) -> Replication {
-        let limit = self.get_limit(arm);
-        let is_full = match self.mode {
-            Replication::Full => self.load <= limit,
-            Replication::Partial | Replication::Coded => {
-                self.has_headroom && 100 * self.load <= RETURN_PERCENT * limit
-            }
+        let load = self.load;
+        let raise_bound = |bound: &mut u64| {
+            *bound = (*bound + *bound / RECOVERY_EPOCHS).min((load * 5 / 4).max(*bound));
         };
-        if is_full { Replication::Full } else { Replication::Partial }
+        if self.mode != Replication::Full {
+            raise_bound(&mut self.link_limit);
+            raise_bound(&mut self.ceiling);
+        }
+        if self.mode == Replication::Partial {
+            raise_bound(&mut self.verification_limit);
+        } else if self.overload_count >= OVERLOAD_EPOCH_COUNT {
+            if is_cpu_saturated && !are_links_saturated {
+                self.verification_limit = load * CEILING_PERCENT / 100;
+            } else if self.mode == Replication::Full {
+                self.ceiling = load * CEILING_PERCENT / 100;
+            }
+        }
+    }
+
+    /// Returns the highest load for full replication.
+    pub fn get_limit(&self) -> u64 {
+        let limit = self.link_limit.min(self.ceiling).min(self.verification_limit);
+        if self.are_hosts_noisy { limit.min(NOISY_LIMIT) } else { limit }
+    }
+
+    /// Returns the mode of the next epoch.
+    pub fn choose_mode(&self) -> Replication {
+        let is_far_below = |limit| 100 * self.load <= RETURN_PERCENT * limit;
+        let is_full = match self.mode {
+            Replication::Full => self.load <= self.get_limit(),
+            _ => self.has_headroom && is_far_below(self.get_limit()),
+        };
+        let can_verify_all = match self.mode {
+            Replication::Partial => {
+                self.overload_count == 0 && is_far_below(self.verification_limit)
+            }
+            _ => self.load <= self.verification_limit,
+        };
+        match (is_full, can_verify_all || self.has_many_absent_members) {
+            (true, _) => Replication::Full,
+            (false, true) => Replication::Coded,
+            (false, false) => Replication::Partial,
+        }
     }
 
     /// Returns the reason for the mode of `next`, if it differs from the running one.
@@ -205,7 +256,7 @@ impl Capacity {
         (next.replication != self.mode).then_some(Reason::ReplicationChanged {
             replication: next.replication,
             load: self.load,
-            full_load_limit: self.get_limit(next),
+            full_load_limit: self.get_limit(),
         })
     }
 

@@ -40,6 +40,8 @@ pub(crate) struct Conditions {
     /// From the log, not from reports.
     pub requests_per_s: u32,
     pub lane_request_counts: Vec<u64>,
+    /// Whether most bytes were in partial batches, which `coded` seals for short requests.
+    pub are_batches_partial: bool,
     /// Whether each member has executed batches and reaches a quorum.
     pub is_live: Vec<bool>,
     /// Lanes that f + 1 members had to fetch regularly.
@@ -116,6 +118,7 @@ impl Conditions {
             lane_request_counts: (0..replica_count)
                 .map(|lane| input.lane_request_counts.get(lane).copied().unwrap_or(0).into())
                 .collect(),
+            are_batches_partial: input.partial_request_bytes > input.request_bytes / 2,
             is_live,
             fetched_lanes: (0..replica_count)
                 .filter(|&lane| has_witnesses(&|report| is_fetched(report, lane)))

@@ -131,6 +131,10 @@ fn describe_reason(reason: &Reason) -> String {
             };
             format!("leader {leader} {cause}")
         }
+        Reason::ViewLost { leader } => format!("the view of leader {leader} has failed"),
+        Reason::ShardsWithheld { lane, delayed_epoch_count } => {
+            format!("lane {lane} withheld shards, and is delayed for {delayed_epoch_count} epochs")
+        }
         Reason::LeaderReplaced { successor } => format!("member {successor} takes over"),
         Reason::LeaderAddsDelay { leader, excess_us, successor } => {
             let excess = format_duration(*excess_us);

@@ -63,7 +63,7 @@ impl Learner {
         Self {
             cluster_id: genesis.compute_cluster_id(),
             configuration: EpochConfiguration {
-                full_load_limit: policy.follows_load().then(|| capacity.get_limit(arm)),
+                full_load_limit: policy.follows_load().then(|| capacity.get_limit()),
                 ..tuning.create_configuration(0, arm, leader_order, replica_count as u16)
             },
             reports: ReportTable::new(replica_count),
@@ -119,6 +119,7 @@ impl Learner {
     /// Decides the configuration of the epoch after `input.epoch`. Reports may hold any values.
     pub fn decide(&mut self, input: &DecisionInput) -> Decision {
         let new_reporters = self.reports.add_reports(input);
+        let attributions = self.standings.attribute_lost_views(&self.reports, input.epoch);
         let mut reasons = self.standings.record_failures(&self.configuration, input);
         let is_leaderless = Arm::from_configuration(&self.configuration).is_leaderless();
         let has_failures = !reasons.is_empty() || (is_leaderless && input.last_proposer.is_some());
@@ -137,6 +138,7 @@ impl Learner {
             && self.lanes.is_leaderless_suspended(input);
         reasons.extend(self.lanes.record_failures(&self.configuration, input, is_saturated));
         let has_failures = has_failures || !reasons.is_empty();
+        reasons.extend(attributions);
         let active_lanes = self.lanes.list_active_lanes(input);
         let voter_delays_us = &self.standings.voter_delays_us;
         let model = conditions.as_ref().map(|conditions| {
@@ -194,10 +196,16 @@ impl Learner {
         );
         self.configuration.round_leads_us = self.lanes.list_leads(&active_lanes);
         self.configuration.active_lanes = active_lanes;
+        let is_delayed = |lane: &ReplicaId| {
+            self.configuration.delayed_lanes.contains(lane)
+                || self.standings.is_lane_barred(*lane, input.epoch)
+        };
+        self.configuration.delayed_lanes =
+            (0..self.reports.reports.len() as ReplicaId).filter(is_delayed).collect();
         if self.policy.follows_load() && input.pinned_replication.is_none() {
             reasons.extend(self.capacity.explain_change(choice.arm));
-            self.configuration.full_load_limit = (choice.arm.replication == Replication::Full)
-                .then(|| self.capacity.get_limit(choice.arm));
+            self.configuration.full_load_limit =
+                (choice.arm.replication == Replication::Full).then(|| self.capacity.get_limit());
         }
         self.configuration.legacy_tip = legacy_tip;
         self.configuration.rules_version = rules_version.max(input.rules_version);

@@ -24,6 +24,7 @@ mod statistics;
 mod tuning;
 
 pub use audit::{AuditError, AuditFinding, Auditor, verify_decision_inputs};
+pub use capacity::compute_received_permille;
 pub use explain::{describe_arm, describe_reasons, explain_block_decision, explain_decision};
 pub use learner::Learner;
 pub use links::get_dispute_limit;

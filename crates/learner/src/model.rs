@@ -225,6 +225,8 @@ impl Model<'_> {
             || self.conditions.egress_permille <= HOLDING_LEADER_PERMILLE;
         match (arm.replication, arm.tip_mode) {
             (Replication::Full, _) => 0,
+            // Each member verifies its own shard, and the owner encodes during its sync.
+            (Replication::Coded, _) if !self.conditions.are_batches_partial => 0,
             // The acks travel while the proposal does.
             (Replication::Partial | Replication::Coded, TipMode::Optimistic)
                 if arm.protocol.get_leadership() == Leadership::Stable && is_leader_holder =>

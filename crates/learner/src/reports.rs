@@ -7,6 +7,8 @@ use wulan_types::{DecisionInput, Epoch, Report};
 pub(crate) const MAX_DELAY_US: u32 = 8_000_000;
 /// The most epochs by which a report in use lags the decision.
 pub(crate) const MAX_REPORT_AGE: Epoch = 4;
+/// For this many epochs reports repeat a blocked view, and the bar for a lost view waits for them.
+pub(crate) const BLOCKED_VIEW_EPOCHS: Epoch = 2;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReportTable {
@@ -79,6 +81,7 @@ fn clip_report(report: &Report, replica_count: usize) -> Report {
         egress_permille: report.egress_permille.min(1_000),
         egress_queue_us: report.egress_queue_us.min(MAX_DELAY_US),
         round_lag_us: clip_vector(&report.round_lag_us, replica_count, MAX_DELAY_US),
+        blocked_view: report.blocked_view.clone().filter(|view| view.lanes.len() <= replica_count),
         ..*report
     }
 }

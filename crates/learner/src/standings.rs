@@ -2,13 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    Alarm, DecisionInput, Epoch, EpochConfiguration, LeaderFailure, Reason, ReplicaId, get_quorum,
+    Alarm, DecisionInput, Epoch, EpochConfiguration, LeaderFailure, Reason, ReplicaId,
+    get_fault_bound, get_quorum,
 };
 
 use crate::arm::Arm;
 use crate::conditions::Conditions;
 use crate::model::Model;
-use crate::reports::{MAX_DELAY_US, ReportTable};
+use crate::reports::{BLOCKED_VIEW_EPOCHS, MAX_DELAY_US, ReportTable};
 use crate::statistics::{Random, compute_median};
 
 /// The bar after a first failure. Each further failure doubles it.
@@ -20,10 +21,36 @@ const REPEATED_FAILURE_COUNT: u8 = 5;
 const FAILURE_DECAY_EPOCHS: Epoch = 8_192;
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct LeaderRecord {
+struct FailureRecord {
     failure_count: u8,
     failed_in: Option<Epoch>,
     barred_until: Epoch,
+    /// Whether the failure is a lost view that reports may still attribute to a lane.
+    is_bar_pending: bool,
+}
+
+impl FailureRecord {
+    fn start_bar(&mut self, epoch: Epoch) {
+        (self.failed_in, self.is_bar_pending) = (Some(epoch), false);
+        self.barred_until = epoch.saturating_add(BAR_EPOCHS << self.failure_count);
+        self.failure_count = (self.failure_count + 1).min(MAX_FAILURE_COUNT);
+    }
+
+    /// Complaints on both sides of an epoch's end can raise two alarms for one failure.
+    fn has_just_failed(&self, epoch: Epoch) -> bool {
+        self.failed_in.is_some_and(|failed_in| failed_in + 1 >= epoch)
+    }
+}
+
+/// Lists the lanes that have blocked a recent view of `leader`, according to f + 1 reports.
+fn list_blocking_lanes(table: &ReportTable, leader: ReplicaId) -> Vec<ReplicaId> {
+    let views = table.iterate_reports().filter_map(|(_, report)| report.blocked_view.as_ref());
+    let views: Vec<_> = views.filter(|view| view.leader == leader).collect();
+    let is_confirmed = |lane: &ReplicaId| {
+        views.iter().filter(|view| view.lanes.contains(lane)).count()
+            > get_fault_bound(table.reports.len())
+    };
+    (0..table.reports.len() as ReplicaId).filter(is_confirmed).collect()
 }
 
 /// Why a member is at the back of the leader order, from best to worst.
@@ -48,7 +75,9 @@ pub(crate) enum Standing {
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Standings {
-    records: Vec<LeaderRecord>,
+    records: Vec<FailureRecord>,
+    /// A barred lane is delayed, so leaders propose only its certified tips.
+    lane_records: Vec<FailureRecord>,
     /// The configured leader, and the first epoch whose vote lags all follow its proposals.
     term: (ReplicaId, Epoch),
     /// How much later than its links explain each member votes.
@@ -58,31 +87,58 @@ pub(crate) struct Standings {
 impl Standings {
     pub fn new(replica_count: usize) -> Self {
         Self {
-            records: vec![LeaderRecord::default(); replica_count],
+            records: vec![FailureRecord::default(); replica_count],
+            lane_records: vec![FailureRecord::default(); replica_count],
             term: (0, 0),
             voter_delays_us: vec![0; replica_count],
         }
     }
 
     pub fn bar_leader(&mut self, leader: ReplicaId, epoch: Epoch) {
-        // Complaints on both sides of an epoch's end can raise two alarms for one failure.
         if let Some(record) = self.records.get_mut(usize::from(leader))
-            && record.failed_in.is_none_or(|failed_in| failed_in + 1 < epoch)
+            && (record.is_bar_pending || !record.has_just_failed(epoch))
         {
-            record.failed_in = Some(epoch);
-            record.barred_until = epoch.saturating_add(BAR_EPOCHS << record.failure_count);
-            record.failure_count = (record.failure_count + 1).min(MAX_FAILURE_COUNT);
+            record.start_bar(epoch);
         }
     }
 
-    /// Bars the leaders that the log shows to have failed, and describes each failure.
+    /// Attributes each lost view to the lanes that blocked it, or else to its leader. The decision
+    /// after a view change usually precedes the reports about it.
+    pub fn attribute_lost_views(&mut self, table: &ReportTable, epoch: Epoch) -> Vec<Reason> {
+        let mut reasons = Vec::new();
+        for (leader, record) in (0..).zip(&mut self.records) {
+            for lane in list_blocking_lanes(table, leader) {
+                wulan_types::mark_coverage("withheld_tip_clears_leader", record.is_bar_pending);
+                record.is_bar_pending = false;
+                let lane_record = &mut self.lane_records[usize::from(lane)];
+                if lane_record.barred_until <= epoch {
+                    lane_record.start_bar(epoch);
+                    let delayed_epoch_count = lane_record.barred_until - epoch;
+                    reasons.push(Reason::ShardsWithheld { lane, delayed_epoch_count });
+                }
+            }
+            if let Some(failed_in) = record.failed_in.filter(|_| record.is_bar_pending)
+                && failed_in + BLOCKED_VIEW_EPOCHS <= epoch
+            {
+                record.start_bar(failed_in);
+                reasons.push(Reason::LeaderFailed { leader, failure: LeaderFailure::ViewChange });
+            }
+        }
+        reasons
+    }
+
+    pub fn is_lane_barred(&self, lane: ReplicaId, epoch: Epoch) -> bool {
+        self.lane_records[usize::from(lane)].barred_until > epoch
+    }
+
+    /// Deposes the leaders that the log shows to have failed, and describes each failure.
     pub fn record_failures(
         &mut self,
         configuration: &EpochConfiguration,
         input: &DecisionInput,
     ) -> Vec<Reason> {
         if input.epoch.is_multiple_of(FAILURE_DECAY_EPOCHS) {
-            for record in &mut self.records {
+            for record in self.records.iter_mut().chain(&mut self.lane_records) {
                 record.failure_count = record.failure_count.saturating_sub(1);
             }
         }
@@ -103,10 +159,19 @@ impl Standings {
         failures.extend(replaced_leaders.map(|&leader| (leader, LeaderFailure::ViewChange)));
         failures.sort_by_key(|&(leader, _)| leader);
         failures.dedup_by_key(|&mut (leader, _)| leader);
-        for &(leader, _) in &failures {
-            self.bar_leader(leader, input.epoch);
-        }
-        failures.iter().map(|&(leader, failure)| Reason::LeaderFailed { leader, failure }).collect()
+        let record_failure = |(leader, failure)| {
+            if failure != LeaderFailure::ViewChange {
+                self.bar_leader(leader, input.epoch);
+                return Reason::LeaderFailed { leader, failure };
+            }
+            if let Some(record) = self.records.get_mut(usize::from(leader))
+                && !record.has_just_failed(input.epoch)
+            {
+                (record.failed_in, record.is_bar_pending) = (Some(input.epoch), true);
+            }
+            Reason::ViewLost { leader }
+        };
+        failures.into_iter().map(record_failure).collect()
     }
 
     /// Takes from each reported vote lag the part that the links explain. `model` has no voter delays.
@@ -168,10 +233,10 @@ impl Standings {
         let is_live = conditions.map(|conditions| &conditions.is_live).filter(|is_live| {
             is_live.iter().filter(|&&is_live| is_live).count() >= get_quorum(is_live.len())
         });
-        let get_standing = |(member, record): (usize, &LeaderRecord)| {
+        let get_standing = |(member, record): (usize, &FailureRecord)| {
             if input.barred_leaders.contains(&(member as ReplicaId)) {
                 Standing::Barred
-            } else if record.failed_in.is_some_and(|failed_in| failed_in + 1 >= input.epoch) {
+            } else if record.has_just_failed(input.epoch) {
                 Standing::Deposed
             } else if record.barred_until > input.epoch
                 && record.failure_count >= REPEATED_FAILURE_COUNT

@@ -1,7 +1,7 @@
 //! Chooses the replication mode of the next own batches.
 //!
 //! A burst fills the queues of full replication long before the next decision. A batch's header
-//! fixes its mode, so an owner needs no agreement to fall back to partial replication.
+//! fixes its mode, so an owner needs no agreement to fall back to coded replication.
 
 use wulan_types::{Environment, EpochConfiguration, MILLISECOND, Micros, Replication, SECOND};
 
@@ -49,7 +49,7 @@ impl ReplicationSelector {
 
     pub fn get_mode(&self) -> Replication {
         match self.full_load_limit {
-            Some(_) if self.is_load_high || self.are_links_saturated => Replication::Partial,
+            Some(_) if self.is_load_high || self.are_links_saturated => Replication::Coded,
             _ => self.configured_mode,
         }
     }
@@ -66,7 +66,7 @@ mod tests {
     #[test]
     fn mode_follows_a_step_of_the_load_within_200_ms() {
         let (mut selector, mut now) = (create_selector(Some(70_000_000)), 0);
-        let steps = [(60, Replication::Full), (150, Replication::Partial), (5, Replication::Full)];
+        let steps = [(60, Replication::Full), (150, Replication::Coded), (5, Replication::Full)];
         for (megabytes_per_s, expected) in steps {
             for _ in 0..200 {
                 now += MILLISECOND;
@@ -80,7 +80,7 @@ mod tests {
     #[test]
     fn only_saturated_links_under_a_limit_cause_a_fallback_which_lasts_two_seconds() {
         for (limit, egress_permille, egress_queue_us, expected) in [
-            (Some(1), 1_000, 20_000, Replication::Partial),
+            (Some(1), 1_000, 20_000, Replication::Coded),
             (Some(1), 1_000, 2_000, Replication::Full),
             (Some(1), 300, 20_000, Replication::Full),
             (None, 1_000, 20_000, Replication::Full),

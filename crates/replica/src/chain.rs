@@ -185,7 +185,9 @@ impl ChainState {
                 self.input.lane_request_counts[lane].saturating_add(batch.requests.len() as u32);
             self.input.request_count += batch.requests.len() as u64;
             self.input.request_bytes += batch.get_full_length() as u64;
-            if batch.header.value.partial.is_some() {
+            if batch.is_coded() {
+                self.input.coded_request_bytes += batch.get_full_length() as u64;
+            } else if batch.header.value.partial.is_some() {
                 self.input.partial_request_bytes += batch.get_full_length() as u64;
             }
         }

@@ -33,7 +33,7 @@ pub struct EpochConfiguration {
     pub tip_mode: TipMode,
     /// The mode of the batches that lanes seal in this epoch.
     pub replication: Replication,
-    /// If set, a lane falls back to partial replication while all lanes together carry more bytes
+    /// If set, a lane falls back to coded replication while all lanes together carry more bytes
     /// a second than this, or while its owner's links are saturated.
     pub full_load_limit: Option<u64>,
     /// The lanes for which a round without a leader waits, in ascending order.
@@ -44,7 +44,7 @@ pub struct EpochConfiguration {
     pub fast_path_wait_us: Micros,
     /// The agreed lower bound on the progress timeout.
     pub view_timeout_us: Micros,
-    /// Lanes that made voters fetch. Their tips wait one more fetch time.
+    /// Lanes that made voters fetch, or withheld shards. Their tips wait one more fetch time.
     pub delayed_lanes: Vec<ReplicaId>,
 }
 
@@ -106,6 +106,8 @@ pub struct DecisionInput {
     pub request_bytes: u64,
     /// The part of `request_bytes` in partially replicated batches.
     pub partial_request_bytes: u64,
+    /// The part of `request_bytes` in coded batches.
+    pub coded_request_bytes: u64,
     /// Executed batches of each lane. Zero means that the member was silent or censored.
     pub lane_batch_counts: Vec<u32>,
     pub lane_request_counts: Vec<u32>,

@@ -39,22 +39,30 @@ pub enum Policy {
     FixedWith(ProtocolKind, Replication),
     /// `WaitingZyzzyva` with an explicit replication mode.
     WaitingZyzzyvaWith(Replication),
+    /// `Learned` without rewards, as a baseline.
+    Model,
+    /// `Fixed` whose replication mode follows the load.
+    FixedAuto(ProtocolKind),
+    /// `WaitingZyzzyva` whose replication mode follows the load.
+    WaitingZyzzyvaAuto,
 }
 
-const NAMED_POLICIES: [(&str, Policy); 4] = [
+const NAMED_POLICIES: [(&str, Policy); 6] = [
     ("learned", Policy::Learned),
+    ("model", Policy::Model),
     ("forest", Policy::Forest),
     ("rotate", Policy::Rotate),
     ("fixed:zyzzyva-wait", Policy::WaitingZyzzyva),
+    ("fixed:zyzzyva-wait:auto", Policy::WaitingZyzzyvaAuto),
 ];
 
 impl Policy {
     /// The policy of a cluster whose genesis was created without naming one.
     pub const DEFAULT: Self = Self::Learned;
 
-    /// Returns whether the policy runs one protocol and one replication mode.
+    /// Returns whether the policy always runs one protocol.
     pub fn is_fixed(self) -> bool {
-        !matches!(self, Self::Learned | Self::Forest | Self::Rotate)
+        !matches!(self, Self::Learned | Self::Model | Self::Forest | Self::Rotate)
     }
 }
 
@@ -63,6 +71,7 @@ impl fmt::Display for Policy {
         let text = match *self {
             Self::Fixed(protocol) => format!("fixed:{protocol}"),
             Self::FixedWith(protocol, replication) => format!("fixed:{protocol}:{replication}"),
+            Self::FixedAuto(protocol) => format!("fixed:{protocol}:auto"),
             Self::WaitingZyzzyvaWith(replication) => {
                 format!("{}:{replication}", Self::WaitingZyzzyva)
             }
@@ -84,6 +93,7 @@ impl FromStr for Policy {
         }
         match text.split(':').collect::<Vec<_>>()[..] {
             ["fixed", protocol] => protocol.parse().map(Self::Fixed),
+            ["fixed", protocol, "auto"] => protocol.parse().map(Self::FixedAuto),
             ["fixed", "zyzzyva-wait", replication] => {
                 replication.parse().map(Self::WaitingZyzzyvaWith)
             }
@@ -91,8 +101,8 @@ impl FromStr for Policy {
                 Ok(Self::FixedWith(protocol.parse()?, replication.parse()?))
             }
             _ => Err(DecodeError(format!(
-                "unknown policy {text:?}, expected learned, forest, rotate or \
-                 fixed:<protocol>[:full|:partial]"
+                "unknown policy {text:?}, expected learned, model, forest, rotate or \
+                 fixed:<protocol>[:full|:partial|:coded|:auto]"
             ))),
         }
     }

@@ -39,6 +39,16 @@ pub struct Report {
     /// Without a leader: how long after those of a quorum each lane's rounds were complete.
     /// `u32::MAX` stands for missing rounds.
     pub round_lag_us: Vec<u32>,
+    /// The latest such view, if it is recent.
+    pub blocked_view: Option<BlockedView>,
+}
+
+/// A view that failed because the owners of `lanes` withheld shards that its leader had proposed.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct BlockedView {
+    pub epoch: Epoch,
+    pub leader: ReplicaId,
+    pub lanes: Vec<ReplicaId>,
 }
 
 impl Signable for Report {
@@ -153,6 +163,12 @@ pub enum Observation {
     /// This replica left a leaderless view for one with a leader. No leader has failed.
     Fallback {
         epoch: Epoch,
+    },
+    /// The view of `leader` failed because this lane's owner withheld shards.
+    WithheldTip {
+        epoch: Epoch,
+        leader: ReplicaId,
+        lane: ReplicaId,
     },
     /// This active lane was omitted repeatedly, or has caused a fall-back.
     LaneFailure {

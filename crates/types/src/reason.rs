@@ -81,4 +81,12 @@ pub enum Reason {
     },
     RulesActivated(RulesVersion),
     ProtocolPinned(ProtocolKind),
+    /// It becomes a `LeaderFailed` two epochs later, unless reports show a `ShardsWithheld`.
+    ViewLost {
+        leader: ReplicaId,
+    },
+    ShardsWithheld {
+        lane: ReplicaId,
+        delayed_epoch_count: u64,
+    },
 }

@@ -76,7 +76,10 @@ fn faulty_lane_is_dropped_within_three_epochs_and_no_leader_is_barred() {
         assert!(inactive[2..].iter().all(|lanes| lanes == &[6]), "{kind:?}: {inactive:?}");
         let records = outcome.chain.iter().filter_map(|block| block.decision.get_record());
         let mut reasons = records.flat_map(|record| &record.decision.reasons);
-        assert!(!reasons.any(|reason| matches!(reason, wulan_types::Reason::LeaderFailed { .. })));
+        assert!(!reasons.any(|reason| matches!(
+            reason,
+            wulan_types::Reason::LeaderFailed { .. } | wulan_types::Reason::ViewLost { .. }
+        )));
     }
 }
 

@@ -138,7 +138,7 @@ fn members_that_delay_only_rounds_stall_the_cluster_ever_more_rarely() {
 }
 
 #[test]
-fn narrow_links_get_partial_replication_whatever_colluders_report() {
+fn narrow_links_get_coded_replication_whatever_colluders_report() {
     for strategy in ["force_worst", "thrash", "freeze", "extreme"] {
         let fault =
             format!("{{ kind = 'lie_metrics', replicas = [1, 5], strategy = '{strategy}' }}");
@@ -151,7 +151,7 @@ fn narrow_links_get_partial_replication_whatever_colluders_report() {
         ));
         let outcome = run_checked(&Plan::from_scenario(scenario.unwrap(), Policy::Learned, 0));
         let times =
-            list_switch_times(&outcome, |epoch| epoch.replication == Some(Replication::Partial));
+            list_switch_times(&outcome, |epoch| epoch.replication == Some(Replication::Coded));
         assert!(
             matches!(times[..], [start_s, end_s] if (2.0..3.5).contains(&start_s) && (8.0..10.5).contains(&end_s)),
             "{strategy}: {times:?}"

@@ -7,11 +7,12 @@ mod window;
 use std::collections::VecDeque;
 
 use wulan_types::{
-    Environment, Epoch, EpochConfiguration, LinkMeasurement, MILLISECOND, Micros, Observation,
-    ReplicaId, Report, Slot,
+    BlockedView, Environment, Epoch, EpochConfiguration, LinkMeasurement, MILLISECOND, Micros,
+    Observation, ReplicaId, Report, Slot,
 };
 
 use crate::arm::Arm;
+use crate::reports::BLOCKED_VIEW_EPOCHS;
 use changes::ChangeDetector;
 use complaints::LeaderWatch;
 use window::Window;
@@ -36,6 +37,7 @@ pub struct EpochProgress<'a> {
 
 /// A record for the replica's own lane.
 #[derive(Debug, Clone, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "at most a few exist in each epoch")]
 pub enum MonitorOutput {
     Report(Report),
     Complaint { epoch: Epoch, leader: ReplicaId },
@@ -54,6 +56,7 @@ pub struct Monitor {
     changes: ChangeDetector,
     /// The latest epoch in which an active lane has failed or view 0 has ended.
     failed_epoch: Option<Epoch>,
+    blocked_view: Option<BlockedView>,
     /// The latest epoch seen, with its arm and its configured leader.
     current: Option<(Epoch, Arm, ReplicaId)>,
     /// Batches sealed before this local time waited under another arm or leader.
@@ -75,6 +78,7 @@ impl Monitor {
             leader_watch: LeaderWatch::new(replica_count),
             changes: ChangeDetector::default(),
             failed_epoch: None,
+            blocked_view: None,
             current: None,
             action_started_at: 0,
             reported_epoch: None,
@@ -110,6 +114,11 @@ impl Monitor {
             }
             Observation::Fallback { epoch } | Observation::LaneFailure { epoch, .. } => {
                 self.failed_epoch = self.failed_epoch.max(Some(epoch));
+            }
+            Observation::WithheldTip { epoch, leader, lane } => {
+                self.blocked_view.take_if(|view| view.epoch != epoch);
+                let view = BlockedView { epoch, leader, lanes: Vec::new() };
+                self.blocked_view.get_or_insert(view).lanes.push(lane);
             }
             Observation::Proposal { leader, .. } => self.leader_watch.record_proposal(leader),
             Observation::RotationDelay { leader, delay_us } => {
@@ -194,8 +203,10 @@ impl Monitor {
         progress: &EpochProgress,
     ) -> MonitorOutput {
         let window = std::mem::replace(&mut self.window, Window::new(self.replica_count, now));
+        self.blocked_view.take_if(|view| view.epoch + BLOCKED_VIEW_EPOCHS < epoch);
         let report = Report {
             epoch,
+            blocked_view: self.blocked_view.clone(),
             round_trip_us: self.list_round_trips(),
             backlog_request_count: progress.backlog_request_count.try_into().unwrap_or(u32::MAX),
             ..window.into_report(now, &self.environment)

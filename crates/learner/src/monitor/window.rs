@@ -88,6 +88,7 @@ impl Window {
             Observation::Offered => self.offered_count += 1,
             Observation::ViewChange { .. }
             | Observation::RotationDelay { .. }
+            | Observation::WithheldTip { .. }
             | Observation::Fallback { .. } => {}
             Observation::LaneFailure { lane, .. } => {
                 if let Some(has_failed) = self.has_lane_failed.get_mut(usize::from(lane)) {

@@ -36,6 +36,7 @@ struct PastEpoch {
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LearnedPolicy {
+    ignores_rewards: bool,
     memory: RewardMemory,
     past_epochs: VecDeque<PastEpoch>,
     dwell: Dwell<Arm>,
@@ -50,6 +51,10 @@ fn compute_cost(report: &Report, requests_per_s: u32) -> u32 {
 }
 
 impl LearnedPolicy {
+    pub fn create_without_rewards() -> Self {
+        Self { ignores_rewards: true, ..Self::default() }
+    }
+
     pub fn choose_action(&mut self, situation: &Situation) -> Choice {
         let Some(model) = &situation.model else { return situation.keep_without_reports() };
         // Faulty members can raise the upper bounds of their links at will, but not the lower ones.
@@ -64,7 +69,9 @@ impl LearnedPolicy {
             // This epoch measures the disturbance, not the arm.
             self.past_epochs.retain(|past| past.epoch != epoch);
         }
-        self.learn_from_rewards(situation, model, &features);
+        if !self.ignores_rewards {
+            self.learn_from_rewards(situation, model, &features);
+        }
 
         let context = self.memory.enter_context(features, epoch);
         let context_id = context.id;

@@ -51,7 +51,7 @@ pub(crate) struct Situation<'a> {
 impl Situation<'_> {
     /// Returns `arm` in the replication mode that the consortium or the load calls for.
     fn apply_mode(&self, arm: Arm) -> Arm {
-        let replication = self.input.pinned_replication.unwrap_or(self.capacity.choose_mode(arm));
+        let replication = self.input.pinned_replication.unwrap_or(self.capacity.choose_mode());
         Arm { replication, ..arm }
     }
 
@@ -99,6 +99,8 @@ impl Choice {
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum PolicyState {
     Fixed(Arm),
+    /// The arm's replication mode follows the load.
+    FixedAuto(Arm),
     Rotate,
     Forest(ForestPolicy),
     Learned(LearnedPolicy),
@@ -124,6 +126,11 @@ impl PolicyState {
                 waits_for_fast_path: true,
                 ..Arm::from_protocol(ProtocolKind::Zyzzyva)
             }),
+            Policy::FixedAuto(protocol) => Self::FixedAuto(Arm::from_protocol(protocol)),
+            Policy::WaitingZyzzyvaAuto => {
+                Self::FixedAuto(Self::new(Policy::WaitingZyzzyva).get_initial_arm())
+            }
+            Policy::Model => Self::Learned(LearnedPolicy::create_without_rewards()),
             Policy::Rotate => Self::Rotate,
             Policy::Forest => Self::Forest(ForestPolicy::default()),
             Policy::Learned => Self::Learned(LearnedPolicy::default()),
@@ -132,7 +139,7 @@ impl PolicyState {
 
     pub fn get_initial_arm(&self) -> Arm {
         match self {
-            Self::Fixed(arm) => *arm,
+            Self::Fixed(arm) | Self::FixedAuto(arm) => *arm,
             Self::Rotate => get_rotation_arm(0),
             Self::Forest(_) => Arm::from_protocol(ProtocolKind::Pbft),
             Self::Learned(_) => Arm::from_protocol(ProtocolKind::Zyzzyva),
@@ -143,13 +150,16 @@ impl PolicyState {
     pub fn follows_load(&self) -> bool {
         match self {
             Self::Fixed(_) | Self::Rotate => false,
-            Self::Forest(_) | Self::Learned(_) => true,
+            Self::FixedAuto(_) | Self::Forest(_) | Self::Learned(_) => true,
         }
     }
 
     pub fn choose_action(&mut self, situation: &Situation) -> Choice {
         match self {
             Self::Fixed(arm) => situation.create_choice(*arm, Reason::FixedPolicy),
+            Self::FixedAuto(arm) => {
+                situation.create_choice(situation.apply_mode(*arm), Reason::FixedPolicy)
+            }
             Self::Rotate => {
                 let arm = get_rotation_arm(situation.input.epoch.saturating_add(1));
                 situation.create_choice(arm, Reason::Rotation)

@@ -20,12 +20,12 @@ fn is_leaderless(configuration: &EpochConfiguration) -> bool {
     configuration.protocol == ProtocolKind::Leaderless
 }
 
-fn is_partial(configuration: &EpochConfiguration) -> bool {
-    configuration.replication == Replication::Partial
+fn is_coded(configuration: &EpochConfiguration) -> bool {
+    configuration.replication == Replication::Coded
 }
 
 fn is_leaderless_and_full(configuration: &EpochConfiguration) -> bool {
-    is_leaderless(configuration) && !is_partial(configuration)
+    is_leaderless(configuration) && configuration.replication == Replication::Full
 }
 
 #[test]
@@ -37,19 +37,19 @@ fn calm_links_get_leaderless_from_the_first_decision() {
 }
 
 #[test]
-fn ramp_leads_to_partial_before_the_links_saturate_and_full_returns_afterwards() {
+fn ramp_leads_to_coded_before_the_links_saturate_and_full_returns_afterwards() {
     // Without queueing in the latency, a higher utilisation is accepted.
     for (queueing_us, max_full_per_s) in [(30_000, 60_000), (0, 70_000)] {
         let mut fixture = create_fixture(Policy::Learned, REGIONAL);
         for requests_per_s in (10_000..=150_000).step_by(10_000) {
             fixture.requests_per_s = requests_per_s;
-            assert!(requests_per_s <= max_full_per_s || is_partial(fixture.get_configuration()));
+            assert!(requests_per_s <= max_full_per_s || is_coded(fixture.get_configuration()));
             assert!(
                 requests_per_s >= 50_000 || is_leaderless_and_full(fixture.get_configuration())
             );
             fixture.run_altered_epochs(1, |_, report| report.tail_latency_us += queueing_us);
         }
-        assert!(fixture.run_epochs(100).iter().all(is_partial));
+        assert!(fixture.run_epochs(100).iter().all(is_coded));
         fixture.requests_per_s = 5_000;
         assert!(fixture.run_epochs(20)[2..].iter().all(is_leaderless_and_full));
     }
@@ -60,9 +60,9 @@ fn limit_that_the_links_cannot_measure_is_learned_once() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     (fixture.link_capacity_per_s, fixture.measured_link_percent) = (50_000, 30);
     fixture.requests_per_s = 50_000;
-    assert!(fixture.run_epochs(30)[1..].iter().all(is_partial));
+    assert!(fixture.run_epochs(30)[1..].iter().all(is_coded));
     fixture.network = FAR;
-    assert!(fixture.run_epochs(60).iter().all(is_partial));
+    assert!(fixture.run_epochs(60).iter().all(is_coded));
     fixture.requests_per_s = 20_000;
     assert!(fixture.run_epochs(20)[2..].iter().all(is_leaderless_and_full));
 }
@@ -81,12 +81,60 @@ fn cpu_use_that_follows_the_load_leads_to_partial() {
         (fixture.requests_per_s, fixture.cpu_permille) = (4_000 * step, 250 + 100 * step as u16);
         fixture.run_epochs(1);
     }
-    assert!(is_partial(fixture.get_configuration()));
+    assert_eq!(fixture.get_configuration().replication, Replication::Partial);
+}
+
+#[test]
+fn partial_replaces_coded_only_while_the_cpu_is_scarce_and_most_members_are_up() {
+    for policy in [Policy::Learned, Policy::Model, Policy::FixedAuto(ProtocolKind::Pbft)] {
+        let mut fixture = create_fixture(policy, REGIONAL);
+        for (requests_per_s, cpu_permille, absent_count, expected) in [
+            (150_000, 700, 0, Replication::Coded),
+            (150_000, 950, 0, Replication::Partial),
+            (150_000, 700, 0, Replication::Partial),
+            (150_000, 950, 10, Replication::Coded),
+            (95_000, 600, 0, Replication::Coded),
+            (5_000, 300, 0, Replication::Full),
+        ] {
+            (fixture.requests_per_s, fixture.cpu_permille) = (requests_per_s, cpu_permille);
+            for index in 0..10 {
+                fixture.decide_with(|input| input.lane_batch_counts[..absent_count].fill(0));
+                let mode = fixture.get_configuration().replication;
+                assert!(index == 0 || mode == expected, "{policy}: {mode}, expected {expected}");
+            }
+        }
+    }
+}
+
+#[test]
+fn view_that_f_plus_one_reports_attribute_to_a_lane_delays_it_and_bars_no_leader() {
+    for (reporter_count, expected_epoch_counts) in [(10, [0, 0]), (11, [64, 128])] {
+        let mut fixture = create_fixture(Policy::Fixed(ProtocolKind::Zyzzyva), REGIONAL);
+        for expected_epoch_count in expected_epoch_counts {
+            let EpochConfiguration { epoch, leader_order, .. } =
+                fixture.get_configuration().clone();
+            let view = BlockedView { epoch, leader: leader_order[0], lanes: vec![20] };
+            let mut records =
+                vec![fixture.decide_with(|input| input.last_proposer = Some(leader_order[1]))];
+            records.push(fixture.decide_with(|input| {
+                for report in &mut input.reports[..reporter_count] {
+                    report.value.blocked_view = Some(view.clone());
+                }
+            }));
+            records.extend((0..130).map(|_| fixture.decide_with(|_| {})));
+            let decisions = records.iter().map(|record| &record.decision);
+            let bar =
+                Reason::LeaderFailed { leader: view.leader, failure: LeaderFailure::ViewChange };
+            let is_barred = decisions.clone().any(|decision| decision.reasons.contains(&bar));
+            let delayed = decisions.filter(|decision| decision.configuration.delayed_lanes == [20]);
+            assert_eq!((is_barred, delayed.count()), (reporter_count == 10, expected_epoch_count));
+        }
+    }
 }
 
 #[test]
 fn colluders_cannot_force_a_replication_mode() {
-    let cases = [(150_000, 0, Replication::Partial), (5_000, u32::MAX, Replication::Full)];
+    let cases = [(150_000, 0, Replication::Coded), (5_000, u32::MAX, Replication::Full)];
     for (requests_per_s, claim, expected) in cases {
         let mut fixture = create_fixture(Policy::Learned, REGIONAL);
         fixture.requests_per_s = requests_per_s;
@@ -165,12 +213,12 @@ fn colluders_that_stall_leaderless_whenever_it_runs_affect_under_one_percent_of_
 #[test]
 fn rotation_uses_both_replication_modes() {
     let epochs = create_fixture(Policy::Rotate, REGIONAL).run_epochs(100);
-    assert!(epochs.iter().any(is_partial) && !epochs.iter().all(is_partial));
+    assert!(epochs.iter().any(is_coded) && !epochs.iter().all(is_coded));
     assert!(epochs.iter().any(is_leaderless));
 }
 
 #[test]
-fn step_of_the_load_leads_to_partial_before_any_report_shows_it() {
+fn step_of_the_load_leads_to_coded_before_any_report_shows_it() {
     for policy in [Policy::Learned, Policy::Forest] {
         for initial_per_s in [0, 30_000] {
             let mut fixture = create_fixture(policy, REGIONAL);
@@ -179,7 +227,7 @@ fn step_of_the_load_leads_to_partial_before_any_report_shows_it() {
             assert!((40_000..95_000).contains(&limit_per_s), "{policy}: {limit_per_s}");
             fixture.requests_per_s = 95_000;
             let record = fixture.decide_with(|input| input.reports.clear());
-            assert!(is_partial(&record.decision.configuration), "{policy}");
+            assert!(is_coded(&record.decision.configuration), "{policy}");
         }
     }
 }
@@ -189,14 +237,14 @@ fn fixed_policy_never_lets_a_lane_change_its_mode() {
     let mut fixture = create_fixture(FIXED_LEADERLESS, REGIONAL);
     fixture.requests_per_s = 150_000;
     let epochs = fixture.run_epochs(10);
-    assert!(epochs.iter().all(|epoch| !is_partial(epoch) && epoch.full_load_limit.is_none()));
+    assert!(epochs.iter().all(|epoch| !is_coded(epoch) && epoch.full_load_limit.is_none()));
 }
 
 #[test]
-fn burst_on_regional_links_gets_leaderless_with_partial_replication() {
+fn burst_on_regional_links_gets_leaderless_with_coded_replication() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     fixture.requests_per_s = 150_000;
-    assert!(fixture.run_epochs(30).iter().all(|epoch| is_leaderless(epoch) && is_partial(epoch)));
+    assert!(fixture.run_epochs(30).iter().all(|epoch| is_leaderless(epoch) && is_coded(epoch)));
 }
 
 #[test]
@@ -205,7 +253,7 @@ fn limit_follows_the_bandwidth_down_and_up() {
     fixture.requests_per_s = 30_000;
     for (capacity_per_s, expected) in [(100_000, false), (30_000, true), (100_000, false)] {
         fixture.link_capacity_per_s = capacity_per_s;
-        assert!(fixture.run_epochs(100).iter().all(|epoch| is_partial(epoch) == expected));
+        assert!(fixture.run_epochs(100).iter().all(|epoch| is_coded(epoch) == expected));
     }
 }
 
@@ -220,10 +268,10 @@ fn overload_causes_neither_a_trial_nor_a_return_to_full() {
         let divisor = if epoch % 4 == 3 { 10 } else { 1 };
         let record = fixture.decide_with(|input| {
             input.request_bytes /= divisor;
-            input.partial_request_bytes /= divisor;
+            input.coded_request_bytes /= divisor;
         });
         let next = record.decision.configuration;
-        assert!(is_partial(&next) && next.protocol == protocol, "epoch {epoch}");
+        assert!(is_coded(&next) && next.protocol == protocol, "epoch {epoch}");
     }
 }
 
@@ -261,14 +309,14 @@ fn stall_leads_to_zyzzyva_although_it_was_slower_than_predicted() {
 }
 
 #[test]
-fn leader_on_noisy_hosts_gets_partial_replication_at_a_moderate_load() {
+fn leader_on_noisy_hosts_gets_coded_replication_at_a_moderate_load() {
     let mut fixture = Fixture::create_with_leader(Policy::Learned, REGIONAL);
     for (lag_us, requests_per_s, expected) in
         [(0, 30_000, false), (5_000, 30_000, true), (0, 30_000, true), (5_000, 5_000, false)]
     {
         fixture.requests_per_s = requests_per_s;
         let epochs = fixture.run_altered_epochs(5, |_, report| report.vote_lag_us.fill(lag_us));
-        assert!(epochs.iter().all(|epoch| is_partial(epoch) == expected), "{lag_us} us");
+        assert!(epochs.iter().all(|epoch| is_coded(epoch) == expected), "{lag_us} us");
     }
 }
 

@@ -36,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["733c1011236f18f4", "9546a218a7c24fb7", "1589d024359f49e4"]);
+        assert_eq!(digests, ["e6ab6d4d82050fe4", "883575e78cabb94c", "4bb2a3da734f40ad"]);
     }
 }
 
@@ -77,6 +77,11 @@ fn sample_report(random: &mut ChaCha8Rng, epoch: Epoch, replica_count: usize) ->
         egress_permille: sample_number(random) as u16,
         egress_queue_us: sample_number(random),
         round_lag_us: sample_vector(random, replica_count),
+        blocked_view: random.random_bool(0.1).then(|| BlockedView {
+            epoch,
+            leader: sample_number(random) as u16,
+            lanes: sample_vector(random, 2).iter().map(|&lane| lane as u16).collect(),
+        }),
     }
 }
 
@@ -110,6 +115,7 @@ fn sample_input(random: &mut ChaCha8Rng, epoch: Epoch, replica_count: usize) -> 
         request_count: u64::from(sample_number(random)).pow(2),
         request_bytes: u64::from(sample_number(random)).pow(2),
         partial_request_bytes: u64::from(sample_number(random)).pow(2),
+        coded_request_bytes: u64::from(sample_number(random)).pow(2),
         ledger_time: epoch * SECOND,
         lane_request_counts: sample_vector(random, replica_count),
         lane_batch_counts: sample_vector(random, replica_count),

@@ -105,7 +105,8 @@ impl Fixture {
         sorted_round_trips.sort_unstable();
         let (share_permille, holder_wait_us) = match configuration.replication {
             Replication::Full => (1_000, 0),
-            Replication::Partial | Replication::Coded => (460, 5_000),
+            Replication::Partial => (460, 5_000),
+            Replication::Coded => (320, 0),
         };
         let link_permille =
             (self.requests_per_s * share_permille / self.link_capacity_per_s).min(1_000);
@@ -144,6 +145,11 @@ impl Fixture {
             alter_report(member, &mut report);
             self.cluster.create_keyring(member as ReplicaId).sign_value(report)
         });
+        let count_bytes = |mode| {
+            self.requests_per_s / 2
+                * 1_024
+                * u64::from(self.get_configuration().replication == mode)
+        };
         DecisionInput {
             epoch: self.get_configuration().epoch,
             reports: reports.collect(),
@@ -151,10 +157,8 @@ impl Fixture {
             ledger_time: self.get_configuration().epoch * SECOND / 2,
             request_count: self.requests_per_s / 2,
             request_bytes: self.requests_per_s / 2 * 1_024,
-            partial_request_bytes: match self.get_configuration().replication {
-                Replication::Full => 0,
-                Replication::Partial | Replication::Coded => self.requests_per_s / 2 * 1_024,
-            },
+            partial_request_bytes: count_bytes(Replication::Partial),
+            coded_request_bytes: count_bytes(Replication::Coded),
             lane_request_counts: vec![self.requests_per_s as u32 / 62; REPLICA_COUNT],
             protocol_rules: ProtocolRules { pinned: None, barred: self.barred_protocols.clone() },
             lane_batch_counts: vec![50; REPLICA_COUNT],

@@ -6,10 +6,10 @@ mod falsification;
 
 use std::thread::JoinHandle;
 
-use wulan_learner::{Learner, predict_latency};
+use wulan_learner::{Learner, compute_received_permille, predict_latency};
 use wulan_types::{
     DecisionInput, Epoch, EpochConfiguration, Micros, ProtocolKind, ReplicaId, Replication, Report,
-    SECOND, Signature, Signed, get_fault_bound,
+    SECOND, Signature, Signed,
 };
 
 use self::falsification::{Distortion, Falsification, Field, LinkClaim};
@@ -178,12 +178,9 @@ impl Search {
     /// Returns the true utilisation of the links of `report`'s signer under `mode`.
     fn predict_true_egress(&self, report: &Report, mode: Replication) -> u16 {
         let replica_count = self.true_reports.len();
-        let count_copies = |mode| match mode {
-            Replication::Full => replica_count - 1,
-            Replication::Partial | Replication::Coded => get_fault_bound(replica_count) + 2,
-        };
-        let measured_count = count_copies(self.learner.get_configuration().replication);
-        (usize::from(report.egress_permille) * count_copies(mode) / measured_count) as u16
+        let [permille, measured_permille] = [mode, self.learner.get_configuration().replication]
+            .map(|mode| compute_received_permille(mode, ASSUMED_REQUEST_BYTES, replica_count));
+        (u64::from(report.egress_permille) * permille / measured_permille) as u16
     }
 
     /// Returns the input that would end an epoch of `configuration`, whose true latency exceeds the
@@ -209,6 +206,7 @@ impl Search {
         let request_count: u64 =
             self.true_reports.iter().map(|report| u64::from(report.offered_per_s)).sum();
         let request_bytes = request_count * ASSUMED_REQUEST_BYTES;
+        let count_bytes = |mode| request_bytes * u64::from(configuration.replication == mode);
         DecisionInput {
             epoch: configuration.epoch,
             // Later than every back-off.
@@ -217,10 +215,8 @@ impl Search {
             duration_us: SECOND,
             request_count,
             request_bytes,
-            partial_request_bytes: match configuration.replication {
-                Replication::Full => 0,
-                Replication::Partial | Replication::Coded => request_bytes,
-            },
+            partial_request_bytes: count_bytes(Replication::Partial),
+            coded_request_bytes: count_bytes(Replication::Coded),
             ..DecisionInput::default()
         }
     }

@@ -50,8 +50,6 @@ fn compare_errors(context: &Context, arms: &[Arm], arm: Arm, current: Arm) -> Op
 fn estimate_difference(model: &Model, arm: Arm, current: Arm, current_error_us: i64) -> i64 {
     let round_error_us = JITTER_FACTOR * i64::from(model.compute_host_jitter());
     match (current.is_leaderless(), arm.is_leaderless()) {
-        // Twice the work doubles the jitter.
-        (false, true) if arm.replication != current.replication => 2 * round_error_us,
         (false, true) => round_error_us,
         (true, false) => -current_error_us.clamp(0, round_error_us),
         _ => 0,
