@@ -21,13 +21,19 @@ struct LoggedBatch {
 pub(super) struct AckCheck {
     /// The batches that any replica has logged.
     lanes: Vec<BTreeMap<Tip, LoggedBatch>>,
+    /// The position of the latest batch of each lane in the chain.
+    executed_positions: Vec<u64>,
     faulty_members: ReplicaSet,
 }
 
 impl AckCheck {
     pub fn new(replica_count: usize) -> Self {
         let lanes = (0..replica_count).map(|_| BTreeMap::new()).collect();
-        Self { lanes, faulty_members: ReplicaSet::default() }
+        Self {
+            lanes,
+            executed_positions: vec![0; replica_count],
+            faulty_members: ReplicaSet::default(),
+        }
     }
 
     pub fn mark_faulty(&mut self, member: ReplicaId) {
@@ -49,6 +55,10 @@ impl AckCheck {
             let logged = LoggedBatch { parent_digest, supporters, is_unverified };
             lane.entry(batch.id.get_tip()).or_insert(logged).is_unverified &= is_unverified;
         }
+    }
+
+    pub fn record_execution(&mut self, ids: &[BatchId]) {
+        ids.iter().for_each(|id| self.executed_positions[usize::from(id.lane)] = id.position);
     }
 
     pub fn record_vote(&mut self, voter: ReplicaId, cut: &Cut) {
@@ -99,7 +109,9 @@ impl AckCheck {
                 batch.is_coded() && !batch.contains_form(batch.get_assigned_form(sender))
             });
             require!(!lacks_share, "acked {id:?} without its shard");
-            let batch = self.lanes[usize::from(id.lane)].get(&id.get_tip());
+            // An ack says nothing about a parent at an executed position, which cannot execute again.
+            let is_pending = id.position > self.executed_positions[usize::from(id.lane)];
+            let batch = self.lanes[usize::from(id.lane)].get(&id.get_tip()).filter(|_| is_pending);
             require!(
                 batch.is_none_or(|batch| !batch.is_unverified),
                 "acked {id:?}, which no replica has verified"

@@ -173,6 +173,7 @@ impl Invariants {
         self.check_successor(block)?;
         check_entry_encoding(block)?;
         self.choices.check_header(header)?;
+        self.acks.record_execution(&block.batches);
         for (index, entry) in (0..).zip(&block.entries).filter(|(_, entry)| entry.is_execution()) {
             let position = EntryPosition { height: header.height, index };
             let earlier = self.executions.insert(entry.id, position);
