@@ -245,8 +245,8 @@ def test_unresolved_requests_of_an_old_journal_are_paid_once(network, path):
     records = [format_record(signed=request.hex()) for request in [executed, lost, removed]]
     journal_path = path.with_name("payments.csv.journal")
     journal_text = format_record(cluster=network.cluster.id) + "".join(records)
-    journal_path.write_text(journal_text)
     path.write_text(HEADER + "0-9,1-9,1,\n0-9,1-9,10,\n")
+    journal_path.write_text(journal_text)
     plan = pay_file(network, path, 0, "--batch-id", "upgrade", "--dry-run")
     assert [payment["action"] for payment in plan["payments"]] == ["skip", "pay"]
     assert journal_path.read_text() == journal_text

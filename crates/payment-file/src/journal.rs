@@ -76,8 +76,8 @@ enum Record {
 
 /// An open journal. Its lock keeps release 0.1.0 from paying the file meanwhile.
 pub struct Journal {
-    /// Whether the payment file was written after all requests had settled. It then continues
-    /// nothing, so equal rows are no evidence that it is the same list.
+    /// Whether the payment file was written after the journal. Equal rows are then no
+    /// evidence that it is the same list.
     pub is_superseded: bool,
     file: File,
     /// The length of the complete lines. An incomplete last line was never synced, so its request
@@ -116,9 +116,8 @@ impl Journal {
         let mut journal =
             Self { is_superseded: false, file, length: 0, attempts: Vec::new(), new_records };
         journal.read_records(cluster_id)?;
-        journal.is_superseded = journal.list_settlements().count() == journal.attempts.len()
-            && input_modified_at
-                > get_modification_time(&journal.file.metadata()?)? + TIMESTAMP_RESOLUTION;
+        journal.is_superseded = input_modified_at
+            > get_modification_time(&journal.file.metadata()?)? + TIMESTAMP_RESOLUTION;
         Ok(Some(journal))
     }
 

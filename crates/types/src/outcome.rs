@@ -99,7 +99,7 @@ pub enum Rejection {
     TooManyKeyChanges,
     #[error("the return does not prove a settled transfer in the opposite direction")]
     InvalidOriginal,
-    #[error("the credit's return window has ended")]
+    #[error("the credit's return window has ended; earlier returns of it stand")]
     ReturnWindowEnded,
     #[error("the returns of the credit would total more than its amount")]
     ReturnExceedsOriginal,

@@ -140,3 +140,10 @@ async fn a_journal_that_is_locked_foreign_or_damaged_is_an_error() {
     journal.lock().unwrap();
     assert!(harness.pay_text(SAMPLE_FILE).await.contains("another process"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unfinished_journal_does_not_cover_a_later_file_with_the_same_rows() {
+    let harness = create_journal_harness(Some("june"), SAMPLE_JOURNAL);
+    advance(WINDOW).await;
+    harness.expect_stop(SAMPLE_FILE, &["journal"]).await;
+}
