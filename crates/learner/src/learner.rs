@@ -24,6 +24,7 @@ use crate::tuning::Tuning;
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Learner {
     cluster_id: Digest,
+    request_weight: u64,
     configuration: EpochConfiguration,
     reports: ReportTable,
     standings: Standings,
@@ -60,10 +61,14 @@ impl Learner {
         let leader_order = (0..replica_count as ReplicaId).collect();
         let arm = policy.get_initial_arm();
         let capacity = Capacity::new();
+        let request_weight = genesis.parameters.request_weight.map_or(1, u64::from);
         Self {
             cluster_id: genesis.compute_cluster_id(),
+            request_weight,
             configuration: EpochConfiguration {
-                full_load_limit: policy.follows_load().then(|| capacity.get_limit()),
+                full_load_limit: policy
+                    .follows_load()
+                    .then(|| capacity.get_limit() / request_weight),
                 ..tuning.create_configuration(0, arm, leader_order, replica_count as u16)
             },
             reports: ReportTable::new(replica_count),
@@ -118,6 +123,20 @@ impl Learner {
 
     /// Decides the configuration of the epoch after `input.epoch`. Reports may hold any values.
     pub fn decide(&mut self, input: &DecisionInput) -> Decision {
+        if self.request_weight == 1 {
+            return self.decide_configuration(input);
+        }
+        let scale_count = |count: u64| count.saturating_mul(self.request_weight);
+        self.decide_configuration(&DecisionInput {
+            request_count: scale_count(input.request_count),
+            request_bytes: scale_count(input.request_bytes),
+            partial_request_bytes: scale_count(input.partial_request_bytes),
+            coded_request_bytes: scale_count(input.coded_request_bytes),
+            ..input.clone()
+        })
+    }
+
+    fn decide_configuration(&mut self, input: &DecisionInput) -> Decision {
         let new_reporters = self.reports.add_reports(input);
         let attributions = self.standings.attribute_lost_views(&self.reports, input.epoch);
         let mut reasons = self.standings.record_failures(&self.configuration, input);
@@ -204,8 +223,8 @@ impl Learner {
             (0..self.reports.reports.len() as ReplicaId).filter(is_delayed).collect();
         if self.policy.follows_load() && input.pinned_replication.is_none() {
             reasons.extend(self.capacity.explain_change(choice.arm));
-            self.configuration.full_load_limit =
-                (choice.arm.replication == Replication::Full).then(|| self.capacity.get_limit());
+            self.configuration.full_load_limit = (choice.arm.replication == Replication::Full)
+                .then(|| self.capacity.get_limit() / self.request_weight);
         }
         self.configuration.legacy_tip = legacy_tip;
         self.configuration.rules_version = rules_version.max(input.rules_version);

@@ -184,6 +184,10 @@ pub struct Parameters {
     #[borsh(skip)]
     #[serde(skip_serializing_if = "is_zero")]
     pub synthetic_reference_count: u32,
+    /// How many requests each one stands for in the learner's limits. Only the simulator sets it.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub request_weight: Option<std::num::NonZeroU64>,
 }
 
 fn is_zero(count: &u32) -> bool {
@@ -203,6 +207,7 @@ impl Default for Parameters {
             currency: None,
             references: None,
             synthetic_reference_count: 0,
+            request_weight: None,
         }
     }
 }

@@ -29,6 +29,11 @@ pub struct Hardware {
     pub hop_delay_us: Micros,
     /// The mean error of a measured round trip. The two ends of a link have different errors.
     pub round_trip_noise_us: Micros,
+    /// The mean delay that an idle machine adds to all its messages for a few milliseconds at a
+    /// time. It is three times as long while the machine's links are saturated.
+    pub jitter_us: Micros,
+    /// The mean duration of a sync, if it is not the plan's.
+    pub sync_us: Option<Micros>,
     /// How many requests each simulated one stands for in CPU time, bytes and packets.
     pub request_weight: f64,
 }
@@ -43,6 +48,8 @@ impl Default for Hardware {
             packet_cost_bytes: 0,
             hop_delay_us: 0,
             round_trip_noise_us: 0,
+            jitter_us: 0,
+            sync_us: None,
             request_weight: 1.0,
         }
     }

@@ -23,6 +23,16 @@ const SMALL_MESSAGE_PACKETS: f64 = 0.5;
 /// The packets and bytes of one request at the client port: itself and its receipt.
 const TERMINAL_TRAFFIC: (f64, f64) = (2.0, 2_500.0);
 
+const JITTER_INTERVAL: Micros = 10 * MILLISECOND;
+
+fn sample_exponential(seed: u64, mean_us: Micros) -> Micros {
+    if mean_us == 0 {
+        return 0;
+    }
+    let quantile: f64 = ChaCha8Rng::seed_from_u64(seed).random();
+    (-(1.0 - quantile).ln() * mean_us as f64) as Micros
+}
+
 /// A resource that serves bulk data in order of arrival.
 #[derive(Clone, Default)]
 struct Bottleneck {
@@ -30,6 +40,8 @@ struct Bottleneck {
     /// The service time charged since `measured_at`.
     busy_us: f64,
     measured_at: Micros,
+    /// The utilisation before `measured_at`.
+    permille: u16,
 }
 
 impl Bottleneck {
@@ -47,7 +59,8 @@ impl Bottleneck {
     /// Returns the utilisation since the previous call, in permille.
     fn measure_utilisation(&mut self, now: Micros) -> u16 {
         let elapsed = now - std::mem::replace(&mut self.measured_at, now);
-        (std::mem::take(&mut self.busy_us) * 1e3 / elapsed.max(1) as f64) as u16
+        self.permille = (std::mem::take(&mut self.busy_us) * 1e3 / elapsed.max(1) as f64) as u16;
+        self.permille
     }
 }
 
@@ -114,13 +127,16 @@ impl Links {
         if from == to {
             return 0;
         }
-        let mut error_us = 0.0;
-        if self.hardware.round_trip_noise_us > 0 {
-            let seed = (now / SECOND) << 16 | self.get_index(from, to) as u64;
-            let quantile: f64 = ChaCha8Rng::seed_from_u64(seed).random();
-            error_us = -(1.0 - quantile).ln() * self.hardware.round_trip_noise_us as f64;
-        }
-        round_trip_us + jitter_us / 2 + 2 * self.hardware.hop_delay_us + error_us as Micros
+        let seed = (now / SECOND) << 16 | self.get_index(from, to) as u64;
+        let error_us = sample_exponential(seed, self.hardware.round_trip_noise_us);
+        round_trip_us + jitter_us / 2 + 2 * self.hardware.hop_delay_us + error_us
+    }
+
+    /// Returns the delay that `host` adds at `now`. All its messages share it, as after a pause.
+    fn sample_host_delay(&self, now: Micros, host: ReplicaId) -> Micros {
+        let permille = Micros::from(self.interfaces[usize::from(host)].permille.min(1_000));
+        let seed = (now / JITTER_INTERVAL) << 16 | 1 << 15 | u64::from(host);
+        sample_exponential(seed, self.hardware.jitter_us * (500 + permille) / 500)
     }
 
     pub fn get_filters_mut(
@@ -179,6 +195,7 @@ impl Links {
         let is_small = message.get_priority() == Priority::Control;
         let mut delay =
             (round_trip_us + rng.random_range(0..=jitter_us)) / 2 + self.hardware.hop_delay_us;
+        delay += self.sample_host_delay(now, from);
         if loss_fraction > 0.0 {
             let expected_wait =
                 if is_small { SMALL_EXPECTED_WAIT_US } else { CODED_EXPECTED_WAIT_US };

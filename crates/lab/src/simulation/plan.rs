@@ -273,6 +273,17 @@ impl Plan {
         mempool.cluster_requests_per_s = scale_limit(mempool.cluster_requests_per_s);
         mempool.cluster_window_bytes = scale_limit(mempool.cluster_window_bytes as u64) as usize;
         mempool.min_egress_bytes_per_s = scale_limit(mempool.min_egress_bytes_per_s);
+        mempool.fetch_bytes_per_s = scale_limit(mempool.fetch_bytes_per_s);
+        for limit in [
+            &mut mempool.batch_bytes,
+            &mut mempool.holding_leader_bytes_per_s,
+            &mut mempool.retention_bytes,
+        ] {
+            *limit = scale_limit(*limit as u64) as usize;
+        }
+        self.config.served_bytes_per_s = scale_limit(self.config.served_bytes_per_s);
+        self.config.history_fill_bytes_per_s = scale_limit(self.config.history_fill_bytes_per_s);
+        self.noise.mean_sync_us = hardware.sync_us.unwrap_or(self.noise.mean_sync_us);
     }
 
     /// Writes the plan as JSON. Settings with default values are left out, so that a stored plan

@@ -83,6 +83,8 @@ impl<'a> World<'a> {
         let workload = Workload::new(&plan.scenario);
         let mut genesis = workload.create_genesis(&HashScheme, plan.parameters.policy);
         genesis.parameters = plan.parameters.clone();
+        genesis.parameters.request_weight =
+            (plan.hardware.request_weight.round() as u64).try_into().ok();
         let keys = TestCluster::from_genesis(genesis, Arc::new(HashScheme));
         let may_be_byzantine = |id| {
             plan.adversary.as_ref().is_some_and(|strategy| !strategy.faults.is_empty())
